@@ -37,4 +37,27 @@ It allows a slot two readings only with two gateways away, for a twin that has n
 **Cost.** An index has 4 more bytes for each block. A span that two gateways cut into other blocks, as in a failover, is fetched once more. The loss is named even if the reading that is dropped was never acked.
 
 **Left.** One of the two readings is still dropped. Between an owner and its copy, rivals with the same power and frequency are found only at sealing.
-Seed 2102189 gives a known twin's slot two readings after one gateway's restart. It has not been traced: a gateway that restarts forgets the seats with rivals, which may be why.
+
+## After a restart
+
+**How it showed.** Seed 2102189 gave a known twin's slot two readings. A gateway restarted, got a map in which it still owned the feeder, and handed over for 2 s.
+
+**Cause.** It had forgotten the seats with rivals, which only owners told their copies. So it took that seat's readings beside its successor.
+
+**Fix.** Every gateway tells one that starts all such seats, and an intake opens only once its copy has, or after 500 ms (`gateway/src/rivals.rs`).
+
+**Test.** `an_owner_that_restarts_still_knows_the_seats_with_rivals` in `rig/deterministic/tests/twins.rs`.
+
+**Cost.** A round trip at each start. Feeders whose copy is away shed readings for 500 ms, which could not have been acked.
+
+## Why the rest stays
+
+**Two acked readings: no fix exists.** Let a pair ack reading X for a slot, and then be cut off or lose power. Take a second run that differs only in that X never reached the pair. The other gateways get the same messages in both.
+When Y comes for that slot, they must do the same in both. If they take it, the first run has two acked readings. If they wait, then in the second run an honest device's backlog is not saved while the pair is away, and expires after 10 minutes.
+A lease for gateways would only bound the windows in question, and would stop all saving without a majority of coordinators. A device could say that it has no twin only if it knew.
+
+**One acked reading, and one that never was.** An owner and its copy write at the same time, so a reading can be on the owner's disk alone when that fails. Its successor faces the same choice for the retries of the last second, and takes them.
+This part has a remedy, which was worked out and not built: the owner writes only what its copy has confirmed. Every ack would then wait for two fsyncs in turn, and the ledger would have to hold, resend and take back unconfirmed readings.
+It would help only a twin that is not yet known, and not after a blackout, where the reading can be on the copy alone. Doing so only for seats with known rivals adds nothing, since those [wait](bug-twin-waits-for-absent-holder.md).
+
+So the simulation's three allowances stay. Each demands that a loss names the slot.

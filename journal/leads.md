@@ -5,14 +5,12 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 ## The outside check and the known issues
 
 - A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Nobody looked whether those windows were `stale`.
-- Seed 2102189, with twins, fails and has not been traced.
 
 ## The core, at 46b6a1d
 
 - aggregator/src/http/readings.rs, `still = confirm(&view)`: it reuses the request's first view, so the checks after the fetch can't see a sealing, trim or deletion during it.
 - aggregator/src/survival.rs, `readings_survive`: it ignores `unvouched`, unlisted files and untracked logs (P40).
 - aggregator/src/history/recount.rs, `plan`: with an old catalogue it may grade a count `Final` after the feeder has moved to a gateway that it doesn't know.
-- core/src/catalogue/logs.rs, `doubt_log`: a plain power cut that tears an unfinished commit on both holders names a false loss (P38; the docs admit it).
 
 ## The operator's tools, at 46b6a1d
 
@@ -45,11 +43,8 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 
 ## Fixes of gateways, at 1c4a909
 
-- A disk that was dead for 11 s is checked before its files are taken back. If the other holder was wiped, a false loss shows for 5 to 10 s. Seen once. See store/src/sealed/retrial.rs, `take_turn`.
 - After a gateway returns or is added, a window stays `stale` for about 45 s with two copies everywhere, probably at the horizon's edge. Seen three times, and likely in three more. See aggregator/src/history/recount.rs:418.
 - No acks for 60 s after a plain blackout, at a load average of over 120. Seen once, without logs. 135 further blackouts passed. It may be the harness.
-- A tear is forgotten once the index is saved. A second blackout between that and the catalogue's check would hide it. Read. It held while there was no majority. See store/src/log/open.rs, `was_open`.
-- One gateway's `kept-from` file from the future would expire every period as it is sealed. Read. See coordinator/src/history/inventories.rs, `add_to`.
 
 ## Fixes of coordinators, at 1e77906
 

@@ -1,9 +1,10 @@
 //! The seats that have lately sent two readings for one slot, as when two devices have one id.
 //!
 //! Of two gateways that each hold one of them, one loses its own. So such a seat gets a free slot only if no other
-//! gateway can have it. Each owner tells its copy, which has to know from the moment that it takes over.
+//! gateway can have it. Each owner tells its copy, which has to know from the moment that it takes over. A gateway that
+//! starts has forgotten them, and is told by the others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_wire::{FeederId, SeatId, Window};
 
@@ -11,22 +12,39 @@ use nordlicht_wire::{FeederId, SeatId, Window};
 pub type Seats = BTreeMap<SeatId, Window>;
 
 #[derive(Default)]
-pub struct Rivals(BTreeMap<FeederId, Seats>);
+pub struct Rivals {
+    seats: BTreeMap<FeederId, Seats>,
+    /// The gateways that have told all theirs since the start.
+    told_by: BTreeSet<u16>,
+}
 
 impl Rivals {
     pub fn note(&mut self, feeder: FeederId, seats: impl IntoIterator<Item = (SeatId, Window)>) {
         for (seat, found) in seats {
-            let known = self.0.entry(feeder).or_default().entry(seat).or_default();
+            let known = self.seats.entry(feeder).or_default().entry(seat).or_default();
             *known = found.max(*known);
         }
     }
 
     pub fn of(&self, feeder: FeederId) -> Option<&Seats> {
-        self.0.get(&feeder)
+        self.seats.get(&feeder)
+    }
+
+    pub fn all(&self) -> Vec<(FeederId, Vec<(SeatId, Window)>)> {
+        self.seats.iter().map(|(feeder, seats)| (*feeder, Vec::from_iter(seats.clone()))).collect()
+    }
+
+    pub fn on_told(&mut self, by: u16, all: Vec<(FeederId, Vec<(SeatId, Window)>)>) {
+        self.told_by.insert(by);
+        all.into_iter().for_each(|(feeder, seats)| self.note(feeder, seats));
+    }
+
+    pub fn is_told_by(&self, gateway: u16) -> bool {
+        self.told_by.contains(&gateway)
     }
 
     pub fn forget_before(&mut self, first: Window) {
-        self.0.values_mut().for_each(|seats| seats.retain(|_, at| *at >= first));
-        self.0.retain(|_, seats| !seats.is_empty());
+        self.seats.values_mut().for_each(|seats| seats.retain(|_, at| *at >= first));
+        self.seats.retain(|_, seats| !seats.is_empty());
     }
 }

@@ -34,6 +34,8 @@ pub enum Write {
     Maintain(Window),
     /// Everything before this window is sealed.
     Trim(Window),
+    /// The catalogue has checked this boot.
+    ForgetTear,
 }
 
 pub enum Read {
@@ -169,6 +171,7 @@ impl Writer {
                 Write::Commit(ticket) => self.wanted = ticket,
                 Write::Maintain(now) => maintain = Some(now),
                 Write::Trim(before) => trim = Some(before),
+                Write::ForgetTear => self.store.forget_tear(),
             }
         }
         if self.wanted > self.committed {

@@ -132,8 +132,26 @@ fn zeros_in_what_was_saved_shorten_the_log() {
     disk.open(&segment(1)).unwrap().write_all_at(&[0; 512], 5120).unwrap();
     let mut store = open(&disk);
     assert!(store.was_torn() && !mark.is_within(&store.runs()));
+    store.forget_tear();
     store.maintain(Window(0)).unwrap();
     assert!(!open(&disk).was_torn() && !has(&disk, mark));
+}
+
+#[test]
+fn a_tear_is_told_at_each_start_until_it_has_been_heard() {
+    let disk = MemoryDisk::new();
+    one_segment(&disk);
+    disk.tear(&segment(1), 5);
+    for start in 0..3 {
+        run(&disk, start, [300 + start]);
+        disk.power_cut();
+        assert!(open(&disk).was_torn());
+    }
+    let mut store = open(&disk);
+    store.forget_tear();
+    store.maintain(Window(0)).unwrap();
+    disk.power_cut();
+    assert!(!open(&disk).was_torn());
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::FileId;
-use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Space};
+use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Space, WatchedDisk};
 use nordlicht_store::{Check, Encoder, Row, Scrub, Sealed};
 use nordlicht_wire::Window;
 
@@ -122,6 +122,17 @@ fn files_that_stay_unreadable_stop_counting_and_count_again_once_the_disk_is_wel
     let changes = folder.sealed.changes();
     assert_eq!((folder.marked(), folder.scrub(40, false)), (0, FILES));
     assert!(folder.sealed.changes() > changes, "the coordinators have to hear of it");
+}
+
+#[test]
+fn every_file_counts_as_soon_as_a_disk_that_was_seen_to_be_out_is_back() {
+    let mut folder = Folder::filled();
+    folder.sealed = Sealed::new(Arc::new(WatchedDisk::new(Arc::new(Flaky(
+        folder.disk.clone(),
+        folder.is_failing.clone(),
+    )))));
+    folder.scrub = Scrub::new(folder.sealed.clone());
+    assert_eq!([folder.scrub(1, false), folder.scrub(60, true), folder.scrub(60, false)], [FILES; 3]);
 }
 
 #[test]

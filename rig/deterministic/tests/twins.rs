@@ -39,6 +39,11 @@ fn an_owner_that_was_paused_gives_no_slot_a_second_reading() {
 }
 
 #[test]
+fn an_owner_that_restarts_still_knows_the_seats_with_rivals() {
+    assert_eq!(run(2102189).map(|tally| tally.contested), Ok(0));
+}
+
+#[test]
 fn a_misdated_reading_gets_no_slot_of_an_acked_one() {
     // In this one, the slot's first reading was never acked.
     run(1044121).unwrap();

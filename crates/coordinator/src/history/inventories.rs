@@ -8,6 +8,8 @@ use nordlicht_wire::Window;
 pub struct Told {
     pub stamp: DiskStamp,
     pub damaged: Vec<FileId>,
+    /// Its retention has gone this far.
+    pub kept_from: Window,
     pub had_log: bool,
     pub holes: Option<Holes>,
 }
@@ -15,26 +17,31 @@ pub struct Told {
 #[derive(Default)]
 pub struct Inventories {
     told: BTreeMap<u16, Told>,
-    /// The furthest that retention has gone on any gateway.
+    /// The furthest that retention has gone on any disk that is known to be this cluster's.
     kept_from: Window,
 }
 
 impl Inventories {
-    pub fn on_inventory(&mut self, gateway: u16, told: Told, kept_from: Window) {
+    pub fn on_inventory(&mut self, gateway: u16, told: Told) {
         self.told.insert(gateway, told);
-        self.kept_from = self.kept_from.max(kept_from);
     }
 
     /// Completes the `changes` that check gateways.
-    pub fn add_to(&self, catalogue: &Catalogue, changes: &mut Vec<Change>) {
+    pub fn add_to(&mut self, catalogue: &Catalogue, changes: &mut Vec<Change>) {
         let mut more = Vec::new();
         for change in changes.iter() {
-            let &Change::Checked { gateway, stamp, .. } = change else { continue };
-            let Some(Told { damaged: files, had_log, holes, .. }) =
+            let &Change::Checked { gateway, stamp, log_from, ref log, .. } = change else { continue };
+            let Some(Told { damaged: files, kept_from, had_log, holes, .. }) =
                 self.told.get(&gateway).filter(|it| it.stamp == stamp)
             else {
                 continue;
             };
+            // Another cluster's disk, or one from a trial, would have the whole history deleted.
+            let known =
+                catalogue.disks.get(&gateway).map(|disk| disk.log_mark()).filter(|it| it.position > 0);
+            if known.zip(log.restart.as_ref()).is_some_and(|(mark, restart)| mark.is_within(&restart.found)) {
+                self.kept_from = self.kept_from.max(log_from.min(*kept_from));
+            }
             if !files.is_empty() || catalogue.damage.copies.contains_key(&gateway) {
                 more.push(Change::Damaged { gateway, files: files.clone() });
             }

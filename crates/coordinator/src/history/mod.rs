@@ -113,7 +113,7 @@ impl History {
                 SealedMessage::Inventory { stamp, files, damaged, kept_from, memos, had_log, holes },
             ) => {
                 self.memos.on_inventory(from.index, &memos);
-                self.inventories.on_inventory(from.index, Told { stamp, damaged, had_log, holes }, kept_from);
+                self.inventories.on_inventory(from.index, Told { stamp, damaged, kept_from, had_log, holes });
                 self.gateways.on_inventory(from.index, stamp, files);
             }
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {

@@ -41,7 +41,7 @@ pub struct Disk {
     pub more_bad_spans: u64,
     pub holes: Option<Holes>,
     damaged: BTreeSet<FileId>,
-    kept_from: Window,
+    pub kept_from: Window,
     had_log: bool,
     /// By their histories.
     pub memos: BTreeMap<u64, Memo>,

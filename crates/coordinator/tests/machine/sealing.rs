@@ -87,6 +87,43 @@ fn what_retention_has_deleted_since_a_backup_is_no_loss() {
 }
 
 #[test]
+fn the_disk_of_a_cluster_with_a_shorter_retention_makes_nothing_expire() {
+    let mut other = world(3, Limits { bytes: Some(10_000), ..Limits::default() });
+    let mut world = world(3, Limits::default());
+    [&mut world, &mut other].into_iter().for_each(|it| it.run(5 * MINUTE_MS));
+    let mut foreign = other.disks.remove(&0).unwrap();
+    foreign.files.clear();
+    assert!(foreign.kept_from > catalogue(&world).kept_from);
+    world.disks.insert(0, foreign);
+    world.ailment = Box::new(|index, _, report| {
+        let marks = report.log.found.iter_mut().chain([&mut report.log.saved]);
+        marks.filter(|_| index == 0).for_each(|it| it.run = 7 << 32);
+    });
+    let before = catalogue(&world).kept_from;
+    world.boot(gateway(0));
+    world.run(MINUTE_MS);
+    assert_eq!(catalogue(&world).kept_from, before);
+}
+
+#[test]
+fn a_supplement_gives_up_no_copy_that_is_the_only_one_in_its_site() {
+    let mut world = world(4, Limits::default());
+    let from = catalogue(&world).sealed_until;
+    [1, 2].into_iter().for_each(|index| world.kill(gateway(index)));
+    world.run(2 * MINUTE_MS);
+    world.boot(gateway(1));
+    let mut fetched = BTreeSet::new();
+    for _ in 0..300 {
+        world.run(100);
+        let own = catalogue(&world).files().filter(|it| it.id.from >= from && it.holders.contains(&1));
+        let own = BTreeSet::from_iter(own.map(|it| it.id));
+        assert!(own.is_superset(&fetched), "gateways 0 and 3 share a site");
+        fetched = own;
+    }
+    assert!(!fetched.is_empty());
+}
+
+#[test]
 fn no_single_gateway_or_link_stops_sealing_and_the_gateway_catches_up_afterwards() {
     type Ailment = fn(&mut World, bool);
     let ailments: [Ailment; 3] = [

@@ -53,6 +53,8 @@ pub enum CopyMessage {
         map_version: u64,
         former: Vec<FormerTenure>,
     },
+    /// Answers each `Doubt` at once: as [`Batch::rivals`], of every feeder.
+    Rivals(Vec<(FeederId, Vec<(SeatId, Window)>)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

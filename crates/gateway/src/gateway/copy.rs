@@ -54,8 +54,12 @@ impl Gateway {
             CopyMessage::Offer { purpose, spans } => self.reads.push(Read::Compare { from, purpose, spans }),
             CopyMessage::AskTenures | CopyMessage::Tenures { .. } => {}
             CopyMessage::Taken { id } => self.offers.on_taken(from.index, id),
-            CopyMessage::Doubt { .. } if self.view.is_none() => {}
+            CopyMessage::Rivals(all) => self.rivals.on_told(from.index, all),
             CopyMessage::Doubt { id, damaged } => {
+                out.send(from, Message::Copy(CopyMessage::Rivals(self.rivals.all())));
+                if self.view.is_none() {
+                    return;
+                }
                 if self.doubt.on_doubt(from.index, id) {
                     self.fetcher.forget_source(from.index);
                     self.compare_again(|copy| copy == from.index);

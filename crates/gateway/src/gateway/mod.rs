@@ -265,7 +265,7 @@ impl Gateway {
         let acked = self.ack_queue.send_some(replies);
         self.reseat(now, time, replies, out);
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
-        let enrolled = self.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some();
+        let enrolled = self.enrol_next();
         if !self.to_commit.is_empty() {
             let count = self.to_commit.len().min(2 * self.workers_for(MOST_WORKERS));
             let mut feeders: Vec<FeederId> = self.to_commit.drain(..count).collect();

@@ -7,7 +7,7 @@ use nordlicht_core::message::copy::Purpose;
 use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
-use super::{COMMIT_PHASES, Gateway};
+use super::{COMMIT_PHASES, Gateway, TICKS_A_SECOND};
 use crate::ledger::Ledgers;
 use crate::offers::Scope;
 use crate::owned::Owned;
@@ -15,6 +15,9 @@ use crate::storage::Read;
 
 /// Feeders with the same copy commit together, this many at a time, so that they share a message.
 const FEEDERS_IN_A_PHASE: u64 = 16;
+
+/// A copy that has not answered so soon after a start is taken to be away.
+const TICKS_FOR_RIVALS: u64 = TICKS_A_SECOND / 2;
 
 /// The gateway that must hold whatever `me` holds of a feeder, and the scope of the offers that cover it.
 fn partner(me: u16, placement: &Placement) -> (u16, Scope) {
@@ -134,7 +137,17 @@ impl Gateway {
         }
     }
 
-    pub(super) fn enrol(&mut self, feeder: FeederId) {
+    /// False if no feeder is due. After a start, an intake opens only once its copy has told which seats have rivals.
+    pub(super) fn enrol_next(&mut self) -> bool {
+        let may_open = |feeder: &FeederId| {
+            let owned = self.owned[usize::from(*feeder)].as_ref();
+            self.ticks >= TICKS_FOR_RIVALS || owned.is_none_or(|it| self.rivals.is_told_by(it.placement.copy))
+        };
+        let next = self.to_enrol.iter().position(may_open).and_then(|place| self.to_enrol.remove(place));
+        next.map(|feeder| self.enrol(feeder)).is_some()
+    }
+
+    fn enrol(&mut self, feeder: FeederId) {
         let (Some((_, roster)), Some(Some(owned))) = (&self.view, self.owned.get_mut(usize::from(feeder)))
         else {
             return;

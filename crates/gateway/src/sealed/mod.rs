@@ -84,6 +84,7 @@ pub struct Files {
     version: u64,
     checked: Option<DiskStamp>,
     leader: Option<NodeId>,
+    was_checked: bool,
     had_log: bool,
     spare_bytes: u64,
     /// What the folder was last tidied for, and what was found then.
@@ -134,6 +135,7 @@ impl Files {
             self.tasks.extend(self.listing.take(now).then_some(Task::List));
             return;
         }
+        log.writes.extend((!std::mem::replace(&mut self.was_checked, true)).then_some(Write::ForgetTear));
         let Jobs {
             kept_from,
             sealed_until,

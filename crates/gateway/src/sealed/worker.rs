@@ -315,7 +315,10 @@ impl Worker {
         };
         let rubbish =
             intact.iter().copied().chain(self.sealed.list_damaged()?).filter(is_rubbish).collect_vec();
-        if rubbish.iter().any(|id| id.until <= tidy.kept_from) {
+        // The coordinators have seen the note. One that they have not followed is another cluster's, and must go.
+        let noted = self.sealed.kept_from()?;
+        let is_foreign = tidy.kept_from < noted.min(tidy.sealed_until);
+        if is_foreign || noted < tidy.kept_from && rubbish.iter().any(|id| id.until <= tidy.kept_from) {
             logged("note the expiry of", self.sealed.keep_from(tidy.kept_from));
         }
         // What can't be deleted only takes room, and is tried again with the next period.
@@ -352,4 +355,28 @@ impl Worker {
 
 fn logged<T>(verb: &str, outcome: io::Result<T>) -> Option<T> {
     outcome.inspect_err(|error| tracing::warn!("can't {verb} sealed files: {error}")).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_store::Store;
+
+    use super::*;
+
+    #[test]
+    fn a_note_of_retention_goes_unless_the_coordinators_have_followed_it_as_far_as_they_can() {
+        for (kept_from, sealed_until, left) in
+            [(0, 900, 0), (100, 900, 100), (100, 100, 500), (500, 900, 500)]
+        {
+            let disk = Arc::new(MemoryDisk::new());
+            let (sealed, log) = (Sealed::new(disk.clone()), Store::open(disk.clone()).unwrap().reader());
+            sealed.keep_from(Window(500)).unwrap();
+            let [kept_from, sealed_until, trimmable, due] = [kept_from, sealed_until, 0, 0].map(Window);
+            let tidy =
+                Tidy { kept_from, sealed_until, trimmable, due, unlisted: Vec::new(), abandoned: Vec::new() };
+            Worker::new(disk, sealed.clone(), log, None).tidy(&tidy, sealed_until).unwrap();
+            assert_eq!(sealed.kept_from().unwrap(), Window(left));
+        }
+    }
 }

@@ -10,6 +10,7 @@ mod reader;
 mod segment;
 mod sought;
 mod store;
+mod tear;
 mod trim;
 
 use std::io;

@@ -14,6 +14,7 @@ use super::lineage::Lineage;
 use super::names::Name;
 use super::open::{Recovered, recover};
 use super::segment::{MAX_UNSYNCED, Source};
+use super::tear::Tear;
 use super::trim::{Runs, Trimmer};
 use super::{Reader, SegmentId, Sought};
 use crate::{Block, Contested, Span, Union};
@@ -36,7 +37,7 @@ pub struct Store {
     open: Option<OpenSegment>,
     /// The newest segment, and how much of it is committed.
     end: (SegmentId, u32),
-    was_torn: bool,
+    tear: Tear,
     lineage: Lineage,
     /// How many damaged blocks the lineage takes account of, and how many of those were lost.
     noted: (u64, u64),
@@ -62,6 +63,7 @@ impl Store {
     /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let Recovered { shared, end, is_torn, lineage, trimmer, gaps, doubtful } = recover(disk)?;
+        let tear = Tear::load(&*shared.disk, is_torn)?;
         Ok(Self {
             shared: Arc::new(shared),
             buffer: Vec::new(),
@@ -69,7 +71,7 @@ impl Store {
             joined: Vec::new(),
             open: None,
             end,
-            was_torn: is_torn,
+            tear,
             lineage,
             noted: (0, 0),
             gaps,
@@ -232,9 +234,14 @@ impl Store {
         self.is_unreadable
     }
 
-    /// Opening found a write cut short at the end of the log.
+    /// Opening found a write cut short at the end of the log, or an earlier one did and it has not been forgotten.
     pub fn was_torn(&self) -> bool {
-        self.was_torn
+        self.tear.was_found
+    }
+
+    /// The coordinators know of it, so later starts need not tell.
+    pub fn forget_tear(&mut self) {
+        self.tear.forget();
     }
 
     /// The [`Store::position`], in the run that has come so far. After blocks were lost, it is that of another log.
@@ -312,6 +319,7 @@ impl Store {
         let due = Vec::from_iter(
             self.shared.lock().unsaved.iter().copied().filter(|&id| Some(id) != self.open_id()),
         );
+        self.tear.save(&*self.shared.disk)?;
         self.note_damage()?;
         for id in due {
             while !self.shared.save_index(id, self.noted.0)? {

@@ -24,7 +24,8 @@ impl Sealed {
     pub fn keep_from(&self, window: Window) -> io::Result<()> {
         let name = |window: Window| format!("{PREFIX}{}", window.0);
         match self.kept_from()? {
-            before if before >= window => return Ok(()),
+            before if before == window => return Ok(()),
+            before if window == Window(0) => self.disk().remove(&name(before))?,
             Window(0) => drop(self.disk().create(&name(window))?),
             before => self.disk().rename(&name(before), &name(window))?,
         }

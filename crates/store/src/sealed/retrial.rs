@@ -2,6 +2,7 @@
 //!
 //! A file that keeps failing is set aside, and one that can be read again is taken back.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
@@ -55,10 +56,11 @@ impl Retrial {
             }
         }
         self.credit = self.credit.min(0) + allowance;
+        let is_out = LazyCell::new(|| sealed.disk().look(now).is_err());
         while let Some(&(due, id)) = self.queue.first().filter(|(due, _)| *due <= now && self.credit > 0) {
             self.queue.remove(&(due, id));
             if let Some(trial) = self.trials.remove(&id)
-                && let Some((pause, trial)) = self.take_turn(sealed, id, trial)
+                && let Some((pause, trial)) = self.take_turn(sealed, id, trial, &is_out)
             {
                 self.trials.insert(id, trial);
                 self.queue.insert((now + pause, id));
@@ -71,7 +73,13 @@ impl Retrial {
     }
 
     /// Returns the next turn, if one is needed.
-    fn take_turn(&mut self, sealed: &Sealed, id: FileId, trial: Trial) -> Option<(Duration, Trial)> {
+    fn take_turn(
+        &mut self,
+        sealed: &Sealed,
+        id: FileId,
+        trial: Trial,
+        is_out: &LazyCell<bool, impl FnOnce() -> bool>,
+    ) -> Option<(Duration, Trial)> {
         self.credit -= OPENING_BYTES as i64;
         if sealed.with_files(|files| Ok(!files.contains_key(&id))).unwrap_or(false) {
             return None;
@@ -95,6 +103,10 @@ impl Retrial {
             }
             Err(error) => error,
         };
+        // While the whole disk is out none of its copies count, and afterwards this file must count at once.
+        if !is_damage(&error) && **is_out {
+            return Some((FIRST_PAUSE, trial));
+        }
         let (failures, is_damaged) = (trial.failures + 1, trial.is_damaged || is_damage(&error));
         if is_damaged || failures >= TRIES {
             // If even the index can't be read, the whole disk may be out, and the name stays as it is.
