@@ -2,6 +2,10 @@
 
 from .promise import LAST, OUTAGE, SOME_FINAL, SOME_WINDOW, VALUES, WINDOW, Promise, fact, one
 
+TIMED = f"""from statuses s asof join (
+        select max(t) as t, median(error_ms) as error_ms from welcomes where trip < 50000 group by t // 1000000
+    ) e on s.t >= e.t, measured m
+    where s.t between m.t0 and m.t1 and not {OUTAGE.format("s.t")} and not noisy(asked - 1500000, s.t)"""
 ANSWERS = [
     Promise(
         "whole",
@@ -88,12 +92,9 @@ ANSWERS = [
     Promise(
         "timely",
         "The current window is never over 1.5 s old, by cluster time",
-        f"""select s.*, error_ms from statuses s asof join (select max(t) as t, median(error_ms) as error_ms
-            from welcomes
-                where trip < 50000 group by t // 1000000) e on s.t >= e.t, measured m
-            where behind_ms + error_ms > 1500 and s.t between m.t0 and m.t1 and not {OUTAGE.format("s.t")}
-                and not noisy(asked - 1500000, s.t)""",
+        f"select s.*, error_ms {TIMED} and behind_ms + error_ms > 1500",
         ["update statuses set behind_ms = behind_ms + 3000"],
+        TIMED,
     ),
     Promise(
         "pages",
