@@ -150,12 +150,15 @@ create view answers as
         where abs(c.response - s.activation) <= 40 group by all)
     select region, t0, unit, failover, noisy, coalesce((t - t0) / 1000, 'infinity'::double) as ms
     from owed left join met using (region, t0, unit);
--- Every command that was applied while an order stood, and whether it carried that order out.
+-- Every command that was applied while an order stood, and whether it carried that order out. One that some device
+-- had before the order was given says nothing of it, however late it reaches the others.
 create view ordered as
     select o.*, c.t, c.unit, c.epoch, c.seq, c.signed_after,
         case when o.activation is null then c.classes = 0 else c.response + c.extra = o.activation
             and c.classes = 15 end as obeys
-    from orders o join commands c on c.region = o.region and c.applied and c.t between o.asked and o.lift_asked;
+    from orders o join commands c on c.region = o.region and c.applied and c.t between o.asked and o.lift_asked
+    join signed s on (s.region, s.epoch, s.seq) = (c.region, c.epoch, c.seq)
+    where s.t >= o.asked or not obeys;
 
 -- What the appliances truly drew, in each window. Each has a baseline of 2 kW, and 3 kW of headroom either way.
 create table loads as

@@ -23,7 +23,7 @@ CONTROL = [
         "A standby commands within 500 ms",
         "from takeovers where took is null or took > 500000 + stood",
         ["update commands set t = t + 2000000"],
-        "from takeovers",
+        "from takeovers where stood < 1000000",
     ),
     Promise(
         "on-time",
