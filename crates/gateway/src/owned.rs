@@ -20,7 +20,7 @@ use crate::vetting::{Findings, Trust};
 use crate::vouching::Vouched;
 
 /// About two seconds, which is as far back as devices on working links resend.
-const RECENT_BLOCKS: usize = 6;
+const RECENT_COMMITS: usize = 6;
 
 pub struct Owned {
     pub feeder: FeederId,
@@ -44,8 +44,8 @@ pub struct Owned {
     pub unacked_elsewhere: Range<Window>,
     /// The former holders that have yet to hand over. The catalogue forgets one that runs, even if it can't reach this gateway.
     pub unheard: BTreeMap<u16, Range<Window>>,
-    /// The newest blocks. A new copy gets them unasked, so that no ack or total waits for its repair.
-    recent: VecDeque<Block>,
+    /// The blocks of the newest commits. A new copy gets them unasked, so that no ack or total waits for its repair.
+    recent: VecDeque<Vec<Block>>,
     copy_is_new: bool,
     /// Frames since the last report.
     pub offered: u32,
@@ -106,7 +106,7 @@ impl Owned {
             return;
         }
         let mut findings = Findings::new(std::mem::take(&mut self.intake.suspects));
-        self.recent.iter().for_each(|block| findings.search(block));
+        self.recent.iter().flatten().for_each(|block| findings.search(block));
         let (found, others) = findings.split();
         found.into_iter().for_each(|(suspect, same)| self.intake.on_vetted(suspect, same, counters));
         self.intake.suspects = others;
@@ -165,9 +165,9 @@ impl Owned {
 
     fn for_the_copy(&mut self, blocks: &[Block]) -> Vec<Bytes> {
         let first = if std::mem::take(&mut self.copy_is_new) { 0 } else { self.recent.len() };
-        self.recent.extend(blocks.iter().cloned());
-        let sent = self.recent.range(first..).map(|block| block.bytes().clone()).collect();
-        self.recent.drain(..self.recent.len().saturating_sub(RECENT_BLOCKS));
+        self.recent.extend((!blocks.is_empty()).then(|| blocks.to_vec()));
+        let sent = self.recent.range(first..).flatten().map(|block| block.bytes().clone()).collect();
+        self.recent.drain(..self.recent.len().saturating_sub(RECENT_COMMITS));
         sent
     }
 }

@@ -71,7 +71,7 @@ impl<'a> Trust<'a> {
 }
 
 /// An authenticated reading whose slot is taken, perhaps by another.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Suspect {
     pub row: Row,
     pub from: SocketAddr,
@@ -84,23 +84,36 @@ impl Findings {
     pub fn new(suspects: Vec<Suspect>) -> Self {
         let mut all = Vec::from_iter(suspects.into_iter().map(|suspect| (suspect, None)));
         all.sort_unstable_by_key(|(it, _)| it.row.identity());
+        // A device sends a reading again while it waits for a search.
+        all.dedup();
         Self(all)
     }
 
-    /// Decodes the block only if it may have a slot that is still sought.
+    /// Decodes the block only if it has a slot that is sought. Its bitmaps tell that, and where that row will be.
     pub fn search(&mut self, block: &Block) {
-        let windows = block.windows();
-        let [from, to] =
-            [windows.start, windows.end].map(|at| self.0.partition_point(|(it, _)| it.row.window < at));
-        let mut sought = self.0[from..to].iter_mut().filter(|(_, same)| same.is_none()).peekable();
+        let (mut places, mut before) = (Vec::new(), 0);
+        for plane in block.planes() {
+            let [from, to] = [plane.slot, plane.slot + 1]
+                .map(|slot| self.0.partition_point(|(it, _)| it.row.identity() < (plane.window, slot, 0)));
+            let (mut words, mut rank) = (plane.words().peekable(), before);
+            for (next, (Suspect { row, .. }, _)) in (from..).zip(&self.0[from..to]) {
+                let (index, bit) = (row.seat as usize / 64, 1 << (row.seat % 64));
+                while let Some((_, bits)) = words.next_if(|(at, _)| *at < index) {
+                    rank += bits.count_ones();
+                }
+                if let Some((_, bits)) = words.peek().filter(|(at, bits)| *at == index && bits & bit != 0) {
+                    places.push((next, rank + (bits & (bit - 1)).count_ones()));
+                }
+            }
+            before += plane.totals.readings;
+        }
         let mut rows = Vec::new();
         // A block that doesn't decode vouches for nothing.
-        if sought.peek().is_none() || block.rows(&mut rows).is_err() {
-            return;
-        }
-        for (suspect, same) in sought {
-            let found = rows.binary_search_by_key(&suspect.row.identity(), Row::identity);
-            *same = found.ok().map(|index| rows[index] == suspect.row);
+        if !places.is_empty() && block.rows(&mut rows).is_ok() {
+            for (index, place) in places {
+                let (suspect, same) = &mut self.0[index];
+                same.get_or_insert(rows[place as usize] == suspect.row);
+            }
         }
     }
 
@@ -130,4 +143,39 @@ pub fn vet(
         tracing::warn!("can't read the log: {error}");
     }
     all.into_iter().map(|(feeder, findings)| (feeder, findings.split().0)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_store::Encoder;
+    use nordlicht_wire::Values;
+
+    use super::*;
+
+    #[test]
+    fn a_search_tells_retries_from_rivals_and_from_slots_that_the_block_lacks() {
+        let row = |window, seat, power_w| Row {
+            window: Window(window),
+            seat,
+            values: Values { power_w, ..Values::default() },
+            ..Row::default()
+        };
+        let slots = || (0..4).flat_map(|window| (0..300).map(move |seat| (window, seat)));
+        // Dense planes are bitmaps, and sparse ones are lists.
+        let is_saved =
+            |(window, seat): &(u64, u32)| *window != 2 && seat % [1, 3, 1, 70][*window as usize] == 0;
+        let saved =
+            Vec::from_iter(slots().filter(is_saved).map(|(window, seat)| row(window, seat, seat as i32)));
+        let sent = slots().chain(slots()).map(|(window, seat)| row(window, seat, (seat + seat % 2) as i32));
+        let mut findings =
+            Findings::new(sent.map(|row| Suspect { row, from: ([127, 0, 0, 1], 1).into() }).collect());
+        findings.search(&Encoder::default().encode(0, &saved));
+        let (found, others) = findings.split();
+        assert_eq!((found.len(), others.len()), (saved.len(), 1200 - saved.len()));
+        assert!(
+            found.iter().all(
+                |(it, same)| is_saved(&(it.row.window.0, it.row.seat)) && *same == (it.row.seat % 2 == 0)
+            )
+        );
+    }
 }

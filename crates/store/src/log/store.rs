@@ -115,6 +115,9 @@ impl Store {
         let (mut new, mut contested, mut held) = (Vec::new(), Contested::default(), self.held(&offered)?);
         for group in offered.chunk_by(|a, b| (a.feeder(), a.span()) == (b.feeder(), b.span())) {
             let mut kept = held.remove(&(group[0].feeder(), group[0].span())).unwrap_or_default();
+            if group.iter().all(|block| kept.contains(block)) {
+                continue;
+            }
             let mut union = Union::default();
             let held = kept.len();
             kept.iter().for_each(|block| union.add(block));
