@@ -1,5 +1,6 @@
 //! The operators' subcommands: status, tokens and orders.
 
+mod direct;
 mod forgotten;
 mod orders;
 mod status;

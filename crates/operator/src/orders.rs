@@ -10,9 +10,12 @@ use nordlicht_api::reply::{AuditPage, Done, Enrolled};
 use nordlicht_api::request::{DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint};
 use nordlicht_api::{Target, moment};
 use nordlicht_core::NodeId;
+use nordlicht_core::message::admin::Order;
 use nordlicht_core::token::Token;
 use nordlicht_runtime::ClusterDir;
 use serde::Serialize;
+
+use crate::direct::by_coordinators;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -240,8 +243,14 @@ impl Node {
                             dir.display()
                         )
                     })?;
-                let body = NewNode { peer: info.peer, public: info.public, site: info.site };
-                Ok(give(&Client::open(&dir)?, &format!("nodes/{node}/add"), &body)?)
+                let body = NewNode { peer: info.peer, public: info.public, site: info.site.clone() };
+                match give(&Client::open(&dir)?, &format!("nodes/{node}/add"), &body) {
+                    // The map may list no aggregator that runs.
+                    Err(cause @ Error::Unavailable(_)) => {
+                        by_coordinators(&dir, &Order::AddNode { node, info }).map(in_words).context(cause)
+                    }
+                    answered => Ok(answered?),
+                }
             }
             Self::Drain { cluster, node, force } => {
                 Ok(give(&cluster.client()?, &format!("nodes/{node}/drain{force}"), &())?)

@@ -71,13 +71,13 @@ impl<'a> Holders<'a> {
     pub fn repair(&mut self, order: &[usize], placements: &mut [Placement]) {
         for &feeder in order {
             let Placement { owner, copy, .. } = placements[feeder];
-            if let Some(pair) = self.repaired([owner, copy]) {
+            if let Some(pair) = self.repaired(feeder, [owner, copy]) {
                 self.assign(feeder, &mut placements[feeder], pair);
             }
         }
     }
 
-    fn repaired(&self, [owner, copy]: [u16; 2]) -> Option<[u16; 2]> {
+    fn repaired(&self, feeder: usize, [owner, copy]: [u16; 2]) -> Option<[u16; 2]> {
         let (first, second) = (self.condition(owner), self.condition(copy));
 
         let in_reach =
@@ -104,6 +104,12 @@ impl<'a> Holders<'a> {
                     !self.condition(other).cannot_own && !self.are_apart(owner, other)
                 })?,
             ]),
+            _ if self.conditions.feeders[feeder].shunned == Some(owner)
+                && second.readiness < Readiness::Draining
+                && !second.cannot_own =>
+            {
+                Some([copy, owner])
+            }
             // Every ack of such a pair is in one site, so it waits for no turn.
             _ if self.several_sites && self.share_a_site(owner, copy) => Some([
                 owner,
@@ -177,6 +183,7 @@ impl<'a> Holders<'a> {
             return heir.readiness < Readiness::Draining && !heir.cannot_own;
         }
         !feeder.new_owner
+            && feeder.shunned != Some(copy)
             && self.has_room(copy)
             && (worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight)
                 || self.load(owner).owned > feeder.weight && spend(relief, owner, feeder.offered))

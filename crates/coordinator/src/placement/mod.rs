@@ -51,6 +51,8 @@ pub struct FeederCondition {
     /// Frames a second, useful or not.
     pub offered: u64,
     pub two_copies: bool,
+    /// A gateway that its devices could not reach lately, though others could.
+    pub shunned: Option<u16>,
     /// Its owner changed too lately to change again by choice. Likewise for the others.
     pub new_owner: bool,
     pub new_copy: bool,

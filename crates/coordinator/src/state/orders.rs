@@ -48,7 +48,11 @@ pub fn obey(
                 Some(Err(Refusal::NeedsForce(_))) if force => Ok(()),
                 checked => checked.unwrap_or(Ok(())),
             };
-            remove_node(&mut cluster, node, votes.collect()).and(keeps_copies)?;
+            let keeps_sites = match node.role == Role::Gateway && !force && state.has_histories {
+                true => redundancy::check_sites_of_copies(&cluster, node),
+                false => Ok(()),
+            };
+            remove_node(&mut cluster, node, votes.collect()).and(keeps_copies).and(keeps_sites)?;
             if node.role == Role::Gateway {
                 Arc::make_mut(&mut cluster.catalogue).remove(version, at, node.index);
             } else if node.role == Role::Aggregator {

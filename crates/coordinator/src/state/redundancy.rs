@@ -1,5 +1,7 @@
 //! The drains and removals that would cost the cluster a copy, or its ability to lose a site.
 
+use std::collections::BTreeSet;
+
 use nordlicht_core::catalogue::{Holdings, has_archive};
 use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::{ClusterMap, NodeId, NodeState, Role};
@@ -35,13 +37,37 @@ fn vital_site(cluster: &Cluster, role: Role, leaving: Option<NodeId>) -> Option<
     staying().map(|info| info.site.as_str()).find(|site| left(site) < needed)
 }
 
-/// A gateway that runs may go once everything has two other copies, and one that is down if everything has one.
-/// One that can't read its disk counts as down.
-pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
-    let runs = |node: NodeId| {
-        cluster.map.nodes.get(&node).is_some_and(|info| info.state != NodeState::Down)
-            && cluster.catalogue.disks.get(&node.index).is_none_or(|disk| !disk.stamp.unreadable)
+/// A gateway that runs keeps what only one other site has, for as long as a gateway that stays could take its place.
+/// One that has been away for too long is done without, and these copies are then deleted.
+pub fn check_sites_of_copies(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
+    let Some(own) = cluster.map.nodes.get(&gateway).filter(|_| runs(cluster, gateway)) else { return Ok(()) };
+    let site = |it: &u16| cluster.map.nodes.get(&Role::Gateway.node(*it)).map(|info| &info.site);
+    let is_vital = |holders: &[u16]| {
+        let others = BTreeSet::from_iter(holders.iter().filter(|it| **it != gateway.index).filter_map(site));
+        let mut staying = cluster.map.with_role(Role::Gateway).filter(|it| !cluster.draining.contains(&it.0));
+        holders.contains(&gateway.index)
+            && !has_archive(holders)
+            && others.len() == 1
+            && !others.contains(&own.site)
+            && staying.any(|(_, info)| !others.contains(&info.site))
     };
+    match Holdings::new(&cluster.catalogue, &(Window(0)..Window::NEVER)).feeders(is_vital).len() {
+        0 => Ok(()),
+        count => Err(Refusal::Conflict(format!(
+            "without {gateway}, some readings of {count} feeders would be in one site; try again once it has drained"
+        ))),
+    }
+}
+
+/// One that can't read its disk counts as down.
+fn runs(cluster: &Cluster, gateway: NodeId) -> bool {
+    cluster.map.nodes.get(&gateway).is_some_and(|info| info.state != NodeState::Down)
+        && cluster.catalogue.disks.get(&gateway.index).is_none_or(|disk| !disk.stamp.unreadable)
+}
+
+/// A gateway that runs may go once everything has two other copies, and one that is down if everything has one.
+pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
+    let runs = |node| runs(cluster, node);
     let holdings = Holdings::new(&cluster.catalogue, &(Window(0)..Window::NEVER));
     let with_others_under = |least: usize| {
         move |holders: &[u16]| {

@@ -61,6 +61,7 @@ impl Watch {
     pub fn on_report(&mut self, now: Mono, gateway: NodeId, report: GatewayReport, cluster: &Cluster) {
         if cluster.map.nodes.contains_key(&gateway) {
             self.feeders.on_report(now, gateway.index, &report, &cluster.map);
+            self.feeders.on_strays(now, gateway.index, &report.strays, |it| self.symptoms.is_calm(now, it));
             self.stocked.extend((report.log.saved.position > 0).then_some(gateway.index));
             self.symptoms.on_report(now, gateway.index, report, &cluster.map, &self.feeders);
         }

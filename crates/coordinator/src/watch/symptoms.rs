@@ -173,6 +173,13 @@ impl Symptoms {
         self.0.insert(index, gateway);
     }
 
+    /// Whether it has time to spare and commits promptly, so that nothing of its own keeps acks from its devices.
+    pub fn is_calm(&self, now: Mono, index: u16) -> bool {
+        self.0.get(&index).is_some_and(|Gateway { report, reported, .. }| {
+            now.since(*reported) < REPORT_LIFE && report.busy < COOL && report.commit_ms < SLOW_COMMIT_MS
+        })
+    }
+
     pub fn describe(&self, now: Mono, map: &ClusterMap, conditions: &mut Conditions) {
         let well = |index: &u16, readiness| {
             readiness == Readiness::Fit && self.0.get(index).is_some_and(|gateway| !gateway.has_bad_disk())

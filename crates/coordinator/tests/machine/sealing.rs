@@ -447,3 +447,25 @@ fn disks_that_are_replaced_in_turn_soon_after_a_restore_are_no_loss() {
     world.run(5000);
     assert_eq!(catalogue(&world).losses, []);
 }
+
+#[test]
+fn a_draining_gateway_keeps_the_only_copy_in_its_site_while_its_neighbour_is_away() {
+    let mut founding = Founding::clone(&founding(4, 2, 12, 3));
+    (0..4).for_each(|it| founding.nodes.get_mut(&gateway(it)).unwrap().site = format!("site-{}", it % 2));
+    let mut world =
+        World::start_with(Arc::new(founding), Thresholds { period_windows: 300, ..Default::default() });
+    world.run(13 * MINUTE_MS);
+    let held = Vec::from_iter(catalogue(&world).files().filter(|it| it.holders.contains(&1)).map(|it| it.id));
+    assert!(!held.is_empty());
+    world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+    world.kill(gateway(3));
+    let remove = |world: &mut World| {
+        world.run(10_000);
+        world.order_with(Order::RemoveNode { node: gateway(1) }, Default::default()).is_ok()
+    };
+    let is_spread =
+        |world: &World, id: &FileId| catalogue(world).file(*id).unwrap().holders.iter().any(|it| it % 2 == 1);
+    assert!(!(0..30).any(|_| remove(&mut world)) && held.iter().all(|id| is_spread(&world, id)));
+    world.boot(gateway(3));
+    assert!((0..200).any(|_| remove(&mut world)) && held.iter().all(|id| is_spread(&world, id)));
+}

@@ -266,3 +266,26 @@ fn the_only_other_site_is_left_for_a_disk_that_keeps_failing_but_not_for_a_slow_
         assert!(if is_slow { together == 0 } else { together > 550 }, "{together} of 600");
     }
 }
+
+#[test]
+fn one_feeder_that_is_cut_off_from_its_owner_goes_to_its_copy_and_stays_there() {
+    for (joins_per_s, busy, moves) in [(4000, 0.3, 1), (300, 0.3, 0), (4000, 0.7, 0)] {
+        let mut world = World::start(founding(3, 2, 60, 3));
+        world.run(5000);
+        let cut = world.map().placements[0];
+        world.ailment = Box::new(move |index, map, report| {
+            report.busy = busy;
+            report.strays.extend(
+                (index == cut.copy && map.placements[0].owner == cut.owner).then_some((0, joins_per_s)),
+            );
+        });
+        let mut owners = vec![cut.owner];
+        for _ in 0..300 {
+            world.run(1000);
+            owners.push(world.map().placements[0].owner);
+        }
+        assert_eq!(owners[10] == cut.copy, moves == 1);
+        owners.dedup();
+        assert_eq!(owners.len() - 1, moves);
+    }
+}

@@ -31,6 +31,22 @@ fn it_needs_no_aggregator() {
 }
 
 #[test]
+fn nor_does_node_add_so_that_every_aggregator_can_move_at_once() {
+    let (_permit, mut spec) = (permit(), spec());
+    let mut cluster = Cluster::start(&spec);
+    for node in spec.nodes.iter_mut().filter(|node| node.id.role == Role::Aggregator) {
+        cluster.kill(node.id);
+        node.peer.set_port(nordlicht_runtime::free_port().unwrap());
+    }
+    cluster.dir = nordlicht_runtime::provision(&spec, &cluster.path("")).unwrap();
+    for index in 0..2 {
+        let add = format!("node add aggregator:{index}");
+        eventually("the coordinators to take it", || cluster.try_run(&add).status.success().then_some(()));
+    }
+    cluster.start_all();
+}
+
+#[test]
 fn orders_work_in_every_step_of_a_rotation_of_tokens_and_certificates() {
     let (_permit, mut spec) = (permit(), spec());
     // Only an aggregator that listens beyond loopback uses TLS.

@@ -111,6 +111,12 @@ fn a_start_without_a_running_coordinator_takes_a_term_beyond_any_earlier_one() {
 }
 
 #[test]
+fn the_vote_that_begins_a_history_names_no_coordinator() {
+    let vote = bar(&[original(), original()], Seen::default()).unwrap().vote.unwrap();
+    assert!(u16::try_from(vote.leader_id.node_id).is_err());
+}
+
+#[test]
 fn a_wall_clock_that_is_far_ahead_leaves_no_term_that_a_restore_would_repeat() {
     const DAY_MS: u64 = 86_400_000;
     let term = |logs: &[LogStatus]| bar(logs, Seen::default()).unwrap().vote.unwrap().leader_id.term;
