@@ -571,16 +571,13 @@ impl<B: Background> Coordinator<B> {
         }
         if let Some((id, true)) = self.state.next_enrolment()
             && voters.majority(|voter| Some(self.peers.recent(now, voter)?.drafted == Some(id))) == Some(true)
-            && let Some(mut unheard) = self.notices.give(now, id, (&self.state, cluster), out)
+            && let Some(unheard) = self.notices.give(now, id, (&self.state, cluster), out)
             && self.enrolment_pace.take(now, id)
         {
-            if unheard.is_empty() {
-                unheard = self.timekeeper.may_have_later_readings(now, &cluster.map);
-            }
-            self.proposals.push(Command::Enrol {
-                id,
-                at: self.timekeeper.past_readings(now).unwrap_or(time),
-                unheard,
+            let at = self.timekeeper.past_readings(now).unwrap_or(time);
+            self.proposals.push(match self.timekeeper.may_have_later_readings(now, &cluster.map) {
+                silent if silent.is_empty() => Command::Enrol { id, at, unheard },
+                silent => Command::CannotDate { id, silent },
             });
         }
         let changes = agreed_changes(now, self.me.index, &self.peers, voters);

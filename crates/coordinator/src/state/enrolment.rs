@@ -95,21 +95,32 @@ impl State {
         }
     }
 
-    /// The `unheard` gateways have no notice of it, and may go on acking in pairs, or have acked beyond `at`.
+    /// The `unheard` gateways have no notice of it, and may go on acking in pairs.
     pub(super) fn finish_enrolment(&mut self, index: u64, id: u64, at: ClusterTime, unheard: &[u16]) {
         let Some(queued) = self.enrolments.front().filter(|it| it.signed.id == id) else { return };
         if unheard.is_empty() || queued.signed.precondition.force {
             self.carry_out(index, at, queued.signed.clone());
+            self.enrolments.pop_front();
         } else {
-            let names =
-                Vec::from_iter(unheard.iter().map(|it| Role::Gateway.node(*it).to_string())).join(", ");
-            let refusal = Refusal::Unheard(format!(
-                "{names} don't answer, and may have or take readings that this would count wrongly; try again, \
-                 or add --force if they are off for good"
-            ));
-            self.put_off = Some(PutOff { id, version: index, refusal });
+            let why = "may go on saving these devices' readings on their old seats; try again, or add --force if they \
+                       are off for good";
+            self.put_off_for(index, id, unheard, why);
         }
-        self.enrolments.pop_front();
+    }
+
+    pub(super) fn put_off_undated(&mut self, index: u64, id: u64, silent: &[u16]) {
+        let why = "no device has been heard since a blackout, so nothing says where their readings end; start or \
+                   remove them, and try again";
+        self.put_off_for(index, id, silent, why);
+    }
+
+    fn put_off_for(&mut self, version: u64, id: u64, gateways: &[u16], why: &str) {
+        if self.enrolments.pop_front_if(|it| it.signed.id == id).is_some() {
+            let names =
+                Vec::from_iter(gateways.iter().map(|it| Role::Gateway.node(*it).to_string())).join(", ");
+            let refusal = Refusal::Unheard(format!("{names} don't answer, and {why}"));
+            self.put_off = Some(PutOff { id, version, refusal });
+        }
     }
 
     fn draft(&self, cluster: &Cluster) -> Result<&Draft, Refusal> {

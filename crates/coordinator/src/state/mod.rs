@@ -105,7 +105,7 @@ pub enum Command {
     Enrol {
         id: u64,
         at: ClusterTime,
-        /// Gateways that have no notice of it, and may go on acking in pairs, or have acked beyond `at`.
+        /// Gateways that have no notice of it, and may go on acking in pairs.
         #[serde(default)]
         unheard: Vec<u16>,
     },
@@ -113,6 +113,11 @@ pub enum Command {
     Refuse {
         id: u64,
         refusal: Refusal,
+    },
+    /// Puts off that enrolment, even a forced one. The time is tentative, and these gateways may have later readings.
+    CannotDate {
+        id: u64,
+        silent: Vec<u16>,
     },
 }
 
@@ -264,6 +269,7 @@ impl State {
                     self.finish_enrolment(index, id, at, &[]);
                 }
             }
+            Command::CannotDate { id, ref silent } => self.put_off_undated(index, id, silent),
             Command::Enrol { id, at, ref unheard } => self.finish_enrolment(index, id, at, unheard),
         }
         if !self.has_histories {

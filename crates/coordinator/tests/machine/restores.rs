@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::{Founding, Restore, State};
 use nordlicht_core::catalogue::{Catalogue, Loss, Miscount};
-use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
 use nordlicht_core::{ClusterTime, NodeId, Role};
 use nordlicht_wire::Window;
 
@@ -213,7 +213,7 @@ fn an_enrolment_at_a_tentative_time_waits_for_the_gateways_and_doubts_what_it_ma
     (0..3).for_each(|index| world.boot(Role::Coordinator.node(index)));
     world.run(3000);
     let order = stage(&mut world, 1, &[Row::Enrol { device: 900_000, feeder: 7, region: None }]);
-    let give = |world: &mut World| world.order_with(order.clone(), Precondition::default());
+    let give = |world: &mut World| world.order(order.clone());
     assert!(matches!(give(&mut world), Err(Refusal::Unheard(_))));
 
     world.boot(gateway(0));
