@@ -73,6 +73,8 @@ async fn readings(
     let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
     let seated = Vec::from_iter(seats.iter().map(|(_, term)| term.from));
     let feeders = Vec::from_iter(seats.iter().map(|(seat, _)| seat.feeder));
+    // An undone enrolment may have reinstated it on any feeder.
+    let is_revoked = seats.iter().all(|(_, term)| !term.is_open());
     let enrolled_from = seated.iter().copied().min().unwrap_or(Window::NEVER);
     let (mut sources, mut stale) = (Vec::new(), false);
     for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
@@ -116,8 +118,9 @@ async fn readings(
     stale |= still.catalogue().is_some_and(|it| has_deleted(it, asked.start.max(enrolled_from)..page.end));
     stale |= still
         .may_have_undone(&(asked.start..page.end), |undone| seated.iter().any(|from| *from >= undone.end));
-    stale |=
-        still.has_undone(&(asked.start..page.end), |it| feeders.iter().any(|own| it.reseated.contains(own)));
+    stale |= still.has_undone(&(asked.start..page.end), |it| {
+        is_revoked || feeders.iter().any(|own| it.reseated.contains(own))
+    });
     stale |= view.roster_until.min(newest.roster_until) < page.end;
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use nordlicht_core::catalogue::{Catalogue, Change, File, FormerLog, LogMark, Loss, Miscount, Recollection};
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
-use nordlicht_core::roster::Roll;
-use nordlicht_core::{ClusterTime, Role};
+use nordlicht_core::roster::{Roll, Term};
+use nordlicht_core::{ClusterTime, Role, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ const UNSEALED_WINDOWS: u64 = 3 * HORIZON_WINDOWS;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Contents {
     founded: ClusterTime,
-    /// By feeder: its region, and the windows of its last change and of the last move of a device away from it.
+    /// By feeder: its region, and the windows of its last change and of the last at which a device may have left for another seat.
     feeders: Arc<Vec<(RegionId, Window, Window)>>,
     /// With their sites, and whether they have saved readings.
     gateways: BTreeMap<u16, (String, bool)>,
@@ -61,10 +61,9 @@ impl Memos {
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.base);
         let feeders = match last.filter(|(_, version, _)| *version == roster.version) {
             Some((.., last)) => last.feeders.clone(),
-            None => Arc::new(roster.feeders().iter().map(last_changes).collect()),
+            None => Arc::new(last_changes(roster)),
         };
-        let staying =
-            map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.recalled.left.contains(&it.index));
+        let staying = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.had_left(it.index));
         let gateways = staying.map(|(it, info)| (it.index, (info.site.clone(), stocked.contains(&it.index))));
         let unknown = catalogue.unknown_logs().map(|(gateway, site)| (gateway, (site.to_owned(), true)));
         let contents = Contents {
@@ -104,14 +103,24 @@ impl Memos {
                 changes.entry(id.version).or_insert_with(compare);
             }
         }
-        changes.into_values().map(Change::Recalled).collect()
+        let first = (!catalogue.recalled.is_kept).then_some(Change::KeepsMemos);
+        first.into_iter().chain(changes.into_values().map(Change::Recalled)).collect()
     }
 }
 
-fn last_changes(roll: &Roll) -> (RegionId, Window, Window) {
-    let moves = roll.table().into_iter().flat_map(|table| table.terms()).filter(|(_, term)| term.moved);
-    let last_move = moves.map(|(_, term)| term.until.max(term.from)).max();
-    (roll.region, roll.last_change(), last_move.unwrap_or_default())
+fn last_changes(roster: &Roster) -> Vec<(RegionId, Window, Window)> {
+    fn terms(roll: &Roll) -> impl Iterator<Item = Term> {
+        roll.table().into_iter().flat_map(|table| table.terms()).map(|(_, term)| term)
+    }
+    let last_joining =
+        roster.feeders().iter().flat_map(terms).map(|term| term.from).max().unwrap_or_default();
+    let of_feeder = |roll: &Roll| {
+        // A revoked device may have been reinstated, on a new seat.
+        let left = terms(roll).filter(|term| term.moved || term.until <= last_joining);
+        let last_left = left.map(|term| term.until.max(term.from)).max();
+        (roll.region, roll.last_change(), last_left.unwrap_or_default())
+    };
+    roster.feeders().iter().map(of_feeder).collect()
 }
 
 impl Contents {

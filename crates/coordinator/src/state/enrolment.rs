@@ -172,7 +172,8 @@ pub fn enrol(
         }
         placement::place_new_feeders(map, &cluster.roster);
         // The restore's time is tentative, so windows after `from` may have been published before it.
-        if cluster.catalogue.undone().last().is_some_and(|undone| undone.end == Window::NEVER) {
+        let is_undated = cluster.catalogue.undone().last().is_some_and(|undone| undone.end == Window::NEVER);
+        if is_undated && cluster.catalogue.recalled.is_kept {
             let changed = (0..=FeederId::MAX).zip(&draft.feeders).filter(|(_, (_, change))| change.is_some());
             let (feeders, regions): (BTreeSet<_>, _) = changed.map(|(it, (region, _))| (it, *region)).unzip();
             let miscount =

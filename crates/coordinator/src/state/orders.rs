@@ -48,7 +48,8 @@ pub fn obey(
                 Some(Err(Refusal::NeedsForce(_))) if force => Ok(()),
                 checked => checked.unwrap_or(Ok(())),
             };
-            let keeps_sites = match node.role == Role::Gateway && !force && state.has_histories {
+            let keeps_sites = match node.role == Role::Gateway && !force && cluster.catalogue.recalled.is_kept
+            {
                 true => redundancy::check_sites_of_copies(&cluster, node),
                 false => Ok(()),
             };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::{Founding, Restore, State};
-use nordlicht_core::catalogue::{Catalogue, Loss, Miscount};
+use nordlicht_core::catalogue::{Catalogue, Change, Edit, Loss, Miscount};
 use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
 use nordlicht_core::{ClusterTime, NodeId, Role};
 use nordlicht_wire::Window;
@@ -262,4 +262,50 @@ fn a_rebuilt_cluster_has_every_region_of_its_roster_though_its_settings_are_olde
     let settings = founding(3, 2, 12, 2).settings.clone();
     let world = World::start(Arc::new(Founding { settings, ..Founding::clone(&founding(3, 2, 12, 3)) }));
     assert_eq!((world.map().settings.regions.len(), &world.map().owners(2).serving[..]), (3, &[0][..]));
+}
+
+#[test]
+fn an_undone_revocation_reseats_a_device_only_if_a_seat_was_given_after_it() {
+    for is_reinstated in [true, false] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        enrol(&mut world, &[Row::Revoke { device: 0 }]).unwrap();
+        if is_reinstated {
+            enrol(&mut world, &[Row::Reinstate { device: 0, feeder: 5, region: None }]).unwrap();
+        }
+        world.run(20_000);
+        backup.restore(&mut world, &[]);
+        assert_eq!(catalogue(&world).recalled.miscounts[0].reseated.contains(&0), is_reinstated);
+    }
+}
+
+#[test]
+fn a_gateway_that_had_been_removed_by_force_still_counts_as_the_partner_of_one_that_is_lost_later() {
+    let mut world = world(4, Limits::default());
+    let backup = Backup::of(&mut world);
+    [0, 1].into_iter().for_each(|index| world.kill(gateway(index)));
+    remove(&mut world, 0);
+    backup.restore(&mut world, &[]);
+    remove(&mut world, 0);
+    world.disks.remove(&1);
+    world.boot(gateway(1));
+    world.run(5000);
+    assert!((0..12).all(|feeder| catalogue(&world).has_lost(feeder, &backup.after())));
+}
+
+#[test]
+fn entries_from_before_the_memos_are_replayed_without_the_doubts_that_their_leader_never_ended() {
+    for is_kept in [false, true] {
+        let world = world(4, Limits::default());
+        let (mut catalogue, at) = (catalogue(&world).clone(), ClusterTime(WALL_US + world.now));
+        Arc::make_mut(&mut catalogue.recalled).is_kept = is_kept;
+        catalogue.undo(at, at.window().plus(100), (0..4).map(|it| (it, format!("site-{it}"))).collect());
+        for (gateway, log_is_whole) in [(0, false), (1, true)] {
+            let (stamp, log_saved, log_from, files, log) = Default::default();
+            let changes =
+                vec![Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, files, log }];
+            catalogue.apply(catalogue.version + 1, &Edit { basis: catalogue.version, at, changes });
+        }
+        assert_eq!(catalogue.unvouched.is_empty(), !is_kept);
+    }
 }

@@ -149,6 +149,8 @@ pub enum Change {
     Recalled(Recollection),
     /// It goes with [`Self::Audited`].
     Lists(ListNews),
+    /// The first change of the first leader that gives gateways memos.
+    KeepsMemos,
 }
 
 impl Edit {
@@ -342,6 +344,7 @@ impl Catalogue {
             }
             Change::Holes { .. } => {}
             Change::AuditResumed => (self.unasked, self.unaudited) = (None, all_time()),
+            Change::KeepsMemos => Arc::make_mut(&mut self.recalled).is_kept = true,
             Change::Recalled(ref told) => self.recall(at, told),
             Change::Lists(ref news) => self.follow_lists(news),
         }
@@ -502,9 +505,7 @@ impl Catalogue {
         let former = former.filter(|it| it.end.position > 0);
         let mut lost = self.lose_witness(gateway, former, holes.is_some());
         let has_handed_on = self.has_handed_on(gateway);
-        if !has_handed_on {
-            lost.extend(self.lose_untracked(gateway, former));
-        }
+        lost.extend(self.lose_untracked(gateway, former));
         let mut handed_on = Window::NEVER;
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
             part(tenures, at, |holders| holders.contains(&gateway));

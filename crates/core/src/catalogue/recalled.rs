@@ -16,6 +16,8 @@ use crate::ranges::overlap;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recalled {
+    /// Set by [`super::Change::KeepsMemos`]. Until then, entries are replayed without the rules that came with the memos.
+    pub is_kept: bool,
     /// The versions of the memos that have been taken since the last restore.
     pub memos: BTreeSet<u64>,
     pub miscounts: Vec<Miscount>,
@@ -23,7 +25,7 @@ pub struct Recalled {
     pub lives: BTreeSet<ClusterTime>,
     /// Files had gone to an archive.
     pub has_archive: bool,
-    /// The backup's gateways that had left the cluster, by the newest memo, until they show a disk or are removed.
+    /// The backup's gateways that had left the cluster, by the newest memo.
     pub left: BTreeSet<u16>,
     /// The losses that only that memo has told of, by their times.
     losses: Vec<ClusterTime>,
@@ -83,7 +85,7 @@ impl Recalled {
 
     /// After a further restore every memo counts again, and none takes back what the backup knows.
     pub(super) fn start_over(&mut self) {
-        (self.memos, self.losses) = Default::default();
+        (self.memos, self.left, self.losses) = Default::default();
     }
 }
 
@@ -101,7 +103,8 @@ impl Catalogue {
         if recalled.memos.last() != Some(&told.memo) {
             return;
         }
-        recalled.left.clone_from(&told.left);
+        recalled.left.retain(|gateway| !self.untracked.is_unchecked(*gateway));
+        recalled.left.extend(&told.left);
         let outdated = std::mem::take(&mut recalled.losses);
         self.losses.retain(|loss| !outdated.contains(&loss.at));
         for loss in &told.losses {

@@ -28,6 +28,12 @@ pub struct Untracked {
     lost: BTreeMap<u16, (Range<Window>, Option<FormerLog>)>,
 }
 
+impl Untracked {
+    pub(super) fn is_unchecked(&self, gateway: u16) -> bool {
+        self.unchecked.contains(&gateway)
+    }
+}
+
 /// The oldest window that may get a reading after a backup that `ends` then.
 fn open_from(ends: Window) -> Window {
     ends.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
@@ -86,9 +92,6 @@ impl Catalogue {
     /// It has shown its disk since the restore, or has left. What it had then is compared or sealed within seconds.
     pub(super) fn note_checked(&mut self, gateway: u16) {
         self.untracked.unchecked.remove(&gateway);
-        if self.recalled.left.contains(&gateway) {
-            Arc::make_mut(&mut self.recalled).left.remove(&gateway);
-        }
     }
 
     /// Exactly these unknown gateways, in these sites, have saved readings in the `undone` time.
@@ -121,10 +124,15 @@ impl Catalogue {
         found
     }
 
-    /// Whether it had left in the undone time, and the logs that may have taken its readings are not known to be lost.
-    /// If it had left with a last copy, the memo that tells of its leaving has that loss.
+    /// Whether it had left the cluster in the undone time, and has not shown a disk since.
+    pub fn had_left(&self, gateway: u16) -> bool {
+        self.recalled.left.contains(&gateway) && self.is_unchecked(gateway)
+    }
+
+    /// The same, and no log that may have taken its readings is known to be lost. If it had left with a last copy, the
+    /// memo that tells of its leaving has that loss.
     pub(super) fn has_handed_on(&self, gateway: u16) -> bool {
-        self.recalled.left.contains(&gateway) && self.untracked.lost.is_empty()
+        self.had_left(gateway) && self.untracked.lost.keys().all(|other| self.recalled.left.contains(other))
     }
 
     /// Any untracked log may have readings from this window on.
@@ -159,7 +167,9 @@ impl Catalogue {
         let Untracked { logs, sites, lost, unchecked, .. } = &mut self.untracked;
         let own = logs.get(&gateway).filter(|_| unchecked.contains(&gateway));
         let Some(own) = own else { return Vec::new() };
-        let partners = lost.iter().filter(|(it, _)| may_be_a_pair(sites, **it, gateway));
+        // One that had left may have had a single other copy. But of two that had, the later has named any loss.
+        let have_left = |other: &u16| [*other, gateway].iter().all(|it| self.recalled.left.contains(it));
+        let partners = lost.iter().filter(|(it, _)| may_be_a_pair(sites, **it, gateway) && !have_left(it));
         let tenures = Vec::from_iter(partners.map(|(_, (windows, other))| Tenure {
             windows: own.start.max(windows.start)..own.end.min(windows.end),
             holders: Vec::new(),
@@ -176,7 +186,7 @@ impl Catalogue {
         let Untracked { logs, sites, lost, unchecked, .. } = &self.untracked;
         let back = logs.iter().filter(|(it, _)| !unchecked.contains(it) && !lost.contains_key(it));
         let mut doubts = Vec::new();
-        for (&witness, own) in back {
+        for (&witness, own) in back.filter(|_| self.recalled.is_kept) {
             for (&gateway, (gone, _)) in lost.iter().filter(|(it, _)| may_be_a_pair(sites, **it, witness)) {
                 let windows = own.start.max(gone.start)..own.end.min(gone.end);
                 let feeders = Vec::from_iter((0..=FeederId::MAX).take(self.tenures.len()));
@@ -207,7 +217,7 @@ impl Catalogue {
 
     /// Whether the gateway has yet to show its disk after a restore.
     pub fn is_unchecked(&self, gateway: u16) -> bool {
-        self.untracked.unchecked.contains(&gateway)
+        self.untracked.is_unchecked(gateway)
     }
 
     /// The times whose enrolments and changes of nodes a restore has undone, oldest first.
