@@ -30,4 +30,12 @@ region's was not, and history keeps one grade for both.
 
 **Test.** `a_window_that_was_final_stays_so_whichever_gateway_falls_silent`, which failed before.
 
-**Left.** A chunk is saved once all its 10 s are final. An aggregator that restarts before then shows them as open until they are counted again.
+## A restart took `final` back
+
+**How it showed.** By the same review: a window showed as final up to 10 s before its chunk was saved so. An aggregator that restarted meanwhile showed it as open.
+
+**Fix.** Only the disk makes a window `final` (`reader.rs`). Memory decides at an age of 620 s instead of 630, so that a whole chunk is saved by the time its first window is 630 s old.
+
+**Test.** `no_restart_takes_final_back_even_with_every_other_node_away`, which failed before.
+
+**Cost.** A window can be `final` up to 10 s sooner than before. An aggregator whose disk fails shows no new window as `final`.

@@ -20,8 +20,7 @@ An owner whose disk fails, hangs or has dropped a chunk answers 503 in place of 
 
 **Cost.** One small file. An outage from before 0.4 whose readings are deleted stays `unknown`, as does all time before the readings' retention once both owners have lost their disks.
 
-**Files that turn up later.** A review of the fix found that a time which had been taken for `off` was never counted, even once the catalogue listed files of it. A sealed period that gains
-a file now starts a count, and a file whose whole time is `off` is counted at each start. Windows go before absences, so they then show. The test is
-`a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_files`, which failed before. Counting every `off` chunk that has a file at each start was tried, and dropped for its cost.
-
-**Left.** The absence itself stays. Such a time reads as `off` until it has been counted, and again once retention has deleted its windows.
+**Files that turn up later.** A review of the fix found that a time which had been taken for `off` stayed so once the catalogue listed files of it, as it can after a restore.
+The absences now name the sealed files for which they hold. Any other file withdraws `off` for its time, which is `unknown` until it has been counted. Owners merge their absences by the same rule,
+so one that returns with its old word doesn't bring it back. The tests are `a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_files` and
+`a_file_that_turns_up_withdraws_off_at_once_for_good_and_for_both_owners`, which failed before. Counting every `off` chunk that has a file at each start was tried, and dropped for its cost.

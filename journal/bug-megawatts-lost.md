@@ -12,6 +12,6 @@
 
 **Tests.** The aggregator's `power::an_owner_that_was_cut_off_from_a_gateway_gets_the_megawatts_from_the_other`, which came with the report as a failing test, and `power::they_come_from_the_gateways_if_both_owners_were_gone_or_cut_off`, which needs the new messages and was not run on the old code.
 
-**Cost.** By arithmetic, 100 to 300 kB of a gateway's memory for each feeder. A region with a silent feeder has each window of power sent once more. A reserve that is made up later uses the feeder limits of that later time.
+**Cost.** By arithmetic, 100 to 300 kB of a gateway's memory for each feeder. A region with a silent feeder has each window of power sent once more.
 
 **Left.** Megawatts are not saved with the readings. They stay null or partial, and marked, if no owner heard a gateway before it restarted, if both owners were gone for over 10 minutes, or if both lose their disks. Headers written by 0.3 keep their old summary until the file is rewritten, so zeros from before the upgrade show as null and are not fetched.

@@ -13,6 +13,19 @@ while its gateways were out of reach, and not until it had been counted again.
 
 **Left:** rows that 0.3 saved young keep their grade until they are counted, which the first start does.
 
-**Still open:** the tester's case fails for the cut of a whole site. For about 2 s after its end, some feeders' 1 s windows lack part of the backlog and are not `stale`. The cut of the aggregator alone is right now.
+## The cut of a whole site
 
-**Failed:** counting only while a leader is in sight and the catalogue is the newest, on the guess that the site's own gateways were asked by an old catalogue. The case failed alike, so that change was dropped. The cause is not known.
+**Cause:** the site's aggregator counted those chunks again from the site's own gateways, by the catalogue from before the cut. That knew nothing of the gateways to which the feeders had moved, so the rows were saved as whole.
+
+**Fix:** unsealed time is counted only by a catalogue that is known to have been the newest after that time passed the horizon. That takes the dated word of most coordinators (`aggregator/src/currency.rs`).
+
+**Tests:** `a_gateway_that_was_cut_off_together_with_the_aggregator_vouches_for_nothing`, which failed before, and the tester's case.
+
+**Cost:** without a majority of coordinators, unsealed windows that left memory `stale` stay so until it is back.
+
+**Failed:** counting only while a leader is in sight and the catalogue is the newest that was heard of. Probably one coordinator's word was enough for that, and the site's own names a leader as soon as the cut ends.
+
+## A shorter cut
+
+By reading, a backlog that was missed in a cut of over 30 s could have left the gateways' ledgers while the aggregator still held its window, which then passed for whole for up to 20 s.
+A refill now vouches only for what the ledgers have (`feed.rs`). The test is `a_backlog_that_was_missed_and_has_left_the_ledgers_is_stale_until_it_is_counted_again`, which failed before.

@@ -8,4 +8,10 @@
 
 **Test:** `a_stream_lifts_a_mark_whose_cause_has_ended`, which failed before.
 
-**Left:** the tester's case still fails, with 9 to 18 windows. By reading, those are marked in their last moments within the stream's 10 s, and leave it before the mark ends. A query by time range has them whole.
+**Second cause:** a window that was marked in its last moments within the stream's 10 s left them before the mark ended.
+
+**Fix:** a stream remembers which windows it has last carried as `stale` (`marks.rs`), and carries each again once its owner has it whole, for up to 10 minutes.
+
+**Test:** `a_stream_lifts_the_marks_of_windows_that_have_left_its_last_ten_seconds`, and the tester's case, which failed before.
+
+**Cost:** an event can have up to 200 older aggregates for each region.

@@ -72,4 +72,6 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 
 The console's tests with 2,400 feeders no longer gate CI: [storm-feeds-itself](bug-storm-feeds-itself.md). The same tests with 240 feeders, their size on two cores, do. The run at full size ends after 900 s, and any failure in it counts as expected. That is **not as strict**, and is to be undone with that bug's fix.
 
-The tests of red alarms measure a line again if the banner was redrawn under them. Their assertion is the same. Nobody else has read that change.
+The tests of red alarms measure a line again if the banner was redrawn under them. Their assertion is the same. A second reader found them as strict: only a missing box is tried again, a line that has gone times out, and ten misses fail the test.
+
+`an_older_revision_just_beyond_the_horizon…` demanded `stale` for a window that the gateways now publish again. It accepts the whole revision for that window, and makes the old demand of an older one. The aggregator's tests of tokens now let it hear a coordinator first, since [other aggregators alone](bug-revoked-token-returns-with-old-map.md) no longer do after a start.

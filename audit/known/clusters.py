@@ -1,8 +1,6 @@
 """The cases that an operator's steps show, on a real cluster with Python devices."""
 
-import json
 import os
-import threading
 import time
 from pathlib import Path
 
@@ -10,33 +8,6 @@ from testbed import wait_for
 
 from .case import NoVerdict, named
 from .harness import started
-
-
-def stream_keeps_stale(binary: Path, folder: Path) -> str | None:
-    """An aggregator's links have 900 ms of delay for 1.5 s, six times."""
-    cluster, fleet = started(binary, folder, [1] * 6, drill=True)
-    is_stale: dict[tuple[int, int], bool] = {}
-
-    def listen() -> None:
-        for line in cluster.open("/v1/feeders/live"):
-            for window in json.loads(line[5:])["windows"] if line.startswith(b"data:") else []:
-                is_stale[window["id"], window["window_start"]] = window["stale"]
-
-    (listener := threading.Thread(target=listen, daemon=True)).start()
-    start = max(fleet.collect(10)[0])
-    others = [{"role": role} for role in ("coordinator", "gateway", "relay", "controller", "aggregator")]
-    for _ in range(6):
-        cluster.set_faults("aggregator:0", cuts=[{"with": others, "direction": "both", "delay_ms": 900}])
-        time.sleep(1.5)
-        cluster.set_faults("aggregator:0")
-        time.sleep(5)
-    end = max(fleet.saved[0])
-    time.sleep(12)
-    if not listener.is_alive():
-        raise NoVerdict("the stream ended")
-    windows = wait_for("the windows", lambda: cluster.pages("/v1/feeders/windows?", "windows", start, end))
-    left = [it for it in windows if not it["stale"] and is_stale.get((it["id"], it["window_start"]))]
-    return f"the stream's last word on {len(left)} whole windows is stale" if left else None
 
 
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
@@ -98,7 +69,6 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
 
 
 CASES = [
-    named(stream_keeps_stale),
     named(torn_tail_unnoticed),
     named(rollback_unnoticed),
     named(megawatts_lost),

@@ -66,7 +66,7 @@ function draw() {
   }
   const [{ status }, { chosen, mayOrder }, now] = [picture, state, performance.now()];
   const late = SOURCES.find((source) => now - (state.heard[source] ?? 0) > FRESH_MS);
-  if (!late && !status?.regions.some((region) => region.stale)) state.trusted = now;
+  if (!late && !status?.regions.some((region) => region.stale) && !status?.settings_stale) state.trusted = now;
   else if (now - state.trusted > TRIAL_MS) moveOn();
   main.classList.toggle("frozen", Boolean(late));
   const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];
@@ -144,11 +144,12 @@ async function fetchLoadsAndSettings() {
     (/** @type {Error} */ error) => error,
   );
   const [askedAt, origin] = [performance.now(), aggregator()];
-  /** @type {Settings} */
-  const settings = await get("settings");
-  const { status } = picture;
+  // An aggregator that may have missed an order refuses its settings, and the banner says so.
+  /** @type {Settings | null} */
+  const fetched = picture.status?.settings_stale ? null : await get("settings");
+  const [{ status }, settings] = [picture, fetched ?? picture.settings];
   const isLive = askedAt - (state.heard.status ?? 0) < FRESH_MS && origin === state.statusFrom;
-  if (isLive && status?.nodes.some((node) => node.leader)) orders.compare(settings, askedAt);
+  if (fetched && isLive && status?.nodes.some((node) => node.leader)) orders.compare(fetched, askedAt);
   const limits = (/** @type {Settings | null} */ it) =>
     JSON.stringify([it?.limit_w_per_device, it?.feeder_limits_w]);
   if (limits(settings) !== limits(picture.settings)) await fetchPlacement();

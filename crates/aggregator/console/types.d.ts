@@ -70,6 +70,7 @@ interface Status {
   one_copy: number[];
   no_copy: number[];
   emergency_stop: boolean;
+  settings_stale: boolean;
   losses: { at: number; feeders: number[]; contested: boolean }[];
   loop_time: {
     total_ms: number;

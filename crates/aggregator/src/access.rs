@@ -1,10 +1,11 @@
 //! How long an aggregator may go on honouring tokens, given that it may have missed a revocation.
 //!
-//! Every node's report says how many revocations it knows of. An aggregator needs a recent report with none that it
+//! Every node's report says which revocations it knows of. An aggregator needs a recent report with none that it
 //! lacks from a majority of coordinators, a majority of all nodes, or all other aggregators. A revocation is called
 //! done once both majorities and the ordering aggregator know it, so each of the three then has a member that objects.
+//! An aggregator forgets what it has ordered when it restarts, so its word counts only once a majority has agreed with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::member::Report;
@@ -16,11 +17,18 @@ use crate::View;
 pub const TRUST: Duration = Duration::from_secs(5);
 /// A report from further ahead shows that this node has missed a leap of cluster time, and can't date it.
 const AHEAD_MS: u64 = 1000;
+const ANCHORED: &str = "aggregator_knows_revocations";
 
 #[derive(Default)]
 pub struct Access {
     /// When each node last knew of no revocation that this one lacked.
     agreed: BTreeMap<NodeId, Mono>,
+    /// A majority has agreed since this node's start.
+    is_anchored: bool,
+    /// The other aggregators that say the same of themselves.
+    anchored: BTreeSet<NodeId>,
+    /// The version of its settings, and the digest of their revocations.
+    ours: Option<(u64, u64)>,
 }
 
 /// Who is known to have heard of a revocation.
@@ -37,44 +45,65 @@ impl Access {
     /// A report counts from when it was made, however long it has queued.
     pub fn on_report(
         &mut self,
-        now: Mono,
-        time: ClusterTime,
-        from: NodeId,
+        (now, time): (Mono, ClusterTime),
+        (me, from): (NodeId, NodeId),
         report: &Report,
         map: &ClusterMap,
     ) {
         let Some(made_ms) = report.roster().map(|(_, window)| window.start_ms()) else { return };
-        if made_ms <= time.ms() + AHEAD_MS && report.revoked_tokens() <= map.settings.revocations() {
-            let made = Mono(now.0.saturating_sub(time.ms().saturating_sub(made_ms) * 1000));
-            self.agreed.insert(from, made);
+        self.ours.take_if(|(version, _)| *version != map.settings.version);
+        let ours = *self.ours.get_or_insert_with(|| (map.settings.version, map.settings.revoked_digest()));
+        if made_ms > time.ms() + AHEAD_MS || !has_all_of(ours, report.settings()) {
+            return;
+        }
+        self.agreed.insert(from, Mono(now.0.saturating_sub(time.ms().saturating_sub(made_ms) * 1000)));
+        self.is_anchored = self.is_anchored || self.by_majority(me, map).is_some();
+        match report.gauges.get(ANCHORED) {
+            Some(1.0) => _ = self.anchored.insert(from),
+            Some(_) => _ = self.anchored.remove(&from),
+            None => {}
         }
     }
 
-    pub fn tokens_until(&self, me: NodeId, map: &ClusterMap) -> Mono {
-        let agreed = |node: &NodeId| {
-            if *node == me { Some(Mono(u64::MAX)) } else { self.agreed.get(node).copied() }
-        };
-        let times = |role: Option<Role>| {
-            let nodes = map.nodes.keys().filter(|node| role.is_none_or(|role| role == node.role));
-            let mut times: Vec<_> = nodes.map(agreed).collect();
-            times.sort_unstable();
-            times
-        };
-        let majority = |times: Vec<_>| times.get(times.len().saturating_sub(1) / 2).copied().flatten();
-        let all_aggregators = times(Some(Role::Aggregator)).first().copied().flatten();
-        let last = majority(times(Some(Role::Coordinator))).max(majority(times(None))).max(all_aggregators);
-        last.map_or(Mono(0), |last| last + TRUST)
+    pub fn add_to(&self, report: &mut Report) {
+        report.gauges.insert(ANCHORED.to_owned(), u8::from(self.is_anchored).into());
     }
+
+    pub fn tokens_until(&self, me: NodeId, map: &ClusterMap) -> Mono {
+        let is_anchored = |node| if node == me { self.is_anchored } else { self.anchored.contains(&node) };
+        let each = map
+            .with_role(Role::Aggregator)
+            .map(|(node, _)| self.agreed(me, node).filter(|_| is_anchored(node)));
+        self.by_majority(me, map).max(each.min().flatten()).map_or(Mono(0), |last| last + TRUST)
+    }
+
+    fn agreed(&self, me: NodeId, node: NodeId) -> Option<Mono> {
+        if node == me { Some(Mono(u64::MAX)) } else { self.agreed.get(&node).copied() }
+    }
+
+    /// When most coordinators, or most nodes, had last agreed.
+    fn by_majority(&self, me: NodeId, map: &ClusterMap) -> Option<Mono> {
+        let most = |role: Option<Role>| {
+            let nodes = map.nodes.keys().filter(|node| role.is_none_or(|role| role == node.role));
+            let mut times = Vec::from_iter(nodes.map(|node| self.agreed(me, *node)));
+            times.sort_unstable();
+            times.get(times.len().saturating_sub(1) / 2).copied().flatten()
+        };
+        most(Some(Role::Coordinator)).max(most(None))
+    }
+}
+
+/// Whether some settings have the revocations of others. Versions rise through a restore, which may undo revocations.
+fn has_all_of((version, digest): (u64, u64), (other_version, other_digest): (u64, u64)) -> bool {
+    version >= other_version || digest == other_digest
 }
 
 impl View {
     pub fn spread_of(&self, revoked_token: u64) -> Spread {
         let revoked = &self.map.settings.revoked_tokens;
+        let ours = (self.map.settings.version, self.map.settings.revoked_digest());
         let knows = |node: &&NodeId| {
-            **node == self.me
-                || self
-                    .report(**node)
-                    .is_some_and(|report| report.revoked_tokens() >= self.map.settings.revocations())
+            **node == self.me || self.report(**node).is_some_and(|report| has_all_of(report.settings(), ours))
         };
         let nodes = |role: Option<Role>| {
             self.map.nodes.keys().filter(move |node| role.is_none_or(|it| it == node.role))

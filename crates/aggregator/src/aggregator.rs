@@ -107,7 +107,7 @@ impl Aggregator {
             (_, Message::Member(MemberMessage::Report(report))) => self.on_report(now, from, report),
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Admin(AdminMessage::Overview(overview))) => {
-                self.cluster.on_overview(now, from, overview, out);
+                self.cluster.on_overview(now, from, overview, self.member.map(), out);
             }
             (Role::Coordinator, Message::Lease(LeaseMessage::Promises(promises))) => {
                 self.signers.on_promises(from.index, promises);
@@ -165,19 +165,21 @@ impl Aggregator {
         let (map, window) = (&fleet.map, time.window());
         self.loads.tick(now, map, &fleet.roster, out);
         let checks_leases = self.leases_checked.replace(window) != Some(window);
+        let current_at = self.cluster.currency.at(map).window();
         let makes_final = std::mem::replace(&mut self.made_final, window) != window;
-        for (&id, region) in &mut self.regions {
+        for region in self.regions.values_mut() {
             self.cluster
                 .catalogue()
                 .into_iter()
                 .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
+            region.feeds.map_current_at = current_at;
             region.balance((now, time), map, &fleet.roster, out);
             region.advance(now, time, &fleet.roster);
             if makes_final {
                 region.make_final(now, window, self.headcount.completeness(window));
             }
             if checks_leases {
-                region.recent.mark_logged(region.recall.tick(id, window, map, &self.signers));
+                region.check_leases(window, map, &self.signers);
             }
         }
         let served = self.regions.iter().filter(|(id, _)| map.owners(**id).serving.contains(&self.me.index));
@@ -262,6 +264,7 @@ impl Aggregator {
             ("aggregator_commands_out_of_range", counters.commands_out_of_range),
         ];
         report.counters.extend(named.map(|(name, count)| (name.to_owned(), count)));
+        self.access.add_to(&mut report);
         self.cluster.on_report(now, self.me, report.clone());
         self.member.report(now, report, out);
     }
@@ -277,10 +280,10 @@ impl Aggregator {
 
     fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
         if let Some(fleet) = &self.fleet {
-            self.headcount.on_report(now, &fleet.map, from, &report);
+            self.headcount.on_report(now, &fleet.map, (self.me, from), &report);
         }
         if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
-            self.access.on_report(now, time, from, &report, map);
+            self.access.on_report((now, time), (self.me, from), &report, map);
         }
         self.cluster.on_report(now, from, report);
     }

@@ -155,7 +155,7 @@ mod tests {
     /// Asks for a live event 700 ms after its window's end. Returns who was believed, and how long after that end.
     fn event(owners: [Does; 2]) -> (Option<u16>, u64) {
         let last = Window(1000);
-        let question = Question::News { stream: 0, first: last, told: last, last };
+        let question = Question::News { stream: 0, first: last, told: last, last, marked: Vec::new() };
         let mut wait = Wait::new(&question, ClusterTime((last.end_ms() + 700) * 1000));
         let (mut asking, mut asked) = (Asking::new(vec![0, 1]), Vec::new());
         for ms in (0..).step_by(10) {

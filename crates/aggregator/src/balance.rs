@@ -16,6 +16,18 @@ pub struct Balance {
     pub commanded: u32,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub classes: [Watts; 4],
+    /// Stored apart from the rest, which history's format 2 has fixed.
+    #[serde(skip)]
+    pub evidence: Evidence,
+}
+
+/// How much was known of the commands when a balance was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// For each window, those that were signed recently enough to hold in it.
+    pub commands: u32,
+    /// The windows for which none was heard, and the log had yet to show that none was signed.
+    pub guessed: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +52,8 @@ impl std::ops::AddAssign for Balance {
         self.windows += other.windows;
         self.eighths += other.eighths;
         self.commanded += other.commanded;
+        self.evidence.commands += other.evidence.commands;
+        self.evidence.guessed += other.evidence.guessed;
         self.classes.iter_mut().zip(other.classes).for_each(|(mine, theirs)| *mine += theirs);
     }
 }
@@ -58,9 +72,11 @@ impl PartialOrd for Balance {
 }
 
 impl Balance {
-    /// Rises with the devices that it covers, then with the commands, then with the windows, of which it has at most 300.
+    /// Rises with the devices that it covers, and then with all that is known of the commands. It has at most 300 windows.
     pub fn knowledge(&self) -> u64 {
-        (self.eighths << 18) + (u64::from(self.commanded) << 9) + u64::from(self.windows)
+        let Evidence { commands, guessed } = self.evidence;
+        let windows = u64::from(self.windows.saturating_sub(guessed));
+        (self.eighths << 18) + (u64::from(self.commanded) << 9) + 2 * u64::from(commands) + windows
     }
 
     pub fn total(&self) -> Watts {
@@ -76,7 +92,7 @@ impl Balance {
         (self.eighths > 0).then(|| ClassBalance {
             reserve_up_w: mean(watts.reserve_up),
             reserve_down_w: mean(watts.reserve_down),
-            asked_w: (self.commanded > 0).then(|| mean(watts.asked)),
+            asked_w: (self.commanded > 0 && self.evidence.guessed == 0).then(|| mean(watts.asked)),
             delivered_w: mean(watts.delivered),
         })
     }

@@ -3,15 +3,16 @@
 mod missed;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use missed::{Missed, Powers};
 use nordlicht_api::reply::{Basis, activation};
 use nordlicht_core::message::power::{FeederPower, Headroom};
 use nordlicht_core::settings::LIMIT_TARGET;
-use nordlicht_core::{ClusterTime, Roster, Settings};
+use nordlicht_core::{ClusterTime, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, MAX_HOLD_MS, WINDOW_MS, Window};
 
-use crate::balance::{Balance, Watts};
+use crate::balance::{Balance, Evidence, Watts};
 use crate::chunk::Logged;
 use crate::recent::Recent;
 
@@ -21,6 +22,10 @@ const ARRIVED_MS: u64 = 190;
 const OPEN_WINDOWS: u64 = 15;
 /// Just after a start, it has not heard every gateway or the commands in force. It asks for these windows again.
 const WARMING_WINDOWS: u64 = 5;
+/// A command can hold in so many windows after its own.
+const HOLD_WINDOWS: u64 = MAX_HOLD_MS as u64 / WINDOW_MS;
+/// The next command comes within so many, through a takeover too. A longer silence may be this aggregator's alone.
+const RENEWED_WITHIN_WINDOWS: u64 = 4;
 
 #[derive(Default)]
 struct Open {
@@ -60,7 +65,6 @@ impl Balancer {
     pub fn tick(
         &mut self,
         time: ClusterTime,
-        settings: &Settings,
         (roster, feeders): (&Roster, &[FeederId]),
         recent: &mut Recent,
     ) {
@@ -86,27 +90,36 @@ impl Balancer {
         self.open.retain(|window, _| *window >= closed);
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
-            recent.revise_balance(
-                window,
-                balance(window, open.feeders.iter().flatten(), settings, roster, recent),
-            );
+            recent.revise_balance(window, balance(window, open.feeders.iter().flatten(), roster, recent));
         }
     }
 
-    /// A command of this window has come late, and holds in the next ones too.
-    pub fn on_late_command(&mut self, window: Window) {
-        let windows = window..window.plus(1 + u64::from(MAX_HOLD_MS) / WINDOW_MS);
+    /// A command of this window has come, perhaps late. It holds in the next ones too.
+    pub fn on_command(&mut self, window: Window) {
+        self.make_again(window..window.plus(1 + HOLD_WINDOWS));
+    }
+
+    /// This window has turned out to have all its commands.
+    pub fn on_logged(&mut self, window: Window, recent: &Recent) {
+        for window in (0..=HOLD_WINDOWS).map(|ahead| window.plus(ahead)) {
+            if recent.row(window).and_then(|row| row.balance).is_some_and(|it| it.evidence.guessed > 0) {
+                self.make_again(window..window.plus(1));
+            }
+        }
+    }
+
+    fn make_again(&mut self, windows: Range<Window>) {
         self.open.range_mut(windows.clone()).for_each(|(_, open)| open.changed = true);
         self.missed.add(windows.start..windows.end.min(self.closed));
     }
 }
 
-/// Revises the balances that the gateways' repeated windows know more of.
-pub fn make_up(powers: &Powers, settings: &Settings, roster: &Roster, recent: &mut Recent) {
+/// Revises the balances that the gateways' repeated windows, or the commands by now, know more of.
+pub fn make_up(powers: &Powers, roster: &Roster, recent: &mut Recent) {
     let powers = Vec::from_iter(powers.values().filter(|it| roster.roll(it.feeder).is_some()));
     for feeders in powers.chunk_by(|a, b| a.window == b.window) {
         let window = feeders[0].window;
-        let new = balance(window, feeders.iter().copied(), settings, roster, recent);
+        let new = balance(window, feeders.iter().copied(), roster, recent);
         let old = recent.row(window).and_then(|row| row.balance).unwrap_or_default();
         if new.knowledge() > old.knowledge() {
             recent.revise_balance(window, new);
@@ -117,16 +130,22 @@ pub fn make_up(powers: &Powers, settings: &Settings, roster: &Roster, recent: &m
 fn balance<'a>(
     window: Window,
     feeders: impl Iterator<Item = &'a FeederPower>,
-    settings: &Settings,
     roster: &Roster,
     recent: &Recent,
 ) -> Balance {
     let mut sums = Sums::default();
     for feeder in feeders {
         let enrolled = roster.feeders()[usize::from(feeder.feeder)].enrolled(window);
-        sums.add(feeder, enrolled, settings.feeder_limit_w(feeder.feeder, enrolled));
+        sums.add(feeder, enrolled);
     }
-    sums.close(&in_force(window, recent))
+    let signed = |within: u64| {
+        (0..=within).flat_map(|back| recent.row(window.minus(back))).flat_map(|it| &it.commands)
+    };
+    let is_logged = || (0..=HOLD_WINDOWS).all(|back| recent.is_logged(window.minus(back)));
+    let is_guessed =
+        sums.known_eighths > 0 && signed(RENEWED_WITHIN_WINDOWS).next().is_none() && !is_logged();
+    let evidence = Evidence { commands: signed(HOLD_WINDOWS).count() as u32, guessed: is_guessed.into() };
+    Balance { evidence, ..sums.close(&in_force(window, recent)) }
 }
 
 /// A region's feeders, added up by class.
@@ -138,13 +157,15 @@ struct Sums {
 }
 
 impl Sums {
-    fn add(&mut self, feeder: &FeederPower, enrolled: u32, limit_w: u64) {
+    fn add(&mut self, feeder: &FeederPower, enrolled: u32) {
         let following = total(feeder.classes.map(|class| class.following));
         let delivered_w: i64 = feeder.classes.iter().map(|class| class.delivered_w).sum();
         // As the limiter has it, devices that go unheard still draw power.
         let scale = (8.0 * f64::from(enrolled) / f64::from(feeder.heard_eighths.max(1))).min(10.0);
-        let (baseline_w, bound_w) =
-            ((feeder.load_w + delivered_w) as f64 * scale, f64::from(LIMIT_TARGET) * limit_w as f64);
+        let (baseline_w, bound_w) = (
+            (feeder.load_w + delivered_w) as f64 * scale,
+            f64::from(LIMIT_TARGET) * feeder.limit.watts(enrolled) as f64,
+        );
         let usable =
             |room_w: f64, headroom_w: i64| (room_w / (headroom_w.max(1) as f64 * scale)).clamp(0.0, 1.0);
         let (up, down) =
@@ -180,7 +201,13 @@ impl Sums {
             *reserve = (*reserve as f64 * (1.0 - stopped)).round() as i64;
         }
         let commanded = (!commands.is_empty()).into();
-        Balance { windows: 1, eighths: self.known_eighths, commanded, classes: self.watts }
+        Balance {
+            windows: 1,
+            eighths: self.known_eighths,
+            commanded,
+            classes: self.watts,
+            ..Balance::default()
+        }
     }
 }
 
@@ -191,7 +218,7 @@ fn total<const N: usize>(parts: [Headroom; N]) -> Headroom {
 /// The commands in force in a window, each with its share of it. From the newest back, each holds until the next.
 fn in_force(window: Window, recent: &Recent) -> Vec<(&Logged, f64)> {
     let (mut next_ms, mut shares) = (window.end_ms(), Vec::new());
-    let rows = (0..=u64::from(MAX_HOLD_MS) / WINDOW_MS).filter_map(|back| recent.row(window.minus(back)));
+    let rows = (0..=HOLD_WINDOWS).filter_map(|back| recent.row(window.minus(back)));
     for command in rows.flat_map(|row| row.commands.iter().rev()) {
         let until_ms =
             std::mem::replace(&mut next_ms, command.time_ms).min(command.time_ms + u64::from(MAX_HOLD_MS));
@@ -217,10 +244,15 @@ mod tests {
             delivered_w,
             ..ClassPower::default()
         };
-        let mut feeder = FeederPower { heard_eighths: 800, known_eighths: 800, ..FeederPower::default() };
+        let mut feeder = FeederPower {
+            heard_eighths: 800,
+            known_eighths: 800,
+            limit: nordlicht_core::settings::FeederLimit::Own(limit_w),
+            ..FeederPower::default()
+        };
         (feeder.load_w, feeder.classes[0]) = (100_000 - delivered_w, batteries);
         let mut sums = Sums::default();
-        sums.add(&feeder, 100, limit_w);
+        sums.add(&feeder, 100);
         sums.close(&[]).total()
     }
 

@@ -31,6 +31,15 @@ impl View {
         self.overviews().map(|(_, overview)| (overview.term, overview.leader)).max()?.1
     }
 
+    /// Whether it may have missed an order. Without the coordinators' word, it goes by that of every controller.
+    pub fn doubts_settings(&self) -> bool {
+        let is_newer = |report: &Report| report.settings().0 > self.map.settings.version;
+        let mut controllers = self.map.with_role(Role::Controller).map(|(node, _)| self.report(node));
+        self.time.0 > self.copies.current_at.0 + FRESH.as_micros() as u64
+            && (controllers.any(|report| report.is_none())
+                || self.map.nodes.keys().filter_map(|node| self.report(*node)).any(is_newer))
+    }
+
     /// Every coordinator, with the leader first and the silent ones last.
     pub fn coordinators(&self) -> Vec<NodeId> {
         let mut all: Vec<_> = self.map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
@@ -73,6 +82,7 @@ impl View {
             dispatch: self.dispatch(window.id),
             aggregators: self.map.owners(window.id).serving.clone(),
             unreachable,
+            settings_stale: self.doubts_settings(),
         }
     }
 
@@ -206,6 +216,7 @@ impl View {
             one_copy_bytes: copies.one_copy_bytes(),
             site_losses: self.site_losses(copies),
             emergency_stop: self.map.settings.emergency_stop,
+            settings_stale: self.doubts_settings(),
             restored_to: self.map.settings.restored_to.map(|time| time.ms()),
             map_version: self.map.version,
             losses: copies.losses(),

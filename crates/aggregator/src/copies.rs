@@ -8,14 +8,19 @@ use nordlicht_api::reply;
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscount, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
-use nordlicht_core::{ClusterMap, NodeState, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Role};
 use nordlicht_wire::{FeederId, Window};
+
+/// A gateway keeps a file for longer than this after the catalogue has taken it away.
+const FILES_STAY_WINDOWS: u64 = 20;
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Copies {
     map: Arc<ClusterMap>,
     replica: Replica,
+    /// The last time at which its map and catalogue are known to have been the newest.
+    pub(crate) current_at: ClusterTime,
     /// The reports of the gateways whose copies count: they run, and the catalogue has checked their disks as they are.
     present: BTreeMap<u16, Arc<Report>>,
 }
@@ -27,7 +32,7 @@ impl Copies {
         replica: Replica,
         reports: impl Iterator<Item = (u16, Arc<Report>)>,
     ) -> Self {
-        let mut copies = Self { map, replica, present: reports.collect() };
+        let mut copies = Self { map, replica, current_at: ClusterTime(0), present: reports.collect() };
         let catalogue = copies.replica.clone();
         copies
             .retain(|gateway, stamp| catalogue.catalogue().is_some_and(|it| it.has_checked(gateway, stamp)));
@@ -107,6 +112,15 @@ impl Copies {
         self.holdings().map(|it| it.feeders(|holders| self.count(holders) == 0)).unwrap_or_default()
     }
 
+    /// Whether every acked reading is known to be in the archive, or on a gateway that is not `gone`.
+    pub fn has_all_without(&self, gone: impl Fn(u16) -> bool) -> bool {
+        let (Some(catalogue), Some(holdings)) = (self.catalogue(), self.holdings()) else { return false };
+        holdings.sets().all(|set| has_archive(set) || !set.iter().all(|it| gone(*it)))
+            && catalogue.unvouched.iter().all(|doubt| !gone(doubt.witness))
+            && !self.is_behind(catalogue)
+            && !self.lacks_untracked(catalogue, &(catalogue.sealed_until..Window::NEVER), gone)
+    }
+
     /// The size of the sealed files that have fewer than two copies on running gateways.
     pub fn one_copy_bytes(&self) -> u64 {
         self.holdings().map_or(0, |it| it.sealed_bytes(|holders| self.count(holders) < 2))
@@ -173,7 +187,7 @@ impl Copies {
         self.catalogue().is_none_or(|catalogue| {
             catalogue.has_lost(feeder, windows)
                 || catalogue.is_unvouched(feeder, windows)
-                || self.lacks_untracked(catalogue, windows)
+                || self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
                 || catalogue.has_unlisted()
                 || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
                 || catalogue.may_lack_files(windows)
@@ -181,11 +195,17 @@ impl Copies {
         })
     }
 
-    /// Whether both holders of readings that no tenure names may be away.
-    fn lacks_untracked(&self, catalogue: &Catalogue, windows: &Range<Window>) -> bool {
-        let away = self.map.with_role(Role::Gateway).filter(|(node, _)| {
-            !self.is_present(node.index) && catalogue.may_have_untracked(node.index, windows)
-        });
+    /// Whether both holders of readings that no tenure names may be `gone`.
+    fn lacks_untracked(
+        &self,
+        catalogue: &Catalogue,
+        windows: &Range<Window>,
+        gone: impl Fn(u16) -> bool,
+    ) -> bool {
+        let away = self
+            .map
+            .with_role(Role::Gateway)
+            .filter(|(node, _)| gone(node.index) && catalogue.may_have_untracked(node.index, windows));
         let sites = away.map(|(_, info)| info.site.as_str());
         self.map.may_hold_a_pair(sites.chain(catalogue.sites_of_unknown_logs(windows)))
     }
@@ -199,8 +219,14 @@ impl Copies {
     fn has_yet_to_gather(&self, catalogue: &Catalogue, owner: u16, windows: &Range<Window>) -> bool {
         let gathered = || self.report(owner).into_iter().flat_map(|report| &report.gathered);
         let mut others = catalogue.untracked_logs(windows).filter(|it| *it != owner && self.is_present(*it));
-        self.lacks_untracked(catalogue, windows)
+        self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
             || others.any(|other| gathered().all(|it| it.gateway != other))
+    }
+
+    /// Whether sealed files of `windows` may have left the holders that this catalogue names, by `now`.
+    pub fn may_be_outdated(&self, windows: &Range<Window>, now: ClusterTime) -> bool {
+        now.window() > self.current_at.window().plus(FILES_STAY_WINDOWS)
+            && self.catalogue().is_none_or(|it| it.files_in(windows).next().is_some())
     }
 
     /// Whether a restore may have undone an enrolment that counted in `windows`, or the addition of a gateway. The

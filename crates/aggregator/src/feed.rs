@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::catalogue::{SPAN_WINDOWS, settled_before};
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
@@ -20,6 +21,19 @@ const UNSETTLED_WINDOWS: u64 = LAST_PIECE_MS / WINDOW_MS + 1;
 /// A refill first covers only these, so that live views don't wait for ten minutes of windows.
 const FIRST_REFILL_WINDOWS: u64 = 50;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// How far a gateway's clock may be ahead of another node's.
+const AHEAD_WINDOWS: u64 = 10;
+
+/// The first window that every gateway still has in its ledgers at `window`. Earlier ones must be counted again.
+pub fn republished_from(window: Window) -> Window {
+    settled_before(window.plus(AHEAD_WINDOWS))
+}
+
+/// The first window that may get a reading which a word of this time doesn't cover. A gateway names commits that
+/// have been under way for half a span.
+pub fn open_from(window: Window) -> Window {
+    window.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
+}
 
 /// Where a `Publish` stands in its stream.
 #[derive(Clone, Copy)]
@@ -46,7 +60,7 @@ pub struct Feed {
     /// The last time at which nothing was missing.
     whole_at: Window,
     whole_from: Window,
-    /// Windows before this were missed for longer than a gateway keeps them.
+    /// Windows before this may have been revised unheard, and the gateway no longer had them.
     lost_until: Window,
     refill: Option<Refill>,
     last_id: u64,
@@ -82,8 +96,10 @@ impl Feed {
             self.lose(window);
         } else if let Some(done) = self.refill.take_if(|refill| refill.id == refilled) {
             if done.whole {
-                let horizon = window.minus(HORIZON_WINDOWS);
-                self.lost_until = if self.whole_at < horizon { horizon } else { self.lost_until };
+                let kept_from = republished_from(window);
+                if open_from(self.whole_at) < kept_from {
+                    self.lost_until = kept_from;
+                }
                 self.whole_from = self.lost_until;
             } else {
                 self.whole_from = done.from;

@@ -8,16 +8,21 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::catalogue::{Catalogue, settled_before};
 use nordlicht_core::message::windows::{Copied, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
 use crate::completeness::{Completeness, CompletenessByFeeder};
-use crate::feed::{Feed, Head};
+use crate::feed::{Feed, Head, republished_from};
 use crate::finality::Finality;
-use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
+use crate::recent::KEPT_WINDOWS;
 use crate::unheard::Unheard;
+
+/// No feeder is moved, and its readings acked elsewhere, sooner after the coordinators' last word.
+const MOVED_AFTER_WINDOWS: u64 = 5;
+/// By then a backlog may have been, too.
+const BACKLOG_AFTER_WINDOWS: u64 = 10;
 
 /// Windows of one feeder, from before it changed hands, that this aggregator may lack.
 struct Gap {
@@ -40,6 +45,8 @@ struct Parting {
 }
 
 pub struct Feeds {
+    /// The last window in which its map is known to have been the newest.
+    pub map_current_at: Window,
     /// Keeps its refills apart from those of earlier times in which this aggregator had the region.
     first_refill: u64,
     /// In rising order.
@@ -66,6 +73,7 @@ impl Feeds {
     pub fn new(boot: u64, feeders: Arc<[FeederId]>, map: Arc<ClusterMap>, window: Window) -> Self {
         let (streams, gaps, partings, unheard, unfilled, restoring, restored_from) = Default::default();
         let mut feeds = Self {
+            map_current_at: window,
             first_refill: (boot >> 2) + (window.0 << 16),
             feeders: feeders.clone(),
             map,
@@ -83,7 +91,7 @@ impl Feeds {
         feeds.finality.follow(&feeders, window);
         for &feeder in feeders.iter() {
             feeds.restoring.insert(feeder, Window::NEVER);
-            feeds.open_gap(feeder, window, []).from = window.minus(HORIZON_WINDOWS);
+            feeds.open_gap(feeder, window, []).from = settled_before(window);
         }
         feeds
     }
@@ -266,7 +274,7 @@ impl Feeds {
             let completeness = feeders.entry(pair.feeder).or_insert(Completeness::ALL);
             *completeness = completeness.and(Completeness { unheard_from, ..Completeness::ALL });
         }
-        for (feeder, limit) in self.finality.limits(window) {
+        for (feeder, limit) in self.finality.limits(window).chain(self.may_have_moved(now, window)) {
             feeders.entry(feeder).and_modify(|it| *it = it.and(limit)).or_insert(limit);
         }
         CompletenessByFeeder {
@@ -274,6 +282,22 @@ impl Feeds {
             feeders,
             stranded: stranded.map(|(feeder, _)| *feeder).collect(),
         }
+    }
+
+    /// The feeders that coordinators beyond a cut may have given to a pair that isn't heard. An owner on this side
+    /// goes on speaking, and knows nothing of that.
+    fn may_have_moved(&self, now: Mono, window: Window) -> Vec<(FeederId, Completeness)> {
+        let is_unheard = |gateway: u16| self.streams.get(&gateway).is_none_or(|it| it.pause(now).is_none());
+        let mut unheard = self.map.with_role(Role::Gateway).filter(|(node, _)| is_unheard(node.index));
+        if window <= self.map_current_at.plus(MOVED_AFTER_WINDOWS) || unheard.nth(1).is_none() {
+            return Vec::new();
+        }
+        let has_backlogs = window > self.map_current_at.plus(BACKLOG_AFTER_WINDOWS);
+        let until = self.map_current_at.minus(if has_backlogs { HORIZON_WINDOWS } else { 0 });
+        let site = |gateway| self.map.nodes.get(&Role::Gateway.node(gateway)).map(|it| &it.site);
+        let is_cut_off = |it: &Placement| is_unheard(it.copy) || site(it.owner) == site(it.copy);
+        let doubted = self.feeders.iter().filter(|it| self.map.placement(**it).is_some_and(is_cut_off));
+        doubted.map(|feeder| (*feeder, Completeness { until, ..Completeness::ALL })).collect()
     }
 
     /// Forgets the gaps for windows that have left memory.
@@ -365,8 +389,7 @@ impl Feeds {
         };
         let whole_from = streams[&owner].completeness(now, window).from;
         let is_refilled = whole_from <= window.minus(HORIZON_WINDOWS);
-        // Gateways keep a window until it is final.
-        let kept_from = window.minus(FINAL_WINDOWS);
+        let kept_from = republished_from(window);
         restoring.retain(|feeder, from| {
             let Some(_) = compared(*feeder) else { return true };
             *from = whole_from.max(kept_from).min(*from);
@@ -381,7 +404,7 @@ impl Feeds {
             if missing.gathered.is_none()
                 && map.placement(*feeder).is_some_and(|it| it.epoch <= catalogue.version)
             {
-                let recent = window.minus(HORIZON_WINDOWS)..Window::NEVER;
+                let recent = kept_from..Window::NEVER;
                 let mut sets =
                     catalogue.holders(*feeder, &recent).chain(missing.pairs.iter().map(|pair| &pair[..]));
                 let first_cleared = |set: &[u16]| set.iter().filter_map(|it| cleared(it, *feeder)).min();
@@ -412,6 +435,8 @@ mod tests {
         feeds: Feeds,
         now: Mono,
         heads: [Head; 3],
+        /// From the coordinators, whenever it hears only one gateway.
+        is_cut_off: bool,
     }
 
     fn map(version: u64, owner: u16) -> Arc<ClusterMap> {
@@ -428,6 +453,12 @@ mod tests {
     }
 
     impl Bench {
+        fn new() -> Self {
+            let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
+            let feeds = Feeds::new(1, [0].into(), map(1, 0), START.window());
+            Self { feeds, now: Mono(0), heads, is_cut_off: false }
+        }
+
         fn window(&self) -> Window {
             ClusterTime(START.0 + self.now.0).window()
         }
@@ -435,6 +466,9 @@ mod tests {
         fn run_for_a_second(&mut self, heard: &[u16]) {
             for _ in 0..10 {
                 self.now = self.now + Duration::from_millis(100);
+                if heard.len() > 1 || !self.is_cut_off {
+                    self.feeds.map_current_at = self.window();
+                }
                 for &gateway in heard {
                     let (head, time) =
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
@@ -463,9 +497,7 @@ mod tests {
 
     #[test]
     fn a_former_owner_with_an_old_map_makes_windows_stale_only_when_it_falls_silent() {
-        let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
-        let mut bench =
-            Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
+        let mut bench = Bench::new();
         bench.run_for_a_second(&[0, 1, 2]);
         bench.feeds.follow([0].into(), &map(2, 1), bench.window());
         bench.heads[1].boot = 2;
@@ -479,9 +511,7 @@ mod tests {
 
     #[test]
     fn a_backlog_that_a_new_pair_has_saved_is_stale_until_the_old_pair_has_handed_over() {
-        let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
-        let mut bench =
-            Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
+        let mut bench = Bench::new();
         (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
         let long_ago = START.window().plus(5);
         assert!(!bench.is_stale(long_ago));
@@ -495,9 +525,7 @@ mod tests {
 
     #[test]
     fn a_move_to_the_copy_lifts_no_doubt_about_the_backlogs_of_an_unheard_owner() {
-        let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
-        let mut bench =
-            Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
+        let mut bench = Bench::new();
         (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
         (0..2).for_each(|_| bench.run_for_a_second(&[1, 2]));
         let long_ago = START.window().plus(5);
@@ -512,11 +540,22 @@ mod tests {
     }
 
     #[test]
+    fn an_owner_that_is_cut_off_with_this_aggregator_vouches_for_nothing() {
+        for is_cut_off in [false, true] {
+            let mut bench = Bench { is_cut_off, ..Bench::new() };
+            (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+            (0..3).for_each(|_| bench.run_for_a_second(&[0]));
+            let windows = [START.window().plus(5), bench.window().minus(5)];
+            assert_eq!(windows.map(|window| bench.is_stale(window)), [is_cut_off; 2]);
+            bench.run_for_a_second(&[0, 1, 2]);
+            assert_eq!(windows.map(|window| bench.is_stale(window)), [false; 2]);
+        }
+    }
+
+    #[test]
     fn two_unheard_holders_cast_doubt_only_if_they_went_together() {
         for (copy_heard_s, is_doubted) in [(0, true), (1, true), (4, false)] {
-            let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
-            let mut bench =
-                Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
+            let mut bench = Bench::new();
             bench.run_for_a_second(&[0, 1, 2]);
             bench.run_for_a_second(&[1, 2]);
             bench.feeds.follow([0].into(), &map(2, 1), bench.window());

@@ -8,22 +8,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::catalogue::{SPAN_WINDOWS, settled_before};
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::ranges::hull;
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, Window};
 
 use crate::completeness::Completeness;
+use crate::feed::{open_from, republished_from};
 use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
-
-/// How far the clock of a feeder's copy may be ahead of its owner's.
-const AHEAD_WINDOWS: u64 = 10;
-
-/// The first window that may get a reading which a word of this time doesn't cover. A gateway names commits that
-/// have been under way for half a span.
-fn open_from(window: Window) -> Window {
-    window.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
-}
 
 fn add(known: &mut Option<Range<Window>>, new: Range<Window>) {
     if !new.is_empty() {
@@ -56,7 +48,8 @@ impl Finality {
     pub fn follow(&mut self, feeders: &[FeederId], window: Window) {
         for &feeder in feeders {
             let (not_before, withheld, left_open, left_short) = Default::default();
-            let new = Feeder { open_from: open_from(window), not_before, withheld, left_open, left_short };
+            let new =
+                Feeder { open_from: settled_before(window), not_before, withheld, left_open, left_short };
             self.feeders.entry(feeder).or_insert(new);
         }
     }
@@ -88,7 +81,7 @@ impl Finality {
                 (feeder.open_from, feeder.not_before) = (feeder.open_from.min(windows.start), word.time);
             }
         }
-        let floor = settled_before(window.plus(AHEAD_WINDOWS));
+        let floor = republished_from(window);
         for (&id, feeder) in self.feeders.iter_mut().filter(|(id, _)| owns(**id)) {
             if let Ok(index) = word.withheld.binary_search_by_key(&id, |(id, _)| *id) {
                 add(&mut feeder.withheld, word.withheld[index].1.clone());

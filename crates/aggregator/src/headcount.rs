@@ -3,10 +3,14 @@
 //! An enrolment counts from 2 s after it was made, or later. So a roster that other nodes still had at some time
 //! is right for a second more, however long their word took to get here. Coordinators need not be up for that.
 //!
+//! Nodes that are cut off together prove nothing to each other. So the word must come from half of the coordinators,
+//! or from every other aggregator, since an enrolment takes most of the first and one of the second. Or it comes from
+//! [`is_most_of_cluster`], without which no enrolment is made unless it is forced.
+//!
 //! No node has an enrolment whose entry is slow to commit. But it is made only once most coordinators are ready for
 //! it, and they say since when they have been.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::member::Report;
@@ -20,12 +24,24 @@ const RIGHT_FOR_WINDOWS: u64 = 5;
 /// Longer than the time between a node's reports.
 const DOUBT: Duration = Duration::from_secs(1);
 
+/// Whether `some` nodes are most gateways, and are in the sites of half of the coordinators. No one site of three is.
+pub fn is_most_of_cluster(map: &ClusterMap, some: impl Fn(NodeId) -> bool) -> bool {
+    let sites =
+        BTreeSet::from_iter(map.nodes.iter().filter(|(node, _)| some(**node)).map(|(_, info)| &info.site));
+    let all = |role| map.with_role(role);
+    2 * all(Role::Gateway).filter(|(node, _)| some(*node)).count() > all(Role::Gateway).count()
+        && 2 * all(Role::Coordinator).filter(|(_, it)| sites.contains(&it.site)).count()
+            >= all(Role::Coordinator).count()
+}
+
 #[derive(Default)]
 pub struct Headcount {
     /// The last window in which another node had no newer roster.
     confirmed: Option<Window>,
     /// The same for each node.
     by_node: BTreeMap<NodeId, Window>,
+    /// The last window for which enough of them have said so.
+    widely: Option<Window>,
     /// A newer version that some node has, and when it last said so.
     newer: Option<(u64, Mono)>,
     /// Each coordinator's last word: its roster, its time, and since when it was ready for an enrolment.
@@ -35,9 +51,12 @@ pub struct Headcount {
 }
 
 impl Headcount {
-    pub fn on_report(&mut self, now: Mono, map: &ClusterMap, from: NodeId, report: &Report) {
+    pub fn on_report(&mut self, now: Mono, map: &ClusterMap, (me, from): (NodeId, NodeId), report: &Report) {
         let (ours, Some((theirs, window))) = (map.roster_version, report.roster()) else { return };
         self.on_roster(now, from, ours, (theirs, window));
+        if self.widely < Some(window) {
+            self.widely = Some(self.widely_confirmed(me, map, window));
+        }
         if from.role == Role::Coordinator {
             self.coordinators.insert(from, (theirs, window, report.enrolment_ready()));
         }
@@ -48,6 +67,23 @@ impl Headcount {
         };
         let earliest = words.clone().filter_map(|(.., ready)| *ready).filter(is_open).min();
         self.open_from = earliest.map(|since| since.plus(LEAD_WINDOWS - 1));
+    }
+
+    fn widely_confirmed(&self, me: NodeId, map: &ClusterMap, newest: Window) -> Window {
+        let confirmed = |role| {
+            let others = map.with_role(role).filter(|(node, _)| *node != me);
+            Vec::from_iter(others.map(|(node, _)| self.by_node.get(&node).copied().unwrap_or_default()))
+        };
+        let mut coordinators = confirmed(Role::Coordinator);
+        coordinators.sort_unstable();
+        let aggregators = confirmed(Role::Aggregator).into_iter().min().unwrap_or(Window::NEVER);
+        let by_either =
+            coordinators.get(coordinators.len() / 2).copied().unwrap_or_default().max(aggregators);
+        let known = by_either.max(self.widely.unwrap_or_default());
+        // It matters only once the others are late.
+        let later = (0..RIGHT_FOR_WINDOWS).map(|back| newest.minus(back)).filter(|it| *it > known);
+        let mut later = later.filter(|_| by_either.plus(RIGHT_FOR_WINDOWS / 2) < newest);
+        later.find(|it| is_most_of_cluster(map, |node| self.by_node.get(&node) >= Some(it))).unwrap_or(known)
     }
 
     /// Another node had roster `theirs` in `window`.
@@ -66,7 +102,8 @@ impl Headcount {
     }
 
     pub fn completeness(&self, now: Window) -> Completeness {
-        let until = self.confirmed.map(|window| window.plus(RIGHT_FOR_WINDOWS));
+        let confirmed = self.confirmed.into_iter().chain(self.widely).min();
+        let until = confirmed.map(|window| window.plus(RIGHT_FOR_WINDOWS));
         Completeness {
             until: until
                 .into_iter()
@@ -85,6 +122,7 @@ mod tests {
 
     use super::*;
 
+    const ME: NodeId = Role::Aggregator.node(0);
     const NEAR: NodeId = Role::Relay.node(0);
     const FAR: NodeId = Role::Relay.node(1);
 
@@ -121,6 +159,31 @@ mod tests {
     }
 
     #[test]
+    fn it_takes_most_coordinators_every_other_aggregator_or_most_gateways_to_vouch() {
+        let info = |index: u16| {
+            let peer = ([127, 0, 0, 1], 1).into();
+            NodeInfo { peer, public: None, site: index.to_string(), state: NodeState::Up }
+        };
+        let roles = [Role::Coordinator, Role::Aggregator, Role::Relay, Role::Gateway].into_iter();
+        let nodes = roles.flat_map(|role| (0..3).map(move |index| (role.node(index), info(index)))).collect();
+        let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
+        let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
+        let mut headcount = Headcount::default();
+        let mut hear = |nodes: &[NodeId], window| {
+            let mut report = Report::default();
+            report.set_roster(1, Window(window));
+            nodes.iter().for_each(|from| headcount.on_report(Mono(0), &map, (ME, *from), &report));
+            headcount.completeness(Window(window)).until
+        };
+        let [first, second] = [Role::Coordinator, Role::Aggregator].map(|role| [role.node(1), role.node(2)]);
+        assert_eq!(hear(&first, 100), Window::NEVER);
+        assert_eq!(hear(&[NEAR, FAR, first[0], second[0]], 150), Window(105));
+        assert_eq!(hear(&second, 151), Window::NEVER, "the coordinators need not be up");
+        assert_eq!(hear(&[NEAR, FAR, Role::Gateway.node(0)], 200), Window(156));
+        assert_eq!(hear(&[0, 1].map(|index| Role::Gateway.node(index)), 201), Window::NEVER);
+    }
+
+    #[test]
     fn an_enrolment_that_is_slow_to_commit_leaves_the_count_open_from_when_it_may_begin() {
         let peer = ([127, 0, 0, 1], 1).into();
         let info = NodeInfo { peer, public: None, site: String::new(), state: NodeState::Up };
@@ -132,7 +195,7 @@ mod tests {
             let mut report = Report::default();
             report.set_roster(map.roster_version, Window(window));
             ready.into_iter().for_each(|since| report.set_enrolment_ready(Window(since)));
-            headcount.on_report(Mono(0), map, Role::Coordinator.node(from), &report);
+            headcount.on_report(Mono(0), map, (ME, Role::Coordinator.node(from)), &report);
             headcount.completeness(Window(window)).until
         };
         assert_eq!(hear(&map, 0, 105, Some(100)), Window::NEVER);

@@ -29,6 +29,8 @@ pub enum Question {
         first: Window,
         told: Window,
         last: Window,
+        /// Earlier windows that it has last carried as stale, by id in rising order.
+        marked: Vec<(u16, Range<Window>)>,
     },
     /// `now` is the asker's, so that the pages of all regions end alike.
     Windows {
@@ -117,7 +119,7 @@ impl Question {
                 part.windows.windows = view.window(&groups, window)?;
                 part.response = (scope == Scope::Regions).then(|| view.response(window));
             }
-            Self::News { stream, first, told, last } => {
+            Self::News { stream, first, told, last, marked } => {
                 view.found(last, &mut None).ok_or(Unknown::Refilling)?;
                 let before = lock(&subscriptions.0).remove(&(stream, view.id));
                 let before = before.as_ref().map(|it| (&*it.0, &it.1[..], it.2));
@@ -125,6 +127,7 @@ impl Question {
                     before.filter(|(old, _, until)| (Some(old.time), *until) == (wanted.told_at, told));
                 let from = last.minus(LIVE_WINDOWS).max(if before.is_some() { Window(0) } else { first });
                 part.windows.windows = view.news(&groups, from..last.plus(1), before);
+                part.windows.windows.extend(view.lifted(&groups, &marked));
                 let mut all = lock(&subscriptions.0);
                 if all.len() < MAX_SUBSCRIPTIONS {
                     all.insert((stream, view.id), Subscription(view.clone(), groups, last));

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_api::reply::{Aggregate, CommandPage, Gap, GapCause, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::history::Absences;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
@@ -55,6 +56,9 @@ impl<'a> Reader<'a> {
         (range, now): (Range<Window>, Window),
         most_rows: usize,
     ) -> Result<WindowPage, Unknown> {
+        if range.is_empty() {
+            return Ok(WindowPage::default());
+        }
         let view = self.view.expect("made by `new`");
         let unknown = view.refilling();
         if unknown.start.max(range.start) < unknown.end.min(range.end) {
@@ -242,7 +246,10 @@ impl<'a> Reader<'a> {
         } else if stored.balance > found.row.balance {
             Arc::make_mut(&mut found.row).balance = stored.balance;
         }
-        found.live.take_if(|_| is_old && *grade == Grade::Final);
+        // Only the disk makes a window final, so that no restart takes that back.
+        if is_old && *grade == Grade::Final || window < settled_before(now) && *grade == Grade::Open {
+            (found.stored, found.live) = (*grade, None);
+        }
         found
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_api::reply::Step;
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::{Mono, Totals};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
@@ -13,10 +14,11 @@ use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::completeness::Completeness;
 use crate::packed::{Column, HeldChunk};
 
-/// A window is final this long after its start: the horizon for late readings, and 30 s to save and publish them.
-pub const FINAL_WINDOWS: u64 = HORIZON_WINDOWS + 150;
+/// A window can be made final this long after its start: the horizon for late readings, and 20 s to save and publish
+/// them. It shows as final once history has it so, which takes until all of its chunk is.
+pub const FINAL_WINDOWS: u64 = HORIZON_WINDOWS + 100;
 /// A window that can't be made final, for want of a gateway, leaves memory after this long all the same.
-pub const KEPT_WINDOWS: u64 = FINAL_WINDOWS + 150;
+pub const KEPT_WINDOWS: u64 = HORIZON_WINDOWS + 300;
 /// A chunk is first written this long after its end, when its windows have settled.
 const WRITE_AFTER_WINDOWS: u64 = 10;
 /// Late readings have it written again at most this often.
@@ -57,11 +59,10 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// Makes room for every window from the horizon up to `last`. Empty rows take no memory.
+    /// Makes room for every window that the gateways can publish, up to `last`. Empty rows take no memory.
     pub fn reach(&mut self, now: Window, last: Window) {
         let number = |window| ChunkKey::containing(Step::Window, window).number;
-        let next =
-            self.held.last_key_value().map_or(number(now.minus(HORIZON_WINDOWS)), |(last, _)| last + 1);
+        let next = self.held.last_key_value().map_or(number(settled_before(now)), |(last, _)| last + 1);
         for number in next.max(number(now.minus(KEPT_WINDOWS)))..=number(last) {
             let mut stored = HeldChunk::empty(ChunkKey::new(Step::Window, number));
             if stored.chunk.key.windows().end.plus(PACK_AFTER_WINDOWS) <= now {
@@ -77,6 +78,12 @@ impl Recent {
     pub fn row(&self, window: Window) -> Option<&Row> {
         let key = ChunkKey::containing(Step::Window, window);
         Some(&self.held.get(&key.number)?.stored.chunk.rows[key.row_of(window)].1)
+    }
+
+    /// Whether a window is known to have all its commands.
+    pub fn is_logged(&self, window: Window) -> bool {
+        let held = self.held.get(&ChunkKey::containing(Step::Window, window).number);
+        held.is_some_and(|held| held.stored.chunk.is_logged(window))
     }
 
     /// Keeps the revision with more readings. Returns false if there is no room for the window.

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::control::Issued;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
+use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
 use crate::balancer::{Balancer, make_up};
 use crate::chunk::{Chunk, Logged};
@@ -16,6 +17,7 @@ use crate::feeds::Feeds;
 use crate::recall::Recall;
 use crate::recent::Recent;
 use crate::region_view::{RegionView, is_partial};
+use crate::signers::Signers;
 
 /// A window becomes the current one this long after its end, however little has arrived.
 pub const SETTLE_MS: u64 = 700;
@@ -65,18 +67,34 @@ impl OwnedRegion {
         if self.newest.as_ref().is_none_or(|(_, newest)| command.fence > newest.fence) {
             self.newest = Some((now, command.clone()));
         }
+        self.log(command)
+    }
+
+    fn log(&mut self, command: Logged) -> bool {
+        let window = Window::of_ms(command.time_ms);
+        if self.recent.row(window).is_some_and(|row| row.commands.binary_search(&command).is_err()) {
+            self.balancer.on_command(window);
+        }
         self.recent.log(command)
     }
 
     pub fn on_recalled(&mut self, from: NodeId, windows: Range<Window>, issued: &[Issued]) {
-        for command in issued.iter().map(|issued| Logged::new(from, issued)) {
-            let window = Window::of_ms(command.time_ms);
-            if self.recent.row(window).is_some_and(|row| row.commands.binary_search(&command).is_err()) {
-                self.balancer.on_late_command(window);
-                self.recent.log(command);
-            }
+        for issued in issued {
+            self.log(Logged::new(from, issued));
         }
-        self.recent.mark_logged(self.recall.on_recalled(from, windows, issued));
+        let whole = self.recall.on_recalled(from, windows, issued).collect();
+        self.mark_logged(whole);
+    }
+
+    /// Call it with each window, and whenever `signers` has news.
+    pub fn check_leases(&mut self, window: Window, map: &ClusterMap, signers: &Signers) {
+        let whole = self.recall.tick(self.id, window, map, signers).collect();
+        self.mark_logged(whole);
+    }
+
+    fn mark_logged(&mut self, windows: Vec<Window>) {
+        self.recent.mark_logged(windows.iter().copied());
+        windows.into_iter().for_each(|window| self.balancer.on_logged(window, &self.recent));
     }
 
     /// Makes the balances of new windows, and of those that it has missed.
@@ -87,15 +105,15 @@ impl OwnedRegion {
         roster: &Roster,
         out: &mut Outbox,
     ) {
-        self.balancer.tick(time, &map.settings, (roster, self.feeds.feeders()), &mut self.recent);
+        self.balancer.tick(time, (roster, self.feeds.feeders()), &mut self.recent);
         let repeated = self.balancer.missed.tick((now, time.window()), self.id, map, out);
-        make_up(&repeated, &map.settings, roster, &mut self.recent);
+        make_up(&repeated, roster, &mut self.recent);
     }
 
     /// Moves the current window on, and the first that is known back.
     pub fn advance(&mut self, now: Mono, time: ClusterTime, roster: &Roster) {
-        if self.known_from > self.started.minus(HORIZON_WINDOWS) {
-            let restored_from = self.feeds.restored_from().max(self.started.minus(HORIZON_WINDOWS));
+        if self.known_from > settled_before(self.started) {
+            let restored_from = self.feeds.restored_from().max(settled_before(self.started));
             self.known_from = self.known_from.min(restored_from);
         }
         // A gateway that has not spoken since a window's last piece was due holds that window back, until

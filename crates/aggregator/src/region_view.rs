@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, Step};
-use nordlicht_core::catalogue::Miscount;
+use nordlicht_core::catalogue::{Miscount, settled_before};
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
@@ -23,6 +23,10 @@ use crate::unknown::Unknown;
 
 /// An enrolment within a day after a restore is taken for one that it had undone.
 const REPEATED_WITHIN_WINDOWS: u64 = 86_400_000 / WINDOW_MS;
+/// What has left the gateways' ledgers is usually counted again this soon.
+const COUNTED_WITHIN_WINDOWS: u64 = 5;
+/// For each event of a stream, so that the end of an overload doesn't bring the next.
+const LIFTED_AT_ONCE: usize = 200;
 
 pub fn is_partial(devices: u64, enrolled: u64) -> bool {
     enrolled == 0 || devices * 10 < enrolled * 9
@@ -75,7 +79,7 @@ impl Group {
 #[derive(Clone)]
 pub(crate) struct Found {
     pub row: Arc<Row>,
-    /// The grade of the part that is final or from disk.
+    /// The grade of the part for which the disk vouches.
     pub stored: Grade,
     /// The first and last window of the rest, whose grade differs from feeder to feeder.
     pub live: Option<(Window, Window)>,
@@ -125,9 +129,9 @@ impl RegionView {
         self.roster.first_enrolled(&self.feeders)
     }
 
-    /// The windows from before it took the region that the gateways have yet to publish again.
+    /// The windows from before it took the region that the gateways have yet to publish or count again.
     pub(crate) fn refilling(&self) -> Range<Window> {
-        self.time.window().max(self.started).minus(HORIZON_WINDOWS)..self.known_from
+        settled_before(self.time.window().minus(COUNTED_WITHIN_WINDOWS).max(self.started))..self.known_from
     }
 
     /// Whatever memory holds of a window, known to be whole or not. It has cells only while live views need them.
@@ -147,14 +151,17 @@ impl RegionView {
         let key = ChunkKey::containing(Step::Window, window);
         let held = self.chunks.get(&key.number).filter(|_| window >= self.known_from)?;
         unpacked.take_if(|chunk| chunk.key != key);
-        let (grade, row) = unpacked.get_or_insert_with(|| held.unpacked()).rows[key.row_of(window)].clone();
-        Some(Found { row, stored: Grade::Final, live: (grade != Grade::Final).then_some((window, window)) })
+        let row = unpacked.get_or_insert_with(|| held.unpacked()).rows[key.row_of(window)].1.clone();
+        Some(Found { row, stored: Grade::Final, live: Some((window, window)) })
+    }
+
+    pub(crate) fn held_from(&self) -> Window {
+        self.chunks.values().next().map_or(Window::NEVER, |held| held.chunk.key.windows().start)
     }
 
     /// The first window that is answered from memory.
     pub(crate) fn memory_from(&self) -> Window {
-        let first = self.chunks.values().next().map_or(Window::NEVER, |held| held.chunk.key.windows().start);
-        first.max(self.known_from)
+        self.held_from().max(self.known_from)
     }
 
     /// The aggregates of one window in memory.
@@ -195,6 +202,36 @@ impl RegionView {
             news.extend(now.filter(|(place, new)| told.get(*place) != Some(new)).map(|(_, new)| new));
         }
         news
+    }
+
+    /// Some of the `marked` windows whose marks have no cause any more, oldest first.
+    pub fn lifted(&self, groups: &[Group], marked: &[(u16, Range<Window>)]) -> Vec<Aggregate> {
+        let mut due = Vec::new();
+        for group in groups {
+            let is_clear = |window: &Window| {
+                (self.memory_from()..self.roster_until).contains(window)
+                    && group.completeness.covers(*window, *window)
+                    && !self.copies.may_have_undone(&(*window..window.plus(1)), |_| false)
+            };
+            let own = marked[marked.partition_point(|(id, _)| *id < group.id)..].iter();
+            for (_, windows) in own.take_while(|(id, _)| *id == group.id) {
+                // A cause that lasts has one stretch of them, at either end or in the middle.
+                let all = || (windows.start.0..windows.end.0).map(Window);
+                let most = (LIFTED_AT_ONCE / groups.len()).max(1);
+                let mut clear = Vec::from_iter(all().take(most).take_while(is_clear));
+                if clear.is_empty() {
+                    clear.extend(all().rev().take(most).take_while(is_clear));
+                }
+                due.extend(clear.into_iter().map(|window| (window, group)));
+            }
+        }
+        due.sort_by_key(|(window, _)| *window);
+        let mut unpacked = None;
+        let aggregate = |&(window, group): &(Window, &Group)| {
+            let found = self.found(window, &mut unpacked)?;
+            self.aggregates(std::slice::from_ref(group), window..window.plus(1), &found).next()
+        };
+        due.iter().take(LIFTED_AT_ONCE).filter_map(aggregate).collect()
     }
 
     /// All that an aggregate in memory depends on, besides its row.

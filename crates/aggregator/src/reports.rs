@@ -11,6 +11,7 @@ use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
 
 use crate::copies::Copies;
+use crate::currency::Currency;
 
 /// What a node said longer ago than this is no longer believed.
 pub const FRESH: Duration = Duration::from_secs(2);
@@ -29,6 +30,7 @@ pub struct Cluster {
     pub gateways: BTreeMap<NodeId, (Mono, Arc<Report>)>,
     pub overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
     pub catalogue: Replica,
+    pub currency: Currency,
     /// No page of it is asked for before this.
     pub next_fetch: Mono,
 }
@@ -39,11 +41,20 @@ impl Cluster {
         kind.insert(from, (now, Arc::new(report)));
     }
 
-    pub fn on_overview(&mut self, now: Mono, from: NodeId, overview: Overview, out: &mut Outbox) {
+    pub fn on_overview(
+        &mut self,
+        now: Mono,
+        from: NodeId,
+        overview: Overview,
+        map: Option<&Arc<ClusterMap>>,
+        out: &mut Outbox,
+    ) {
         if now >= self.next_fetch && self.catalogue().is_none_or(|it| it.version < overview.catalogue_version)
         {
             self.fetch_catalogue(now, from, out);
         }
+        let ours = self.catalogue().zip(map).map(|(catalogue, map)| [catalogue.version, map.version]);
+        self.currency.on_overview(from, &overview, ours);
         self.overviews.insert(from, (now, Arc::new(overview)));
     }
 
@@ -71,7 +82,9 @@ impl Cluster {
             let (heard, report) = self.gateways.get(&node)?;
             (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
         });
-        Copies::new(map.clone(), self.catalogue.clone(), reports)
+        let mut copies = Copies::new(map.clone(), self.catalogue.clone(), reports);
+        copies.current_at = self.currency.at(map);
+        copies
     }
 
     pub fn fresh_overviews(&self, now: Mono) -> impl Iterator<Item = (NodeId, &Overview)> {

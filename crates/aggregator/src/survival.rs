@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use nordlicht_api::reply::SiteLoss;
-use nordlicht_core::catalogue::has_archive;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{NodeId, NodeState, Owners, Role};
 use nordlicht_wire::RegionId;
@@ -40,9 +39,7 @@ impl View {
         };
         SiteLoss {
             site: site.to_owned(),
-            readings_survive: copies
-                .holdings()
-                .is_some_and(|it| it.sets().all(|set| has_archive(set) || set.iter().any(has_copy))),
+            readings_survive: copies.has_all_without(|gateway| !has_copy(&gateway)),
             leases_survive: 2 * left(Role::Coordinator) > staying(Role::Coordinator).count()
                 && left(Role::Controller) > 0,
             relays_survive: self.map.placements.iter().all(|placement| has_relay(placement.relays)),

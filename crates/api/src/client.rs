@@ -118,13 +118,13 @@ impl Client {
     }
 
     pub fn status(&self) -> Result<Status, Error> {
-        let stale = |status: &Status| status.regions.iter().any(|region| region.window.stale);
+        let stale = |status: &Status| status.regions.iter().any(Region::is_stale);
         let status = self.get_fresh("/v1/status", QUICK, stale)?;
         Ok(Status { api: self.url().to_owned(), ..status })
     }
 
     pub fn regions(&self) -> Result<Vec<Region>, Error> {
-        let stale = |reply: &Regions| reply.regions.iter().any(|region| region.window.stale);
+        let stale = |reply: &Regions| reply.regions.iter().any(Region::is_stale);
         Ok(self.get_fresh("/v1/regions", QUICK, stale)?.regions)
     }
 
@@ -177,7 +177,9 @@ impl Client {
         let (ids, to) = (list(ids), range.end.start_ms());
         let path =
             format!("/v1/{}/windows?ids={ids}&step={}&limit=100000&to={to}", scope.name(), step.name());
-        let stale = |page: &WindowPage| !page.is_whole() || page.windows.iter().any(|window| window.stale);
+        let stale = |page: &WindowPage| {
+            !page.is_whole() || page.windows.iter().any(|it| it.stale || it.lacks_command())
+        };
         let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
         pages(range.start.start_ms(), fetch, |page| page.next)
     }
@@ -209,7 +211,8 @@ impl Client {
         range: Range<Window>,
     ) -> impl Iterator<Item = Result<ReadingPage, Error>> {
         let path = format!("/v1/devices/{device}/readings?to={}", range.end.start_ms());
-        let fetch = move |from| self.get::<ReadingPage>(&format!("{path}&from={from}"));
+        let fetch =
+            move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, |page: &ReadingPage| page.stale);
         pages(range.start.start_ms(), fetch, |page| page.next)
     }
 

@@ -80,7 +80,7 @@ pub struct Aggregate {
     /// What they would take at an activation of -1. Not negative.
     pub reserve_down_w: Option<f64>,
     /// The activation times the headroom of all devices, following or not, plus any dispatch. Positive raises the
-    /// frequency. Null if no command was in force.
+    /// frequency. Null if no command was in force, or commands may be missing.
     pub asked_w: Option<f64>,
     /// Baseline less power, over the devices that hold a command.
     pub delivered_w: Option<f64>,
@@ -128,6 +128,11 @@ impl Aggregate {
     /// Sets `headroom_partial` too.
     pub fn set_headroom_coverage(&mut self, coverage: Option<f64>) {
         (self.headroom_coverage, self.headroom_partial) = (coverage, coverage.map(|it| it < 0.9));
+    }
+
+    /// Whether it has megawatts, but no command: none was in force, or the aggregator has not heard it.
+    pub fn lacks_command(&self) -> bool {
+        self.delivered_w.is_some() && self.asked_w.is_none()
     }
 
     /// Whether its megawatts are known, and of 90% of the devices or more.
@@ -273,6 +278,16 @@ pub struct Region {
     pub aggregators: Vec<u16>,
     /// None of them answered. The window is then `stale` and empty, and nothing is known of commands.
     pub unreachable: bool,
+    /// This aggregator may have missed an order, so `armed` and `dispatch` may be out of date.
+    #[serde(default)]
+    pub settings_stale: bool,
+}
+
+impl Region {
+    /// Whether another aggregator may know better.
+    pub fn is_stale(&self) -> bool {
+        self.window.stale || self.settings_stale
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -388,6 +403,9 @@ pub struct Status {
     /// One for each site.
     pub site_losses: Vec<SiteLoss>,
     pub emergency_stop: bool,
+    /// This aggregator may have missed an order, so `emergency_stop` may be out of date.
+    #[serde(default)]
+    pub settings_stale: bool,
     /// While the stop is on because the cluster started from a backup: when that ends. Later orders are undone.
     pub restored_to: Option<u64>,
     /// For `If-Match`. What is shown here has all orders up to it.

@@ -607,6 +607,7 @@ impl<B: Background> Coordinator<B> {
                 .map(|index| Role::Coordinator.node(index)),
             leases: self.grantor.leases(now).collect(),
             catalogue_version: cluster.catalogue.version,
+            map_version: cluster.map.version,
             time: self.overview.1.time,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {

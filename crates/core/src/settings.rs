@@ -56,9 +56,41 @@ impl Settings {
         self.revoked_tokens.len() + self.lapsed_tokens
     }
 
+    /// Tells one set of revoked tokens from another, whatever their histories. It fits a gauge.
+    pub fn revoked_digest(&self) -> u64 {
+        let mix = |digest: u64, id: &u64| (digest.rotate_left(23) ^ id).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        self.revoked_tokens.iter().fold(self.revoked_tokens.len() as u64, mix) >> 12
+    }
+
     pub fn feeder_limit_w(&self, feeder: FeederId, enrolled: u32) -> u64 {
-        let default = u64::from(self.limit_w_per_device) * u64::from(enrolled);
-        self.feeder_limits_w.get(&feeder).copied().unwrap_or(default)
+        self.feeder_limit(feeder).watts(enrolled)
+    }
+
+    pub fn feeder_limit(&self, feeder: FeederId) -> FeederLimit {
+        let own = self.feeder_limits_w.get(&feeder).copied();
+        own.map_or(FeederLimit::PerDevice(self.limit_w_per_device), FeederLimit::Own)
+    }
+}
+
+/// In watts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeederLimit {
+    Own(u64),
+    PerDevice(u32),
+}
+
+impl FeederLimit {
+    pub fn watts(self, enrolled: u32) -> u64 {
+        match self {
+            Self::Own(watts) => watts,
+            Self::PerDevice(watts) => u64::from(watts) * u64::from(enrolled),
+        }
+    }
+}
+
+impl Default for FeederLimit {
+    fn default() -> Self {
+        Self::PerDevice(Settings::DEFAULT_LIMIT_W_PER_DEVICE)
     }
 }
 

@@ -190,6 +190,7 @@ impl Open {
             unreported_w: self.unreported_watt_eighths / 8,
             overruling: Class::ALL.into_iter().map(|class| self.headroom(Mode::Overruling, class)).sum(),
             classes: Class::ALL.map(class),
+            ..FeederPower::default()
         }
     }
 }

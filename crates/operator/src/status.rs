@@ -50,6 +50,12 @@ pub fn render(status: &Status) -> String {
             nordlicht_api::moment::text(time)
         )
     }));
+    if status.settings_stale {
+        lines.push(
+            "ORDERS MAY BE MISSING: this aggregator can't tell whether the stop and the arming are as shown."
+                .to_owned(),
+        );
+    }
     if status.emergency_stop {
         lines.push("EMERGENCY STOP is set; `nordlicht resume` lifts it.".to_owned());
     }

@@ -1,13 +1,14 @@
 //! Why a region has no windows of some time. Only evidence makes a time `off` or `deleted`; all other is unknown.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_api::reply::{GapCause, Step};
-use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::catalogue::{Catalogue, FileId};
 use nordlicht_core::message::history::Absences;
-use nordlicht_core::ranges::merged;
+use nordlicht_core::ranges::{merged, without};
 use nordlicht_core::{Mono, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
@@ -29,13 +30,38 @@ pub trait Causes {
     fn causes(&self, step: Step, windows: Range<Window>) -> Vec<(Range<Window>, GapCause)>;
 }
 
+/// The times that are off, less those of any of the `files` that was not taken into account.
+fn off_despite(absences: &Absences, files: &BTreeSet<FileId>) -> Vec<(Window, Window)> {
+    let late = files.difference(&absences.files).filter(|id| id.from < absences.sealed_until);
+    without(&absences.off, &merged(late.map(|id| (id.from, id.until))))
+}
+
+/// What the catalogue knows of the feeders' readings in `times`, by its periods from `version` on.
+fn grounds(
+    catalogue: &Catalogue,
+    (feeders, version): (&[FeederId], u64),
+    times: &[(Window, Window)],
+) -> Absences {
+    let reaches = |windows: Range<Window>| {
+        let next = times.get(times.partition_point(|(_, end)| *end <= windows.start));
+        next.is_some_and(|(start, _)| *start < windows.end)
+    };
+    let periods = catalogue.periods.values().filter(|it| it.version >= version && reaches(it.windows()));
+    let files = periods.flat_map(|it| &it.files).filter(|file| feeders.iter().any(|it| file.has_feeder(*it)));
+    let files = files.map(|file| file.id).collect();
+    Absences { files, sealed_until: catalogue.sealed_until, ..Absences::default() }
+}
+
 impl Causes for Absences {
     fn learn(&mut self, other: &Absences) -> Vec<Range<Window>> {
-        let new = Vec::from_iter(other.off.iter().map(|it| it.0..it.1).filter(|it| !self.is_off(it)));
-        if !new.is_empty() {
-            self.off = merged(self.off.iter().chain(&other.off).copied());
-            self.off.drain(1..self.off.len().saturating_sub(MAX_RANGES).max(1));
+        let (ours, theirs) = (off_despite(self, &other.files), off_despite(other, &self.files));
+        let new = Vec::from_iter(without(&theirs, &self.off).into_iter().map(|it| it.0..it.1));
+        self.off = merged(ours.into_iter().chain(theirs));
+        if self.off.len() > MAX_RANGES {
+            self.off.drain(1..self.off.len() - MAX_RANGES);
         }
+        self.files.extend(&other.files);
+        self.sealed_until = self.sealed_until.max(other.sealed_until);
         self.deleted_until = std::array::from_fn(|at| self.deleted_until[at].max(other.deleted_until[at]));
         new
     }
@@ -71,11 +97,22 @@ impl Causes for Absences {
 }
 
 impl RegionHistory {
-    /// Takes what is known of the times without windows.
+    /// Takes what another owner, or an earlier life, knows of the times without windows.
     pub fn learn(&mut self, news: &Absences) {
+        if self.take_absences(news) {
+            self.survey.checked_until = 0;
+        }
+    }
+
+    /// Returns whether more is off than was.
+    fn take_absences(&mut self, news: &Absences) -> bool {
         let old = self.files.absences();
         let mut all = Absences::clone(&old);
-        for off in all.learn(news) {
+        let new = all.learn(news);
+        if let Some((withdrawn, _)) = without(&old.off, &all.off).first() {
+            self.recount.look_again(*withdrawn);
+        }
+        for off in &new {
             // A coarse window on its edge has all its parts after all.
             let edges = [off.start, off.end.minus(1)].into_iter();
             let keys =
@@ -86,17 +123,35 @@ impl RegionHistory {
         if all != *old {
             (*lock(&self.files.absences), self.has_learnt) = (Arc::new(all), true);
         }
+        !new.is_empty()
     }
 
-    pub(super) fn learn_off(&mut self, off: impl IntoIterator<Item = Range<Window>>) {
-        let off = Vec::from_iter(off.into_iter().map(|it| (it.start, it.end)));
-        if !off.is_empty() {
-            self.learn(&Absences { off, ..Absences::default() });
+    /// The times are off by the assignment's catalogue.
+    pub(super) fn learn_off(
+        &mut self,
+        off: Vec<(Window, Window)>,
+        Assignment { copies, layout, .. }: &Assignment,
+    ) {
+        let off = without(&merged(off), &self.files.absences().off);
+        if let Some(catalogue) = copies.catalogue().filter(|_| !off.is_empty()) {
+            let grounds = grounds(catalogue, (&layout.feeders(self.files.region), 0), &off);
+            self.take_absences(&Absences { off, ..grounds });
         }
     }
 
+    /// Withdraws `off` for the time of each file that has turned up since, as one can after a restore.
+    pub(super) fn check_absences(&mut self, Assignment { copies, layout, .. }: &Assignment) {
+        let Some(catalogue) = copies.catalogue().filter(|it| it.version >= self.survey.checked_until) else {
+            return;
+        };
+        let since = std::mem::replace(&mut self.survey.checked_until, catalogue.version + 1);
+        let feeders = layout.feeders(self.files.region);
+        self.take_absences(&grounds(catalogue, (&feeders, since), &self.files.absences().off));
+    }
+
     /// Asks the catalogue and the roster which times have no readings. Later ones than the horizon may yet get some.
-    pub(super) fn survey(&mut self, now: Mono, Assignment { copies, layout, .. }: &Assignment) {
+    pub(super) fn survey(&mut self, now: Mono, assignment: &Assignment) {
+        let Assignment { copies, layout, .. } = assignment;
         let Some(catalogue) = copies.catalogue() else { return };
         let (region, until) = (self.files.region, self.window.minus(HORIZON_WINDOWS));
         let mut off = self.survey.idle(copies, &layout.feeders(region), until);
@@ -111,7 +166,7 @@ impl RegionHistory {
             off.push((Window(0), founded.minus(HORIZON_WINDOWS)));
         }
         self.next_survey = now + SURVEY_EVERY;
-        self.learn_off(off.into_iter().map(|(start, end)| start..end).filter(|it| !it.is_empty()));
+        self.learn_off(off, assignment);
     }
 }
 
@@ -121,6 +176,8 @@ impl RegionHistory {
 pub struct Survey {
     /// It has no doubt about any earlier time.
     settled_until: Window,
+    /// The absences have been held against the catalogue's periods of earlier versions.
+    checked_until: u64,
 }
 
 impl Survey {
@@ -162,9 +219,10 @@ mod tests {
 
     #[test]
     fn a_time_is_cut_into_its_causes_and_off_outranks_deleted() {
-        let mut absences = Absences { deleted_until: [Window(25), Window(0), Window(0)], off: Vec::new() };
+        let mut absences =
+            Absences { deleted_until: [Window(25), Window(0), Window(0)], ..Absences::default() };
         let off = [(0, 10), (20, 22), (30, 35), (35, 40)].map(|(start, end)| (Window(start), Window(end)));
-        assert_eq!(absences.learn(&Absences { off: off.into(), ..Absences::default() }).len(), 4);
+        assert_eq!(absences.learn(&Absences { off: merged(off), ..Absences::default() }).len(), 3);
         assert_eq!(absences.learn(&absences.clone()), []);
         let causes = |step, from, to| {
             let all = absences.causes(step, Window(from)..Window(to)).into_iter();

@@ -3,7 +3,7 @@
 //! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
 //! postcard, then the `logged` bits. Each cell is stored as its difference from the row before, which makes
 //! its varints short. Version 1 has all regions in one file, no breakdowns, no balances, and a shorter form of commands.
-//! Version 2 lacks each row's sound feeders.
+//! Version 2 lacks each row's sound feeders, and version 3 the evidence of its balance.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
 
 const MAGIC: &[u8; 6] = b"NLHIST";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 pub const HEADER: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -179,6 +179,11 @@ fn take_row<'a>(version: u8, before: &Row, bytes: &'a [u8]) -> postcard::Result<
     let cells = cells.into_iter().enumerate().map(|(place, cell)| restore_cell(before.cell(place), cell));
     let (sound, rest) =
         if version > 2 { postcard::take_from_bytes(rest)? } else { (Default::default(), rest) };
+    let (evidence, rest) = match balance {
+        Some(_) if version > 3 => postcard::take_from_bytes(rest)?,
+        _ => (Default::default(), rest),
+    };
+    let balance = balance.map(|balance| Balance { evidence, ..balance });
     Ok((grade, Row { cells: cells.collect(), commands, balance, sound }, rest))
 }
 
@@ -191,6 +196,9 @@ pub fn encode(chunk: &Chunk) -> Vec<u8> {
         });
         let stored: StoredRow = (*grade, cells.collect(), row.commands.clone(), row.balance);
         bytes = postcard::to_extend(&(stored, &row.sound), bytes).expect("a row always encodes");
+        if let Some(balance) = &row.balance {
+            bytes = postcard::to_extend(&balance.evidence, bytes).expect("numbers always encode");
+        }
         before = row;
     }
     bytes.extend(chunk.logged.to_le_bytes());
@@ -260,7 +268,9 @@ mod tests {
                 breakdown,
             });
         let row = vec(cell, 0..4).prop_map(|cells| {
-            let balance = cells.first().map(|_| Balance { windows: 1, eighths: 9, ..Balance::default() });
+            let evidence = crate::balance::Evidence { commands: 11, guessed: 1 };
+            let balance =
+                cells.first().map(|_| Balance { windows: 1, eighths: 9, evidence, ..Balance::default() });
             let sound = (0..cells.len()).map(|place| 5 * place).collect();
             (Grade::Stale, Arc::new(Row { cells, commands: Vec::new(), balance, sound }))
         });

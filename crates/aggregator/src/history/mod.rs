@@ -28,13 +28,22 @@ use region::RegionHistory;
 pub use region::Retention;
 
 use crate::chunk::{Chunk, ChunkKey};
-use crate::{Copies, Layout, View};
+use crate::{Copies, Layout, RegionView, View};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One chunk is checked this often, so that damage is found before someone asks for it.
 const SCRUB_EVERY: Duration = Duration::from_secs(1);
 /// What a crash takes of the absences is found again.
 const ABSENCES_EVERY: Duration = Duration::from_secs(30);
+
+/// What the aggregator's memory has of a region.
+#[derive(Clone, Copy)]
+pub struct Memory {
+    /// It holds no earlier window.
+    pub from: Window,
+    /// The gateways have published again what they have from before its start.
+    pub is_refilled: bool,
+}
 
 /// What the writer needs to know of the aggregator.
 #[derive(Clone)]
@@ -44,19 +53,23 @@ pub struct Assignment {
     pub map: Arc<ClusterMap>,
     pub layout: Arc<Layout>,
     pub copies: Arc<Copies>,
-    /// The regions that it owns or is joining, each with whether memory has its last ten minutes.
-    pub regions: BTreeMap<RegionId, bool>,
+    /// The regions that it owns or is joining.
+    pub regions: BTreeMap<RegionId, Memory>,
 }
 
 impl View {
     pub fn assignment(&self) -> Assignment {
+        let memory = |region: &RegionView| Memory {
+            from: region.held_from(),
+            is_refilled: region.refilling().is_empty(),
+        };
         Assignment {
             me: self.me.index,
             window: self.time.window(),
             map: self.map.clone(),
             layout: self.layout.clone(),
             copies: Arc::new(self.copies.clone()),
-            regions: self.regions.iter().map(|(id, region)| (*id, region.refilling().is_empty())).collect(),
+            regions: self.regions.iter().map(|(id, region)| (*id, memory(region))).collect(),
         }
     }
 }
@@ -233,10 +246,8 @@ impl HistoryWriter {
     fn report(&self, assignment: &Assignment) -> AggregatorReport {
         let each = self.regions.iter().filter_map(|(id, region)| {
             let report = region.report().or(self.has_leftovers.then(RegionReport::default))?;
-            Some((
-                *id,
-                RegionReport { ready: report.ready && assignment.regions.get(id) == Some(&true), ..report },
-            ))
+            let is_refilled = assignment.regions.get(id).is_some_and(|memory| memory.is_refilled);
+            Some((*id, RegionReport { ready: report.ready && is_refilled, ..report }))
         });
         AggregatorReport { map_version: assignment.map.version, regions: each.collect() }
     }

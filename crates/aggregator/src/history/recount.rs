@@ -14,7 +14,7 @@ use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::ranges::hull;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, Window};
 
 use super::RegionFiles;
 use super::absences::Causes;
@@ -39,6 +39,8 @@ const REVIEWED_AT_ONCE: usize = 4;
 /// After the archive has failed, or a gateway has not had what the catalogue says.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 const MAX_UNSETTLED: usize = 4096;
+/// A catalogue that was the newest this long ago names every holder of what has settled by now, 40 s past the horizon.
+const CURRENT_FOR_WINDOWS: u64 = 25;
 
 #[derive(Default)]
 pub struct Counted {
@@ -69,6 +71,8 @@ struct Count {
 #[derive(Default)]
 pub struct Recount {
     pub has_archive: bool,
+    /// Memory has yet to pass on the chunks from here on, empty ones too. It can't raise their grade any more.
+    pub held_from: Window,
     /// The region's, in rising order.
     feeders: Arc<[FeederId]>,
     copies: Option<Arc<Copies>>,
@@ -93,8 +97,6 @@ pub struct Recount {
     rest_until: Mono,
     /// The last ones had few readings.
     was_light: bool,
-    /// The chunks between the horizon and `until` have been looked at since the start, and since a gateway returned.
-    has_seen_young: bool,
     awaited_until: Option<Mono>,
 }
 
@@ -116,16 +118,21 @@ fn had_no_readings(key: ChunkKey, stored: &impl Fn(ChunkKey) -> Option<ChunkSumm
     parent.is_final(whole) && parts.map(|part| part.readings).sum::<u64>() == whole.readings
 }
 
-/// For a chunk that retention has removed. `None` if a coarser one that isn't final stands for it, so that it must be
-/// counted. Otherwise a window from which on, up to this chunk, that holds for none.
-fn summed_from(key: ChunkKey, files: &RegionFiles) -> Option<Window> {
-    let coarser = [Step::Second, Step::Minute].map(|step| ChunkKey::containing(step, key.windows().start));
-    if let Some((sum, summary)) = coarser.iter().find_map(|it| Some((it, files.summary(*it)?))) {
-        return sum.is_final(summary).then_some(sum.windows().start);
+/// For a chunk that retention has removed, or would. `None` if it must be counted, since the finest step that is kept
+/// doesn't have its time as final. Otherwise a window from which on, up to this chunk, that holds for none.
+fn summed_from(key: ChunkKey, seconds_from: Window, files: &RegionFiles) -> Option<Window> {
+    let [minute, hour] =
+        [Step::Second, Step::Minute].map(|step| ChunkKey::containing(step, key.windows().start));
+    let is_final = |sum: ChunkKey| files.summary(sum).is_some_and(|it| sum.is_final(it));
+    let start = minute.windows().start;
+    if minute.windows().end > seconds_from {
+        is_final(minute).then_some(start)
+    } else if is_final(hour) {
+        Some(hour.windows().start)
+    } else {
+        let stored = files.load(hour).ok()??;
+        (stored.rows[hour.row_of(start)].0 == Grade::Final).then_some(start)
     }
-    let entries = files.entries();
-    let earlier = coarser.iter().filter_map(|it| entries.range(ChunkKey::new(it.step, 0)..*it).next_back());
-    Some(earlier.map(|(it, _)| it.windows().end).max().unwrap_or_default())
 }
 
 /// Whether a gateway that was awaited has had its say, a loss is withdrawn, or a supplement has moved.
@@ -150,28 +157,32 @@ impl Recount {
         let sealed = |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until));
         if let Some(old) = &self.copies {
             let has_returned = copies.present().any(|gateway| !old.is_present(gateway));
-            self.has_seen_young &= !has_returned;
             let catalogues = old.catalogue().zip(copies.catalogue());
             if let Some(from) = self.missed
                 && (has_returned || catalogues.is_some_and(|(old, new)| is_supplemented(old, new)))
             {
                 self.next_from = self.next_from.min(from);
             }
-            if let Some(from) = catalogues.and_then(|(old, new)| found_from(old, new)) {
+            let found = catalogues.and_then(|(old, new)| found_from(old, new));
+            if let Some(from) = found {
                 self.next_from = self.next_from.min(number(from));
             }
             if sealed(old) != sealed(&copies) {
                 self.next_from = self.next_from.min(sealed(old));
             }
-            // Whoever has gone, or lost something, will not give the answer that was planned on.
+            // Whoever has gone, or lost something, will not give the answer that was planned on. Nor is a new file in it.
             let stamp = |copies: &Copies, gateway| copies.report(gateway).map(|report| report.stamp);
             let mut awaited = self.counts.iter().flat_map(|it| it.awaited.keys());
-            if awaited.any(|it| stamp(old, *it) != stamp(&copies, *it)) {
+            if awaited.any(|it| found.is_some() || stamp(old, *it) != stamp(&copies, *it)) {
                 self.round.end = self.counts[0].chunk.key.number + 1;
                 self.counts.clear();
             }
         }
         self.copies = Some(copies);
+    }
+
+    pub fn look_again(&mut self, from: Window) {
+        self.next_from = self.next_from.min(number(from));
     }
 
     pub fn start_over(&mut self) {
@@ -186,6 +197,13 @@ impl Recount {
     /// Whether a round is under way.
     pub fn is_counting(&self) -> bool {
         !self.round.is_empty() || !self.counts.is_empty() || self.postponed.is_some()
+    }
+
+    /// The windows of the chunks that are next, or on their way. Retention leaves the rest of their minutes until they have come.
+    pub fn at_hand(&self) -> Range<Window> {
+        let end = self.counts.first().map_or(self.round.end, |count| count.chunk.key.number + 1);
+        let start = self.round.end - u64::from(!self.round.is_empty());
+        key(start).windows().start..key(end).windows().start
     }
 
     /// Whether the next tick has work that waits for nobody.
@@ -215,11 +233,11 @@ impl Recount {
         count.awaited.remove(&from.index);
     }
 
-    /// Retention has removed the seconds before `kept_from`, and the 200 ms windows before `finest_from`.
+    /// Retention has removed each step's windows before the one given for it.
     pub fn tick(
         &mut self,
         now: Mono,
-        ([finest_from, kept_from], window): ([Window; 2], Window),
+        ([finest_from, seconds_from, minutes_from], window): ([Window; 3], Window),
         files: &RegionFiles,
         out: &mut Outbox,
     ) -> Counted {
@@ -231,9 +249,12 @@ impl Recount {
             self.review(now, copies, catalogue);
         }
         if self.counts.is_empty() {
-            self.begin_round(window);
+            // By an old catalogue it would miss the gateways that a feeder has moved to, and their backlogs.
+            let known = settled_before(copies.current_at.window().plus(CURRENT_FOR_WINDOWS));
+            self.begin_round(known.max(catalogue.sealed_until).min(settled_before(window)));
         }
-        self.round.start = self.round.start.max(number(kept_from.max(catalogue.kept_from)));
+        self.round.start =
+            self.round.start.max(number(seconds_from.min(minutes_from).max(catalogue.kept_from)));
         if self.is_busy(now) {
             let mut readings = 0;
             for _ in 0..CHUNKS_PER_TICK {
@@ -243,7 +264,7 @@ impl Recount {
                 }
                 let key = key(self.round.end - 1);
                 if key.windows().end <= finest_from
-                    && let Some(from) = summed_from(key, files)
+                    && let Some(from) = summed_from(key, seconds_from, files)
                 {
                     self.round.end = number(from);
                     continue;
@@ -257,18 +278,17 @@ impl Recount {
         if self.counts.iter().all(|count| count.awaited.is_empty()) {
             self.close(now, files, &mut counted);
         }
-        if !self.is_counting() && self.left_stale.is_none() && self.next_from == self.until {
+        let has_seen_all = self.next_from == self.until && self.until >= number(settled_before(window));
+        if !self.is_counting() && self.left_stale.is_none() && has_seen_all {
             self.awaited_until = Some(Mono(0));
         }
         counted
     }
 
-    fn begin_round(&mut self, window: Window) {
-        self.until = self.until.max(number(settled_before(window)));
-        self.has_seen_young &=
-            self.next_from == self.until || self.unsettled.iter().all(|it| it.0 < self.until);
+    fn begin_round(&mut self, until: Window) {
+        self.until = self.until.max(number(until));
         let new = std::mem::replace(&mut self.next_from, self.until)..self.until;
-        if new.is_empty() && self.has_seen_young {
+        if new.is_empty() {
             if self.round.is_empty() {
                 self.round = self.postponed.take().unwrap_or(new);
             }
@@ -278,10 +298,6 @@ impl Recount {
             [Some(std::mem::replace(&mut self.round, new)), self.postponed.take()].into_iter().flatten();
         let rest = rest.map(|it| it.start..it.end.min(self.round.start)).filter(|it| !it.is_empty());
         self.postponed = rest.reduce(|a, b| hull(&a, &b));
-        if !std::mem::replace(&mut self.has_seen_young, true) {
-            // Gateways publish again only what is within the horizon.
-            self.round.end = number(window.minus(HORIZON_WINDOWS)) + 1;
-        }
         self.missed.take_if(|from| *from >= self.round.start);
         self.left_stale.take_if(|from| *from >= self.round.start);
         self.unsettled.retain(|(number, _)| *number < self.round.start);
@@ -299,7 +315,6 @@ impl Recount {
         if self.unsettled.iter().take(count).any(is_better) || self.retry.take_if(|due| now >= *due).is_some()
         {
             self.next_from = self.next_from.min(self.missed.unwrap_or(u64::MAX));
-            self.has_seen_young = false;
         }
         self.unsettled.rotate_left(count);
     }
@@ -316,18 +331,15 @@ impl Recount {
         let (windows, summary) = (key.windows(), files.summary(key));
         let is_off = summary.is_none_or(|it| it.grades == 0) && files.absences().is_off(&windows);
         let in_files = Vec::from_iter(catalogue.files_in(&windows));
-        // All of its time was taken for off before the catalogue had it.
-        let is_overlooked = |file: &&File| {
-            files.absences().is_off(&file.id.windows()) && self.feeders.iter().any(|it| file.has_feeder(*it))
-        };
-        let is_blank = summary.is_some_and(|it| it.readings == 0 && it.grades > 0);
+        let is_held = windows.start >= self.held_from;
+        let is_blank = is_held || summary.is_some_and(|it| it.readings == 0 && it.grades > 0);
         self.round.end -= 1;
         match summary {
             // Release 0.3 stored an empty chunk for a time without readings.
             Some(summary) if summary == ChunkSummary::default() => off.push(windows),
             Some(summary) if key.is_final(summary) => {}
-            None if had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
-            _ if is_off && !in_files.is_empty() && !in_files.iter().any(is_overlooked) => {}
+            None if !is_held && had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
+            _ if is_off && !is_held && !in_files.is_empty() => {}
             _ if windows.start >= catalogue.sealed_until => {
                 let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
                 if is_blank || tenures.any(|it| it.windows.start < windows.end) {
@@ -364,10 +376,7 @@ impl Recount {
 
     fn begin(&mut self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) {
         let (mut count, number) = (self.plan(key, copies, catalogue), key.number);
-        // A young one is looked at again anyway, but a start must wait for its gateways.
-        let best = if number >= self.until { Grade::Open } else { Grade::Final };
-        count.grade = count.grade.min(best);
-        if count.grade < best {
+        if count.grade < Grade::Final {
             self.miss(number, count.grade);
             self.unsettled.push_back((number, count.grade));
             self.unsettled.truncate(MAX_UNSETTLED);
@@ -403,8 +412,8 @@ impl Recount {
                 continue;
             }
             let stored = files.summary(chunk.key).unwrap_or_default();
-            let is_young = chunk.key.number >= self.until && grade == Grade::Open;
-            if chunk.summary().readings + stored.readings + stored.grades > 0 || is_young {
+            let is_held = chunk.key.windows().start >= self.held_from;
+            if chunk.summary().readings + stored.readings + stored.grades > 0 || is_held {
                 counted.chunks.push(chunk);
             } else if grade == Grade::Final {
                 counted.off.push(chunk.key.windows());

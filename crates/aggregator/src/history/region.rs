@@ -122,6 +122,7 @@ impl RegionHistory {
             self.files.whole.store(false, Relaxed);
         }
         self.window = assignment.window;
+        self.recount.held_from = assignment.regions.get(&region).map_or(Window::NEVER, |memory| memory.from);
         self.recount.follow(assignment.layout.feeders(region), assignment.copies.clone());
     }
 
@@ -210,6 +211,7 @@ impl RegionHistory {
     /// Does a bounded piece of work, and returns whether more is waiting. `id` is a number that has never been used.
     pub fn tick(&mut self, now: Mono, id: u64, assignment: &Assignment, out: &mut Outbox) -> bool {
         let (region, wrote) = (self.files.region, self.catch_up(now));
+        self.check_absences(assignment);
         if !self.unindexed.is_empty() {
             return wrote;
         }
@@ -251,7 +253,7 @@ impl RegionHistory {
         }
         self.fetched_from = self.repair.caught_up_with();
         // Another aggregator's chunk costs less than the gateways' logs.
-        let recounts = self.repair.is_done() && self.recount(now, out);
+        let recounts = self.repair.is_done() && self.recount(now, assignment, out);
         // With nobody to fetch from, all that a new owner can have comes from the gateways, however long that takes.
         let is_alone = !self.fetched_from.iter().any(|it| owners.serving.contains(it));
         let is_awaited = match owners.joining == Some(assignment.me) {
@@ -266,11 +268,11 @@ impl RegionHistory {
     }
 
     /// Returns whether more work is waiting.
-    fn recount(&mut self, now: Mono, out: &mut Outbox) -> bool {
-        let kept = ([Step::Window, Step::Second].map(|step| self.removed_until[step as usize]), self.window);
+    fn recount(&mut self, now: Mono, assignment: &Assignment, out: &mut Outbox) -> bool {
+        let kept = (Step::ALL.map(|step| self.removed_until[step as usize]), self.window);
         let Counted { chunks, off } = self.recount.tick(now, kept, &self.files, out);
         let worked = !chunks.is_empty() || self.recount.is_busy(now);
-        self.learn_off(off);
+        self.learn_off(off.into_iter().map(|it| (it.start, it.end)).collect(), assignment);
         chunks.into_iter().for_each(|chunk| self.save(chunk));
         worked
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use nordlicht_api::reply::Step;
 use nordlicht_core::Mono;
 use nordlicht_core::message::history::{Absences, ChunkSummary};
+use nordlicht_core::ranges::overlap;
 use nordlicht_wire::Window;
 
 use super::FileError;
@@ -25,8 +26,15 @@ impl RegionHistory {
             Series::ALL.into_iter().for_each(|series| self.age(series));
         }
         for series in Series::ALL {
-            while let Some(first) = self.files.first_stored(series, Window(0)) {
+            let mut from = Window(0);
+            while let Some(first) = self.files.first_stored(series, from) {
                 let key = series.key(first);
+                // A minute is added up from all its seconds at once.
+                if series == Series::Windows(Step::Second) && overlap(&key.windows(), &self.recount.at_hand())
+                {
+                    from = key.windows().end;
+                    continue;
+                }
                 let minute = first.minus(first.0 % Step::Minute.windows());
                 let end =
                     if series == FINEST { minute.plus(Step::Minute.windows()) } else { key.windows().end };
@@ -75,7 +83,7 @@ impl RegionHistory {
     fn remove_until(&mut self, series: Series, end: Window) {
         self.removed_until[series.index()] = self.removed_until[series.index()].max(end);
         let deleted_until = Step::ALL.map(|step| self.removed_until[step as usize]);
-        self.learn(&Absences { deleted_until, off: Vec::new() });
+        self.learn(&Absences { deleted_until, ..Absences::default() });
     }
 
     fn age(&mut self, series: Series) {

@@ -76,7 +76,8 @@ impl Families {
 }
 
 /// How the names begin that the aggregator gives only when it knows their values.
-const SOMETIMES_OWN: [&str; 4] = ["region_", "feeders_partial", "loop_estimate", "sealed_until"];
+const SOMETIMES_OWN: [&str; 5] =
+    ["region_", "emergency_stop", "feeders_partial", "loop_estimate", "sealed_until"];
 
 fn full_name(name: &str) -> String {
     format!("nordlicht_{}", name.replace(|c: char| !c.is_ascii_alphanumeric(), "_"))
@@ -100,7 +101,9 @@ fn of_nodes(view: &View, out: &mut Families) {
         out.add("loop_estimate_seconds", "From a reading to its command.", "", time.total_ms / 1000.0);
     }
     out.flag("raft_has_leader", "The coordinators have a leader.", "", view.leader().is_some());
-    out.flag("emergency_stop", "The emergency stop is set.", "", view.map.settings.emergency_stop);
+    if !view.doubts_settings() {
+        out.flag("emergency_stop", "The emergency stop is set.", "", view.map.settings.emergency_stop);
+    }
     out.add("cluster_time_seconds", "The time that labels windows.", "", view.time.ms() as f64 / 1000.0);
 }
 
@@ -155,7 +158,9 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
         let (window, at) = (region.window, &format!("{{region=\"{}\"}}", region.window.id));
         out.add("region_epoch", "The epoch of the newest lease.", at, region.epoch);
         out.flag("region_leased", "A controller holds the lease.", at, region.controller.is_some());
-        out.flag("region_armed", "Devices are told to follow commands.", at, region.armed);
+        if !region.settings_stale {
+            out.flag("region_armed", "Devices are told to follow commands.", at, region.armed);
+        }
         let is_up = |it: &&u16| view.report(Role::Aggregator.node(**it)).is_some();
         out.add(
             "region_owners",

@@ -66,7 +66,12 @@ async fn placement(
 
 /// What operators have set.
 #[utoipa::path(get, path = "/v1/settings", responses((status = OK, body = Settings)))]
-async fn settings(caller: Viewer) -> Json<Settings> {
+async fn settings(caller: Viewer) -> Result<Json<Settings>, Failure> {
+    if caller.view.doubts_settings() {
+        return Err(Failure::unavailable(
+            "this aggregator hears no majority of coordinators, and may have missed an order",
+        ));
+    }
     let set = &caller.view.map.settings;
     let regions = (0..).zip(&set.regions).map(|(id, region)| {
         let manual = region.manual.filter(|manual| manual.until > caller.view.time);
@@ -79,13 +84,13 @@ async fn settings(caller: Viewer) -> Json<Settings> {
             dispatch: caller.view.dispatch(id),
         }
     });
-    Json(Settings {
+    Ok(Json(Settings {
         emergency_stop: set.emergency_stop,
         regions: regions.collect(),
         limit_w_per_device: set.limit_w_per_device,
         feeder_limits_w: set.feeder_limits_w.clone(),
         revoked_tokens: set.revoked_tokens.iter().map(|id| format!("{id:016x}")).collect(),
-    })
+    }))
 }
 
 /// The id, name, role and expiry of the caller's token.

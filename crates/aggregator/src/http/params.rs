@@ -48,7 +48,8 @@ pub fn range_ms(from: Option<&str>, to: Option<&str>, now: ClusterTime) -> Resul
 
 /// The windows that overlap a range of milliseconds.
 pub fn windows_of(range: &Range<u64>) -> Range<Window> {
-    Window::of_ms(range.start)..Window(range.end.div_ceil(WINDOW_MS))
+    let start = Window::of_ms(range.start);
+    start..if range.is_empty() { start } else { Window(range.end.div_ceil(WINDOW_MS)) }
 }
 
 pub fn ids(text: Option<&str>) -> Result<Vec<u16>, Failure> {
@@ -80,6 +81,11 @@ mod tests {
     fn a_range_without_an_end_takes_in_what_is_newer_than_the_view() {
         let range = range_ms(None, None, ClusterTime(100_000_000)).ok().unwrap();
         assert!(range.start == 90_000 && range.contains(&100_500));
+    }
+
+    #[test]
+    fn an_empty_range_overlaps_no_window() {
+        assert!(windows_of(&(250..250)).is_empty() && windows_of(&(250..251)) == (Window(1)..Window(2)));
     }
 
     #[test]

@@ -13,10 +13,10 @@ use tokio::time::timeout;
 use super::owners::{self, Answer};
 use super::sight::Sight;
 use super::{Api, Failure, params};
-use crate::View;
 use crate::query::{Question, sort};
 use crate::recent::LIVE_WINDOWS;
 use crate::region_view::Response;
+use crate::{Marks, View};
 
 /// For a window of which nothing has been given yet.
 const NEXT_WINDOW_PATIENCE: Duration = Duration::from_secs(2);
@@ -96,11 +96,20 @@ pub struct Stream {
     carried: Option<(Window, Window)>,
     told_at: BTreeMap<RegionId, ClusterTime>,
     behind: u64,
+    marks: Marks,
 }
 
 impl Stream {
     pub fn new(scope: Scope, ids: Vec<u16>) -> Self {
-        Self { id: rand::random(), scope, ids, carried: None, told_at: BTreeMap::new(), behind: 0 }
+        Self {
+            id: rand::random(),
+            scope,
+            ids,
+            carried: None,
+            told_at: BTreeMap::new(),
+            behind: 0,
+            marks: Marks::default(),
+        }
     }
 
     /// The newest view, once that has a window which the stream has not carried.
@@ -117,7 +126,8 @@ impl Stream {
             (self.carried, self.told_at) = Default::default();
         }
         let (first, told) = self.carried.unwrap_or((last, last.minus(1)));
-        let question = Question::News { stream: self.id, first, told, last };
+        let question =
+            Question::News { stream: self.id, first, told, last, marked: self.marks.left_behind(last) };
         let answers = owners::ask(api, view, &selection, question, &std::mem::take(&mut self.told_at)).await;
         let (mut windows, oldest) = (Vec::new(), last.minus(LIVE_WINDOWS));
         for (region, Answer { part, doubted_until }) in answers {
@@ -135,6 +145,7 @@ impl Stream {
             }
         }
         self.carried = Some((first, last));
+        windows.retain(|window| self.marks.note(window, last));
         sort(&mut windows);
         Some(LiveEvent { window_end: last.end_ms(), windows })
     }

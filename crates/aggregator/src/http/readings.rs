@@ -121,6 +121,7 @@ async fn readings(
     stale |= still.has_undone(&(asked.start..page.end), |it| {
         is_revoked || feeders.iter().any(|own| it.reseated.contains(own))
     });
+    stale |= still.may_be_outdated(&(asked.start..page.end), newest.time);
     stale |= view.roster_until.min(newest.roster_until) < page.end;
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };

@@ -204,3 +204,107 @@ fn after_a_restore_recent_windows_are_stale_until_their_owners_have_taken_what_t
         assert!(read.iter().all(|window| window.stale != has_gathered));
     }
 }
+
+#[test]
+fn no_restart_takes_final_back_even_with_every_other_node_away() {
+    for seconds in [631.0, 636.0, 644.0] {
+        let mut world = World::after(seconds);
+        let finals = |world: &World| {
+            let read = world.read(0, Step::Window, World::span(1, 30)).unwrap();
+            Vec::from_iter(read.into_iter().filter(|window| window.is_final))
+        };
+        let shown = finals(&world);
+        assert!(shown.len() as f64 >= 4.0 * 5.0 * (seconds - 631.0), "final after 10 min 30 s");
+        (0..2).for_each(|index| world.kill(index));
+        world.cuts = vec![(0, 0), (1, 0)];
+        world.start(0);
+        world.run_s(70.0);
+        assert_eq!(finals(&world), shown);
+    }
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_together_with_the_aggregator_vouches_for_nothing() {
+    let mut world = World::new(Retention::default());
+    world.reporting[0] = 4;
+    world.run_s(60.0);
+    world.kill(1);
+    (world.cuts, world.cut_from_coordinator) = (vec![(1, 0)], vec![0]);
+    world.run_s(720.0);
+    // Meanwhile the feeder had moved, and its new gateways had acked a backlog.
+    world.saved.entry((World::span(10, 10).start, 0)).and_modify(|totals| totals.readings += 1);
+    (world.cuts, world.cut_from_coordinator, world.withholds_counts) = (Vec::new(), Vec::new(), true);
+    for _ in 0..50 {
+        for step in [Step::Window, Step::Second] {
+            assert!(world.read(0, step, World::span(10, 11)).unwrap()[0].stale, "at {:?}", world.now);
+        }
+        world.run_s(0.1);
+    }
+    world.withholds_counts = false;
+    world.run_s(20.0);
+    assert!(at(&world, 10).is_final && at(&world, 10).revision == 5);
+}
+
+#[test]
+fn a_backlog_that_was_missed_and_has_left_the_ledgers_is_stale_until_it_is_counted_again() {
+    let mut world = World::new(Retention::default());
+    world.reporting[0] = 4;
+    world.run_s(560.0);
+    world.kill(1);
+    world.cuts.push((0, 0));
+    world.saved.entry((World::span(25, 25).start, 0)).and_modify(|totals| totals.readings += 1);
+    world.withholds_counts = true;
+    world.run_s(110.0);
+    world.cuts.clear();
+    for _ in 0..60 {
+        world.run_s(0.5);
+        assert!(at(&world, 25).stale, "at {:?}", world.now);
+    }
+    world.withholds_counts = false;
+    world.run_s(10.0);
+    assert!(at(&world, 25).is_final && at(&world, 25).revision == 5);
+}
+
+/// From `from_s` until a few seconds ago.
+fn assert_none_stale(world: &World, from_s: u64) {
+    let read = world.read(0, Step::Window, World::span(from_s, from_s).start..world.window().minus(10));
+    let stale = read.map(|read| read.into_iter().find(|window| window.stale));
+    assert!(matches!(stale, Ok(None)), "at {:?}: {stale:?}", world.now);
+}
+
+#[test]
+fn no_window_at_the_horizon_stays_stale_after_a_gateways_return_or_a_restart() {
+    for (restarts, seconds) in [(false, 703.0), (false, 709.0), (true, 703.0), (true, 709.0)] {
+        let mut world = World::after(20.0);
+        world.cuts.extend([(0, 0), (0, 1)]);
+        world.run_s(seconds);
+        world.cuts.clear();
+        if restarts {
+            world.kill(0);
+            world.start(0);
+        }
+        world.run_s(if restarts { 10.0 } else { 3.0 });
+        for _ in 0..20 {
+            assert_none_stale(&world, 1);
+            world.run_s(3.0);
+        }
+    }
+}
+
+#[test]
+fn empty_windows_that_memory_could_not_make_final_become_so_by_the_count() {
+    let mut world = World::after(20.0);
+    (0..2).for_each(|index| world.kill(index));
+    (world.reporting, world.withholds_seals) = ([0; 4], true);
+    world.now = world.now + Duration::from_secs(3600);
+    world.start(0);
+    world.run_s(5.0);
+    // Their owner has yet to compare when they leave its ledgers.
+    world.compared = false;
+    world.run_s(65.0);
+    world.compared = true;
+    world.run_s(35.0);
+    let read = world.read(0, Step::Window, World::span(2900, 3080)).unwrap();
+    assert!(!read.is_empty());
+    assert_eq!(read.iter().find(|window| !window.is_final), None);
+}

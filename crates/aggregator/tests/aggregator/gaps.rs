@@ -8,7 +8,7 @@ use nordlicht_aggregator::chunk::{Chunk, ChunkKey, Grade};
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::GapCause::{self, Deleted, Off};
-use nordlicht_api::reply::Step;
+use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::NodeState;
 use nordlicht_core::catalogue::Unvouched;
 use nordlicht_core::disk::Snapshot;
@@ -186,26 +186,30 @@ fn windows_that_passed_the_horizon_while_their_gateways_were_away_are_back_at_on
 
 #[test]
 fn an_older_revision_just_beyond_the_horizon_is_refused_or_stale_until_it_is_counted_again() {
-    let mut world = World::new(Retention::default());
-    world.reporting[1] = 5;
-    world.run_s(43.0);
-    (0..2).for_each(|index| world.kill(index));
-    let span = World::span(25, 26);
-    world.publish(1, span.start, 10);
-    // No period is due for sealing yet, and the gateways' disks have not been checked since they started.
-    world.now = world.now + Duration::from_secs(590);
-    let disks = std::mem::take(&mut world.catalogue.disks);
-    world.catalogue.version += 1;
-    world.start(0);
-    world.run_s(0.5);
-    for _ in 0..80 {
+    // The gateways' ledgers still have the window, or just don't.
+    for (off_s, is_republished) in [(590, true), (637, false)] {
+        let mut world = World::new(Retention::default());
+        world.reporting[1] = 5;
+        world.run_s(43.0);
+        (0..2).for_each(|index| world.kill(index));
+        let span = World::span(25, 26);
+        world.publish(1, span.start, 10);
+        // No period is due for sealing yet, and the gateways' disks have not been checked since they started.
+        world.now = world.now + Duration::from_secs(off_s);
+        let disks = std::mem::take(&mut world.catalogue.disks);
+        world.catalogue.version += 1;
+        world.start(0);
         world.run_s(0.5);
-        let read = world.read_of(0, (Scope::Feeders, &[1]), Step::Window, span.clone());
-        assert!(read.as_ref().ok().is_none_or(|read| read[0].stale), "{read:?}");
+        for _ in 0..80 {
+            world.run_s(0.5);
+            let read = world.read_of(0, (Scope::Feeders, &[1]), Step::Window, span.clone());
+            let is_true = |read: &Vec<Aggregate>| read[0].stale || is_republished && read[0].revision == 10;
+            assert!(read.as_ref().ok().is_none_or(is_true), "{read:?}");
+        }
+        (world.catalogue.disks, world.catalogue.version) = (disks, world.catalogue.version + 1);
+        world.run_s(3.0);
+        assert!(world.assert_exact(0, Step::Window, span).iter().all(|window| !window.stale));
     }
-    (world.catalogue.disks, world.catalogue.version) = (disks, world.catalogue.version + 1);
-    world.run_s(3.0);
-    assert!(world.assert_exact(0, Step::Window, span).iter().all(|window| !window.stale));
 }
 
 #[test]
@@ -316,4 +320,71 @@ fn windows_from_before_the_first_tenure_become_final_after_a_restart() {
     world.run_s(40.0);
     let read = world.read_of(0, (Scope::Regions, &[1]), Step::Window, chunk.key.windows()).unwrap();
     assert!(read.len() == 50 && read.iter().all(|window| window.is_final));
+}
+
+#[test]
+fn a_file_that_turns_up_withdraws_off_at_once_for_good_and_for_both_owners() {
+    let age = [Some(Duration::from_secs(1800)), None, None, None];
+    let mut world = World::new(Retention { age, bytes: None });
+    world.run_s(1300.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks.iter().for_each(|disk| disk.restore(&Snapshot::default()));
+    let periods = std::mem::take(&mut world.catalogue.periods);
+    (0..2).for_each(|index| world.start(index));
+    world.run_s(80.0);
+    let range = World::span(1, 500);
+    assert_eq!(causes(&world, 1, Step::Window, range.clone()), [Off]);
+    world.kill(1);
+
+    let until = std::mem::take(&mut world.catalogue.sealed_until);
+    world.catalogue.version += 1;
+    world.catalogue.seal(until, periods.values().flat_map(|period| period.files.clone()).collect());
+    world.withholds_counts = true;
+    world.run_s(0.3);
+    assert_eq!(causes(&world, 0, Step::Window, range.clone()), [GapCause::Unknown]);
+    world.withholds_counts = false;
+    world.run_s(40.0);
+    assert_final(&world, 0, Step::Window, 1, 500);
+
+    // The other owner returns with its old word, when neither the windows nor the files are left.
+    world.run_s(1200.0);
+    delete_readings(&mut world);
+    world.run_s(40.0);
+    world.kill(0);
+    (0..2).for_each(|index| world.start(index));
+    world.run_s(40.0);
+    for index in 0..2 {
+        assert_eq!(causes(&world, index, Step::Window, range.clone()), [Deleted]);
+    }
+}
+
+#[test]
+fn coarse_windows_are_counted_again_however_much_of_the_finer_ones_retention_takes_meanwhile() {
+    for seconds_age in [None, Some(900)] {
+        let age = [Some(600), seconds_age, None, None].map(|age| age.map(Duration::from_secs));
+        let mut world = World::new(Retention { age, bytes: None });
+        world.run_s(3700.0);
+        (0..2).for_each(|index| world.kill(index));
+        world.disks.iter().for_each(|disk| disk.restore(&Snapshot::default()));
+        (0..2).for_each(|index| world.start(index));
+        // The count is so slow at first that retention comes between.
+        let count = |world: &mut World| {
+            for (withholds_counts, seconds) in [[(true, 0.9), (false, 0.6)]; 150].concat() {
+                world.withholds_counts = withholds_counts;
+                world.run_s(seconds);
+            }
+            world.run_s(200.0);
+        };
+        count(&mut world);
+        assert_final(&world, 0, Step::Minute, 60, 3000);
+        if seconds_age.is_none() {
+            assert_final(&world, 0, Step::Second, 1, 3000);
+        }
+        assert_eq!(causes(&world, 0, Step::Window, World::span(60, 2000)), [Deleted]);
+        world.recounts = 0;
+        world.kill(0);
+        world.start(0);
+        count(&mut world);
+        assert!(world.recounts == 0, "what is final is not counted at each start");
+    }
 }

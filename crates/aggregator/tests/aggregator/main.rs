@@ -5,7 +5,6 @@ mod disks;
 mod finality;
 mod gaps;
 mod history;
-mod known;
 mod owners;
 mod power;
 mod tokens;

@@ -97,3 +97,32 @@ fn an_owner_that_loses_its_disk_in_a_move_fetches_from_the_newcomer() {
     let signed = world.signed.range(zero + 5_000..zero + 20_000).map(|(_, seq)| *seq);
     assert!(!page.commands.is_empty() && page.commands.iter().map(|it| it.seq).eq(signed));
 }
+
+#[test]
+fn readings_that_only_a_witness_may_have_do_not_survive_without_it() {
+    let mut world = World::after(3.0);
+    let survives =
+        |world: &World| [0, 1].map(|gone| world.view(0).copies.has_all_without(|gateway| gateway == gone));
+    assert_eq!(survives(&world), [true, true]);
+    let (feeders, windows) = (vec![1], World::span(0, 1));
+    let doubt =
+        nordlicht_core::catalogue::Unvouched { gateway: 0, witness: 1, feeders, windows, is_torn: false };
+    world.catalogue.unvouched.push(doubt);
+    world.catalogue.version += 1;
+    world.run_s(1.0);
+    assert_eq!(survives(&world), [true, false]);
+}
+
+#[test]
+fn a_catalogue_that_the_coordinators_have_not_confirmed_does_not_say_where_sealed_files_are() {
+    let mut world = World::after(1250.0);
+    let is_outdated = |world: &World| {
+        let view = world.view(0);
+        [World::span(10, 20), World::span(900, 910)].map(|it| view.copies.may_be_outdated(&it, view.time))
+    };
+    for (cut, seconds, expected) in [(vec![0], 2.0, false), (vec![0], 2.5, true), (vec![], 0.5, false)] {
+        world.cut_from_coordinator = cut;
+        world.run_s(seconds);
+        assert_eq!(is_outdated(&world), [expected, false]);
+    }
+}

@@ -30,6 +30,7 @@ fn run_keeping(world: &mut World, seconds: u64, keeps: bool) {
             heard_eighths,
             known_eighths,
             classes,
+            limit: world.map.settings.feeder_limit(3),
             ..FeederPower::default()
         };
         world.powers.extend(keeps.then_some(power));
@@ -113,4 +114,52 @@ fn they_come_from_the_gateways_if_both_owners_were_gone_or_cut_off() {
     world.controllers[0].as_mut().unwrap().cuts.clear();
     run_keeping(&mut world, 50, true);
     assert_known(&world, 0, (60, 240));
+}
+
+#[test]
+fn commands_that_come_late_correct_what_was_asked_and_it_is_unknown_meanwhile() {
+    for (cut_s, activation) in [(1, -500), (6, 1000), (6, -500), (30, 0)] {
+        let mut world = World::after(2.0);
+        world.holder = Some(0);
+        run_keeping(&mut world, 60, true);
+        world.controllers[0].as_mut().unwrap().cuts.push(0);
+        world.activation = activation;
+        run_keeping(&mut world, cut_s, true);
+        let asked = |world: &World, index, step, seconds| {
+            Vec::from_iter(read(world, index, step, seconds).iter().map(|window| window.asked_w))
+        };
+        let truth = Some(f64::from(activation) * if activation < 0 { 2e3 } else { 1e3 });
+        for step in [Step::Window, Step::Second].into_iter().filter(|_| cut_s > 4) {
+            let shown = asked(&world, 0, step, (63, 66));
+            assert!(shown.iter().all(|watts| [None, truth].contains(watts)), "{shown:?}");
+        }
+        world.controllers[0].as_mut().unwrap().cuts.clear();
+        // The second time, the owners have compared their disks.
+        for seconds in [60, 700] {
+            run_keeping(&mut world, seconds, true);
+            assert_eq!(asked(&world, 1, Step::Second, (63, 64)), [truth]);
+            for step in Step::ALL {
+                assert_eq!(asked(&world, 0, step, (60, 120)), asked(&world, 1, step, (60, 120)));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reserve_that_is_made_up_later_has_the_limits_of_its_own_time() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_keeping(&mut world, 70, true);
+    world.kill(1);
+    world.cuts = vec![(1, 0)];
+    run_keeping(&mut world, 60, true);
+    let map = std::sync::Arc::make_mut(&mut world.map);
+    (map.version, map.settings.limit_w_per_device) = (map.version + 1, 10);
+    run_keeping(&mut world, 5, true);
+    world.kill(0);
+    world.start(0);
+    world.cuts.clear();
+    run_keeping(&mut world, 20, true);
+    assert_known(&world, 0, (60, 120));
+    assert!(read(&world, 0, Step::Second, (150, 151))[0].reserve_down_w.is_some_and(|watts| watts < 1e5));
 }

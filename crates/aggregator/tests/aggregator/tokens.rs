@@ -8,22 +8,75 @@ use nordlicht_core::{Message, NodeId, Role};
 
 use crate::world::World;
 
-/// Whether aggregator 0 honours tokens after 6 s in which it hears only these nodes, which know of `revoked` tokens.
-fn honours(heard: &[NodeId], revoked: u64) -> bool {
-    let mut world = World::new(Retention::default());
-    world.cuts = vec![(0, 0), (1, 0)];
+/// Of a node that has heard of these orders since the start.
+fn report(world: &World, (version, revoked): (u64, &[u64])) -> Report {
     let mut theirs = (*world.map).clone();
-    theirs.settings.revoked_tokens.extend(0..revoked);
+    (theirs.settings.version, theirs.settings.revoked_tokens) = (version, revoked.iter().copied().collect());
     let mut report = Report::default();
     report.set_revoked_tokens(&theirs);
+    report.set_roster(1, world.window());
+    report.gauges.insert("aggregator_knows_revocations".to_owned(), 1.0);
+    report
+}
+
+/// Whether aggregator 0 honours tokens after 6 s in which it hears only these nodes.
+fn honours_with(world: &mut World, heard: &[NodeId], report: impl Fn(&World) -> Report) -> bool {
+    (world.cuts, world.coordinator_reports) = (vec![(0, 0), (1, 0)], false);
     for _ in 0..6 {
-        report.set_roster(1, world.window());
         for node in heard {
-            world.deliver(*node, 0, Message::Member(MemberMessage::Report(report.clone())));
+            world.deliver(*node, 0, Message::Member(MemberMessage::Report(report(world))));
         }
         world.run_s(1.0);
     }
     world.now < world.view(0).tokens_until
+}
+
+/// The same after it has heard the coordinator, if these nodes know of `revoked` tokens.
+fn honours(heard: &[NodeId], revoked: u64) -> bool {
+    let mut world = World::new(Retention::default());
+    assert!(honours_with(&mut world, &[Role::Coordinator.node(0)], |world| report(world, (0, &[]))));
+    let revoked = Vec::from_iter(0..revoked);
+    honours_with(&mut world, heard, |world| report(world, (7, &revoked)))
+}
+
+#[test]
+fn aggregators_that_have_restarted_do_not_vouch_for_each_other() {
+    let (other, coordinator) = ([Role::Aggregator.node(1)], [Role::Coordinator.node(0)]);
+    let (mut world, agreeing) = (World::new(Retention::default()), |world: &World| report(world, (0, &[])));
+    world.kill(0);
+    world.start(0);
+    assert!(!honours_with(&mut world, &other, agreeing), "it may have forgotten its own order");
+    assert!(honours_with(&mut world, &coordinator, agreeing) && honours_with(&mut world, &other, agreeing));
+    let restarted = |world: &World| {
+        let mut report = agreeing(world);
+        report.gauges.insert("aggregator_knows_revocations".to_owned(), 0.0);
+        report
+    };
+    assert!(!honours_with(&mut world, &other, restarted));
+}
+
+#[test]
+fn a_revocation_after_a_restore_does_not_pass_for_one_that_the_restore_has_undone() {
+    let mut world = World::new(Retention::default());
+    let map = std::sync::Arc::make_mut(&mut world.map);
+    (map.version, map.settings.version, map.settings.revoked_tokens) = (5, 5, [1].into());
+    let coordinator = [Role::Coordinator.node(0)];
+    assert!(honours_with(&mut world, &coordinator, |world| report(world, (5, &[1]))));
+    assert!(!honours_with(&mut world, &coordinator, |world| report(world, (9000, &[2]))));
+}
+
+#[test]
+fn settings_are_doubted_without_the_word_of_the_coordinators_or_of_every_controller() {
+    let (mut world, controllers) = (World::after(3.0), [0, 1].map(|index| Role::Controller.node(index)));
+    assert!(!world.view(0).doubts_settings());
+    world.cut_from_coordinator = vec![0];
+    for (heard, version, is_doubted) in [(2, 0, false), (1, 0, true), (2, 7, true)] {
+        honours_with(&mut world, &controllers[..heard], |world| report(world, (version, &[])));
+        assert_eq!(world.view(0).doubts_settings(), is_doubted);
+    }
+    world.cut_from_coordinator.clear();
+    world.run_s(0.5);
+    assert!(!world.view(0).doubts_settings());
 }
 
 #[test]
@@ -52,7 +105,9 @@ fn reports_that_waited_out_a_pause_count_for_nothing() {
 #[test]
 fn a_map_alone_vouches_for_no_token() {
     let mut world = World::new(Retention::default());
-    world.cuts = vec![(0, 0), (1, 0)];
-    world.run_s(0.2);
+    (world.cuts, world.coordinator_reports) = (vec![(0, 0), (1, 0)], false);
+    world.kill(0);
+    world.start(0);
+    world.run_s(0.5);
     assert!(world.now >= world.view(0).tokens_until);
 }

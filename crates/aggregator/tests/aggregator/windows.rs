@@ -75,7 +75,7 @@ fn the_revision_with_more_readings_stands_and_live_streams_repeat_it() {
     let (before, window) = (world.view(0), world.window().minus(8));
     let news = |world: &World, told_at| {
         let (first, last) = (before.current, world.view(0).current);
-        let question = Question::News { stream: 1, first, told: first, last };
+        let question = Question::News { stream: 1, first, told: first, last, marked: Vec::new() };
         world.ask(0, (Scope::Feeders, &[0]), &question, told_at).unwrap().remove(0).windows.windows
     };
     assert_eq!(news(&world, None).len(), 1);
@@ -201,11 +201,33 @@ fn a_stream_lifts_a_mark_whose_cause_has_ended() {
         world.run_s(0.1);
         let view = world.view(0);
         let (last, (until, at)) = (view.current, told.unwrap_or((first, None)));
-        let question = Question::News { stream: 1, first, told: until, last };
+        let question = Question::News { stream: 1, first, told: until, last, marked: Vec::new() };
         let part = world.ask(0, (Scope::Regions, &[0]), &question, at).unwrap().remove(0);
         stale.extend(part.windows.windows.iter().map(|it| (it.window(), it.stale)));
         has_marked |= stale.get(&first) == Some(&true);
         told = Some((last, Some(part.time)));
     }
     assert!(has_marked && !stale.values().any(|stale| *stale), "{stale:?}");
+}
+
+#[test]
+fn a_stream_lifts_the_marks_of_windows_that_have_left_its_last_ten_seconds() {
+    for cut_s in [2, 40] {
+        let mut world = World::after(20.0);
+        let (first, mut told, mut stale) = (world.view(0).current, None, BTreeMap::new());
+        let mut marks = nordlicht_aggregator::Marks::default();
+        for fifth in 0..5 * (20 + cut_s) {
+            world.cuts = Vec::from_iter((60..60 + 5 * cut_s).contains(&fifth).then_some((0, 0)));
+            world.run_s(0.2);
+            let (last, (until, at)) = (world.view(0).current, told.unwrap_or((first, None)));
+            let question =
+                Question::News { stream: 1, first, told: until, last, marked: marks.left_behind(last) };
+            let part = world.ask(0, (Scope::Feeders, &[0, 2]), &question, at).unwrap().remove(0);
+            let carried = part.windows.windows.iter().filter(|it| marks.note(it, last));
+            carried.for_each(|it| stale.entry((it.id, it.window())).or_insert_with(Vec::new).push(it.stale));
+            told = Some((last, Some(part.time)));
+        }
+        assert!(stale.values().filter(|words| words.contains(&true)).count() > 5 * cut_s);
+        assert_eq!(stale.iter().find(|(_, words)| words.last() == Some(&true)), None);
+    }
 }

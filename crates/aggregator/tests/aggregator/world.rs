@@ -85,12 +85,15 @@ pub struct World {
     pub controllers: [Option<Controller>; 2],
     /// The controller that signs a command with each tick, while it runs.
     pub holder: Option<usize>,
+    pub activation: i16,
     /// The sequence of every command, by its time.
     pub signed: BTreeMap<u64, u64>,
     /// What the coordinator says of its promises.
     pub promises: Promises,
     /// The aggregators that don't hear the coordinator.
     pub cut_from_coordinator: Vec<usize>,
+    /// It tells them its roster.
+    pub coordinator_reports: bool,
     streams: BTreeMap<(u16, usize), Stream>,
     pub map: Arc<ClusterMap>,
     pub roster: Roster,
@@ -142,6 +145,7 @@ impl World {
             powers: Vec::new(),
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
+            activation: 500,
             signed: BTreeMap::new(),
             promises: Promises {
                 voters: Voters { current: vec![0], ..Voters::default() },
@@ -149,6 +153,7 @@ impl World {
                 ..Promises::default()
             },
             cut_from_coordinator: Vec::new(),
+            coordinator_reports: true,
             streams: BTreeMap::new(),
             map: Arc::new(map),
             roster: Roster::numbered(&SIZES, 2),
@@ -357,7 +362,9 @@ impl World {
             .flatten()
             .for_each(|controller| controller.logbook.advance(time.window()));
         let (mut overview, mut out) = (Overview::default(), Outbox::default());
-        overview.catalogue_version = self.catalogue.version;
+        (overview.catalogue_version, overview.time) = (self.catalogue.version, time);
+        overview.map_version = self.map.version;
+        overview.leader = Some(Role::Coordinator.node(0));
         if let Some(controller) = self.holder.and_then(|index| self.controllers[index].as_mut()) {
             overview.leases.push(HeldLease { region: 1, epoch: Epoch(3), holder });
             self.promises.none_from.insert((1, holder.index), time.window().plus(1));
@@ -369,7 +376,7 @@ impl World {
                 fence: Fence { epoch: Epoch(3), seq },
                 time,
                 frequency_mhz: 49_890,
-                activation: 500,
+                activation: self.activation,
                 dispatch: (0, 0),
                 boost: 0,
                 classes: 1,
@@ -384,6 +391,15 @@ impl World {
         out.0.into_iter().for_each(|(to, message)| self.deliver(holder, to.index.into(), message));
         (self.promises.known.end, self.promises.map_version) = (time.window(), self.map.version);
         for index in 0..2 {
+            let mut report = Report::default();
+            report.set_roster(self.roster.version, time.window());
+            if self.coordinator_reports {
+                self.deliver(
+                    Role::Coordinator.node(0),
+                    index,
+                    Message::Member(MemberMessage::Report(report)),
+                );
+            }
             let promises = LeaseMessage::Promises(self.promises.clone());
             self.deliver(Role::Coordinator.node(0), index, Message::Lease(promises));
             self.deliver(
@@ -534,7 +550,7 @@ impl World {
     }
 
     fn refill(&mut self, gateway: u16, index: usize, (region, id): (u16, u64), from: Window) {
-        let from = from.max(self.window().minus(HORIZON_WINDOWS + 50));
+        let from = from.max(settled_before(self.window()));
         let stream = self.streams.entry((gateway, index)).or_default();
         let saved = self
             .saved

@@ -27,6 +27,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use file::Contents as LogContents;
 use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 pub use origin::Provenance;

@@ -298,6 +298,7 @@ pub struct Overview {
     /// The leases that stand now.
     pub leases: Vec<HeldLease>,
     pub catalogue_version: u64,
+    pub map_version: u64,
     /// When it was sent. It may have waited for long in a queue.
     pub time: ClusterTime,
 }

@@ -1,6 +1,6 @@
 //! Aggregators' history: fetching it from each other and from the gateways, handing it over, and asking for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use nordlicht_wire::{FeederId, RegionId, Window};
@@ -55,13 +55,17 @@ pub enum FilesMessage {
     },
 }
 
-/// Why a region has no windows of some times. It is stored as it is, so its fields can't change.
+/// Why a region has no windows of some times.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Absences {
     /// The starts and ends of times without a saved reading, in rising order and apart.
     pub off: Vec<(Window, Window)>,
     /// For each step, retention has removed windows up to this one.
     pub deleted_until: [Window; 3],
+    /// `off` holds for these sealed files. Any other that turns up withdraws it, for the time of that file.
+    pub files: BTreeSet<FileId>,
+    /// It also holds for all files from here on, which had yet to be sealed from the logs.
+    pub sealed_until: Window,
 }
 
 /// The totals of all that one gateway holds of some feeders in a span.

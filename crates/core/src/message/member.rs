@@ -192,6 +192,7 @@ pub struct Report {
 impl Report {
     const ENROLMENT_READY: &str = "enrolment_ready_window";
     const REVOKED_TOKENS: &str = "revoked_tokens";
+    const SETTINGS: [&str; 2] = ["settings_version", "revoked_tokens_digest"];
     const ROSTER: [&str; 2] = ["roster_version", "report_window"];
 
     /// Tells aggregators which roster the sender had in which window, so that they notice one that they lack.
@@ -215,13 +216,16 @@ impl Report {
         self.gauges.get(Self::ENROLMENT_READY).map(|window| Window(*window as u64))
     }
 
-    /// Tells aggregators how many revocations the sender has heard of, so that they notice one that they lack.
-    pub fn set_revoked_tokens(&mut self, map: &ClusterMap) {
-        self.gauges.insert(Self::REVOKED_TOKENS.to_owned(), map.settings.revocations() as f64);
+    /// Tells aggregators which settings and revocations the sender has heard of, so that they notice those that they lack.
+    pub fn set_revoked_tokens(&mut self, ClusterMap { settings, .. }: &ClusterMap) {
+        self.gauges.insert(Self::REVOKED_TOKENS.to_owned(), settings.revocations() as f64);
+        let values = [settings.version, settings.revoked_digest()].map(|value| value as f64);
+        self.gauges.extend(Self::SETTINGS.map(str::to_owned).into_iter().zip(values));
     }
 
-    pub fn revoked_tokens(&self) -> usize {
-        self.gauges.get(Self::REVOKED_TOKENS).map_or(0, |count| *count as usize)
+    /// The version of its settings, and their [`crate::Settings::revoked_digest`].
+    pub fn settings(&self) -> (u64, u64) {
+        Self::SETTINGS.map(|name| self.gauges.get(name).map_or(0, |value| *value as u64)).into()
     }
 }
 

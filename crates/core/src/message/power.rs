@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use crate::ClusterTime;
+use crate::settings::FeederLimit;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
@@ -52,6 +53,8 @@ pub struct FeederPower {
     pub overruling: Headroom,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub classes: [ClassPower; 4],
+    /// The feeder's limit then. An aggregator that asks for the window later knows only today's.
+    pub limit: FeederLimit,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,8 +53,7 @@ pub fn events(windows: &[Aggregate]) -> Vec<Event> {
         end += run.len();
         let before = windows[..start].last().filter(|it| it.window_end == run[0].window_start);
         let after = windows.get(end).filter(|it| it.window_start == windows[end - 1].window_end);
-        let [begins_unseen, ends_unseen] =
-            [before, after].map(|it| it.is_none_or(|it| it.delivered_w.is_none()));
+        let [begins_unseen, ends_unseen] = [before, after].map(|it| it.is_none_or(|it| it.asked_w.is_none()));
         let is_partial = !run.iter().all(Aggregate::has_whole_megawatts);
         Some(Event { places: start..end, sign: sign(&run[0])?, begins_unseen, ends_unseen, is_partial })
     };
@@ -170,5 +169,7 @@ mod tests {
         windows[30] = Aggregate { window_start: 6000, window_end: 6200, ..Aggregate::default() };
         windows[40].set_headroom_coverage(Some(0.33));
         assert_eq!(seen(&windows), [[false, true, false, true], [true, false, true, false]]);
+        windows[9].asked_w = None;
+        assert_eq!(seen(&windows)[0], [true, true, false, false], "a command may be missing");
     }
 }

@@ -76,7 +76,7 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
             count(|it| it.delivered_w.is_some() && !it.has_whole_megawatts()),
             "have the megawatts of under 90% of the devices",
         ),
-        (count(|it| it.delivered_w.is_some() && it.asked_w.is_none()), "had no command in force"),
+        (count(Aggregate::lacks_command), "had no command in force, or none is recorded"),
     ];
     let doubts = doubts.into_iter().filter(|(count, _)| *count > 0);
     let left_out = [GapCause::Off, GapCause::Deleted, GapCause::Unknown].into_iter().filter_map(|cause| {
@@ -87,7 +87,8 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
     });
     let doubts = doubts.map(|(count, what)| format!("{count} {what}")).chain(left_out);
     let doubts: String = doubts.map(|doubt| format!(" <mark>{doubt}.</mark>")).collect();
-    let has_seen_all = gaps.is_empty() && count(|it| it.enrolled > 0 && !it.has_whole_megawatts()) == 0;
+    let has_seen_all = gaps.is_empty()
+        && count(|it| it.enrolled > 0 && !it.has_whole_megawatts() || it.lacks_command()) == 0;
 
     // The mean of a longer window may hide power that was asked for both ways.
     let is_idle =

@@ -143,11 +143,12 @@ impl Gateway {
 
     /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.
     pub(super) fn send_power(&mut self, time: ClusterTime, out: &mut Outbox) {
-        let mut due = Vec::new();
+        let (Some((map, _)), mut due) = (&self.view, Vec::new()) else { return };
         self.owned
             .iter_mut()
             .flatten()
             .for_each(|owned| owned.intake.headrooms.send(owned.feeder, time, &mut due));
+        due.iter_mut().for_each(|power| power.limit = map.settings.feeder_limit(power.feeder));
         self.live.send_power(due, out);
     }
 

@@ -1,0 +1,18 @@
+# A cut-off site's aggregator gave short windows and an old `enrolled`, unmarked
+
+**Found by** a tester of the core promises. The same tester's `final-window-changes-after-cut` had such a window become `final`, and then change.
+
+**Causes.** An owner on the aggregator's side of the cut went on speaking after its feeders had moved, and its empty stream counted as whole. Any one node could vouch for the roster, also one that was cut off too.
+
+**Fix.**
+
+- While most coordinators have not confirmed its map for a second, and two gateways are unheard, a feeder is `stale` if its copy is unheard or in its owner's site (`feeds.rs`, `may_have_moved`).
+- The roster needs the word of half of the coordinators, of every other aggregator, or of most gateways and the sites of half of the coordinators (`headcount.rs`). While such a part is away together with an aggregator, an enrolment needs force.
+
+**Tests.** `an_owner_that_is_cut_off_with_this_aggregator_vouches_for_nothing`, `it_takes_most_coordinators_every_other_aggregator_or_most_gateways_to_vouch`, and the tester's first case, which failed before.
+
+**Cost.** While most coordinators, most gateways and an aggregator are down, new windows are `stale`.
+
+**Left.** An enrolment that is forced, or made in the second before such a cut is noticed, still changes `enrolled` of windows that the other side has shown.
+
+**Failed.** Taking the word of any node in the sites of most coordinators: the second case cuts through the sites. Taking only that of coordinators and aggregators: with all coordinators and one aggregator down, every window was `stale`.

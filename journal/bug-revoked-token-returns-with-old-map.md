@@ -1,0 +1,11 @@
+# Revoked tokens worked again
+
+**Found by** a tester of the clients, once the aggregators had restarted beside a lagging coordinator. A tester of the operator's tools found `revoked-token-works-after-missed-restore`, on an aggregator that had missed a restore.
+
+**Causes.** The word of all other aggregators was enough, though one that restarts forgets what it has ordered. And revocations were compared by their count, which a restore lowers.
+
+**Fix.** An aggregator's word counts, for itself too, only once most coordinators or most nodes have agreed with it since its start. Reports carry the version of the settings, which rises through a restore, and a digest of the revocations (`access.rs`).
+
+**Tests.** `aggregators_that_have_restarted_do_not_vouch_for_each_other`, `a_revocation_after_a_restore_does_not_pass_for_one_that_the_restore_has_undone`, and the testers' cases, which failed before.
+
+**Cost.** An aggregator that starts while most coordinators and most nodes are away honours no token until one of those majorities is back.
