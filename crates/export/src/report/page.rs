@@ -76,7 +76,7 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
             count(|it| it.delivered_w.is_some() && !it.has_whole_megawatts()),
             "have the megawatts of under 90% of the devices",
         ),
-        (count(Aggregate::lacks_command), "had no command in force, or none is recorded"),
+        (count(Aggregate::lacks_command), "have no record of a command"),
     ];
     let doubts = doubts.into_iter().filter(|(count, _)| *count > 0);
     let left_out = [GapCause::Off, GapCause::Deleted, GapCause::Unknown].into_iter().filter_map(|cause| {
