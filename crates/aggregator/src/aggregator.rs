@@ -166,6 +166,7 @@ impl Aggregator {
         self.loads.tick(now, map, &fleet.roster, out);
         let checks_leases = self.leases_checked.replace(window) != Some(window);
         let current_at = self.cluster.currency.at(map).window();
+        self.headcount.on_current(current_at);
         let makes_final = std::mem::replace(&mut self.made_final, window) != window;
         for region in self.regions.values_mut() {
             self.cluster

@@ -10,7 +10,7 @@
 //! No node has an enrolment whose entry is slow to commit. But it is made only once most coordinators are ready for
 //! it, and they say since when they have been.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::message::member::Report;
@@ -21,17 +21,20 @@ use nordlicht_wire::Window;
 use crate::completeness::Completeness;
 
 const RIGHT_FOR_WINDOWS: u64 = 5;
+/// The last of several reports takes longer to come than the first.
+const WIDELY_RIGHT_FOR_WINDOWS: u64 = LEAD_WINDOWS - 1;
 /// Longer than the time between a node's reports.
 const DOUBT: Duration = Duration::from_secs(1);
 
-/// Whether `some` nodes are most gateways, and are in the sites of half of the coordinators. No one site of three is.
+/// Whether `some` nodes are most gateways, and more than one site if there are several.
 pub fn is_most_of_cluster(map: &ClusterMap, some: impl Fn(NodeId) -> bool) -> bool {
-    let sites =
-        BTreeSet::from_iter(map.nodes.iter().filter(|(node, _)| some(**node)).map(|(_, info)| &info.site));
-    let all = |role| map.with_role(role);
-    2 * all(Role::Gateway).filter(|(node, _)| some(*node)).count() > all(Role::Gateway).count()
-        && 2 * all(Role::Coordinator).filter(|(_, it)| sites.contains(&it.site)).count()
-            >= all(Role::Coordinator).count()
+    let has_several_sites = |of: &dyn Fn(NodeId) -> bool| {
+        let mut sites = map.nodes.iter().filter(|(node, _)| of(**node)).map(|(_, info)| &info.site);
+        sites.next().is_some_and(|first| sites.any(|other| other != first))
+    };
+    let gateways = || map.with_role(Role::Gateway);
+    2 * gateways().filter(|(node, _)| some(*node)).count() > gateways().count()
+        && has_several_sites(&some) == has_several_sites(&|_| true)
 }
 
 #[derive(Default)]
@@ -54,7 +57,7 @@ impl Headcount {
     pub fn on_report(&mut self, now: Mono, map: &ClusterMap, (me, from): (NodeId, NodeId), report: &Report) {
         let (ours, Some((theirs, window))) = (map.roster_version, report.roster()) else { return };
         self.on_roster(now, from, ours, (theirs, window));
-        if self.widely < Some(window) {
+        if self.widely < Some(window.minus(2)) {
             self.widely = Some(self.widely_confirmed(me, map, window));
         }
         if from.role == Role::Coordinator {
@@ -77,13 +80,15 @@ impl Headcount {
         let mut coordinators = confirmed(Role::Coordinator);
         coordinators.sort_unstable();
         let aggregators = confirmed(Role::Aggregator).into_iter().min().unwrap_or(Window::NEVER);
-        let by_either =
-            coordinators.get(coordinators.len() / 2).copied().unwrap_or_default().max(aggregators);
-        let known = by_either.max(self.widely.unwrap_or_default());
-        // It matters only once the others are late.
-        let later = (0..RIGHT_FOR_WINDOWS).map(|back| newest.minus(back)).filter(|it| *it > known);
-        let mut later = later.filter(|_| by_either.plus(RIGHT_FOR_WINDOWS / 2) < newest);
+        let by_coordinators = coordinators.get(coordinators.len() / 2).copied().unwrap_or_default();
+        let known = by_coordinators.max(aggregators).max(self.widely.unwrap_or_default());
+        let mut later = (0..WIDELY_RIGHT_FOR_WINDOWS).map(|back| newest.minus(back)).filter(|it| *it > known);
         later.find(|it| is_most_of_cluster(map, |node| self.by_node.get(&node) >= Some(it))).unwrap_or(known)
+    }
+
+    /// Most coordinators had no newer map in this window. They say so more often than they report.
+    pub fn on_current(&mut self, window: Window) {
+        self.widely = self.widely.max(Some(window));
     }
 
     /// Another node had roster `theirs` in `window`.
@@ -102,11 +107,12 @@ impl Headcount {
     }
 
     pub fn completeness(&self, now: Window) -> Completeness {
-        let confirmed = self.confirmed.into_iter().chain(self.widely).min();
-        let until = confirmed.map(|window| window.plus(RIGHT_FOR_WINDOWS));
+        let until = self.confirmed.map(|window| window.plus(RIGHT_FOR_WINDOWS));
+        let widely = self.widely.map(|window| window.plus(WIDELY_RIGHT_FOR_WINDOWS));
         Completeness {
             until: until
                 .into_iter()
+                .chain(widely)
                 .chain(self.open_from)
                 .min()
                 .filter(|until| *until <= now)
@@ -177,9 +183,9 @@ mod tests {
         };
         let [first, second] = [Role::Coordinator, Role::Aggregator].map(|role| [role.node(1), role.node(2)]);
         assert_eq!(hear(&first, 100), Window::NEVER);
-        assert_eq!(hear(&[NEAR, FAR, first[0], second[0]], 150), Window(105));
+        assert_eq!(hear(&[NEAR, FAR, first[0], second[0]], 150), Window(109));
         assert_eq!(hear(&second, 151), Window::NEVER, "the coordinators need not be up");
-        assert_eq!(hear(&[NEAR, FAR, Role::Gateway.node(0)], 200), Window(156));
+        assert_eq!(hear(&[NEAR, FAR, Role::Gateway.node(0)], 200), Window(160));
         assert_eq!(hear(&[0, 1].map(|index| Role::Gateway.node(index)), 201), Window::NEVER);
     }
 

@@ -132,6 +132,13 @@ impl Cluster {
     pub fn pause(&self, node: NodeId) -> Paused {
         let pid = self.pid(node);
         kill(pid, Signal::SIGSTOP).unwrap();
+        // On a crowded machine, its other threads go on until one of them has taken the signal.
+        let is_stopped = |task: std::fs::DirEntry| {
+            std::fs::read_to_string(task.path().join("stat")).map_or(true, |stat| stat.contains(") T "))
+        };
+        eventually("the pause", || {
+            std::fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().all(is_stopped).then_some(())
+        });
         Paused(pid)
     }
 
