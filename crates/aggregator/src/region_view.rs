@@ -17,6 +17,7 @@ use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::completeness::{Completeness, CompletenessByFeeder};
 use crate::copies::Copies;
+use crate::feed::republished_from;
 use crate::packed::HeldChunk;
 use crate::recent::grade;
 use crate::unknown::Unknown;
@@ -88,10 +89,12 @@ pub(crate) struct Found {
 impl RegionView {
     /// The region as a whole, or those of `ids` that are its feeders.
     pub fn groups(&self, scope: Scope, ids: &[u16]) -> Vec<Group> {
-        let recent = self.memory_from()..self.started;
+        // A doubt of what has left the ledgers is no doubt of later windows.
+        let settled = republished_from(self.time.window()).min(self.started);
+        let parts = [self.memory_from().max(settled)..self.started, self.memory_from()..settled];
         let completeness_of = |&feeder: &FeederId| {
-            let is_doubted = self.copies.may_have_forgotten(feeder, &recent, self.started);
-            let from = if is_doubted { self.started } else { Window(0) };
+            let doubted = parts.iter().find(|it| self.copies.may_have_forgotten(feeder, it, self.started));
+            let from = doubted.map_or(Window(0), |windows| windows.end);
             self.completeness_by_feeder.of(feeder, &self.map).and(Completeness { from, ..Completeness::ALL })
         };
         let one = |&id: &u16| {
