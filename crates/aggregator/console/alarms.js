@@ -56,7 +56,8 @@ export class Alarms {
 
   /** Whatever stops control. @param {Status} status @param {Picture} picture */
   #control(status, { placements }) {
-    if (status.settings_stale) this.#raise("grave", "Orders may be missing: the stop and the arming may not be as shown.");
+    if (status.settings_stale)
+      this.#raise("grave", "Orders may be missing: the stop and the arming may not be as shown.");
     if (status.emergency_stop) this.#raise("grave", "EMERGENCY STOP: devices keep their own schedules.");
     /** @param {string} role */
     const running = (role) =>
