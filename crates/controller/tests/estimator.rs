@@ -91,6 +91,17 @@ fn a_small_region_keeps_its_estimate_when_a_relay_dies() {
 }
 
 #[test]
+fn and_has_it_back_long_before_commands_lapse_when_a_relay_stops_hearing_devices() {
+    for (seed, devices) in (0..).zip([3, 9, 25, 31]) {
+        for deaf_relay_ms in [0, 1500] {
+            let off = (0, 0.2 * f64::from(devices >= 25));
+            let world = World { feeders: 1, off, deaf_relay_ms, ..World::new(seed, devices) };
+            assert!(world.run(4000, |_| -300.0)[2000..].iter().all(Option::is_some), "{world:?}");
+        }
+    }
+}
+
+#[test]
 fn it_returns_as_soon_with_a_relay_that_stays_dead() {
     for (seed, devices) in [(1, 300), (2, 4000), (3, 25_000)] {
         let world = World { dead_relays: (0, 1), starts_ms: 500, off: (0, 0.1), ..World::new(seed, devices) };

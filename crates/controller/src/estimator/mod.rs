@@ -261,7 +261,7 @@ impl Estimator {
             abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects[0]));
         }
         let asked = self.panel.members(self.quota());
-        let served = self.schedule.served(&self.members);
+        let served = self.schedule.served(&self.members, heard_us);
         let wait_us = if 2.0 * heard as f32 > served * asked as f32 { WINDOW_US } else { ALIVE_US };
         let is_back = now_us >= self.returned_us + wait_us;
         if !is_back || served <= self.served.0 || now_us >= self.served.1 {

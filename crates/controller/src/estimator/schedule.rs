@@ -160,14 +160,21 @@ impl Schedule {
     }
 
     /// The share of the seats that can vote. A feeder with one silent relay has lost half of its own. One with two is
-    /// not made up for, since the other feeders are no sample of it.
-    pub fn served(&self, members: &Members) -> f32 {
+    /// not made up for, since the other feeders are no sample of it. A relay that has passed on no vote sampled from
+    /// `since_us` on, where its partner has, may report and hear no device.
+    pub fn served(&self, members: &Members, since_us: u64) -> f32 {
+        let mut has_votes = vec![false; self.reported_us.len()];
+        for member in members.heard(since_us) {
+            let relay = members.feeders[usize::from(member.feeder)].relays[member.seat.index as usize & 1];
+            has_votes.get_mut(usize::from(relay)).into_iter().for_each(|it| *it = true);
+        }
         let latest_us = members.pairs.iter().flatten().map(|relay| self.reported(*relay)).max().unwrap_or(0);
         let (mut all, mut lost) = (0.0, 0.0);
         for feeder in &members.feeders {
             let [one, other] = feeder.relays.map(|relay| self.reported(relay) + STALL_US > latest_us);
+            let voted = feeder.relays.map(|relay| has_votes.get(usize::from(relay)) == Some(&true));
             all += feeder.enrolled as f32;
-            lost += f32::from(one != other) * feeder.enrolled as f32 / 2.0;
+            lost += f32::from(one != other || voted[0] != voted[1]) * feeder.enrolled as f32 / 2.0;
         }
         1.0 - lost / f32::max(all, 1.0)
     }

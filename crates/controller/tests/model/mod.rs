@@ -77,6 +77,8 @@ pub struct World {
     pub relays: u16,
     /// From this time on, this many relays are dead.
     pub dead_relays: (u64, u16),
+    /// From this time on, relay 0 reports and hears no device.
+    pub deaf_relay_ms: u64,
     /// The digests of relay 1 take this long.
     pub far_relay_ms: u64,
     /// The way to relay 1 is held up for this long in every 37 ms, which that relay can't see.
@@ -109,6 +111,7 @@ impl World {
             invites: false,
             relays: 2,
             dead_relays: (0, 0),
+            deaf_relay_ms: u64::MAX,
             far_relay_ms: 0,
             choked_ms: 0.0,
             clock_error_ms: 0.0,
@@ -362,7 +365,9 @@ impl Servers {
             let time = ClusterTime(START_MS * 1000 + tick * 1000 / TICKS_PER_MS);
             while let Some(due) = self.votes.first_entry().filter(|entry| *entry.key() <= tick) {
                 for (relay, vote, is_news) in due.remove() {
-                    self.relays[usize::from(relay)].vote(0, vote, is_news);
+                    if relay > 0 || ms < self.world.deaf_relay_ms {
+                        self.relays[usize::from(relay)].vote(0, vote, is_news);
+                    }
                 }
             }
             for (relay, digester) in

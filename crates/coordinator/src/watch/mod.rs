@@ -5,6 +5,7 @@
 mod aggregators;
 mod feeders;
 mod liveness;
+mod relays;
 mod symptoms;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use feeders::Feeders;
 pub use liveness::{Liveness, Opinion};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
+use relays::Relays;
 use symptoms::Symptoms;
 
 use crate::placement::{self, Conditions, Readiness};
@@ -33,6 +35,7 @@ pub struct Watch {
     symptoms: Symptoms,
     feeders: Feeders,
     pub aggregators: Aggregators,
+    pub relays: Relays,
     /// Gateways that have said that their logs have readings.
     stocked: BTreeSet<u16>,
     /// Whether the map has each node running, and when that changed, if this coordinator saw it.
@@ -62,6 +65,7 @@ impl Watch {
         if cluster.map.nodes.contains_key(&gateway) {
             self.feeders.on_report(now, gateway.index, &report, &cluster.map);
             self.feeders.on_strays(now, gateway.index, &report.strays, |it| self.symptoms.is_calm(now, it));
+            self.relays.on_readings(now, &report, &cluster.map);
             self.stocked.extend((report.log.saved.position > 0).then_some(gateway.index));
             self.symptoms.on_report(now, gateway.index, report, &cluster.map, &self.feeders);
         }
@@ -125,6 +129,9 @@ impl Watch {
         }
         for (&index, condition) in &mut conditions.relays {
             *condition = readiness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
+            if self.relays.is_deaf(now, index) {
+                *condition = Readiness::Gone;
+            }
         }
         self.feeders.describe(now, &mut conditions.feeders);
         self.symptoms.describe(now, &cluster.map, &mut conditions);

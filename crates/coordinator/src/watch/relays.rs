@@ -1,0 +1,87 @@
+//! Relays that run, but hear no device while gateways get readings from their feeders.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::message::member::{GatewayReport, Report};
+use nordlicht_core::{ClusterMap, Mono, Role};
+
+/// A device greets each of its relays at least every 40 s.
+const SILENCE: Duration = Duration::from_secs(50);
+/// A longer gap in its feeders' readings starts that time again.
+const GAP: Duration = Duration::from_secs(5);
+/// Without feeders it may hear nothing though it has mended, so it is tried again after this.
+const PENALTY: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+struct Relay {
+    /// The frames that it has had from devices.
+    heard: u64,
+    /// Since it last had one: when readings of its feeders first and last came.
+    needed: Option<(Mono, Mono)>,
+    deaf_until: Mono,
+}
+
+#[derive(Debug, Default)]
+pub struct Relays(BTreeMap<u16, Relay>);
+
+impl Relays {
+    pub fn on_readings(&mut self, now: Mono, report: &GatewayReport, map: &ClusterMap) {
+        let running = report.owned.iter().filter(|it| it.accepted_per_s > 0);
+        running
+            .filter_map(|it| map.placement(it.feeder))
+            .flat_map(|it| it.relays)
+            .for_each(|it| self.need(now, it));
+    }
+
+    fn need(&mut self, now: Mono, index: u16) {
+        let needed = &mut self.0.entry(index).or_default().needed;
+        *needed =
+            Some((needed.filter(|(_, last)| now.since(*last) < GAP).map_or(now, |(first, _)| first), now));
+    }
+
+    pub fn on_report(&mut self, now: Mono, index: u16, report: &Report) {
+        let counters = ["relay_hellos", "relay_shed_hellos", "relay_votes"];
+        let heard = counters.iter().filter_map(|name| report.counters.get(*name)).sum();
+        let relay = self.0.entry(index).or_default();
+        if heard != relay.heard {
+            *relay = Relay { heard, ..Relay::default() };
+        } else if relay.needed.take_if(|(first, last)| last.since(*first) >= SILENCE).is_some() {
+            relay.deaf_until = now + PENALTY;
+            tracing::warn!("{} doesn't hear its devices", Role::Relay.node(index));
+        }
+    }
+
+    pub fn is_deaf(&self, now: Mono, index: u16) -> bool {
+        self.0.get(&index).is_some_and(|relay| now < relay.deaf_until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds in which a relay counts as deaf.
+    fn deaf(is_needed: impl Fn(u64) -> bool, heard: impl Fn(u64) -> u64) -> Vec<u64> {
+        let (mut relays, mut report) = (Relays::default(), Report::default());
+        let is_deaf = |&second: &u64| {
+            let now = Mono(second * 1_000_000);
+            if is_needed(second) {
+                relays.need(now, 1);
+            }
+            report.counters.insert("relay_hellos".into(), heard(second));
+            relays.on_report(now, 1, &report);
+            relays.is_deaf(now, 1)
+        };
+        (0..1000).filter(is_deaf).collect()
+    }
+
+    #[test]
+    fn a_relay_is_deaf_once_it_has_missed_a_greeting_of_running_devices_until_it_hears_one_or_is_tried_again()
+    {
+        assert!(deaf(|_| true, |second| second / 40).is_empty());
+        assert!(deaf(|second| second % 100 < 30, |_| 0).is_empty());
+        assert_eq!(deaf(|_| true, |second| second.saturating_sub(69)), Vec::from_iter(50..70));
+        assert_eq!(deaf(|second| second < 60, |_| 0), Vec::from_iter(50..650));
+    }
+}
