@@ -12,7 +12,7 @@ use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::FULL_ACTIVATION;
 
 use super::makeup::SUBSCRIPTION;
-use super::overloads::{FORGIVING, Overloads};
+use super::overloads::{FORGIVING, Overloads, Relief};
 use super::response::{FULL, LONGEST_DELAY, OLDEST, Response, Swing};
 
 /// The time constant with which a fall of the demand is believed. It doubles each time that the feeder passes its
@@ -72,7 +72,7 @@ pub struct Bounds {
     /// `None` bounds nothing.
     orders: Option<[i16; 2]>,
     demand: Option<Demand>,
-    /// As it was when most devices were last heard.
+    /// As the load showed it when most devices were last heard.
     of_all: Option<Demand>,
     pub overloads: Overloads,
     /// What it was last asked, and when that last moved its order by a step.
@@ -130,11 +130,14 @@ impl Bounds {
         for side in 0..2 {
             // No overload has ended while the devices that the load lacks may keep it up.
             let is_clear = load_w[side] > limit_w || load_w[side] + absent_w <= limit_w;
-            let least_w = load_w[side] + SIGNS[side] * given_w[1][side];
-            let demand_w = (is_reported && !is_narrow)
-                .then(|| ([least_w, new_w[side]], each.share_within(side, LONGEST_DELAY)));
+            let least_w = SIGNS[side] * given_w[1][side];
+            let relief = (is_reported && !is_narrow).then(|| Relief {
+                least_w,
+                likely_w: new_w[side] - load_w[side],
+                soon: each.share_within(side, LONGEST_DELAY),
+            });
             let is_again = is_clear
-                && self.overloads.on_load([at, now], side, [load_w[side], limit_w], demand_w, is_armed);
+                && self.overloads.on_load([at, now], side, [load_w[side], limit_w], relief, is_armed);
             self.caution += f32::from(is_again && release < LONGEST_RELEASE);
             let beyond_w = |range_w: [f32; 2], end: usize| (range_w[end] - response.watts(each)).abs();
             let unsure_w = beyond_w(given_w[0], 0).max(beyond_w(given_w[0], 1));
@@ -157,10 +160,10 @@ impl Bounds {
             new.load_w[side] +=
                 if fall_w < 0.0 { fall_w.max(-unsure_w) } else { doubt_w.max(fall_w.min(late_w + absent_w)) };
             let most_w = self.overloads.most_relief_w(side, now) + LIMIT_TARGET * limit_w;
-            new.load_w[side] -= (new.watts(each)[side] - most_w.max(least_w)).max(0.0);
+            new.load_w[side] -= (new.watts(each)[side] - most_w.max(load_w[side] + least_w)).max(0.0);
         }
         self.demand = Some(new);
-        self.of_all = self.of_all.filter(|_| are_few).or(self.demand);
+        self.of_all = self.of_all.filter(|_| are_few).or(Some(Demand { load_w, response }));
     }
 
     /// The side whose bound gives relief, and the demand there.

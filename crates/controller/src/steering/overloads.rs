@@ -21,6 +21,16 @@ const STILL: f32 = 0.15;
 /// Relief came late if it takes the load further below the limit than it was above, and this far, this soon after.
 const OVERSHOOT: (f32, Duration) = (0.3, Duration::from_secs(1));
 
+/// What devices whose swing is known gave at the time of a load.
+#[derive(Clone, Copy)]
+pub struct Relief {
+    /// With the longest dead time, and with none.
+    pub least_w: f32,
+    pub likely_w: f32,
+    /// The share of their swing that acts within that time.
+    pub soon: f32,
+}
+
 #[derive(Clone, Copy)]
 struct Overload {
     /// The first order that answered it.
@@ -28,6 +38,8 @@ struct Overload {
     /// The relief that is asked on top.
     more_w: f32,
     most_excess_w: f32,
+    /// What the devices gave when it began.
+    first_relief_w: f32,
     /// The most relief that may be asked while it may only be late.
     most_relief_w: f32,
     /// For how long the relief that is asked on top has stood at that.
@@ -48,14 +60,13 @@ pub struct Overloads {
 }
 
 impl Overloads {
-    /// Takes a load that was measured `at`, with the least and the likely demand if the swing is known, and the share of that which acts soon.
-    /// Returns whether it begins another overload soon after the last.
+    /// Takes a load that was measured `at`. Returns whether it begins another overload soon after the last.
     pub fn on_load(
         &mut self,
         [at, now]: [Mono; 2],
         side: usize,
         [load_w, limit_w]: [f32; 2],
-        demand_w: Option<([f32; 2], f32)>,
+        relief: Option<Relief>,
         is_armed: bool,
     ) -> bool {
         let (excess_w, present) = (load_w - limit_w, self.present[side].take());
@@ -70,24 +81,24 @@ impl Overloads {
             return false;
         }
         let is_again = present.is_none() && (0..2).any(|side| self.was_over(side, at));
-        let most_w = |demand_w: f32| {
-            (demand_w - WHILE_WAITING.0 * limit_w).max(WHILE_WAITING.1 * (demand_w - limit_w))
-        };
-        let relief_w =
-            |which: usize| demand_w.map_or(f32::INFINITY, |(demand_w, soon)| most_w(demand_w[which]) / soon);
         let (still, longest_still) = ((now, excess_w), Duration::ZERO);
         let fresh = Overload {
             answered: now,
             more_w: 0.0,
             most_excess_w: 0.0,
-            most_relief_w: relief_w(1),
+            first_relief_w: relief.map_or(0.0, |it| it.likely_w),
+            most_relief_w: 0.0,
             held_back: Duration::ZERO,
             still,
             longest_still,
         };
         // While no order acts, none has answered it.
         let mut it = present.filter(|_| is_armed).unwrap_or(fresh);
-        it.most_relief_w = it.most_relief_w.max(relief_w(0));
+        it.most_relief_w = relief.map_or(f32::INFINITY, |relief| {
+            let demand_w = load_w + relief.least_w.max(it.first_relief_w);
+            let most_w = (demand_w - WHILE_WAITING.0 * limit_w).max(WHILE_WAITING.1 * (demand_w - limit_w));
+            it.most_relief_w.max(most_w / relief.soon)
+        });
         if let Some((seen, _)) = self.last[side].filter(|_| it.more_w >= self.most_relief_w(side, now)) {
             it.held_back += at.since(seen);
         }

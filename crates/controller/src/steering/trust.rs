@@ -11,6 +11,9 @@ const CREEPING: (f32, f32) = (1.3, 0.12);
 const MOST_SURPRISE: f32 = 0.6;
 /// A baseline may be stale for 20 s. The median of so many reports, which take a minute, passes over that.
 const KEPT: usize = 150;
+/// That trails slow devices. So the median of so many stands while it is this near, and counts for nothing at twice as far.
+const LATEST: usize = 3;
+const DRIFT: f32 = 0.06;
 /// The lags may not be known at first. So many reports are each taken alone, and in the end so many are left out.
 const EARLY: (usize, usize) = (12, 40);
 
@@ -57,7 +60,11 @@ impl Trust {
         self.ratios.push_front(ratio);
         let early = EARLY.0.midpoint(self.reports).clamp(EARLY.0, EARLY.1);
         self.ratios.truncate(self.reports.saturating_sub(early).clamp(1, KEPT));
-        let mut ratios = Vec::from(self.ratios.clone());
-        *ratios.select_nth_unstable_by(self.ratios.len() / 2, f32::total_cmp).1
+        let [latest, usual] = [LATEST, KEPT].map(|count| {
+            let mut ratios = Vec::from_iter(self.ratios.iter().copied().take(count));
+            let middle = ratios.len() / 2;
+            *ratios.select_nth_unstable_by(middle, f32::total_cmp).1
+        });
+        usual + (latest - usual) * (2.0 - (latest - usual).abs() / DRIFT).clamp(0.0, 1.0)
     }
 }
