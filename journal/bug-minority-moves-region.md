@@ -32,4 +32,7 @@ Six bounds in the estimator's tests rose by 9 to 13 ms. Nothing cheaper exists: 
 **Tried and dropped:** counting every vote as missing as soon as it is due. It closed the stall's leak too, and made 45% of frozen meters cost over 100 ms.
 
 **Left:** the last row, small regions, and liars just outside the deadband. [control.md](../docs/control.md#limits) has the odds. No rule can end them: under 100 ms, a controller has heard fewer than half of the meters,
-and those may all be liars. Each device's own check bounds the harm to one sample.
+and those may all be liars. Each device's own check ends a response that is over 100 mHz wrong with its next sample.
+
+Liars that stay near the honest meters need no luck, and pass that check. With 49% of them, the median of all votes is the highest honest vote. A fleet of honest meters with wider errors gives the same votes, so no rule can refuse them.
+In the model, among 50 to 300 meters with a bias of up to 10 mHz, they started at most a fifth of the activation: `liars_that_move_a_small_region_for_long_start_at_most_a_fifth_of_the_activation`.

@@ -9,7 +9,7 @@
 **Cause:** such meters count against a step (`estimator/rule.rs`), since they look just like honest ones beside a minority of liars.
 
 **Why no rule ends it:** telling 60% of movers from 49.9% of liars gains 0.02 nats a vote. The rule's odds need 12.5, so any test with those odds takes about 620 votes in the mean, as this one does. A large region
-gives them in 25 ms, after the 35 ms of its slowest links. The way down takes 40 more. Only worse odds, or more members and so more load on the relays, would be quicker.
+gives them in 25 ms, after the 35 ms of its slowest links. The way down takes 40 more. With 55% of movers it is 2,500 votes, which take 100 ms. Only worse odds, or more members and so more load on the relays, would be quicker.
 
 Milliseconds until the command, as median / worst of 40, with 40% of meters that average over 200 ms:
 
@@ -22,4 +22,4 @@ Milliseconds until the command, as median / worst of 40, with 40% of meters that
 
 **Cost:** the poll of all is up to twice as much work while votes are not calm.
 
-**Test:** `known_slow_meters_late`.
+**Tests:** `known_slow_meters_late`. With 49% of meters that update once a second, a step is still commanded within 250 ms: `a_step_is_followed_in_a_quarter_of_a_second_with_nearly_half_of_the_meters_slow`.

@@ -454,3 +454,27 @@ fn coarse_meters_that_froze_a_second_ago_hold_no_step_back() {
         assert!(world.step_ms(-250).is_some_and(|ms| ms <= 33), "{world:?}");
     }
 }
+
+#[test]
+fn liars_that_move_a_small_region_for_long_start_at_most_a_fifth_of_the_activation() {
+    for (seed, devices) in (0..9).zip([50, 100, 300].into_iter().cycle()) {
+        for (true_mhz, deviation_mhz) in
+            [0.0, 10.0, 19.0].into_iter().flat_map(|it| [30, 40, 50, 60, 70, 100].map(|lie| (it, lie)))
+        {
+            let bad = stuck(0.49, Who::Scattered, deviation_mhz);
+            let world = World { meters: &[(1.0, COARSE)], bad, ..World::new(seed, devices) };
+            let most = world.commands(2000, |_| true_mhz).iter().map(|it| it.abs()).max();
+            assert!(most <= Some(200), "{most:?} at {true_mhz} in {world:?}");
+        }
+    }
+}
+
+#[test]
+fn a_step_is_followed_in_a_quarter_of_a_second_with_nearly_half_of_the_meters_slow() {
+    const SLOW: MeterKind = MeterKind { update_ms: 1000, ..MeterKind::DEFAULT };
+    for (seed, devices) in (0..12).zip([300, 4000, 25_000].into_iter().cycle()) {
+        let meters = &[(0.51, MeterKind::DEFAULT), (0.49, SLOW)];
+        let ms = World { meters, ..World::new(seed, devices) }.step_ms(-250);
+        assert!(ms.is_some_and(|ms| ms <= 250), "seed {seed}: {ms:?}");
+    }
+}

@@ -95,7 +95,7 @@ fn a_dispatch_settles_within_five_percent() {
 #[test]
 #[ignore = "known issue"]
 fn known_loops_miss_rarely() {
-    for seed in 200..1000 {
+    for seed in [2452, 3805, 4404, 4784] {
         dispatch(seed, &mut SmallRng::seed_from_u64(seed))
             .unwrap_or_else(|why| panic!("known issue: seed {seed}: {why}"));
     }
