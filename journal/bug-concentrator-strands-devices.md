@@ -21,5 +21,8 @@ and a fleet that went direct would bury them. Now a device without acks sends a 
 past the concentrator (`device/src/device/bypass.rs`). The relays see no change. Tests: `device/tests/rules/bypass.rs`, and the drill `audit/scenarios/concentrator-without-gateways.toml`.
 The way is found within 22 s. While gateways are away for over 8 s, their devices send half as many datagrams again as their bundles take. Firmware of 0.3 still waits.
 
+**One that reaches the gateways and no relay** left its devices in their defaults, since they tried no direct hello while acks came. A device without an order now makes every 8th unanswered try direct,
+and votes that way once it has worked twice: `it_subscribes_and_votes_past_a_concentrator_that_reaches_its_gateway_and_no_relay`. One that doesn't vote needs up to 30 s.
+
 **Not done:** a device that doesn't vote could greet when commands stop, which would cover a NAT that gives the concentrator a new port. But any pause of the
 controllers would then bring a hello from every device of the fleet.

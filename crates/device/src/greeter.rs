@@ -97,6 +97,11 @@ impl Greeter {
         self.sent[0].at
     }
 
+    /// One direct answer may only mean that the servers are back. Between two, the concentrator has failed.
+    pub fn has_concentrator_failed(&self) -> bool {
+        self.direct_answers > 1
+    }
+
     /// Starts the back-off again.
     pub fn hurry(&mut self) {
         self.urgent_since = None;
@@ -125,7 +130,8 @@ impl Greeter {
         let Situation { seat, is_active, has_concentrator, lacks_acks, has_order, .. } = *situation;
         let detour = DETOURS[usize::from(seat.is_none())];
         let doubts_concentrator = self.direct_answers > 0
-            || lacks_acks && (has_order || is_active || self.misses % detour == detour - 1);
+            || lacks_acks && (has_order || is_active)
+            || !has_order && self.misses % detour == detour - 1;
         let bundled = has_concentrator && !(self.misses > 0 && self.sent[0].bundled && doubts_concentrator);
         let asked = if is_active || !bundled { BOTH } else { 1 << self.next_relay };
         // Until the first welcome, the counter keeps up with the uptime.

@@ -168,8 +168,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.contacts_mut().greeter.on_round_trip(round_trip_ms);
         }
         (self.rank, self.contacts_mut().turned_away) = (place.rank, 0);
-        // One direct answer may only mean that the servers are back. Between two, the concentrator has failed.
-        let has_failed = self.contacts().greeter.direct_answers > 1 && self.lacks_acks(now);
+        let has_failed = self.contacts().greeter.has_concentrator_failed() && self.lacks_acks(now);
         self.bundled = attempt.bundled || (self.bundled && !has_failed);
         let Place { version, gateways, relays, .. } = *place;
         self.follow(now, version, Servers::Gateways, gateways, host);

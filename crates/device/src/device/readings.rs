@@ -49,11 +49,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let is_news = last_mhz.abs_diff(frequency_mhz) >= Vote::NEWS_MHZ;
         let counter = self.next_counter();
         let vote = Vote { seat: self.seat, boot: self.boot, counter, is_news, window, frequency_mhz };
-        let Contacts { relays, control_key, .. } = self.contacts();
-        host.send(
-            Path { server: &relays[(self.seat.index & 1) as usize], bundled: self.bundled },
-            &vote.seal(control_key),
-        );
+        let Contacts { relays, control_key, greeter, .. } = self.contacts();
+        let bundled = self.bundled && !greeter.has_concentrator_failed();
+        host.send(Path { server: &relays[(self.seat.index & 1) as usize], bundled }, &vote.seal(control_key));
     }
 
     #[cold]

@@ -149,3 +149,22 @@ fn a_bound_from_a_slow_welcome_is_tightened_before_it_costs_a_command() {
     bench.hellos(5, [true; 2]);
     assert!(bench.obeys_after(150));
 }
+
+#[test]
+fn it_subscribes_and_votes_past_a_concentrator_that_reaches_its_gateway_and_no_relay() {
+    for (rank, windows) in [(0, 30), (u8::MAX, 150)] {
+        let mut bench = Bench::served(SEAT, rank);
+        bench.answers = [true, false];
+        let is_direct = |bench: &Bench, kind: Kind| {
+            bench.wires.sent.iter().any(|(_, bundled, frame)| !bundled && frame[0] & 0xF0 == kind as u8)
+        };
+        assert!(
+            (0..windows).any(|_| bench.hellos(1, [true, false]) != [0] && is_direct(&bench, Kind::Hello))
+        );
+        bench.hellos(50, [true; 2]);
+        assert!(is_direct(&bench, Kind::Vote) == (rank == 0) && !is_direct(&bench, Kind::Reading));
+        bench.answers = [true; 2];
+        bench.hellos(20, [true; 2]);
+        assert!(bench.wires.sent.iter().all(|(_, bundled, _)| *bundled));
+    }
+}
