@@ -59,7 +59,9 @@ impl Planner {
                 self.history.on_cluster(now, cluster);
             }
             Input::Report(from, report) => {
-                if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
+                if from.role == Role::Relay {
+                    self.watch.relays.on_report(now, from.index, &report);
+                } else if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
                     self.history.on_report(now, from.index, &report, cluster);
                     self.watch.on_report(now, from, report, cluster);
                 } else if let (Role::Aggregator, Some(report)) = (from.role, report.aggregator) {
