@@ -211,7 +211,7 @@ impl Member {
         !self.left && now >= self.next_report
     }
 
-    /// Sends the report to the aggregators, and a gateway's or aggregator's part of it to the coordinators too.
+    /// Sends the report to the aggregators, and a relay's, or a gateway's or aggregator's part, to the coordinators too.
     /// A gateway's part goes by itself, and more often than its counters.
     pub fn report(&mut self, now: Mono, mut report: Report, out: &mut Outbox) {
         self.next_report = now + if report.gateway.is_some() { GATEWAY_REPORT } else { REPORT };
@@ -220,7 +220,9 @@ impl Member {
             aggregator: report.aggregator.clone(),
             ..Report::default()
         };
-        if brief.gateway.is_some() || brief.aggregator.is_some() {
+        if self.me.role == Role::Relay {
+            self.tell_coordinators(&MemberMessage::Report(report.clone()), out);
+        } else if brief.gateway.is_some() || brief.aggregator.is_some() {
             self.tell_coordinators(&MemberMessage::Report(brief.clone()), out);
         }
         let Some(map) = self.map().cloned() else { return };
