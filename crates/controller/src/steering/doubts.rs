@@ -6,7 +6,7 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 
 use super::peak::Peak;
-use super::response::Swing;
+use super::response::{Swing, side_of};
 
 /// Devices that a load lacks may draw what they did for this long.
 const REMEMBERED: Duration = Duration::from_secs(3);
@@ -14,6 +14,7 @@ const REMEMBERED: Duration = Duration::from_secs(3);
 const NEGLIGIBLE: f32 = 0.02;
 /// A change of headroom is reported within this time.
 const UNREPORTED: Duration = Duration::from_secs(6);
+const REFUTING: f32 = 1.05;
 /// Its effect on the load takes about this long.
 const UNFOLDING: Duration = Duration::from_secs(1);
 
@@ -52,6 +53,11 @@ impl Returned {
             least_w[side] = each_w + fall_w / told;
             self.shown = Some((since, least_w));
         }
+    }
+
+    /// A load that is well over the limit again shows that the demand had only dipped. It is a share of the limit.
+    pub fn on_load(&mut self, load: f32) {
+        self.shown.take_if(|(_, least_w)| load.abs() > REFUTING && least_w[side_of(load)] > 0.0);
     }
 
     pub fn expire(&mut self, now: Mono) {

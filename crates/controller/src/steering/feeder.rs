@@ -13,7 +13,7 @@ use super::doubts::{Absent, Returned};
 use super::gauge::Sample;
 use super::limit::{Bounds, Measured, SIGNS};
 use super::makeup::{self, Makeup};
-use super::peak::Peak;
+use super::reach::Reach;
 use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, STEP, Swing, side_of, sides};
 use super::speeds;
 use super::voters::Voters;
@@ -34,8 +34,6 @@ const FAINT: f32 = 0.01;
 const NARROW: f32 = 0.03;
 /// Under a smaller order, a fall of the load says nothing of the headroom.
 const LEAST_TOLD: f32 = 0.1;
-/// A report shows by then what a load has shown.
-const REPORTED: Duration = Duration::from_secs(3);
 /// A controller that has known the orders for longer keeps its own account of what quick classes gave.
 const JUST_STARTED: Duration = Duration::from_secs(1);
 
@@ -75,7 +73,7 @@ pub struct Feeder {
     followed: Duration,
     /// Its devices have said that they hold a command. Some firmware never does.
     has_obeyed: bool,
-    most_holding: Peak,
+    reach: Reach,
     limited: Option<Mono>,
     /// Of the last load: the devices that had a link, those of them that an order can count on, and the shares of
     /// batteries and of those that overrule.
@@ -121,17 +119,22 @@ impl Feeder {
         // Commands give no relief where they don't arrive, however long they are given.
         self.has_obeyed |= load.obeying > 0;
         let is_commanded = self.has_obeyed && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
-        let reached = if is_commanded { self.reached(at, share(load.obeying), typical) } else { 1.0 };
-        if reached == 0.0 {
+        let linked_w = load.power_w as f32 * self.devices / load.devices as f32;
+        let reported = self.makeup.obeying_share(typical).unwrap_or((at, share(load.obeying)));
+        let range = Some(self.reach.on_load(at, load, reported)).filter(|_| is_commanded).unwrap_or([1.0; 2]);
+        if range[1] == 0.0 {
             self.past.undo(age);
         }
-        let (is_deaf, obeying) = (reached < LEAST_OBEYING, self.devices * reached);
-        self.obeying = if is_deaf { self.devices } else { obeying };
+        let reached = self.reach_within(range, age, [linked_w, self.devices / devices], typical);
+        let (is_deaf, obeying) = (range[1] < LEAST_OBEYING, self.devices * reached);
+        // Devices that are just back may be on their way. And those of a deaf feeder must not find the full order.
+        let is_rising = range[1] > reported.1;
+        self.obeying = if is_rising || reached < LEAST_OBEYING { self.devices } else { obeying };
         let (response, is_armed) = (self.past.window(age) * obeying, armed_since.is_some() && !is_deaf);
-        let linked_w = load.power_w as f32 * self.devices / load.devices as f32;
         let absent_w = self.absent.on_load(at, load, self.devices);
         let is_narrow = self.limit_w < NARROW * self.each_for_limit(typical).size() * self.devices;
         let is_reported = self.makeup.is_reported();
+        self.returned.on_load(linked_w * devices / self.devices / self.limit_w);
         if is_reported && !is_narrow && absent_w == 0.0 {
             self.look_for_headroom((at, age), [linked_w, self.devices / devices], obeying, typical);
         }
@@ -158,15 +161,20 @@ impl Feeder {
         self.update_bounds(now, typical);
     }
 
-    /// The share of its headroom whose devices hold a command, when this share of them does. Reports show that in
-    /// watts, and loads sooner.
-    fn reached(&mut self, at: Mono, holding: f32, typical: &Swing) -> f32 {
-        let of_late = holding / self.most_holding.note(at, holding, REPORTED).max(f32::EPSILON);
-        let reported = self.makeup.latest.map_or(1.0, |(_, power)| {
-            let [all_w, obeying_w] = self.makeup.obedience(&power, typical).map(|[up, down]| up + down);
-            obeying_w / all_w.max(1.0)
-        });
-        holding.max(of_late.min(reported))
+    /// The share of the headroom that obeys, with which a load of this `share` of the devices changes the demand least.
+    fn reach_within(
+        &self,
+        [least, most]: [f32; 2],
+        age: Duration,
+        [load_w, share]: [f32; 2],
+        typical: &Swing,
+    ) -> f32 {
+        let each = self.each_for_limit(typical);
+        let told_w = self.past.window(age).watts(&each) * self.devices;
+        match self.bounds.held(&each).filter(|_| told_w.abs() >= 1.0) {
+            Some((side, held_w)) => ((SIGNS[side] * held_w * share - load_w) / told_w).max(least).min(most),
+            None => most,
+        }
     }
 
     /// The least and the most that a swing gave in a load so old: with the feeder's own delay, and with the longest.

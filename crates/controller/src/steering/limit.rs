@@ -128,8 +128,10 @@ impl Bounds {
         let release = RELEASE.mul_f32(self.caution.exp2());
         let are_few = 2.0 * (heard as f32) < self.usual.0;
         for side in 0..2 {
-            // No overload has ended while the devices that the load lacks may keep it up.
             let is_clear = load_w[side] > limit_w || load_w[side] + absent_w <= limit_w;
+            if !is_clear {
+                self.overloads.interrupt(side);
+            }
             let least_w = SIGNS[side] * given_w[1][side];
             let relief = (is_reported && !is_narrow).then(|| Relief {
                 least_w,

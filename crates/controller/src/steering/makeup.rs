@@ -135,6 +135,13 @@ impl Makeup {
         [both(offered(power).total(), unreported(power)), both(obeying(power), unreported_obeying(power))]
     }
 
+    /// The time of the latest report, and the share of its headroom whose devices held a command.
+    pub fn obeying_share(&self, typical: &Swing) -> Option<(Mono, f32)> {
+        let (at, power) = self.latest?;
+        let [all_w, obeying_w] = self.obedience(&power, typical).map(|[up, down]| up + down);
+        Some((at, if all_w > 0.0 { (obeying_w / all_w).min(1.0) } else { 1.0 }))
+    }
+
     /// Whether about as many held a command in the last two reports.
     pub fn is_steady(&self) -> bool {
         (0..2).all(|side| (self.idle[0][side] - self.idle[1][side]).abs() < 0.05)

@@ -11,6 +11,7 @@ mod limit;
 mod makeup;
 mod overloads;
 mod peak;
+mod reach;
 mod response;
 mod speeds;
 mod trust;
@@ -77,6 +78,8 @@ pub struct Steering {
     /// When the last known order was given, and since when they have named the classes without a gap.
     told: Option<Mono>,
     armed_since: Option<Mono>,
+    /// When the frequency last cancelled most of the offset. What is delivered then is mostly the baselines' error.
+    cancelled: Option<Mono>,
     shared: Mono,
     stepped: Mono,
     counted: Mono,
@@ -146,7 +149,8 @@ impl Steering {
         self.step_to(now);
         let is_told = self.is_told(now);
         let armed_since = self.armed_since.filter(|_| is_told && !self.is_ignored);
-        let is_dispatching = self.dispatcher.state.offset != 0;
+        let is_dispatching =
+            self.dispatcher.state.offset != 0 && self.cancelled.is_none_or(|it| at > it + RECENT);
         let context = Context { typical: &self.typical, is_told, armed_since, is_dispatching };
         self.feeders[index].on_power([at, now], power, context);
     }
@@ -240,6 +244,9 @@ impl Steering {
     fn note_order(&mut self, at: Mono, told: &Told, is_anothers: bool) {
         let has_lapsed = self.told.replace(at).is_none_or(|last| at >= last + HOLD);
         self.armed_since = told.is_armed.then(|| self.armed_since.filter(|_| !has_lapsed).unwrap_or(at));
+        if 2 * told.wanted[0].abs() < told.wanted[1].abs() {
+            self.cancelled = Some(at);
+        }
         let mut limits = told.limits.iter().peekable();
         for feeder in &mut self.feeders {
             while limits.next_if(|limit| limit.feeder < feeder.id).is_some() {}

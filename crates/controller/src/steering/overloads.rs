@@ -55,6 +55,7 @@ pub struct Overloads {
     present: [Option<Overload>; 2],
     /// The latest, with the time of its last load.
     last: [Option<(Mono, Overload)>; 2],
+    is_interrupted: [bool; 2],
     /// How much later than assumed the devices have been seen to act.
     pub delay: Duration,
 }
@@ -70,6 +71,7 @@ impl Overloads {
         is_armed: bool,
     ) -> bool {
         let (excess_w, present) = (load_w - limit_w, self.present[side].take());
+        let resumes = std::mem::take(&mut self.is_interrupted[side]);
         if excess_w <= 0.0 {
             if let Some((seen, last)) = self.last[side]
                 && at < seen + OVERSHOOT.1
@@ -80,7 +82,7 @@ impl Overloads {
             }
             return false;
         }
-        let is_again = present.is_none() && (0..2).any(|side| self.was_over(side, at));
+        let is_again = present.is_none() && !resumes && (0..2).any(|side| self.was_over(side, at));
         let (still, longest_still) = ((now, excess_w), Duration::ZERO);
         let fresh = Overload {
             answered: now,
@@ -112,6 +114,11 @@ impl Overloads {
         it.longest_still = it.longest_still.max(at.since(it.still.0));
         (self.present[side], self.last[side]) = (Some(it), Some((at, it)));
         is_again
+    }
+
+    /// A load is under the limit, but the devices that it lacks may keep an overload up. If they do, that is not another.
+    pub fn interrupt(&mut self, side: usize) {
+        self.is_interrupted[side] |= self.present[side].take().is_some();
     }
 
     pub fn more_w(&self, side: usize) -> f32 {

@@ -73,6 +73,42 @@ fn devices_that_never_obey_and_have_no_headroom_take_nothing_from_the_others() {
 }
 
 #[test]
+fn they_count_by_their_headroom_and_not_by_their_number() {
+    let [large, many] =
+        [(1, 2e7), (999, 4e3)].map(|(count, watts)| make(Class::Battery, count, watts, watts));
+    let region = with(overloaded(&[large, many], 1.5), Mishap::Deaf, Some(10.0..30.0));
+    assert_held(&region, 13.5..30.0, 0.8, 1.0);
+    assert_held(&region, 20.0..30.0, 0.93, 1.0);
+    assert_held(&region, 32.0..50.0, 0.8, 1.0);
+    let region = overloaded(&[Make { up_w: 0.0, down_w: 0.0, ..many }, large], 1.5);
+    assert_held(&with(region, Mishap::Deaf, Some(10.0..30.0)), 5.0..50.0, 0.9, 1.0);
+}
+
+#[test]
+fn lost_readings_beside_a_large_device_do_not_make_a_small_overload_an_old_one() {
+    let makes = [1, 20, 979].map(|count| make(Class::Battery, count, 12e3, 12e3));
+    let mut region = overloaded(&makes, 1.0);
+    let feeder = &mut region.feeders[0];
+    feeder.demand_w.extend((1..14).map(|step| (2.0 + 2.0 * f64::from(step), 4e6 + 4e5 * f64::from(step))));
+    feeder.first_draws = Some(0.3);
+    feeder.mishaps = (0..20)
+        .map(f64::from)
+        .map(|turn| (1, Mishap::Unheard, 2.0 * turn + 0.3..2.0 * turn + 2.15))
+        .collect();
+    assert_held(&region, 3.0..30.0, 0.85, 1.1);
+}
+
+#[test]
+fn a_dip_of_the_demand_is_no_headroom_once_it_is_over() {
+    for dip_s in [0.5, 2.0, 4.0] {
+        let mut region = overloaded(&split(Class::Battery, DEVICES, 16e3), 2.0);
+        region.feeders[0].demand_w.extend([(10.0, 8e5), (10.0 + dip_s, 8e6)]);
+        assert_held(&region, 11.0 + dip_s..30.0, 0.0, 1.02);
+        assert_held(&region, 20.0..30.0, 0.85, 1.0);
+    }
+}
+
+#[test]
 fn headroom_that_returns_under_a_high_order_overshoots_once() {
     for (empty, watts) in [(1000, 24e3), (900, 24e3), (1000, 6e3), (900, 6e3)] {
         for (from_s, sign) in [(0.0, 1.0), (10.0, 1.0), (10.0, -1.0)] {
@@ -109,5 +145,19 @@ fn stale_baselines_do_not_move_a_dispatch() {
     }
     for region in [clouds, creeping] {
         assert!(region.run(100.0).miss(5.0..100.0, 1.5e6) < 0.02);
+    }
+}
+
+#[test]
+fn nor_do_they_while_the_frequency_nearly_cancels_it() {
+    for (response, stale_w) in [(-115, 1e4), (-115, -1e4), (-135, 1e4), (-135, -1e4)] {
+        let mut region = Region { response: vec![(1.0, response), (45.0, 0)], ..dispatching(DEVICES) };
+        region
+            .feeders
+            .iter_mut()
+            .for_each(|it| (it.baseline_s, it.demand_w) = (999.0, vec![(0.0, 0.0), (1.0, stale_w)]));
+        let trace = region.run(80.0);
+        let (low, high) = trace.span(4.0..45.0, |it| (it.given_w - 12e3 * f64::from(response)) / 1.5e6);
+        assert!(low > 0.95 && high < 1.05 && trace.miss(46.0..80.0, 1.5e6) < 0.05, "{low} to {high}");
     }
 }

@@ -1,0 +1,35 @@
+//! The share of a feeder's headroom whose devices hold a command. Reports show it in watts, but late. Loads show
+//! sooner that it has changed, but not by how much.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::control::Load;
+
+/// A report has what loads showed in this time before its end.
+const BLUR: Duration = Duration::from_millis(400);
+/// Reports that are partial are passed over for 10 s.
+const KEPT: usize = 130;
+
+#[derive(Default)]
+pub struct Reach {
+    /// Each load's time, and its devices without a command and with one. The newest first.
+    counts: VecDeque<(Mono, [u32; 2])>,
+}
+
+impl Reach {
+    /// The least and the most that it can be in a load, given the latest report's time and share.
+    pub fn on_load(&mut self, at: Mono, load: &Load, (then, reported): (Mono, f32)) -> [f32; 2] {
+        let now = [load.devices.saturating_sub(load.obeying), load.obeying];
+        // A lost reading lowers one count, and a change moves both.
+        let has_moved = |to: usize| {
+            let mut since = self.counts.iter().take_while(|(at, _)| *at + BLUR >= then);
+            since.any(|(_, old)| now[to] > old[to] && now[1 - to] < old[1 - to])
+        };
+        let range = [if has_moved(0) { 0.0 } else { reported }, if has_moved(1) { 1.0 } else { reported }];
+        self.counts.push_front((at, now));
+        self.counts.truncate(KEPT);
+        if load.obeying == 0 { [0.0; 2] } else { range }
+    }
+}
