@@ -23,6 +23,8 @@ const BACKLOG_LASTS: Duration = Duration::from_secs(5);
 pub struct Log {
     pub writes: Vec<Write>,
     pub state: LogState,
+    /// As it was found.
+    pub was_open_from: Option<Window>,
     report: LogReport,
     /// The oldest window written since `turned`, and that of the turn before.
     oldest: [Window; 2],
@@ -39,12 +41,13 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(FoundLog { state, runs, was_torn }: FoundLog) -> Self {
+    pub fn new(FoundLog { state, runs, was_torn, open_from }: FoundLog) -> Self {
         let (writes, open, pending, unsaved_bytes, last_commit_ms) = Default::default();
         Self {
             writes,
             state,
             report: LogReport { found: runs, was_torn, saved: state.mark, ..LogReport::default() },
+            was_open_from: open_from,
             oldest: [Window::NEVER; 2],
             turned: Mono(0),
             next: Ticket(1),

@@ -16,6 +16,8 @@ pub struct Rivals {
     seats: BTreeMap<FeederId, Seats>,
     /// The gateways that have told all theirs since the start.
     told_by: BTreeSet<u16>,
+    /// By feeder: copies that had nothing which this gateway lacked, while it has been the owner ever since.
+    followers: BTreeMap<FeederId, BTreeSet<u16>>,
 }
 
 impl Rivals {
@@ -41,6 +43,19 @@ impl Rivals {
 
     pub fn is_told_by(&self, gateway: u16) -> bool {
         self.told_by.contains(&gateway)
+    }
+
+    pub fn on_follower(&mut self, feeder: FeederId, copy: u16) {
+        self.followers.entry(feeder).or_default().insert(copy);
+    }
+
+    pub fn on_other_owner(&mut self, feeder: FeederId) {
+        self.followers.remove(&feeder);
+    }
+
+    /// False for a former holder that has taken readings from this gateway alone.
+    pub fn may_be_with(&self, feeder: FeederId, former: u16) -> bool {
+        self.followers.get(&feeder).is_none_or(|copies| !copies.contains(&former))
     }
 
     pub fn forget_before(&mut self, first: Window) {

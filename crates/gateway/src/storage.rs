@@ -114,6 +114,8 @@ pub struct FoundLog {
     /// Where its last runs ended.
     pub runs: Vec<LogMark>,
     pub was_torn: bool,
+    /// The oldest window that it was taking readings of at its end.
+    pub open_from: Option<Window>,
 }
 
 /// The one writer of a gateway's log.
@@ -143,7 +145,8 @@ impl Writer {
 
     /// Call it before any write.
     pub fn found(&self) -> FoundLog {
-        FoundLog { state: self.state(), runs: self.store.runs(), was_torn: self.store.was_torn() }
+        let open_from = self.store.reader().open_from().unwrap_or(Some(self.store.oldest()));
+        FoundLog { state: self.state(), runs: self.store.runs(), was_torn: self.store.was_torn(), open_from }
     }
 
     fn state(&self) -> LogState {

@@ -295,3 +295,15 @@ fn a_log_tells_where_its_lost_blocks_were_only_if_an_index_knew_them_all() {
     disk.flip_bit(&segment(2), 200);
     assert_eq!(open(&disk).reader().holes(), None);
 }
+
+#[test]
+fn the_end_of_a_log_tells_of_a_backlog_that_was_still_going_on() {
+    for (windows, from) in [([900, 100, 910, 911], 910), ([900, 910, 100, 911], 100)] {
+        let disk = MemoryDisk::new();
+        let mut store = open(&disk);
+        assert_eq!(store.reader().open_from().unwrap(), None);
+        windows.into_iter().for_each(|window| store.append(readings(window)));
+        store.commit().unwrap();
+        assert_eq!(open(&disk).reader().open_from().unwrap(), Some(Window(from)));
+    }
+}

@@ -60,6 +60,20 @@ fn known_two_readings_one_slot() {
 }
 
 #[test]
+fn a_twin_does_not_wait_for_a_gateway_that_was_only_its_copy() {
+    let seed = seeds()[0];
+    let waits = |home: &u32| {
+        let faults = vec![(3_000_000..3_100_000, Fault::PowerCut(Role::Gateway.node(0), Damage::Ahead))];
+        let (twins, (thresholds, lone)) =
+            (vec![TwinPlan { home: *home, lag: 0, bundled: false }], Default::default());
+        play(Plan { faults, twins, thresholds, lone, ..Plan::draw(seed) }, seed).is_err()
+    };
+    // A home of each feeder. Gateway 0 owns the second, and is at some time the copy of four others.
+    let waiting: Vec<_> = [0, 24, 54, 74, 86, 102].into_par_iter().filter(waits).collect();
+    assert_eq!(waiting, [24]);
+}
+
+#[test]
 #[ignore = "known issue"]
 fn known_twin_waits_for_absent_holder() {
     let fails = |seed: &u64, twins| {

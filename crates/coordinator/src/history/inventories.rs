@@ -11,6 +11,7 @@ pub struct Told {
     /// Its retention has gone this far.
     pub kept_from: Window,
     pub had_log: bool,
+    pub was_open_from: Option<Window>,
     pub holes: Option<Holes>,
 }
 
@@ -29,13 +30,17 @@ impl Inventories {
     /// Completes the `changes` that check gateways.
     pub fn add_to(&mut self, catalogue: &Catalogue, changes: &mut Vec<Change>) {
         let mut more = Vec::new();
-        for change in changes.iter() {
-            let &Change::Checked { gateway, stamp, log_from, ref log, .. } = change else { continue };
-            let Some(Told { damaged: files, kept_from, had_log, holes, .. }) =
+        for change in changes.iter_mut() {
+            let &mut Change::Checked { gateway, stamp, log_from, ref mut log, .. } = change else { continue };
+            let Some(Told { damaged: files, kept_from, had_log, was_open_from, holes, .. }) =
                 self.told.get(&gateway).filter(|it| it.stamp == stamp)
             else {
                 continue;
             };
+            // It may have begun a backlog since the catalogue last heard of it.
+            if let (Some(restart), Some(from)) = (&mut log.restart, was_open_from) {
+                restart.open_from = restart.open_from.min(*from);
+            }
             // Another cluster's disk, or one from a trial, would have the whole history deleted.
             let known =
                 catalogue.disks.get(&gateway).map(|disk| disk.log_mark()).filter(|it| it.position > 0);

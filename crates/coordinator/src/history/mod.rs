@@ -110,10 +110,22 @@ impl History {
             }
             (
                 Role::Gateway,
-                SealedMessage::Inventory { stamp, files, damaged, kept_from, memos, had_log, holes },
+                SealedMessage::Inventory {
+                    stamp,
+                    files,
+                    damaged,
+                    kept_from,
+                    memos,
+                    had_log,
+                    was_open_from,
+                    holes,
+                },
             ) => {
                 self.memos.on_inventory(from.index, &memos);
-                self.inventories.on_inventory(from.index, Told { stamp, damaged, kept_from, had_log, holes });
+                self.inventories.on_inventory(
+                    from.index,
+                    Told { stamp, damaged, kept_from, had_log, was_open_from, holes },
+                );
                 self.gateways.on_inventory(from.index, stamp, files);
             }
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {

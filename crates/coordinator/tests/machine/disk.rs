@@ -43,6 +43,7 @@ pub struct Disk {
     damaged: BTreeSet<FileId>,
     pub kept_from: Window,
     had_log: bool,
+    pub was_open_from: Option<Window>,
     /// By their histories.
     pub memos: BTreeMap<u64, Memo>,
     saved_memo: Option<MemoId>,
@@ -84,6 +85,7 @@ impl Disk {
                 damaged: self.damaged.iter().copied().collect(),
                 kept_from: self.kept_from,
                 had_log: self.had_log,
+                was_open_from: self.was_open_from,
                 holes: self.holes.clone(),
                 memos: self.memos.values().map(|memo| memo.bytes.clone()).collect(),
             };

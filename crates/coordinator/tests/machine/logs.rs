@@ -60,6 +60,16 @@ fn only_the_last_seconds_of_an_absent_holders_feeders_are_doubted_and_only_until
 }
 
 #[test]
+fn a_backlog_that_only_the_end_of_a_log_tells_of_is_doubted_too() {
+    let mut world = start(2, &[]);
+    let backlog = now(&world).minus(200);
+    world.disks.get_mut(&1).unwrap().was_open_from = Some(backlog);
+    blackout(&mut world, &[1]);
+    let is_doubted = |window: Window| catalogue(&world).is_unvouched(0, &(window..window.plus(1)));
+    assert_eq!([backlog.minus(1), backlog].map(is_doubted), [false, true]);
+}
+
+#[test]
 fn a_doubt_that_has_passed_the_horizon_ends_with_the_supplement() {
     let mut world = start(3, &[1]);
     blackout(&mut world, &[1, 2]);

@@ -29,6 +29,8 @@ pub enum SealedMessage {
         memos: Vec<Bytes>,
         /// Its log was not empty at its start.
         had_log: bool,
+        /// The oldest window that the log was taking readings of then, by its last blocks.
+        was_open_from: Option<Window>,
         /// Where all the blocks were that its log has lost, if it can tell.
         holes: Option<Holes>,
     },

@@ -27,6 +27,7 @@ impl Gateway {
     pub(super) fn on_other_owner(&mut self, feeder: FeederId, epoch: u64, time: ClusterTime) {
         if let Some(owned) = self.owned_mut(feeder).filter(|owned| owned.placement.epoch < epoch) {
             owned.elsewhere = None;
+            self.rivals.on_other_owner(feeder);
             self.commit_intake(feeder, time);
         }
     }

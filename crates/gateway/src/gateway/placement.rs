@@ -113,8 +113,17 @@ impl Gateway {
     fn place(&mut self, feeder: FeederId, placement: &Placement, time: ClusterTime) {
         self.offer_to_owner(feeder);
         match (&mut self.owned[usize::from(feeder)], placement.owner == self.me.index) {
-            (Some(owned), true) => owned.place(*placement),
+            (Some(owned), true) => {
+                if owned.handed_over.is_none()
+                    && owned.elsewhere.is_some()
+                    && !owned.unheard.contains_key(&placement.copy)
+                {
+                    self.rivals.on_follower(feeder, placement.copy);
+                }
+                owned.place(*placement);
+            }
             (Some(owned), false) => {
+                self.rivals.on_other_owner(feeder);
                 owned.hand_over(self.ticks);
                 self.commit_intake(feeder, time);
             }

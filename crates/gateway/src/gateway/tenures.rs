@@ -29,6 +29,9 @@ impl Gateway {
         let (Some(time), floor) = (self.member.time(now), self.ledgers.floor()) else { return };
         for owned in self.owned.iter_mut().flatten().filter(|it| it.handed_over.is_none()) {
             let (feeder, placement) = (owned.feeder, owned.placement);
+            if owned.is_agreed() {
+                self.rivals.on_follower(feeder, placement.copy);
+            }
             // Without a boot, any will do.
             let is_at_hand = |gateway: u16, boot: Option<u64>| {
                 let fits = |other: u64| boot.is_none_or(|boot| boot == other);
@@ -45,9 +48,10 @@ impl Gateway {
             let recent = own.take_while(|it| it.feeder == feeder).filter(|it| it.windows.end > floor);
             let (mut acked, mut unacked) = (Vec::new(), Vec::new());
             for FormerTenure { windows, holders, .. } in recent {
-                let unheard =
+                let mut unheard =
                     Vec::from_iter(holders.iter().filter(|(it, boot)| !is_at_hand(*it, Some(*boot))));
                 acked.extend((unheard.len() == holders.len()).then(|| windows.clone()));
+                unheard.retain(|(it, _)| self.rivals.may_be_with(feeder, *it));
                 unacked.extend((!unheard.is_empty()).then(|| windows.clone()));
                 let so_far = windows.start..windows.end.min(time.window().plus(SPAN_WINDOWS));
                 for (gateway, _) in unheard {

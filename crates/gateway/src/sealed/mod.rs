@@ -18,6 +18,7 @@ use nordlicht_core::catalogue::{DiskStamp, FileId, Remains, settled_before};
 use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
 use nordlicht_store::Contested;
+use nordlicht_wire::Window;
 pub use sealing::Sealing;
 use uploading::Uploading;
 pub use uploading::upload;
@@ -86,6 +87,7 @@ pub struct Files {
     leader: Option<NodeId>,
     was_checked: bool,
     had_log: bool,
+    was_open_from: Option<Window>,
     spare_bytes: u64,
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
@@ -131,7 +133,7 @@ impl Files {
         }
         (self.version, self.checked, self.leader) = (jobs.version, jobs.checked, Some(from));
         if !self.is_checked() {
-            self.had_log = log.is_inherited();
+            (self.had_log, self.was_open_from) = (log.is_inherited(), log.was_open_from);
             self.tasks.extend(self.listing.take(now).then_some(Task::List));
             return;
         }
@@ -248,6 +250,7 @@ impl Files {
                     kept_from,
                     memos,
                     had_log: self.had_log,
+                    was_open_from: self.was_open_from,
                     holes,
                 };
                 out.send(leader, Message::Sealed(inventory));

@@ -28,9 +28,13 @@ fn old_logs_are_sealed_whole_through_power_cuts() {
     assert!(status.losses.is_empty(), "{:?}", status.losses);
     assert_exports_all(&cluster, "");
 
-    let mut copies = BTreeMap::<_, u32>::new();
-    gateway_files(&cluster, ".sealed").into_iter().for_each(|name| *copies.entry(name).or_default() += 1);
-    assert!(copies.values().all(|count| *count == 2), "{copies:?}");
+    // A third copy goes only once the other two have been read.
+    eventually("exactly two copies of each file", || {
+        let mut copies = BTreeMap::<_, u32>::new();
+        gateway_files(&cluster, ".sealed").into_iter().for_each(|name| *copies.entry(name).or_default() += 1);
+        assert!(copies.values().all(|count| *count >= 2), "{copies:?}");
+        copies.values().all(|count| *count == 2).then_some(())
+    });
 }
 
 #[test]

@@ -15,6 +15,8 @@ use super::index::Entry;
 use super::{SegmentId, Sought, overlap};
 use crate::{Block, Span};
 
+const SECOND_WINDOWS: u64 = 5;
+
 #[derive(Clone)]
 pub struct Reader(pub(super) Arc<Shared>);
 
@@ -117,6 +119,15 @@ impl Reader {
         let from = from.max(catalog.trimmed);
         let held = catalog.segments.values().flat_map(|segment| &segment.spans);
         Ok(held.filter(|spans| from < spans.end).map(|spans| spans.start.max(from)).min())
+    }
+
+    /// The oldest window of the blocks that were written since the first with a reading of the log's last second.
+    pub fn open_from(&self) -> io::Result<Option<Window>> {
+        let last = self.0.lock().segments.iter().rfind(|(_, it)| it.bounds().is_some()).map(|(id, _)| *id);
+        let entries = last.map(|id| self.0.entries(id)).transpose()?.unwrap_or_default();
+        let newest = entries.iter().map(|entry| entry.windows().end).max().unwrap_or_default();
+        let tail = entries.iter().map(Entry::windows).skip_while(|it| it.end.plus(SECOND_WINDOWS) <= newest);
+        Ok(tail.map(|it| it.start).min())
     }
 
     /// As [`crate::Store::damaged`].
