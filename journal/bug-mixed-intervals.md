@@ -13,6 +13,10 @@ others in that window is refused with verdict 3. The copy learns the intervals f
 
 **Cost.** The copy reads one more column of each block. A window with fast devices takes two more bits for each seat.
 
-**Left.** In the 2 s of a handover, two owners can each take one of the intervals before they have compared. The owner finds that when the other's block reaches it, and the window is
-[named as a loss](bug-two-readings-one-slot.md) and `stale`: `two_intervals_that_two_owners_have_taken_are_found_when_their_blocks_meet`.
-A block that comes after the horizon is checked when it is united with a log or makes a supplement: `uniting_names_a_window_in_which_a_seat_has_two_intervals` in `store/tests/contests.rs`.
+## Two owners
+
+In a handover or a failover, two owners can each take one of the intervals before they have compared. That is [two readings for one slot](bug-two-readings-one-slot.md), with slots that overlap instead of being the same, and it can't be prevented for the same reasons.
+The protocol forbids a device to change its interval within a window.
+
+The window is now always named as a loss, and `stale`. Within the horizon the owner's ledger finds it: `two_intervals_that_two_owners_have_taken_are_found_when_their_blocks_meet`.
+A later block was not checked. It now is, when it is united with a log or makes a supplement: `uniting_names_a_window_in_which_a_seat_has_two_intervals` in `store/tests/contests.rs`.

@@ -17,8 +17,22 @@ and excuses a false claim of copies only for rot, until the gateway is back and 
 **Cost:** an entry in the Raft log every 2 s while readings flow. After a blackout from which a holder doesn't return, its feeders stay on one copy, and those seconds `stale`, until it is removed.
 An honest power cut that tears the unfinished commits of both holders is named as a loss of some seconds, though nothing acked is gone: the two can't be told apart.
 
-**Left:**
+## A backlog that began after the last record
 
-- If both logs lose under 2 s in a blackout, exactly at the end of a commit, no disk has a trace of it. Ruling that out takes a third fsync before each ack.
-- A loss names all feeders of the two gateways, since no disk tells whose blocks were torn off. The drills' judge demanded the very feeders, and now allows that for two gateways that were damaged together.
-- A backlog that began after the last record, and was torn off, is older than the seconds that are marked.
+**Found by** a review of that fix. Its readings are older than the seconds that were marked. While the coordinators have no majority, that can be any backlog of minutes.
+
+**Fix:** a restarted gateway also tells the oldest window among the blocks of its log's last second, and the doubt reaches back to that.
+
+**Tests:** `a_backlog_that_only_the_end_of_a_log_tells_of_is_doubted_too` in `coordinator/tests/machine/logs.rs`, and `the_end_of_a_log_tells_of_a_backlog_that_was_still_going_on` in `store/tests/lineage.rs`.
+
+## What no fix can tell
+
+**Both logs drop their last commits.** Compare a run in which the power fails just before a commit with one in which the commit is fsynced and acked, the power fails, and both disks drop it. Every disk of the cluster then holds the same bytes,
+unless a third one was written before the ack, and devices have forgotten what was acked. So a loss is named after both runs or after neither. Naming it would make every honest blackout a loss.
+A third fsync before each ack only moves the limit to three disks that lie, and saving would then need a third machine.
+
+**A backlog that lies wholly in the dropped end of one log.** By the same comparison nothing shows it while the other holder is away, unless the coordinators had recorded it. They do so within a few hundred milliseconds of its start.
+Closing that gap means acking no backlog without a majority of coordinators, or marking ten minutes `stale` after each such restart. The readings are not lost, and show when the other holder returns.
+
+**Whose blocks were torn off.** A loss names all feeders of the two gateways. The drills' judge demanded the very feeders, and now allows that for two gateways that were damaged together.
+An honest power cut that tears the unfinished commits of both leaves the same bytes as two disks that drop acked ones, so it is named too.

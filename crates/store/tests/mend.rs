@@ -3,9 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{File, FileId, Remains, Seal};
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Archive, Check, Encoder, Row, Sealed, Store};
+use nordlicht_store::{Archive, Check, Encoder, Row, Scrub, Sealed, Store};
 use nordlicht_wire::Window;
 
 const FILE: FileId = FileId { from: Window(100), until: Window(250), tag: 7 };
@@ -104,6 +105,24 @@ fn a_power_cut_while_mending_leaves_the_damaged_copy_or_the_whole_one() {
         if outcome.is_ok() {
             break;
         }
+    }
+}
+
+#[test]
+fn a_sound_copy_that_cannot_be_read_for_a_while_gets_no_damage_from_another() {
+    let size = Copy::new().seal.bytes;
+    for other in
+        [Copy::flipped(&[5]), Copy::flipped(&[size - 1]), Copy::spoilt(|disk, name| disk.tear(name, size))]
+    {
+        let own = Copy::new();
+        let (name, whole) = (own.disk.files()[0].0.clone(), own.disk.snapshot());
+        own.disk.spoil_bytes(&name, 0..size as usize);
+        let mut scrub = Scrub::new(own.sealed.clone());
+        (0..20).for_each(|second| drop(scrub.step(Mono(second * 1_000_000))));
+        assert!(!own.sealed.has(FILE).unwrap() && own.fetch(&other).is_err());
+        let now = own.disk.snapshot();
+        let kept = now.0.iter().filter(|(it, _)| it.starts_with(name.trim_end_matches(".sealed")));
+        assert_eq!(Vec::from_iter(kept.map(|it| it.1)), [&whole.0[&name]]);
     }
 }
 

@@ -260,6 +260,24 @@ fn a_log_that_comes_back_with_a_damaged_block_withdraws_all_but_that() {
 }
 
 #[test]
+fn of_two_damaged_logs_only_what_both_lack_is_lost() {
+    for (apart, lost) in [(20, None), (1, Some((59, 58)))] {
+        let mut world = start(2, &[]);
+        let dark = now(&world);
+        blackout(&mut world, &[]);
+        for (index, from) in [(0, dark.minus(60)), (1, dark.minus(60 - apart))] {
+            world.boot(gateway(index));
+            let (disk, mut holes) = (world.disks.get_mut(&index).unwrap(), Holes::default());
+            holes.add(3, from..from.plus(2));
+            (disk.stamp.lost_blocks, disk.holes) = (1, Some(holes));
+        }
+        world.run(5000);
+        let named = catalogue(&world).losses.iter().map(|it| (it.feeders.clone(), it.windows.clone()));
+        assert!(named.eq(lost.map(|(from, until)| (vec![3], dark.minus(from)..dark.minus(until)))));
+    }
+}
+
+#[test]
 fn a_loss_is_withdrawn_also_after_it_has_been_merged_with_others() {
     let mut world = start(2, &[]);
     let (dark, mut first) = (now(&world), None);

@@ -500,7 +500,7 @@ impl Catalogue {
     }
 
     /// A log that has come through the end of `former` would make up for it. If it has lost no more than `holes`, it
-    /// goes on holding what no other gateway has.
+    /// goes on holding all around them.
     fn lose_log(&mut self, at: ClusterTime, gateway: u16, former: Option<FormerLog>, holes: Option<&Holes>) {
         let former = former.filter(|it| it.end.position > 0);
         let mut lost = self.lose_witness(gateway, former, holes.is_some());
@@ -515,8 +515,18 @@ impl Catalogue {
                 end_last(tenures, at);
             }
             for mut tenure in std::mem::take(tenures) {
-                if holes.is_some() && tenure.holders == [gateway] {
-                    add(tenures, tenure.clone());
+                if let Some(holes) = holes.filter(|_| tenure.holders.contains(&gateway)) {
+                    let (Range { start, end }, hole) = (tenure.windows.clone(), holes.of(feeder));
+                    let kept = match tenure.holders.len() == 1 || !overlap(&hole, &tenure.windows) {
+                        true => [start..end, end..end],
+                        false => [start..hole.start, hole.end..end],
+                    };
+                    let kept = kept.into_iter().filter(|it| !it.is_empty());
+                    kept.for_each(|windows| add(tenures, Tenure { windows, ..tenure.clone() }));
+                    tenure.windows = common(&tenure.windows, &hole);
+                    if tenure.windows.is_empty() {
+                        continue;
+                    }
                 }
                 tenure.formers.extend(former.filter(|_| tenure.holders.contains(&gateway)));
                 tenure.holders.retain(|holder| *holder != gateway);

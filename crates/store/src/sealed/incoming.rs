@@ -7,7 +7,7 @@ use nordlicht_core::catalogue::{FileId, Seal};
 
 use super::draft::Draft;
 use super::folder::Sealed;
-use super::mend::patch;
+use super::mend::{heal, patch};
 use super::{Check, SealedFile, Verifier, is_damage};
 use crate::Damage;
 
@@ -60,22 +60,28 @@ impl Incoming {
     /// With `keeps_damaged`, the folder gets a damaged copy if it has none.
     pub(super) fn finish_keeping(mut self, keeps_damaged: bool) -> io::Result<()> {
         let (id, bytes) = (self.id, self.seal.bytes);
-        let (mut outcome, mut is_gain) = (self.check(), false);
-        if outcome.as_ref().is_err_and(is_damage) {
-            is_gain = match self.draft.folder().open_damaged(id)? {
-                Some((own, _)) => patch(&mut self.draft, own, id, bytes).map(|()| true)?,
-                None => {
-                    keeps_damaged && !self.draft.folder().with_files(|files| Ok(files.contains_key(&id)))?
-                }
-            };
-            outcome = if is_gain { self.check() } else { outcome };
-        }
-        match outcome {
-            Ok(()) => self.draft.publish(id, bytes),
-            Err(error) if is_gain && is_damage(&error) => {
-                self.draft.publish_damaged(id, bytes).and(Err(error))
+        let error = match self.check() {
+            Ok(()) => return self.draft.publish(id, bytes),
+            Err(error) if is_damage(&error) => error,
+            Err(error) => return Err(error),
+        };
+        let folder = self.draft.folder().clone();
+        let Some((own, _)) = folder.open_damaged(id)? else {
+            if keeps_damaged && !folder.with_files(|files| Ok(files.contains_key(&id)))? {
+                self.draft.publish_damaged(id, bytes)?;
             }
-            Err(error) => Err(error),
+            return Err(error);
+        };
+        patch(&mut self.draft, own, id, bytes)?;
+        match (self.check(), folder.open_damaged(id)?) {
+            (Ok(()), _) => self.draft.publish(id, bytes),
+            (Err(error), Some((own, size))) if is_damage(&error) && size == bytes => {
+                if let Err(error) = heal(&*own, &self.draft, id, bytes) {
+                    tracing::warn!(file = %id, "can't give a damaged file the blocks of another copy: {error}");
+                }
+                Err(error)
+            }
+            (Err(error), _) => Err(error),
         }
     }
 

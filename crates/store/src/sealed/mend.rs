@@ -7,6 +7,7 @@ use std::ops::Range;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::DiskFile;
 
+use super::SealedFile;
 use super::draft::Draft;
 use super::index::{FOOTER, Index};
 use super::walk::walk;
@@ -60,6 +61,24 @@ pub(super) fn patch(draft: &mut Draft, other: Box<dyn DiskFile>, id: FileId, siz
         &Source::of(other)?,
         |entry, bytes| if entry.end() <= size { draft.write(&bytes, entry.offset) } else { Ok(()) },
     )
+}
+
+/// Gives `own` what `draft` has sound, in place. Nothing else is overwritten, since what can't be read now may be sound.
+pub(super) fn heal(own: &dyn DiskFile, draft: &Draft, id: FileId, size: u64) -> io::Result<()> {
+    let give = |bytes: &[u8], offset: u64| match read_leniently(own, offset..offset + bytes.len() as u64)?
+        == bytes
+    {
+        true => Ok(()),
+        false => own.write_all_at(bytes, offset),
+    };
+    let source = Source::of(draft.reopen()?)?;
+    own.set_size(size)?;
+    if let Ok(file) = SealedFile::open(draft.reopen()?, id) {
+        let start = file.index.blocks_end();
+        give(&source.read(start, size - start)?, start)?;
+    }
+    walk(&source, |entry, bytes| give(&bytes, entry.offset))?;
+    own.sync()
 }
 
 /// False if the two don't give an index.
