@@ -11,6 +11,8 @@ pub enum End {
     Node(NodeId),
     Device(FeederId, DeviceId),
     Concentrator(FeederId),
+    /// One of a concentrator's ports towards the gateways. Each start gets new ones.
+    Uplink(FeederId, u16),
 }
 
 impl End {
@@ -19,6 +21,7 @@ impl End {
             Self::Node(node) => (Ipv4Addr::new(127, 0, node.role as u8, node.index as u8), 0).into(),
             Self::Device(feeder, id) => (Ipv4Addr::new(127, 1, 0, feeder as u8), id as u16).into(),
             Self::Concentrator(feeder) => (Ipv4Addr::new(127, 2, 0, feeder as u8), 0).into(),
+            Self::Uplink(feeder, port) => (Ipv4Addr::new(127, 3, 0, feeder as u8), port).into(),
         }
     }
 
@@ -27,6 +30,7 @@ impl End {
         match address.ip().octets() {
             [_, 0, role, index] => Self::Node(Role::ALL[usize::from(role)].node(index.into())),
             [_, 2, _, feeder] => Self::Concentrator(feeder.into()),
+            [_, 3, _, feeder] => Self::Uplink(feeder.into(), address.port()),
             [.., feeder] => Self::Device(feeder.into(), address.port().into()),
         }
     }
@@ -46,7 +50,7 @@ impl Party {
         match (self, end) {
             (Self::Node(node), End::Node(end)) => node == end,
             (Self::Role(role), End::Node(end)) => role == end.role,
-            (Self::Feeder(feeder), End::Device(end, _) | End::Concentrator(end)) => feeder == end,
+            (Self::Feeder(feeder), End::Device(end, _) | End::Concentrator(end) | End::Uplink(end, _)) => feeder == end,
             (party, end) => party == Self::Devices && !matches!(end, End::Node(_)),
         }
     }

@@ -7,6 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::World;
+use crate::substation::Substation;
 use crate::fault::{Damage, Fault};
 use crate::network::{Packet, Payload};
 use crate::party::End;
@@ -72,7 +73,7 @@ impl World {
             if faults.contains(&Fault::ConcentratorOff(feeder)) {
                 self.substations.remove(&feeder);
             } else {
-                self.substations.entry(feeder).or_default();
+                self.substations.entry(feeder).or_insert_with(|| Substation::new(self.network.now));
             }
         }
         for home in &mut self.homes {

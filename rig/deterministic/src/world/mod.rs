@@ -171,9 +171,9 @@ impl World {
             (End::Device(_, id), Payload::Datagram(bytes)) => {
                 self.with_homes(false, |homes, around| homes[id as usize].receive(bytes, around));
             }
-            (End::Concentrator(feeder), payload) => {
+            (to @ (End::Concentrator(feeder) | End::Uplink(feeder, _)), payload) => {
                 if let Some(substation) = self.substations.get_mut(&feeder) {
-                    substation.receive(feeder, packet.from, payload, &mut self.network);
+                    substation.receive(feeder, (packet.from, to), payload, &mut self.network);
                 }
             }
             (to, _) => {
