@@ -14,7 +14,7 @@
 
 **Found by** a review of that fix. Such a copy mended the damaged file in part, and the loss stayed as it was.
 
-**Fix.** The file is salvaged again after each try, unless that gives the readings of a listed file. The loss is then what both salvages lack. The earlier one stays until it expires.
+**Fix.** The file is salvaged again after each try, into a new file unless a listed one has those very readings. The loss is then what both salvages lack. The earlier one stays until it expires.
 A supplement withdraws the loss too, if its fingerprint and the salvaged file's add up to the lost file's (`core/src/catalogue/damage.rs`).
 
 **Tests.** `a_copy_that_returns_with_only_some_of_the_lost_blocks_narrows_the_loss_once` in the same file, `a_file_is_salvaged_again_only_if_it_has_gained_a_block` in `store/tests/mend.rs`, and

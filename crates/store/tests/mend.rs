@@ -49,7 +49,7 @@ impl Copy {
         incoming.finish()
     }
 
-    fn salvage(&self, known: &[u64]) -> Option<Remains> {
+    fn salvage(&self, known: &[(FileId, Seal)]) -> Option<Remains> {
         self.sealed.salvage(&listed(), NEW, known).unwrap()
     }
 
@@ -196,9 +196,10 @@ fn an_only_copy_that_is_cut_short_keeps_the_blocks_before_the_cut() {
 fn a_file_is_salvaged_again_only_if_it_has_gained_a_block() {
     let at = blocks();
     let own = Copy::flipped(&[at[0], at[3]]);
-    let known = [own.salvage(&[]).unwrap().seal.fingerprint];
+    let first = Remains { id: FileId { tag: 9, ..FILE }, ..own.salvage(&[]).unwrap() };
+    let known = [(first.id, first.seal)];
     own.sealed.remove(NEW).unwrap();
-    assert!(own.salvage(&known).is_none() && !own.sealed.has(NEW).unwrap());
+    assert!(own.salvage(&known) == Some(first) && !own.sealed.has(NEW).unwrap());
     assert!(own.fetch(&Copy::flipped(&[at[3]])).is_err());
     assert_eq!(own.salvage(&known).unwrap().seal.readings, 5);
 }

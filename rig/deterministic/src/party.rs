@@ -50,7 +50,9 @@ impl Party {
         match (self, end) {
             (Self::Node(node), End::Node(end)) => node == end,
             (Self::Role(role), End::Node(end)) => role == end.role,
-            (Self::Feeder(feeder), End::Device(end, _) | End::Concentrator(end) | End::Uplink(end, _)) => feeder == end,
+            (Self::Feeder(feeder), End::Device(end, _) | End::Concentrator(end) | End::Uplink(end, _)) => {
+                feeder == end
+            }
             (party, end) => party == Self::Devices && !matches!(end, End::Node(_)),
         }
     }

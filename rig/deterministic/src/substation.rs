@@ -36,7 +36,13 @@ impl Substation {
         Self { first_port: (now / MS % 30_000) as u16 * GATEWAY_PORTS as u16, ..Self::default() }
     }
 
-    pub fn receive(&mut self, feeder: FeederId, (from, to): (End, End), payload: &Payload, network: &mut Network) {
+    pub fn receive(
+        &mut self,
+        feeder: FeederId,
+        (from, to): (End, End),
+        payload: &Payload,
+        network: &mut Network,
+    ) {
         let now = Mono(network.now);
         let port = match to {
             End::Uplink(_, number) => Some(usize::from(number.wrapping_sub(self.first_port))),

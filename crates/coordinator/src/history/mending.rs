@@ -18,8 +18,9 @@ const TRIES: usize = 2;
 /// Between two steps, so that the gateway has forgotten the one before.
 const REST: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(600);
-/// After a file could not even be salvaged.
-const PAUSE: Duration = Duration::from_secs(600);
+/// A copy may have been unreadable, so a file that is not whole is tried again. The pause doubles each time.
+const FIRST_PAUSE: Duration = Duration::from_secs(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(6 * 3600);
 
 struct Work {
     job: SalvageJob,
@@ -32,12 +33,17 @@ struct Work {
     begins: Mono,
 }
 
+struct Tried {
+    /// The copies that have failed to mend the file, and have been in reach since.
+    holders: BTreeSet<u16>,
+    at: Mono,
+    pause: Duration,
+}
+
 #[derive(Default)]
 pub struct Mending {
     work: Option<Work>,
-    paused: BTreeMap<FileId, Mono>,
-    /// The copies that have failed to mend each salvaged file, and have been in reach since.
-    tried: BTreeMap<FileId, BTreeSet<u16>>,
+    tried: BTreeMap<FileId, Tried>,
 }
 
 impl Mending {
@@ -48,34 +54,25 @@ impl Mending {
         states: &States,
         changes: &mut Vec<Change>,
     ) {
-        self.paused
-            .retain(|id, until| now < *until && catalogue.file(*id).is_some_and(|it| it.holders.is_empty()));
+        let runs = |gateway: u16| states.running().any(|(it, _)| it == gateway);
+        let is_lost = |id: FileId| catalogue.file(id).is_some_and(|file| file.holders.is_empty());
         // Each step changes the gateway's stamp, so it is not present all along.
-        self.work.take_if(|work| {
-            let runs = states.running().any(|(gateway, _)| gateway == work.gateway);
-            !runs || catalogue.file(work.job.damaged.id).is_none_or(|file| !file.holders.is_empty())
-        });
-        let salvaged = &catalogue.damage.salvaged;
-        let is_no_gain = |work: &Work| {
-            let outcome = states.progress(work.gateway).and_then(|it| it.salvaged.as_ref());
-            salvaged.contains_key(&work.job.damaged.id) && outcome == Some(&(work.job.new, None))
-        };
-        if let Some(work) = self.work.take_if(|it| catalogue.file(it.job.new).is_some() || is_no_gain(it)) {
-            self.tried.insert(work.job.damaged.id, work.holders);
-        }
-        self.tried.retain(|id, holders| {
-            holders.retain(|holder| *holder == ARCHIVE || states.running().any(|(it, _)| it == *holder));
-            salvaged.contains_key(id)
+        self.work.take_if(|work| !runs(work.gateway) || !is_lost(work.job.damaged.id));
+        self.tried.retain(|id, tried| {
+            tried.holders.retain(|holder| *holder == ARCHIVE || runs(*holder));
+            is_lost(*id)
         });
         if self.work.is_none() {
             let wanted = catalogue.damage.copies.keys().flat_map(|holder| catalogue.last_blocks_on(*holder));
-            let short = salvaged.iter().filter(|(_, remains)| !remains.lost_feeders.is_empty());
+            let short = catalogue.damage.salvaged.iter().filter(|(_, it)| !it.lost_feeders.is_empty());
             let open = wanted.chain(short.filter_map(|(id, _)| catalogue.file(*id)));
-            let open = open.filter(|file| !self.paused.contains_key(&file.id));
-            let is_new = |it: &Work| {
-                self.tried.get(&it.job.damaged.id).is_none_or(|tried| !it.holders.is_subset(tried))
+            let tried = |work: &Work| self.tried.get(&work.job.damaged.id);
+            let is_due = |work: &Work| {
+                tried(work)
+                    .is_none_or(|it| now.since(it.at) >= it.pause || !work.holders.is_subset(&it.holders))
             };
-            self.work = open.filter_map(|file| Work::new((now, at), file, catalogue, states)).find(is_new);
+            let due = open.filter_map(|file| Work::new((now, at), file, catalogue, states)).filter(is_due);
+            self.work = due.min_by_key(|work| tried(work).map(|it| it.at));
         }
         let Some(work) = self.work.as_mut().filter(|work| now >= work.begins) else { return };
         let (id, progress) = (work.job.damaged.id, states.progress(work.gateway));
@@ -90,14 +87,20 @@ impl Mending {
                 false
             }
             (None, Some(Progress { salvaged: Some((new, remains)), .. })) if *new == work.job.new => {
-                let change = |remains| Change::Salvaged { gateway: work.gateway, damaged: id, remains };
-                changes.extend(remains.clone().map(change));
-                remains.is_none()
+                let news = remains.clone().filter(|remains| !catalogue.has_salvaged(id, remains));
+                let is_over = news.is_none();
+                changes.extend(news.map(|remains| Change::Salvaged {
+                    gateway: work.gateway,
+                    damaged: id,
+                    remains,
+                }));
+                is_over
             }
             (None, Some(_)) => false,
         };
         if is_over {
-            self.paused.insert(id, now + PAUSE);
+            let pause = self.tried.get(&id).map_or(FIRST_PAUSE, |it| LONGEST_PAUSE.min(2 * it.pause));
+            self.tried.insert(id, Tried { holders: std::mem::take(&mut work.holders), at: now, pause });
             self.work = None;
         }
     }
@@ -139,7 +142,7 @@ impl Work {
         let windows = file.id.windows();
         let sound = catalogue.files_in(&windows).filter(|it| !it.holders.is_empty());
         let (new, known) =
-            (FileId::new(windows.clone(), at.ms(), u16::MAX), sound.map(|it| it.seal.fingerprint).collect());
+            (FileId::new(windows.clone(), at.ms(), u16::MAX), sound.map(|it| (it.id, it.seal)).collect());
         Some(Self {
             job: SalvageJob { damaged: file.clone(), new, known },
             gateway,

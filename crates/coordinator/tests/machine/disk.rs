@@ -113,9 +113,9 @@ impl Disk {
             let (id, spans) = (job.new, 1 + self.more_bad_spans);
             let (seal, lost_windows) =
                 (Seal { fingerprint: spans, ..Seal::default() }, id.from..id.from.plus(50 * spans));
-            let is_gain = !job.known.contains(&seal.fingerprint);
-            self.files.extend(is_gain.then_some(id));
-            (id, is_gain.then(|| Remains { id, seal, lost_feeders: vec![0], lost_windows }))
+            let listed = job.known.iter().find(|it| it.1.fingerprint == spans).map(|it| it.0);
+            self.files.extend(listed.is_none().then_some(id));
+            (id, Some(Remains { id: listed.unwrap_or(id), seal, lost_feeders: vec![0], lost_windows }))
         });
         let (unmended, copies): (Vec<&CopyJob>, Vec<_>) =
             jobs.copies.iter().partition(|job| self.damaged.contains(&job.file) && !self.can_mend);

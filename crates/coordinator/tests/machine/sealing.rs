@@ -244,6 +244,40 @@ fn a_damaged_copy_that_returns_after_a_salvage_still_mends_the_file() {
 }
 
 #[test]
+fn a_copy_that_could_not_be_read_is_tried_again() {
+    let mut world = world(3, Limits::default());
+    let file = catalogue(&world).files().next().unwrap().clone();
+    file.holders.iter().for_each(|holder| disk(&mut world, *holder).set_aside(file.id));
+    world.run(30_000);
+    assert!(catalogue(&world).damage.salvaged.contains_key(&file.id));
+    file.holders.iter().for_each(|holder| disk(&mut world, *holder).can_mend = true);
+    world.run(MINUTE_MS);
+    assert_eq!(catalogue(&world).losses, []);
+}
+
+#[test]
+fn a_salvage_that_the_catalogue_has_forgotten_narrows_the_loss_again_without_another_file() {
+    let mut world = world(3, Limits::default());
+    let file = catalogue(&world).files().next().unwrap().clone();
+    for can_mend in [false, true, false] {
+        for holder in &file.holders {
+            let disk = disk(&mut world, *holder);
+            disk.can_mend = can_mend;
+            if !can_mend {
+                disk.set_aside(file.id);
+            }
+        }
+        world.run(MINUTE_MS);
+        let lost = Vec::from_iter(catalogue(&world).losses.iter().map(|it| it.windows.end));
+        assert_eq!(lost, Vec::from_iter((!can_mend).then_some(file.id.from.plus(50))));
+    }
+    assert_eq!(
+        catalogue(&world).files_in(&file.id.windows()).filter(|it| it.feeders == file.feeders).count(),
+        2
+    );
+}
+
+#[test]
 fn a_copy_that_returns_with_only_some_of_the_lost_blocks_narrows_the_loss_once() {
     let mut world = world(3, Limits::default());
     let file = catalogue(&world).files().next().unwrap().clone();

@@ -44,6 +44,15 @@ impl Catalogue {
         self.damage.copies.retain(|_, files| !files.is_empty());
     }
 
+    /// Whether it knows all that these remains of a damaged file would tell it.
+    pub fn has_salvaged(&self, damaged: FileId, remains: &Remains) -> bool {
+        let is_as_narrow = |known: &Remains| {
+            known.lost_feeders.iter().all(|feeder| remains.lost_feeders.binary_search(feeder).is_ok())
+                && common(&known.lost_windows, &remains.lost_windows) == known.lost_windows
+        };
+        self.file(remains.id).is_some() && self.damage.salvaged.get(&damaged).is_some_and(is_as_narrow)
+    }
+
     pub(super) fn salvage(&mut self, gateway: u16, damaged: FileId, remains: &Remains) {
         let Some(old) = self.file(damaged).filter(|file| file.holders.is_empty()) else { return };
         let (id, feeders, seal) = (remains.id, old.feeders.clone(), remains.seal);

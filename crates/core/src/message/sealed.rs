@@ -124,8 +124,8 @@ pub struct SalvageJob {
     pub damaged: File,
     /// The id under which to seal its sound blocks.
     pub new: FileId,
-    /// The fingerprints of the period's files. It makes no other with the same readings.
-    pub known: Vec<u64>,
+    /// The period's files. One that has just those blocks stands for the new one.
+    pub known: Vec<(FileId, Seal)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

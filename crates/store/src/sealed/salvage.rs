@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
-use nordlicht_core::catalogue::{File, FileId, Remains};
+use nordlicht_core::catalogue::{File, FileId, Remains, Seal};
 use nordlicht_core::disk::is_bad_sector;
 use nordlicht_core::ranges::hull;
 
@@ -27,8 +27,13 @@ struct Salvage {
 
 impl Sealed {
     /// Seals the sound blocks of a damaged file as `new`, and leaves that file as it is. If only its index is damaged, it
-    /// gets that back instead. None then, and if it has no sound block, or just those of a file with a `known` fingerprint.
-    pub fn salvage(&self, damaged: &File, new: FileId, known: &[u64]) -> io::Result<Option<Remains>> {
+    /// gets that back instead. None then, and if it has no sound block. A `known` file with just those blocks stands for `new`.
+    pub fn salvage(
+        &self,
+        damaged: &File,
+        new: FileId,
+        known: &[(FileId, Seal)],
+    ) -> io::Result<Option<Remains>> {
         let index =
             Index { id: damaged.id, fingerprint: 0, feeders: damaged.feeders.to_vec(), entries: Vec::new() };
         let mut salvage =
@@ -46,15 +51,20 @@ impl Sealed {
             self.note_change();
             return Ok(None);
         }
-        let is_gain = !salvage.index.entries.is_empty() && !known.contains(&salvage.index.fingerprint);
         let spans = salvage.lost.iter().map(|(span, _)| span.windows());
-        let Some(lost_windows) = spans.reduce(|a, b| hull(&a, &b)).filter(|_| is_gain) else {
+        let Some(lost_windows) =
+            spans.reduce(|a, b| hull(&a, &b)).filter(|_| !salvage.index.entries.is_empty())
+        else {
             return Ok(None);
         };
         let lost_feeders =
             Vec::from_iter(BTreeSet::from_iter(salvage.lost.iter().map(|(_, feeder)| *feeder)));
         salvage.index.id = new;
-        Ok(Some(Remains { id: new, seal: salvage.draft.finish(&salvage.index)?, lost_feeders, lost_windows }))
+        let (id, seal) = match known.iter().find(|(_, seal)| seal.fingerprint == salvage.index.fingerprint) {
+            Some(same) => *same,
+            None => (new, salvage.draft.finish(&salvage.index)?),
+        };
+        Ok(Some(Remains { id, seal, lost_feeders, lost_windows }))
     }
 }
 

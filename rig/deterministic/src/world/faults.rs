@@ -7,11 +7,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::World;
-use crate::substation::Substation;
 use crate::fault::{Damage, Fault};
 use crate::network::{Packet, Payload};
 use crate::party::End;
 use crate::reached::START;
+use crate::substation::Substation;
 
 impl World {
     /// Brings power, pauses and disks in line with the faults in force.
