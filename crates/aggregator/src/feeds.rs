@@ -405,8 +405,10 @@ impl Feeds {
                 && map.placement(*feeder).is_some_and(|it| it.epoch <= catalogue.version)
             {
                 let recent = kept_from..Window::NEVER;
-                let mut sets =
-                    catalogue.holders(*feeder, &recent).chain(missing.pairs.iter().map(|pair| &pair[..]));
+                // Two that have left have handed everything on, or the catalogue names the loss.
+                let is_member = |it: &u16| map.nodes.contains_key(&Role::Gateway.node(*it));
+                let pairs = missing.pairs.iter().filter(|pair| pair.iter().any(is_member));
+                let mut sets = catalogue.holders(*feeder, &recent).chain(pairs.map(|pair| &pair[..]));
                 let first_cleared = |set: &[u16]| set.iter().filter_map(|it| cleared(it, *feeder)).min();
                 missing.gathered =
                     sets.try_fold(ClusterTime(0), |all, set| Some(all.max(first_cleared(set)?)));
@@ -521,6 +523,23 @@ mod tests {
         assert!(bench.is_stale(long_ago));
         (0..2).for_each(|_| bench.run_for_a_second(&[1, 2]));
         assert!(!bench.is_stale(long_ago));
+    }
+
+    #[test]
+    fn a_former_pair_is_not_waited_for_once_both_have_left_the_cluster() {
+        let mut bench = Bench::new();
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let mut moved = map(2, 1);
+        bench.feeds.follow([0].into(), &moved, bench.window());
+        let stale = [0, 2].map(|removed| {
+            let map = Arc::make_mut(&mut moved);
+            map.nodes.remove(&Role::Gateway.node(removed));
+            map.version += 1;
+            bench.feeds.follow([0].into(), &moved, bench.window());
+            (0..3).for_each(|_| bench.run_for_a_second(&[1]));
+            bench.is_stale(START.window().plus(5))
+        });
+        assert_eq!(stale, [true, false]);
     }
 
     #[test]

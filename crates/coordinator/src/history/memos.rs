@@ -36,12 +36,31 @@ struct Contents {
     has_archive: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Heading {
+    id: MemoId,
+    at: ClusterTime,
+    map_version: u64,
+}
+
+impl Heading {
+    /// Whether it may know more of the `undone` time than the log. A history that began in that time and is in the log
+    /// has run on the restored state, at a tentative time or before a rollback was noticed.
+    fn tells_of(&self, undone: &Range<Window>, state: &State) -> bool {
+        let is_lost = |version| version > state.map_version() || state.history.has_skipped(version);
+        let is_backups = self.id.history <= undone.start.end_ms() * 1000;
+        (undone.start.minus(LAG_WINDOWS)..undone.end).contains(&self.at.window())
+            && self.id.history != state.history.began()
+            && (is_backups || is_lost(self.id.history) || is_lost(self.map_version))
+    }
+}
+
 #[derive(Default)]
 pub struct Memos {
     /// The leader's, with the version of its roster.
     own: Option<(Memo, u64, Contents)>,
-    /// Those that gateways have handed back, each with the time of its making.
-    told: BTreeMap<u16, Vec<(MemoId, ClusterTime, Contents)>>,
+    /// Those that gateways have handed back.
+    told: BTreeMap<u16, Vec<(Heading, Contents)>>,
 }
 
 impl Memos {
@@ -58,7 +77,7 @@ impl Memos {
     /// Brings the leader's memo up to date. Only a leader that `may_archive` looks for archived files.
     pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
         let Cluster { map, roster, catalogue, stocked, .. } = cluster;
-        let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.base);
+        let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
         let feeders = match last.filter(|(_, version, _)| *version == roster.version) {
             Some((.., last)) => last.feeders.clone(),
             None => Arc::new(last_changes(roster)),
@@ -81,8 +100,15 @@ impl Memos {
                 // A gateway's first readings change neither of the other versions.
                 let version =
                     map.version.max(catalogue.version).max(last.map_or(0, |it| it.0.id.version + 1));
-                let id = MemoId { history: state.history.base, version };
-                Memo { id, bytes: crate::checksummed::encode(&[], &(id, at, &contents)).into() }
+                let id = MemoId { history: state.history.began(), version };
+                Memo {
+                    id,
+                    bytes: crate::checksummed::encode(
+                        &[],
+                        &(Heading { id, at, map_version: map.version }, &contents),
+                    )
+                    .into(),
+                }
             }
         };
         self.own = Some((memo, roster.version, contents));
@@ -91,14 +117,11 @@ impl Memos {
     /// What the catalogue has yet to learn from the memos of undone times. It goes before the checks of the gateways.
     pub fn changes(&self, state: &State, cluster: &Cluster) -> Vec<Change> {
         let (catalogue, mut changes) = (&cluster.catalogue, BTreeMap::new());
-        for (id, at, contents) in self.told.values().flatten() {
-            let is_new = id.history != state.history.base
-                && contents.founded >= catalogue.founded
-                && !catalogue.recalled.memos.contains(&id.version);
-            let has_it = |undone: &&Range<Window>| {
-                (undone.start.minus(LAG_WINDOWS)..undone.end).contains(&at.window())
-            };
-            if let Some(undone) = catalogue.undone().iter().rfind(has_it).filter(|_| is_new) {
+        for (heading @ Heading { id, .. }, contents) in self.told.values().flatten() {
+            let is_new =
+                contents.founded >= catalogue.founded && !catalogue.recalled.memos.contains(&id.version);
+            if let Some(undone) = catalogue.undone().iter().rfind(|it| is_new && heading.tells_of(it, state))
+            {
                 let compare = || contents.compare(id.version, undone.clone(), state, cluster);
                 changes.entry(id.version).or_insert_with(compare);
             }

@@ -70,6 +70,11 @@ impl Beginning {
 }
 
 impl History {
+    /// The first version of this history, or 0 for a cluster's first.
+    pub fn began(&self) -> u64 {
+        self.skipped.last().map_or(0, |range| range.end)
+    }
+
     /// Whether a map of this version is of a history that has been given up.
     pub fn has_skipped(&self, version: u64) -> bool {
         self.skipped.iter().rev().take_while(|range| range.end > version).any(|range| range.start <= version)

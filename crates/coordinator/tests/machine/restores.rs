@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
-use nordlicht_coordinator::state::{Founding, Restore, State};
-use nordlicht_core::catalogue::{Catalogue, Change, Edit, Loss, Miscount};
+use nordlicht_coordinator::state::{Beginning, Command, Founding, Restore, State};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, Edit, Loss, Miscount};
 use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
 use nordlicht_core::{ClusterTime, NodeId, Role};
 use nordlicht_wire::Window;
@@ -308,4 +308,50 @@ fn entries_from_before_the_memos_are_replayed_without_the_doubts_that_their_lead
         }
         assert_eq!(catalogue.unvouched.is_empty(), !is_kept);
     }
+}
+
+#[test]
+fn the_memo_of_a_tentative_restore_brings_back_no_loss_once_that_is_dated() {
+    let mut world = world(4, Limits::default());
+    restore_tentatively(&mut world, &[0, 1]);
+    world.devices = Devices::Running;
+    world.run(5000);
+    let named = catalogue(&world).losses.clone();
+    world.boot(gateway(2));
+    world.run(5000);
+    assert_eq!(catalogue(&world).losses, named);
+}
+
+#[test]
+fn the_memo_of_a_start_that_has_yet_to_notice_a_rollback_overrules_no_other() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    [3, 4].into_iter().for_each(|index| add(&mut world, index));
+    let nodes = Vec::from_iter(backup.state.cluster.as_ref().unwrap().map.nodes.keys().copied());
+    (world.state, world.members, world.coordinators) = (backup.state.clone(), [].into(), [].into());
+    world.run(2000);
+    nodes.into_iter().for_each(|node| world.boot(node));
+    world.run(10_000);
+    let restore = Some(Restore { ends: backup.ends, last_index: u64::MAX, coordinators: None });
+    world.commit(&Command::Begin(Beginning { restore, ..Beginning::at(ClusterTime(WALL_US + world.now)) }));
+    for _ in 0..2 {
+        world.run(5000);
+        assert_eq!(unknown(&world), [3, 4]);
+        world.boot(gateway(0));
+    }
+}
+
+#[test]
+fn the_end_of_a_tentative_time_stretches_no_loss_that_was_told_with_its_dates() {
+    let mut world = world(3, Limits::default());
+    let at = ClusterTime(WALL_US + world.now + 1_000_000);
+    restore_tentatively(&mut world, &[]);
+    let windows = at.window().minus(100)..at.window();
+    let losses =
+        vec![Loss { at, feeders: vec![0], windows, sealed: false, tenures: Vec::new(), contested: false }];
+    let changes = vec![Change::Audited(ArchiveStock { losses: losses.clone(), ..ArchiveStock::default() })];
+    world.commit(&Command::Catalogue(Edit { basis: catalogue(&world).version, at, changes }));
+    world.devices = Devices::Running;
+    world.run(2000);
+    assert_eq!(catalogue(&world).losses, losses);
 }

@@ -326,7 +326,7 @@ impl Catalogue {
                 }
                 for loss in losses {
                     if !self.has_named(loss) {
-                        self.add_loss(loss.clone());
+                        self.add_told_loss(loss.clone());
                     }
                 }
                 unlisted.iter().for_each(|file| self.adopt(file));

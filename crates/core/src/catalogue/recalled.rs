@@ -29,6 +29,8 @@ pub struct Recalled {
     pub left: BTreeSet<u16>,
     /// The losses that only that memo has told of, by their times.
     losses: Vec<ClusterTime>,
+    /// The times of the losses that it was told of at a tentative time. They have their true dates.
+    pub(super) dated: BTreeSet<ClusterTime>,
     /// The archive's lists that were gone with some of their files, by their names, and the loss that stands for each.
     pub lost_lists: BTreeMap<String, Loss>,
 }
@@ -110,16 +112,28 @@ impl Catalogue {
         for loss in &told.losses {
             if !self.has_named(loss) {
                 Arc::make_mut(&mut self.recalled).losses.push(loss.at);
-                self.add_loss(loss.clone());
+                // An earlier restore may have left it open, at a tentative time.
+                let mut loss = loss.clone();
+                let all = loss.tenures.iter_mut().map(|it| &mut it.1.windows).chain([&mut loss.windows]);
+                all.filter(|it| it.end == Window::NEVER).for_each(|it| it.end = told.miscount.windows.end);
+                self.add_told_loss(loss);
             }
         }
         self.expect_logs(&told.added, &told.miscount.windows);
     }
 
+    /// One from a memo or the archive.
+    pub(super) fn add_told_loss(&mut self, loss: Loss) {
+        if self.undone().iter().any(|it| it.end == Window::NEVER) && loss.windows.end != Window::NEVER {
+            Arc::make_mut(&mut self.recalled).dated.insert(loss.at);
+        }
+        self.add_loss(loss);
+    }
+
     pub(super) fn follow_lists(&mut self, news: &ListNews) {
         for (name, loss) in &news.lost {
             if Arc::make_mut(&mut self.recalled).lost_lists.insert(name.clone(), loss.clone()).is_none() {
-                self.add_loss(loss.clone());
+                self.add_told_loss(loss.clone());
             }
         }
         for name in &news.whole {

@@ -79,9 +79,10 @@ impl Catalogue {
             self.unvouched.iter_mut().map(|it| &mut it.windows).filter(|it| it.end == Window::NEVER);
         all.chain(miscounts).chain(unvouched).for_each(|windows| windows.end = windows.end.min(at.window()));
         let is_open = |windows: &Range<Window>| windows.end >= since;
+        let dated = std::mem::take(&mut Arc::make_mut(&mut self.recalled).dated);
         let tentative = since..=from.window().plus(SPAN_WINDOWS);
         for loss in self.losses.iter_mut().filter(|it| tentative.contains(&it.at.window())) {
-            if !loss.sealed && !loss.contested && is_open(&loss.windows) {
+            if !loss.sealed && !loss.contested && is_open(&loss.windows) && !dated.contains(&loss.at) {
                 (loss.at, loss.windows.end) = (at, at.window());
                 let tenures = loss.tenures.iter_mut().map(|it| &mut it.1.windows);
                 tenures.filter(|it| is_open(it)).for_each(|it| it.end = at.window());

@@ -95,7 +95,7 @@ pub struct Memo {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoId {
-    /// It replaces only the memo of the same history.
+    /// The first version of its history. It replaces only the memo of the same history.
     pub history: u64,
     pub version: u64,
 }
