@@ -45,6 +45,14 @@ A `contested` loss must then name the slot, just those windows must be `stale`, 
 | The audit's `copies_of` | A stored reading that was fsynced a second before a refused one was sampled is not that one | A rebooted device can sample the same values into a used slot | The count of stored readings is still exact, and acked readings are not concerned |
 | The drill's watcher | It asks for missed windows on another thread, and drops rows of the answer that are below events read meanwhile | Its own wait made windows late | Only rows whose order against an event is unknown are dropped |
 | The drill after a restore | It resumes before it reads windows back | The undone time is `stale` until then, by design | The devices have stopped by then, so no command is affected |
+| `an_older_revision_just_beyond_the_horizon…` | A window of 608 s ago may be whole instead of `stale` | The gateways now publish it again | It must have the true revision. The old demand is made of a window of 655 s ago |
+| `old_logs_are_sealed_whole_through_power_cuts` | A third copy for a while | It goes only once the other two have been read | Exactly two are awaited, and under two fail at once |
+| The simulation's concentrator | New ports towards the gateways at each start | The real one binds port 0. With a fixed address, seed 3302962 gave a twin an ack that was meant for the former start | The seed is kept. A kernel that hands out the same port again is not modelled |
+| `zeros_in_what_was_saved_shorten_the_log` | A tear is still told at the next start | It is now told until it has been heard | After `forget_tear` the old demand holds, and a new test covers the time before |
+| `a_node_added_later_needs_no_change_to_the_others` | The initial nodes may include a later one | It asserted [init-again-keeps-first-addresses](bug-init-again-keeps-first-addresses.md) | Secrets and links are checked as before |
+| `archive/tests/upkeep.rs`, the two former expected failures after a restore | They have a gateway's evidence | The fixes rest on it | Without any gateway's disk, [restore-from-before-rebuild](bug-restore-from-before-rebuild.md) is still a named loss |
+| The judge's `restored` (no second reader) | Reversions, late edges and overloads after a restore | It starts stopped: [judges-false-alarms](bug-judges-false-alarms.md) | Every later command must disarm. A stop without a restore still fails |
+| `orders` of `audit/outsider` (no second reader) | A command that some device had before an order doesn't count as obeying it | A late copy of an earlier stop made the `resume` between two stops look like a relapse | Commands that don't obey are judged as before |
 
 The simulation leaves out the archive's upkeep, so its records count as written. `crates/archive/tests/upkeep.rs` and the plan `archive` cover it.
 
@@ -67,11 +75,17 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `a_peer_that_floods_fills_only_its_own_queue` | It floods with distinct messages, since equal ones now wait only once |
 | `a_coordinator_returns_after_a_restore`, the orders' `signal` | They wait until coordinators have caught up, and until a SIGSTOP has taken hold |
 | `audit/outsider` after a leap of the clocks | It reads back 4 s more. Two readings of devices that ran late lay before its range, and looked lost. Both were on two disks |
+| The API tests' `pause` | It waits until every thread has stopped |
+| `aggregator/tests/aggregator/tokens.rs` | The aggregator first hears a coordinator, since [other aggregators alone](bug-revoked-token-returns-with-old-map.md) no longer vouch after a start |
+| `coordinator/tests/machine/testdata/{late,repair,restart}.txt` | Other holders keep a few files, and there are two more fetches in `late`. Losses and refusals are the same, and every file that had two holders has two |
+| `controller/tests/steering/{dispatch,limits}.rs`, `relay/tests/overload.rs` | One has the same bounds through a helper, one allows less overshoot, and the model charges for shed direct hellos too |
+| `audit/known/clusters.py` | Fixed cases became tests that gate. `rollback_unnoticed` rolls back every server, and its former case gates |
+| The judge's `takeover_ms` (no second reader) | [A halted holder can't carry on](bug-judge-misses-slow-takeover.md) |
+| `timely` and `takeover` of `audit/outsider` (no second reader) | They are `untried` if its devices ran late throughout, where they failed for a missed doctored record. Their counter-examples are the same |
+| `planted/` | `ack-with-one-copy` plants its bug at the copy, since an owner that ignores its copy never becomes steady. `replay.toml` replays at every phase of a renewal |
 
 ## Expected to fail
 
 The console's tests with 2,400 feeders no longer gate CI: [storm-feeds-itself](bug-storm-feeds-itself.md). The same tests with 240 feeders, their size on two cores, do. The run at full size ends after 900 s, and any failure in it counts as expected. That is **not as strict**, and is to be undone with that bug's fix.
 
 The tests of red alarms measure a line again if the banner was redrawn under them. Their assertion is the same. A second reader found them as strict: only a missing box is tried again, a line that has gone times out, and ten misses fail the test.
-
-`an_older_revision_just_beyond_the_horizon…` demanded `stale` for a window that the gateways now publish again. It accepts the whole revision for that window, and makes the old demand of an older one. The aggregator's tests of tokens now let it hear a coordinator first, since [other aggregators alone](bug-revoked-token-returns-with-old-map.md) no longer do after a start.

@@ -4,7 +4,7 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 
 ## The outside check and the known issues
 
-- A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Nobody looked whether those windows were `stale`.
+- A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read.
 
 ## The core, at 46b6a1d
 
