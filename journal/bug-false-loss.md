@@ -29,5 +29,10 @@ It then holds all else that only it has, whether its log has come back or never 
 
 ## What can't be known
 
-Damaged bytes in a segment without an index may have been any feeder's block, of any time of the horizon. Something is lost then, and the loss names the whole tenures.
+**Open. Found by** the work on [one-bit-in-each-log-false-loss](bug-one-bit-in-each-log-false-loss.md), whose fix needs an index. No remedy was built for the newest segment, which has none.
+
+Damaged bytes in a segment without an index may have been any feeder's block, of any time of the horizon. In a last copy something is lost then, and the loss names the whole tenures.
+It does so too if both logs are damaged in different places and mend each other, since neither can tell that the other had its block.
 If the second disk goes before the new copy has caught up, the loss is named, even if what it lacked turns out to be nothing that was acked.
+
+**Test:** `false_loss` in `audit/known/clusters.py`. With one bad bit in each log, every acked reading was served, and 10 minutes were named as lost.

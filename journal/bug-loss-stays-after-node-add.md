@@ -8,4 +8,5 @@
 
 **Test.** `a_removed_gateway_that_is_added_again_with_its_log_withdraws_the_loss` in `coordinator/tests/machine/logs.rs`, which failed before.
 
-**Left.** In the tester's case the loss goes within 7 s, and pages are whole. Some stored windows stay `stale`, and exports fail, for about a minute more.
+**Afterwards,** some stored windows stayed `stale`, and exports failed, for about a minute more. That was most likely [horizon-edge-stale](bug-horizon-edge-stale.md).
+The tester's case failed at d131652, and passed in 3 runs of 3 at b3c6a76: the loss goes within 7 s, and the first export is whole.

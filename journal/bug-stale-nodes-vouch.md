@@ -21,3 +21,5 @@ third coordinator before the emptied one had caught up, and now waits for that.
 No fix exists that keeps a majority enough. Take A, B and C. In one run A goes down, C is lost later, and A returns with its true disk: B's log has every order, and the two should serve. In
 the other, A returned while B was cut off, confirmed a stop with C, and is then put back to that same disk. A, B and every node that is heard have the same state in both. Only waiting for C tells
 them apart, and then a lost site would keep control off after any restart.
+
+`stale_nodes_vouch` in `audit/known/clusters.py` plays the second run, and is expected to fail.

@@ -2,12 +2,66 @@
 
 Testers noted these, and had no time to show or rule them out. None has been repeated with a control. Later fixes may have ended some. Paths are under `crates/`, or under the crate that the heading suggests.
 
+## Control, at d131652 and 24fbadd
+
+- With 37 of 40 devices deaf, a feeder stayed at 109% of its limit, though the other three had enough headroom. d131652 held 96%. Seen once. See controller/src/steering/feeder.rs.
+- Headroom that falls to just over a tenth of a dispatch still gets the full order. Its return gave 300% for 1 s, then 117% for 4 s. Seen once. See steering/dispatch.rs.
+- Moving one feeder's devices to another dipped a dispatch to 66% for 1 s. Seen once. See steering/makeup.rs, `expire`.
+- Moving 15 devices onto a limited feeder left it at 150% for 3 to 4 s. Seen twice, with a reboot or a backlog. See relay/src/detours.rs.
+- After headroom had gone and come back, a feeder stayed at 68 to 86% of its limit for over 20 s. Seen once. See steering/limit.rs, `caution`.
+- A standby keeps the last dispatch's trust, since a surplus of 0 is not shared. Read. See steering/feeder.rs, `learned`.
+- A relay whose commands are all replaced before they finish states no fan-out time. If all do so, `LoopSlow` can't fire. Read. See relay/src/dispatch.rs.
+- A region with 12 running meters of thousands got commands at times after a restart, where the docs demand 16. Seen twice. See controller/src/estimator/mod.rs.
+- `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. See controller/src/lib.rs.
+- With one of two relays dead, a revoked device may obey for 100 s, or for good behind a concentrator. Read. See device/src/device/greetings.rs, `on_turned_away`.
+- `examples/device.py` states a round trip of 0 on links under 1 ms, which relays take for a reboot. Read. See `greet` there, and wire/src/session.rs.
+
+Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and over 128 limited feeders.
+
+## Answers, at d131652 and 24fbadd
+
+- Live events were short and not `stale` up to 4 s after the acks. Seen once, in the outside check's `roster` with seed 923682, at a load of 400. It may be the reader's lag.
+- After a cut of 12 minutes, a minute stayed `stale` or open until the next sealing, with every gateway in touch. Seen once. See aggregator/src/history/recount.rs, `plan`.
+- While one owner's disk hung and the other's was full, their region's history got 503 for 12 minutes, though a third aggregator was well. Seen once. See coordinator/src/placement/aggregators.rs, `step`.
+- Old windows got 503 for 30 to 45 s after a rebuild, and for over 15 s after a restart of all nodes with a named loss. Seen. See aggregator/src/reader.rs.
+- An aggregator with an old catalogue may claim `two_copies` falsely. Read. See aggregator/src/copies.rs.
+- Retention that deletes only readings from before the founding leaves pages unmarked. Read. See aggregator/src/http/readings.rs, `has_deleted`.
+- The console stayed on an aggregator that didn't hear the controllers, with a false NO COMMANDS. Seen once. See aggregator/console/main.js, `draw`.
+- `export --region` with over about 12,000 feeders makes a URL of over 64 kB. Read. See api/src/client.rs, `list`.
+- `report` without `--step` fails where retention has deleted the 200 ms windows, and doesn't suggest `--step 1s`. Seen once. See export/src/report/mod.rs.
+
+## Sealed files and logs, at d131652 and 24fbadd
+
+All are from reading.
+
+- A gateway with a full disk is a source but no sealer. If it is alone in its site, the file goes to one site, and it trims its own copy. See coordinator/src/history/sealing.rs, `sealers`.
+- An earlier supplement of late readings, or two salvages that overlap, keep a loss that has been made up. See core/src/catalogue/damage.rs, `note_made_up`.
+- An archived file is never shed, so the third copy that a supplement fetched stays until `after_s`. See coordinator/src/history/repair.rs, `is_in_order`.
+- Until it is shed, that copy may push history out under `readings_bytes`. See coordinator/src/history/retention.rs, `count`.
+- A salvaged file and an earlier supplement of other feeders can stay on different gateways, which keeps windows `stale`. See repair.rs, `leaders`.
+- A foreign note of retention is followed at the next boot if it could not be removed before. See gateway/src/sealed/worker.rs, `tidy`.
+- A successor that connected before the map changed keeps an outsider's slot, so the old machine can end that connection once. See runtime/src/link/accept.rs.
+
+## Restores and the operator's tools, at d131652 and 24fbadd
+
+- A backup from the middle of a sealing makes that attempt `abandoned` after a restore. A gateway that has its files and has not trimmed would delete them. Read. See gateway/src/sealed/worker.rs.
+- After `rebuild`, a coordinator that lacks the `form-cluster` file and leads first would found the original fleet, armed. Read. See coordinator/src/driver.rs.
+- A rebuild keeps no `Miscount`, so pages that an undone move has left short may lose `stale`. Read. See archive/src/record.rs, `Manifest`.
+- A second restore has only the first one's memos of undone enrolments, which go after 16 starts of all coordinators. Read. See gateway/src/sealed/memos.rs.
+- `recalled.has_archive` is never cleared, so the size limit deletes nothing after the archive has been given up. Read. See coordinator/src/history/retention.rs.
+- A gateway that is checked before a rollback is noticed may stay `unchecked`. Read. See core/src/catalogue/untracked.rs, `undo`.
+- A full disk takes no memo, so the leader sends it with every round of jobs. Read. See coordinator/src/history/mod.rs.
+- An aggregator or gateway that ran on through a restore on new machines never found the new coordinators by itself. Seen. See runtime/src/link/mod.rs, `set_peers`.
+- No acks for 60 s after an orderly stop of all nodes and devices, with wall clocks 8 minutes on. Seen in 2 of 8 runs, at a load near 200, without logs. It may be the harness.
+- With two gateways on one machine, `node remove --force` of the third was still draining after 50 s, with no reason given. Seen once alive and once dead. See coordinator/src/history/gateways.rs.
+- `init` accepts nine coordinators, and every `node add` is then refused. Seen once. See runtime/src/config/check.rs.
+- `config check` passes `api_names = ["müller.de"]`, which `init` refuses. Both pass a site of 70 bytes, which `node add` refuses. Seen. See the same file.
+
+Not tried: torn writes or cuts between sites during a restore, memos of thousands of feeders, and rotations of link and command keys.
+
 ## The outside check and the known issues
 
 - A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read.
-
-## The core, at 46b6a1d
-
 
 ## The operator's tools, at 46b6a1d
 

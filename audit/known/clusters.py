@@ -3,11 +3,12 @@
 import os
 import time
 from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from testbed import wait_for
 
 from .case import NoVerdict, named
-from .harness import started
+from .harness import Fleet, started
 
 
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
@@ -26,6 +27,31 @@ def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
         if evidence := cluster.unmarked_hole({0: acked}, 3):
             return evidence
     return None
+
+
+def false_loss(binary: Path, folder: Path) -> str | None:
+    """In a power cut, one bit flips in the newest segment of every log, each time in another second."""
+    cluster, fleet = started(binary, folder, [2])
+    acked = fleet.collect(100)[0]
+    cluster.stop()
+    logs = [sorted(cluster.home(name).glob("data/readings-*.seg")) for name in cluster.named("gateway")]
+    for number, (*_, segment) in enumerate(filter(None, logs)):
+        content = bytearray(segment.read_bytes())
+        content[len(content) * (number + 1) // 4] ^= 1
+        segment.write_bytes(content)
+    cluster.start()
+    fleet.collect(75)
+    losses = cluster.wait_until_healthy()["losses"]
+    page = wait_for("a page", lambda: cluster.get(f"/v1/devices/0/readings?from={min(acked)}&to={max(acked) + 1}"))
+    if set(acked) - {reading["time"] for reading in page["readings"]}:
+        raise NoVerdict("readings are really missing")
+    return f"all {len(acked)} acked readings are there, and a loss is named: {losses[0]}" if losses else None
+
+
+def undone_stop(fleet: Fleet) -> str | None:
+    fleet.collect(50)
+    following = sum(bool(order) for order in fleet.orders())
+    return f"a confirmed stop is undone, and {following} devices follow the old setpoint" if following else None
 
 
 def rollback_unnoticed(binary: Path, folder: Path) -> str | None:
@@ -47,9 +73,39 @@ def rollback_unnoticed(binary: Path, folder: Path) -> str | None:
         raise NoVerdict("the files were put back too late to look like originals")
     time.sleep(3)
     cluster.start()
-    fleet.collect(50)
-    following = sum(bool(order) for order in fleet.orders())
-    return f"a confirmed stop is undone, and {following} devices follow the old setpoint" if following else None
+    return undone_stop(fleet)
+
+
+def stale_nodes_vouch(binary: Path, folder: Path) -> str | None:
+    """Two coordinators confirm a stop that only one relay hears. It is then lost with one, and the other's disk goes back.
+
+    A folder that is moved aside and back keeps its times, as one in a snapshot of a whole disk does.
+    """
+    cluster, fleet = started(binary, folder, [10, 10])
+    rolled_back, unaware, lost = cluster.named("coordinator")
+    data, snapshot = cluster.home(rolled_back) / "data", folder / "snapshot"
+    cluster.order("setpoint", "all", "--activation", "0.5", "--for-s", "600")
+    cluster.end_nodes(SIGKILL, rolled_back)
+    data.rename(snapshot)
+    cluster.start_nodes(rolled_back)
+    cluster.wait_until_healthy()
+    fleet.collect(15)
+    cluster.end_nodes(SIGKILL, rolled_back)
+    fleet.collect(25)
+    cluster.end_nodes(SIGKILL, unaware)
+    paused = [process for name, process in cluster.running.items() if name not in (lost, "relay:0")]
+    for process in paused:
+        process.send_signal(SIGSTOP)
+    cluster.start_nodes(rolled_back)
+    cluster.order("emergency-stop")
+    cluster.end_nodes(SIGKILL, rolled_back, lost, "relay:0")
+    cluster.wipe(rolled_back)
+    snapshot.rename(data)
+    time.sleep(3)
+    for process in paused:
+        process.send_signal(SIGCONT)
+    cluster.start_nodes(rolled_back, unaware)
+    return undone_stop(fleet)
 
 
 def megawatts_lost(binary: Path, folder: Path) -> str | None:
@@ -70,6 +126,8 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
 
 CASES = [
     named(torn_tail_unnoticed),
+    named(false_loss),
     named(rollback_unnoticed),
+    named(stale_nodes_vouch),
     named(megawatts_lost),
 ]
