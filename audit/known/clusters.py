@@ -77,7 +77,7 @@ def rollback_unnoticed(binary: Path, folder: Path) -> str | None:
 
 
 def stale_nodes_vouch(binary: Path, folder: Path) -> str | None:
-    """Two coordinators confirm a stop that only one relay hears. It is then lost with one, and the other's disk goes back.
+    """Only a relay and two coordinators know of a stop. Then one coordinator's disk goes back, and the others die.
 
     A folder that is moved aside and back keeps its times, as one in a snapshot of a whole disk does.
     """
