@@ -8,4 +8,6 @@
 
 **Fix:** reports give the share in watts. While loads show a change that no report has yet, it is whatever changes the demand least (`steering/reach.rs`).
 
-**Test:** `they_count_by_their_headroom_and_not_by_their_number`.
+A feeder also counted as deaf whenever under a tenth obeyed, though those could have held it. Now it does only if they can't.
+
+**Tests:** `they_count_by_their_headroom_and_not_by_their_number`, `a_few_that_can_hold_the_feeder_do`.

@@ -4,13 +4,11 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 
 ## Control, at d131652 and 24fbadd
 
-- With 37 of 40 devices deaf, a feeder stayed at 109% of its limit, though the other three had enough headroom. d131652 held 96%. Seen once. See controller/src/steering/feeder.rs.
 - Headroom that falls to just over a tenth of a dispatch still gets the full order. Its return gave 300% for 1 s, then 117% for 4 s. Seen once. See steering/dispatch.rs.
 - Moving one feeder's devices to another dipped a dispatch to 66% for 1 s. Seen once. See steering/makeup.rs, `expire`.
 - Moving 15 devices onto a limited feeder left it at 150% for 3 to 4 s. Seen twice, with a reboot or a backlog. See relay/src/detours.rs.
 - After headroom had gone and come back, a feeder stayed at 68 to 86% of its limit for over 20 s. Seen once. See steering/limit.rs, `caution`.
 - A standby keeps the last dispatch's trust, since a surplus of 0 is not shared. Read. See steering/feeder.rs, `learned`.
-- A relay whose commands are all replaced before they finish states no fan-out time. If all do so, `LoopSlow` can't fire. Read. See relay/src/dispatch.rs.
 - A region with 12 running meters of thousands got commands at times after a restart, where the docs demand 16. Seen twice. See controller/src/estimator/mod.rs.
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. See controller/src/lib.rs.
 - With one of two relays dead, a revoked device may obey for 100 s, or for good behind a concentrator. Read. See device/src/device/greetings.rs, `on_turned_away`.

@@ -153,6 +153,7 @@ impl Dispatch {
         while let Some(index) = self.jobs.iter().position(|old| job.covers(&old.head)) {
             let old = self.jobs.remove(index);
             self.replaced += 1;
+            self.slowest_fan_out.note(now, now.since(old.arrived));
             (job.owed_since, job.owed) = (old.owed_since, old.owed);
             job.oldest = old.oldest;
             let step = job.head.activation().abs_diff(job.before);
@@ -174,9 +175,10 @@ impl Dispatch {
 
     /// `None` if nothing is left, or nothing may leave yet.
     pub fn next_batch(&mut self, now: Mono) -> Option<Batch> {
-        let before = self.jobs.len();
-        self.jobs.retain(|job| now < job.expires);
-        self.dropped += (before - self.jobs.len()) as u64;
+        for expired in self.jobs.extract_if(.., |job| now >= job.expires) {
+            self.slowest_fan_out.note(now, now.since(expired.arrived));
+            self.dropped += 1;
+        }
         let index = self.most_urgent(now)?;
         let job = &mut self.jobs[index];
         if !self.throttle.wait(now, job.purpose, BATCH).is_zero() {

@@ -294,6 +294,18 @@ fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
 }
 
 #[test]
+fn fan_outs_that_never_finish_show_how_long_they_have_taken() {
+    let (mut dispatch, mut report) = (dispatch(), Default::default());
+    dispatch.push(at(10_000), command(0, 1, 1, at(10_000)), Purpose::Change);
+    dispatch.push(at(10_125), command(0, 1, 2, at(10_125)), Purpose::Change);
+    dispatch.add_counters(at(10_125), &mut report);
+    assert_eq!(report.gauges.get("loop_fan_out_seconds"), Some(&0.125));
+    assert!(next(&mut dispatch, 10_625).is_none());
+    dispatch.add_counters(at(10_625), &mut report);
+    assert_eq!(report.gauges.get("loop_fan_out_seconds"), Some(&0.5));
+}
+
+#[test]
 fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
     let mut dispatch = dispatch();
     let listener = |port| Listener { address: address(port), feeder: 0, urgency: 9 };

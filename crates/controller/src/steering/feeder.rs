@@ -126,10 +126,11 @@ impl Feeder {
             self.past.undo(age);
         }
         let reached = self.reach_within(range, age, [linked_w, self.devices / devices], typical);
-        let (is_deaf, obeying) = (range[1] < LEAST_OBEYING, self.devices * reached);
+        let least = LEAST_OBEYING.min(self.needed_share(typical));
+        let (is_deaf, obeying) = (range[1] < least, self.devices * reached);
         // Devices that are just back may be on their way. And those of a deaf feeder must not find the full order.
         let is_rising = range[1] > reported.1;
-        self.obeying = if is_rising || reached < LEAST_OBEYING { self.devices } else { obeying };
+        self.obeying = if is_rising || reached < least { self.devices } else { obeying };
         let (response, is_armed) = (self.past.window(age) * obeying, armed_since.is_some() && !is_deaf);
         let absent_w = self.absent.on_load(at, load, self.devices);
         let is_narrow = self.limit_w < NARROW * self.each_for_limit(typical).size() * self.devices;
@@ -159,6 +160,14 @@ impl Feeder {
         };
         self.bounds.on_load(now, &measured, &each, self.limit_w);
         self.update_bounds(now, typical);
+    }
+
+    /// The share of its headroom that ends its overload, or all if it has none.
+    fn needed_share(&self, typical: &Swing) -> f32 {
+        let each = self.each_for_limit(typical);
+        let needed =
+            |(side, held_w): (usize, f32)| (held_w - self.limit_w) / (each.total()[side] * self.devices);
+        self.bounds.held(&each).map(needed).filter(|share| *share > 0.0).unwrap_or(1.0)
     }
 
     /// The share of the headroom that obeys, with which a load of this `share` of the devices changes the demand least.

@@ -73,6 +73,14 @@ fn devices_that_never_obey_and_have_no_headroom_take_nothing_from_the_others() {
 }
 
 #[test]
+fn a_few_that_can_hold_the_feeder_do() {
+    let region = with(overloaded(&split(Class::Battery, 930, 24e3), 1.25), Mishap::Deaf, Some(10.0..30.0));
+    assert_held(&region, 15.0..30.0, 0.9, 1.0);
+    assert_held(&region, 31.0..50.0, 0.0, 1.0);
+    assert_held(&region, 40.0..50.0, 0.8, 1.0);
+}
+
+#[test]
 fn they_count_by_their_headroom_and_not_by_their_number() {
     let [large, many] =
         [(1, 2e7), (999, 4e3)].map(|(count, watts)| make(Class::Battery, count, watts, watts));
