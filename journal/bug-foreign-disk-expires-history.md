@@ -5,7 +5,7 @@
 **Cause.** Gateways note how far retention has gone, so that coordinators from a backup take no expired file for lost. The coordinators followed the furthest note of any disk.
 One from a cluster with a shorter retention, or with clocks that were ahead, made them give up every period before it.
 
-**Fix.** A note counts only on a log that has come through the place where the catalogue last knew it, and only as far as that log is trimmed (`coordinator/src/history/inventories.rs`).
+**Fix.** A note counts only on a log that has come through the place where the catalogue last knew it, only if the catalogue has gone back since, and only as far as that log is trimmed (`coordinator/src/history/inventories.rs`).
 A gateway removes a note that was not followed, since the catalogue knows its log from then on.
 
 **Tests.** `the_disk_of_a_cluster_with_a_shorter_retention_makes_nothing_expire` in `coordinator/tests/machine/sealing.rs`, and the test in `gateway/src/sealed/worker.rs`.

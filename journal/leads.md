@@ -36,8 +36,6 @@ All are from reading.
 - An earlier supplement of late readings, or two salvages that overlap, keep a loss that has been made up. See core/src/catalogue/damage.rs, `note_made_up`.
 - An archived file is never shed, so the third copy that a supplement fetched stays until `after_s`. See coordinator/src/history/repair.rs, `is_in_order`.
 - Until it is shed, that copy may push history out under `readings_bytes`. See coordinator/src/history/retention.rs, `count`.
-- A salvaged file and an earlier supplement of other feeders can stay on different gateways, which keeps windows `stale`. See repair.rs, `leaders`.
-- A foreign note of retention is followed at the next boot if it could not be removed before. See gateway/src/sealed/worker.rs, `tidy`.
 - A successor that connected before the map changed keeps an outsider's slot, so the old machine can end that connection once. See runtime/src/link/accept.rs.
 
 ## Restores and the operator's tools, at d131652 and 24fbadd

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::catalogue::{Catalogue, Change, DiskStamp, FileId, Holes};
+use nordlicht_core::catalogue::{Catalogue, Change, CheckedDisk, DiskStamp, FileId, Holes};
 use nordlicht_wire::Window;
 
 pub struct Told {
@@ -42,8 +42,13 @@ impl Inventories {
                 restart.open_from = restart.open_from.min(*from);
             }
             // Another cluster's disk, or one from a trial, would have the whole history deleted.
-            let known =
-                catalogue.disks.get(&gateway).map(|disk| disk.log_mark()).filter(|it| it.position > 0);
+            // A note is news only to a catalogue that has gone back.
+            let is_behind = |disk: &&CheckedDisk| {
+                log_from > disk.log_sealed_until
+                    || catalogue.may_have_untracked(gateway, &(Window(0)..Window::NEVER))
+            };
+            let known = catalogue.disks.get(&gateway).filter(is_behind).map(CheckedDisk::log_mark);
+            let known = known.filter(|it| it.position > 0);
             if known.zip(log.restart.as_ref()).is_some_and(|(mark, restart)| mark.is_within(&restart.found)) {
                 self.kept_from = self.kept_from.max(log_from.min(*kept_from));
             }

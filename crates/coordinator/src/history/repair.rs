@@ -3,6 +3,7 @@
 //! It sweeps the catalogue again and again, a part in each round. Files with one copy come first: drains, and moves
 //! to another site, start only after a whole sweep has found none that it could mend.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -228,10 +229,12 @@ fn is_astray(file: &File, leaders: &[u16]) -> bool {
 
 /// The gateways that keep the file which this one adds to. Only a gateway that has both can count their windows.
 fn leaders(file: &File, catalogue: &Catalogue, states: &States) -> Vec<u16> {
-    let files = catalogue.periods.get(&file.id.from).map_or(&[][..], |period| &period.files);
-    let mut earlier = files.iter().take_while(|it| it.id.attempt() < file.id.attempt());
-    let first = earlier
-        .find(|it| !it.holders.is_empty() && file.feeders.first().is_some_and(|at| it.has_feeder(*at)));
+    let period = catalogue.periods.get(&file.id.from).filter(|period| period.is_supplemented());
+    let files = period.iter().flat_map(|period| &period.files);
+    let sound = files
+        .filter(|it| !it.holders.is_empty() && file.feeders.first().is_some_and(|at| it.has_feeder(*at)));
+    // A salvaged file may be later than a supplement of some of its feeders.
+    let first = sound.min_by_key(|it| (Reverse(it.feeders.len()), it.id)).filter(|it| it.id != file.id);
     let holders = first.iter().flat_map(|first| &first.holders).copied();
     holders.filter(|it| states.stays(*it)).collect()
 }

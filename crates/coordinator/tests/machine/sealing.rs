@@ -100,9 +100,12 @@ fn the_disk_of_a_cluster_with_a_shorter_retention_makes_nothing_expire() {
         marks.filter(|_| index == 0).for_each(|it| it.run = 7 << 32);
     });
     let before = catalogue(&world).kept_from;
-    world.boot(gateway(0));
-    world.run(MINUTE_MS);
-    assert_eq!(catalogue(&world).kept_from, before);
+    // The scripted disk keeps its note, so the second start has it on a log that is known.
+    for _ in 0..2 {
+        world.boot(gateway(0));
+        world.run(MINUTE_MS);
+        assert_eq!(catalogue(&world).kept_from, before);
+    }
 }
 
 #[test]
@@ -338,6 +341,25 @@ fn a_supplement_ends_up_with_the_holders_of_the_file_that_it_adds_to() {
             assert!(sets.len() == 1 && sets.iter().all(|it| it.len() == 2), "{sets:?} after {away}");
         }
     }
+}
+
+#[test]
+fn a_supplement_of_some_feeders_stays_with_a_file_that_is_salvaged_later() {
+    let mut world = world(6, Limits::default());
+    world.kill(gateway(0));
+    world.run(2 * MINUTE_MS);
+    let is_late = |it: &&File| it.feeders.len() > 1 && it.id.until == catalogue(&world).sealed_until;
+    let file = catalogue(&world).files().find(is_late).unwrap().clone();
+    (disk(&mut world, 0).feeders, disk(&mut world, 0).has_more) = (BTreeSet::from([file.feeders[1]]), true);
+    world.boot(gateway(0));
+    world.run(40_000);
+    for holder in catalogue(&world).file(file.id).unwrap().holders.clone() {
+        disk(&mut world, holder).set_aside(file.id);
+    }
+    world.run(MINUTE_MS);
+    let sets =
+        Vec::from_iter(catalogue(&world).holders(file.feeders[1], &file.id.windows()).map(<[u16]>::to_vec));
+    assert!(sets.len() == 2 && sets[0] == sets[1], "{sets:?}");
 }
 
 #[test]
