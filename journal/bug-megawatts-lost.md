@@ -15,3 +15,7 @@
 **Cost.** By arithmetic, 100 to 300 kB of a gateway's memory for each feeder. A region with a silent feeder has each window of power sent once more.
 
 **Left.** Megawatts are not saved with the readings. They stay null or partial, and marked, if no owner heard a gateway before it restarted, if both owners were gone for over 10 minutes, or if both lose their disks. Headers written by 0.3 keep their old summary until the file is rewritten, so zeros from before the upgrade show as null and are not fetched.
+
+**Not tried.** They can't be counted again from what is saved: they need the devices' headroom reports, which no disk has, and the commands, which only the owners keep beyond 10 minutes.
+So a fix is a third copy. Gateways could seal their windows of power beside the readings, which by arithmetic adds 2 to 4% for a feeder of 1,700 devices, and far more for small ones.
+That takes a new stored form with its own replication and retention, and would still lack `asked_w` and the stops that make a reserve 0. Copying history files into the archive would have all of it, but only where there is an archive.

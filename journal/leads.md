@@ -69,13 +69,10 @@ Not tried: the systemd units, real concentrators under load, the master keys, `r
 ## Clients, at 46b6a1d
 
 - A direct device and a bundled twin were both acked for five slots around a gateway's pause. Probably `twins-acked-not-saved-after-gateway-pause`. Seen once. See `gateway/src/gateway/copy.rs:82`.
-- `export commands` checks a gap's first window and whole minutes only. So it can exit 0 with up to 2 minutes of devices heard, where the docs allow one. Read. See `export/src/commands.rs:67-68`.
 
 ## Fixes of answers, at 1c4a909
 
 - `node remove --force` of a controller, with SIGTERM right after it, leaves 200 ms of gap in the command log. Twice in one run. None when the stop came 2 s later. See recall.rs, `tick`.
-- A node that is first heard with a newer roster, or after a long absence, puts all history in doubt, so final windows turn `stale` for a moment. Read. See headcount.rs, `on_roster`.
-- A dead coordinator's last "ready" opens the count again from that old time while another one restarts. Read. See headcount.rs, `on_report`.
 
 Not tried: history files of 516b27e under the new format, TLS, the console in a browser, and a full list of revocations.
 
@@ -91,4 +88,3 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 ## The latest fixes, at 8787526
 
 - Coordinators restored 8 s before the rest, and no device heard: every feeder has `no_copy` though all gateways run, and region windows give 503. It ends when a device is heard. `no_copy` twice, 503 once. See coordinator/src/history/gateways.rs, perhaps.
-- Windows and exports may be cut at a tentative time as pages are. A guess. See aggregator/src/http, uses of `view.time`.

@@ -60,7 +60,8 @@ impl Headcount {
         if self.widely < Some(window.minus(2)) {
             self.widely = Some(self.widely_confirmed(me, map, window));
         }
-        if from.role == Role::Coordinator {
+        // One that is replaying its log takes back nothing that it has said.
+        if from.role == Role::Coordinator && theirs >= ours {
             self.coordinators.insert(from, (theirs, window, report.enrolment_ready()));
         }
         self.coordinators.retain(|node, (version, ..)| *version >= ours && map.nodes.contains_key(node));
@@ -95,7 +96,7 @@ impl Headcount {
     fn on_roster(&mut self, now: Mono, from: NodeId, ours: u64, (theirs, window): (u64, Window)) {
         if theirs > ours {
             // Those that have confirmed ours since this node did may have been cut off together with this one.
-            let until = self.by_node.get(&from).copied().unwrap_or_default();
+            let until = self.by_node.get(&from).copied().max(self.widely).unwrap_or_default();
             self.confirmed = Some(self.confirmed.map_or(until, |confirmed| confirmed.min(until)));
             self.newer = Some((theirs, now));
             return;
@@ -165,6 +166,15 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_is_first_heard_with_a_newer_roster_casts_no_doubt_on_what_the_coordinators_have_confirmed()
+    {
+        let mut headcount = Headcount::default();
+        headcount.on_current(Window(140));
+        headcount.on_roster(Mono(0), FAR, 1, (2, Window(145)));
+        assert_eq!(headcount.completeness(Window(146)).until, Window(145));
+    }
+
+    #[test]
     fn it_takes_most_coordinators_every_other_aggregator_or_most_gateways_to_vouch() {
         let info = |index: u16| {
             let peer = ([127, 0, 0, 1], 1).into();
@@ -197,16 +207,20 @@ mod tests {
         let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
         let mut map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
         let mut headcount = Headcount::default();
-        let mut hear = |map: &ClusterMap, from, window, ready: Option<u64>| {
+        let mut hear_from = |map: &ClusterMap, theirs: &ClusterMap, from, window, ready: Option<u64>| {
             let mut report = Report::default();
-            report.set_roster(map.roster_version, Window(window));
+            report.set_roster(theirs.roster_version, Window(window));
             ready.into_iter().for_each(|since| report.set_enrolment_ready(Window(since)));
             headcount.on_report(Mono(0), map, (ME, Role::Coordinator.node(from)), &report);
             headcount.completeness(Window(window)).until
         };
+        let mut hear = |map: &ClusterMap, from, window, ready| hear_from(map, map, from, window, ready);
         assert_eq!(hear(&map, 0, 105, Some(100)), Window::NEVER);
         assert_eq!(hear(&map, 1, 130, None), Window(109), "it may lag, and the third be ready");
         assert_eq!(hear(&map, 2, 131, None), Window::NEVER, "it was refused, or can't begin yet");
+        let replaying = ClusterMap { roster_version: 0, ..map.clone() };
+        assert_eq!(hear_from(&map, &replaying, 1, 132, None), Window::NEVER, "a restart takes back no word");
+        let mut hear = |map: &ClusterMap, from, window, ready| hear_from(map, map, from, window, ready);
         assert_eq!(hear(&map, 2, 150, Some(140)), Window(109));
         map.roster_version = 2;
         assert_eq!(hear(&map, 1, 151, None), Window::NEVER);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Aggregate;
+use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
 use nordlicht_wire::{RegionId, Window};
 
@@ -60,6 +61,13 @@ impl View {
     /// Cluster time at `now`, which may be long after the snapshot.
     pub fn time_at(&self, now: Mono) -> ClusterTime {
         ClusterTime(self.time.0 + now.since(self.now).as_micros() as u64)
+    }
+
+    /// Whether saved readings may be later than its time, which has gone on from a backup's.
+    pub fn time_is_behind(&self) -> bool {
+        let is_undated =
+            |catalogue: &Catalogue| catalogue.undone().last().is_some_and(|it| it.end == Window::NEVER);
+        self.is_tentative && self.copies.catalogue().is_some_and(is_undated)
     }
 
     pub fn region_count(&self) -> RegionId {

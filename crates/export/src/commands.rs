@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use nordlicht_api::client::{Client, Error, Scope};
-use nordlicht_api::reply::{Command, Step};
+use nordlicht_api::reply::{Command, Gap, GapCause, Step};
 use nordlicht_core::ranges::merged;
 use nordlicht_wire::{RegionId, Window};
 
@@ -63,19 +63,15 @@ pub fn export(
 /// Whether devices may have been heard in a gap, other than in its last minute after a time without any: a
 /// cluster takes readings a little before its controllers have started.
 fn may_have_had_devices(client: &Client, regions: &[RegionId], gap: Range<u64>) -> Result<bool> {
-    let start = Window::of_ms(gap.start);
-    let end = Window::of_ms(gap.end).minus(Step::Minute.windows()).max(start.plus(1));
-    // Time 0 only stands for the beginning. The API takes a time just after it for one in seconds.
-    let first = if gap.start == 0 { start..start } else { start..start.plus(1) };
-    let parts = [(Step::Window, first), (Step::Minute, start..end)];
-    for (step, windows) in parts {
-        // Only whole minutes, since the ones on its edges have readings from outside it.
-        let [start, end] = [windows.start.0.next_multiple_of(step.windows()), windows.end.0];
-        let windows = Window(start)..Window(end - end % step.windows());
+    for (step, windows, must_be_kept) in parts_to_check(gap) {
         let has_any = |_| {
             for page in client.window_pages(Scope::Regions, regions, windows.clone(), step) {
                 let page = page?;
-                if !page.is_whole() || page.windows.iter().any(|it| it.revision > 0 || it.stale) {
+                let is_doubt = |gap: &Gap| {
+                    gap.cause == GapCause::Unknown || must_be_kept && gap.cause == GapCause::Deleted
+                };
+                if page.gaps.iter().any(is_doubt) || page.windows.iter().any(|it| it.revision > 0 || it.stale)
+                {
                     return Ok(true);
                 }
             }
@@ -86,4 +82,41 @@ fn may_have_had_devices(client: &Client, regions: &[RegionId], gap: Range<u64>) 
         }
     }
     Ok(false)
+}
+
+/// All of a gap but its last minute. The minutes on its edges have readings from outside it, so those parts go by the
+/// 200 ms windows, as far as retention has left them.
+fn parts_to_check(gap: Range<u64>) -> [(Step, Range<Window>, bool); 4] {
+    let (start, minute) = (Window::of_ms(gap.start), Step::Minute.windows());
+    // Time 0 only stands for the beginning. The API takes a time just after it for one in seconds.
+    let second = if gap.start == 0 { start } else { start.plus(1) };
+    let end = Window::of_ms(gap.end).minus(minute).max(second);
+    let first_whole = Window(second.0.next_multiple_of(minute)).min(end);
+    let last_whole = end.minus(end.0 % minute).max(first_whole);
+    [
+        (Step::Window, start..second, true),
+        (Step::Window, second..first_whole, false),
+        (Step::Minute, first_whole..last_whole, true),
+        (Step::Window, last_whole..end, false),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_window_of_a_gap_but_its_last_minute_is_checked_once() {
+        for (start, length) in [0, 6000, 6001, 6299]
+            .into_iter()
+            .flat_map(|it| [1, 300, 550, 899, 2000].map(|length| (it, length)))
+        {
+            let parts = parts_to_check(Window(start).start_ms()..Window(start + length).start_ms());
+            let checked = parts.iter().flat_map(|(_, windows, _)| windows.start.0..windows.end.0);
+            let least = if start == 0 { 0 } else { start + 1 };
+            assert!(checked.eq(start..(start + length).saturating_sub(300).max(least)), "{parts:?}");
+            let (_, minutes, _) = &parts[2];
+            assert!(minutes.is_empty() || minutes.start.0 % 300 == 0 && minutes.end.0 % 300 == 0);
+        }
+    }
 }

@@ -1,9 +1,10 @@
 //! The options that name a cluster and a range of time.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nordlicht_api::Target;
 use nordlicht_api::client::Client;
-use nordlicht_api::moment::Moment;
+use nordlicht_api::moment::{self, Moment};
+use nordlicht_api::reply::Nodes;
 use nordlicht_wire::{FeederId, RegionId};
 
 use crate::selection::Selection;
@@ -30,7 +31,19 @@ impl Source {
     pub fn select(&self, regions: &[RegionId], feeders: &[FeederId]) -> Result<(Client, Selection)> {
         let client = self.cluster.client()?;
         // The roster comes second, so that it has every feeder of the range.
-        let (now_ms, roster) = (client.nodes()?.time, client.roster_without_seats()?);
+        let (Nodes { time: now_ms, time_is_behind, .. }, roster) =
+            (client.nodes()?, client.roster_without_seats()?);
+        if time_is_behind && self.to.ms(now_ms) >= now_ms {
+            let doubt = format!(
+                "cluster time ({}) has gone on from a backup's, and saved readings may be later",
+                moment::text(now_ms)
+            );
+            ensure!(
+                self.allow_missing,
+                "{doubt}. Wait until a device is heard, or give an earlier --to or --allow-missing"
+            );
+            eprintln!("warning: {doubt}");
+        }
         let selection = Selection::new(roster, now_ms, self.from..self.to, regions, feeders)?;
         Ok((client, Selection { allow_missing: self.allow_missing, ..selection }))
     }

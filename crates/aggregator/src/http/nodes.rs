@@ -38,7 +38,8 @@ async fn status(caller: Viewer) -> Result<Json<Status>, Failure> {
 /// Every node, with the Raft leader and the holders of leases.
 #[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = Nodes)))]
 async fn nodes(caller: Viewer) -> Json<Nodes> {
-    Json(Nodes { time: caller.view.time.ms(), nodes: caller.view.nodes() })
+    let view = caller.view;
+    Json(Nodes { time: view.time.ms(), nodes: view.nodes(), time_is_behind: view.time_is_behind() })
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -8,7 +8,9 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, CommandPage, Feeders, LiveEvent, Region, Regions, Step, WindowPage};
+use nordlicht_api::reply::{
+    Aggregate, CommandPage, Feeders, Gap, GapCause, LiveEvent, Region, Regions, Step, WindowPage,
+};
 use nordlicht_wire::WINDOW_MS;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -161,9 +163,18 @@ async fn windows(
     caller.api.admission.enter(QUERIES)?;
     let most = range.end.0.min(now.0).saturating_sub(range.start.0).min(rows as u64) as usize;
     let _memory = lanes::reserve(most.max(1) * selection.count()).await;
+    let later = now.minus(now.0 % step.windows()).max(range.start).start_ms()..range.end.start_ms();
+    let regions = selection.regions.keys().filter(|_| view.time_is_behind() && !later.is_empty());
+    let unknown = Vec::from_iter(regions.map(|&region| Gap {
+        region,
+        from: later.start,
+        to: later.end,
+        cause: GapCause::Unknown,
+    }));
     let parts = parts(&caller, &selection, Question::Windows { step, range, now, rows }).await?;
     let join = move || {
         let mut page = join_windows(parts.into_iter().map(|part| part.windows).collect());
+        page.gaps.extend(unknown.into_iter().filter(|_| page.next.is_none()));
         sight.blur(&mut page.windows);
         Ok(page)
     };

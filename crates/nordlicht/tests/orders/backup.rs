@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Basis, ReadingPage};
+use nordlicht_api::reply::{Basis, ReadingPage, WindowPage};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 
@@ -129,6 +129,25 @@ fn a_page_that_reaches_beyond_a_tentative_time_is_stale() {
     cluster.start_all();
     eventually("a whole page", || page(&cluster, 0, &(saved..saved + 1)).filter(|page| !page.stale));
     assert!(eventually("a page", || page(&cluster, 0, &(saved..saved + 3_600_000))).stale);
+}
+
+#[test]
+fn no_export_or_page_of_windows_ends_in_silence_at_the_tentative_time_of_a_restore() {
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
+    cluster.kill_devices();
+    restore(&mut cluster, &backup);
+    cluster.start_all();
+    let is_behind = |cluster: &Cluster| cluster.client().nodes().ok().map(|nodes| nodes.time_is_behind);
+    eventually("a tentative time", || is_behind(&cluster).filter(|is_behind| *is_behind));
+    assert!(
+        cluster.refused("export readings --from -1s --out all.csv").contains("saved readings may be later")
+    );
+    let now = cluster.client().nodes().unwrap().time / 200 * 200;
+    let path = format!("/v1/regions/windows?from={}&to={}", now + 600_000, now + 601_000);
+    assert!(!eventually("a page", || cluster.client().get::<WindowPage>(&path).ok()).is_whole());
+    cluster.spawn_devices();
+    eventually("a sure time", || is_behind(&cluster).filter(|is_behind| !is_behind));
 }
 
 #[test]
