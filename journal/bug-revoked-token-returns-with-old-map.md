@@ -8,4 +8,7 @@
 
 **Tests.** `aggregators_that_have_restarted_do_not_vouch_for_each_other`, `a_revocation_after_a_restore_does_not_pass_for_one_that_the_restore_has_undone`, and the testers' cases, which failed before.
 
+**Most nodes restarted.** A review of the fix found that they, too, take a lagging coordinator's map. Each knows the highest version that it has had, and its word doesn't count while its map is older.
+The test is `nodes_that_had_a_later_map_before_their_start_vouch_for_nothing`. A node that has lost its disk as well still forgets.
+
 **Cost.** An aggregator that starts while most coordinators and most nodes are away honours no token until one of those majorities is back.

@@ -4,6 +4,7 @@
 //! lacks from a majority of coordinators, a majority of all nodes, or all other aggregators. A revocation is called
 //! done once both majorities and the ordering aggregator know it, so each of the three then has a member that objects.
 //! An aggregator forgets what it has ordered when it restarts, so its word counts only once a majority has agreed with it.
+//! Nor does that of any node count while it has an older map than before its start.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub struct Access {
     agreed: BTreeMap<NodeId, Mono>,
     /// A majority has agreed since this node's start.
     is_anchored: bool,
+    has_gone_back: bool,
     /// The other aggregators that say the same of themselves.
     anchored: BTreeSet<NodeId>,
     /// The version of its settings, and the digest of their revocations.
@@ -53,7 +55,7 @@ impl Access {
         let Some(made_ms) = report.roster().map(|(_, window)| window.start_ms()) else { return };
         self.ours.take_if(|(version, _)| *version != map.settings.version);
         let ours = *self.ours.get_or_insert_with(|| (map.settings.version, map.settings.revoked_digest()));
-        if made_ms > time.ms() + AHEAD_MS || !has_all_of(ours, report.settings()) {
+        if made_ms > time.ms() + AHEAD_MS || report.has_gone_back() || !has_all_of(ours, report.settings()) {
             return;
         }
         self.agreed.insert(from, Mono(now.0.saturating_sub(time.ms().saturating_sub(made_ms) * 1000)));
@@ -65,7 +67,10 @@ impl Access {
         }
     }
 
-    pub fn add_to(&self, report: &mut Report) {
+    /// `report` is this node's own.
+    pub fn add_to(&mut self, report: &mut Report) {
+        self.has_gone_back = report.has_gone_back();
+        self.is_anchored &= !self.has_gone_back;
         report.gauges.insert(ANCHORED.to_owned(), u8::from(self.is_anchored).into());
     }
 
@@ -78,7 +83,11 @@ impl Access {
     }
 
     fn agreed(&self, me: NodeId, node: NodeId) -> Option<Mono> {
-        if node == me { Some(Mono(u64::MAX)) } else { self.agreed.get(&node).copied() }
+        if node == me {
+            (!self.has_gone_back).then_some(Mono(u64::MAX))
+        } else {
+            self.agreed.get(&node).copied()
+        }
     }
 
     /// When most coordinators, or most nodes, had last agreed.

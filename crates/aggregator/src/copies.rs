@@ -11,6 +11,8 @@ use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Role};
 use nordlicht_wire::{FeederId, Window};
 
+use crate::cut::Cut;
+
 /// A gateway keeps a file for longer than this after the catalogue has taken it away.
 const FILES_STAY_WINDOWS: u64 = 20;
 
@@ -221,6 +223,13 @@ impl Copies {
         let mut others = catalogue.untracked_logs(windows).filter(|it| *it != owner && self.is_present(*it));
         self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
             || others.any(|other| gathered().all(|it| it.gateway != other))
+    }
+
+    /// Whether a pair that this map doesn't name may have acked readings of the feeder's `windows`, by `now`.
+    pub fn may_have_moved(&self, feeder: FeederId, windows: &Range<Window>, now: ClusterTime) -> bool {
+        let is_heard = |gateway| self.report(gateway).is_some_and(|it| it.map_version <= self.map.version);
+        let cut = Cut::of(&self.map, self.current_at.window()..now.window(), is_heard);
+        cut.is_some_and(|cut| cut.from < windows.end && cut.may_have_moved(feeder))
     }
 
     /// Whether sealed files of `windows` may have left the holders that this catalogue names, by `now`.

@@ -14,15 +14,11 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, 
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
 use crate::completeness::{Completeness, CompletenessByFeeder};
+use crate::cut::Cut;
 use crate::feed::{Feed, Head, republished_from};
 use crate::finality::Finality;
 use crate::recent::KEPT_WINDOWS;
 use crate::unheard::Unheard;
-
-/// No feeder is moved, and its readings acked elsewhere, sooner after the coordinators' last word.
-const MOVED_AFTER_WINDOWS: u64 = 5;
-/// By then a backlog may have been, too.
-const BACKLOG_AFTER_WINDOWS: u64 = 10;
 
 /// Windows of one feeder, from before it changed hands, that this aggregator may lack.
 struct Gap {
@@ -284,20 +280,11 @@ impl Feeds {
         }
     }
 
-    /// The feeders that coordinators beyond a cut may have given to a pair that isn't heard. An owner on this side
-    /// goes on speaking, and knows nothing of that.
     fn may_have_moved(&self, now: Mono, window: Window) -> Vec<(FeederId, Completeness)> {
-        let is_unheard = |gateway: u16| self.streams.get(&gateway).is_none_or(|it| it.pause(now).is_none());
-        let mut unheard = self.map.with_role(Role::Gateway).filter(|(node, _)| is_unheard(node.index));
-        if window <= self.map_current_at.plus(MOVED_AFTER_WINDOWS) || unheard.nth(1).is_none() {
-            return Vec::new();
-        }
-        let has_backlogs = window > self.map_current_at.plus(BACKLOG_AFTER_WINDOWS);
-        let until = self.map_current_at.minus(if has_backlogs { HORIZON_WINDOWS } else { 0 });
-        let site = |gateway| self.map.nodes.get(&Role::Gateway.node(gateway)).map(|it| &it.site);
-        let is_cut_off = |it: &Placement| is_unheard(it.copy) || site(it.owner) == site(it.copy);
-        let doubted = self.feeders.iter().filter(|it| self.map.placement(**it).is_some_and(is_cut_off));
-        doubted.map(|feeder| (*feeder, Completeness { until, ..Completeness::ALL })).collect()
+        let is_heard = |gateway: u16| self.streams.get(&gateway).is_some_and(|it| it.pause(now).is_some());
+        let Some(cut) = Cut::of(&self.map, self.map_current_at..window, is_heard) else { return Vec::new() };
+        let doubted = self.feeders.iter().filter(|feeder| cut.may_have_moved(**feeder));
+        doubted.map(|feeder| (*feeder, Completeness { until: cut.from, ..Completeness::ALL })).collect()
     }
 
     /// Forgets the gaps for windows that have left memory.

@@ -17,6 +17,7 @@ mod cluster;
 mod completeness;
 mod copies;
 mod currency;
+mod cut;
 mod driver;
 mod feed;
 mod feeds;

@@ -65,7 +65,7 @@ impl Search<'_> {
         for name in self.manifest.iter().flat_map(|(_, manifest)| &manifest.lists).flatten() {
             let object = (name.clone(), sizes.get(name).copied().unwrap_or(0));
             if let Some(list) = List::load(self.archive, &object)? {
-                contents.files.extend(list.into_files().filter(|it| wanted(it.id)).map(|it| (it.id, it)));
+                list.into_files().filter(|it| wanted(it.id)).for_each(|file| contents.add(file, true));
             } else if let Some(&[number, count, _]) = List::numbers(self.life(), name).as_deref() {
                 let found = held.keys().filter(|id| List::number(id.from) == number).count() as u64;
                 let doubt =
@@ -144,7 +144,9 @@ impl Contents {
     fn add(&mut self, file: File, is_readable: bool) {
         let id = file.id;
         let before = self.files.range(..FileId { from: id.until, ..FileId::default() }).next_back();
-        if before.is_some_and(|(other, _)| other.until > id.from && other.windows() != id.windows()) {
+        if id.from >= id.until
+            || before.is_some_and(|(other, _)| other.until > id.from && other.windows() != id.windows())
+        {
             return self.doubts.push(Doubt::new(
                 id.windows(),
                 format!("readings-{id} overlaps an earlier file, and is left out"),
@@ -152,5 +154,41 @@ impl Contents {
         }
         self.unreadable.extend((!is_readable).then_some(id));
         self.files.insert(id, file);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::Settings;
+    use nordlicht_core::disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn listed_files_that_fit_no_period_are_left_out_and_named() {
+        let (archive, life) = (Archive(Arc::new(MemoryDisk::new())), Life(Some(ClusterTime(1))));
+        let files = [(50, 150), (100, 200), (300, 250)].map(|(from, until)| {
+            let id = FileId::new(Window(from)..Window(until), 1, 0);
+            File { id, feeders: vec![0].into(), seal: Seal::default(), holders: Vec::new() }
+        });
+        let list = List::new(files.iter());
+        let name = list.name(life).unwrap();
+        list.save(&archive, &name).unwrap();
+        let settings = Settings::new(1, Default::default());
+        let manifest = serde_json::json!({"kept_from": 0, "complete_until": 0, "losses": [], "settings": settings, "lists": [name]});
+        let (manifest, objects) =
+            (serde_json::from_value(manifest).unwrap(), &archive.0.objects("").unwrap());
+        let search = Search {
+            archive: &archive,
+            objects,
+            manifest: Some((life, &manifest)),
+            is_shared: false,
+            feeders: 1,
+        };
+        let contents = search.run(|_| true, |_| {}).unwrap();
+        assert_eq!(
+            (Vec::from_iter(contents.files.into_keys()), contents.doubts.len()),
+            (vec![files[0].id], 2)
+        );
     }
 }

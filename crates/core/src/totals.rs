@@ -52,13 +52,13 @@ impl Totals {
     }
 
     fn add_sums(&mut self, other: &Self) {
-        self.readings += other.readings;
-        self.devices += other.devices;
-        self.watt_eighths += other.watt_eighths;
-        self.frequency_sum_mhz += other.frequency_sum_mhz;
+        self.readings = self.readings.wrapping_add(other.readings);
+        self.devices = self.devices.wrapping_add(other.devices);
+        self.watt_eighths = self.watt_eighths.wrapping_add(other.watt_eighths);
+        self.frequency_sum_mhz = self.frequency_sum_mhz.wrapping_add(other.frequency_sum_mhz);
         let (mine, theirs) = (&mut self.breakdown, &other.breakdown);
         for index in 0..3 {
-            mine.watt_eighths[index] += theirs.watt_eighths[index];
+            mine.watt_eighths[index] = mine.watt_eighths[index].wrapping_add(theirs.watt_eighths[index]);
             mine.mode_eighths[index] = mine.mode_eighths[index].saturating_add(theirs.mode_eighths[index]);
         }
     }

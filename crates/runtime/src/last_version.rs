@@ -18,6 +18,8 @@ pub struct LastVersion {
     /// As it was at the start, or 0.
     pub found: u64,
     highest: Arc<AtomicU64>,
+    /// That of the map in use.
+    noted: Arc<AtomicU64>,
     wake: SyncSender<()>,
 }
 
@@ -38,11 +40,17 @@ impl LastVersion {
                 }
             }
         })?;
-        Ok(Self { found, highest, wake })
+        Ok(Self { found, highest, noted: Arc::default(), wake })
+    }
+
+    /// Whether it has had a later map than it has now, as when a coordinator that lags has served it.
+    pub fn has_gone_back(&self) -> bool {
+        self.noted.load(Ordering::Relaxed) < self.found
     }
 
     /// Never blocks.
     pub fn note(&self, version: u64) {
+        self.noted.store(version, Ordering::Relaxed);
         if self.highest.fetch_max(version, Ordering::Relaxed) < version {
             // A wake-up that is waiting will do.
             _ = self.wake.try_send(());

@@ -56,6 +56,19 @@ fn aggregators_that_have_restarted_do_not_vouch_for_each_other() {
 }
 
 #[test]
+fn nodes_that_had_a_later_map_before_their_start_vouch_for_nothing() {
+    let most = [Role::Gateway.node(0), Role::Gateway.node(1), Role::Controller.node(0)];
+    for has_gone_back in [false, true] {
+        let report = |world: &World| {
+            let mut report = report(world, (0, &[]));
+            report.set_gone_back(has_gone_back);
+            report
+        };
+        assert_eq!(honours_with(&mut World::new(Retention::default()), &most, report), !has_gone_back);
+    }
+}
+
+#[test]
 fn a_revocation_after_a_restore_does_not_pass_for_one_that_the_restore_has_undone() {
     let mut world = World::new(Retention::default());
     let map = std::sync::Arc::make_mut(&mut world.map);

@@ -192,6 +192,7 @@ pub struct Report {
 impl Report {
     const ENROLMENT_READY: &str = "enrolment_ready_window";
     const REVOKED_TOKENS: &str = "revoked_tokens";
+    const GONE_BACK: &str = "map_has_gone_back";
     const SETTINGS: [&str; 2] = ["settings_version", "revoked_tokens_digest"];
     const ROSTER: [&str; 2] = ["roster_version", "report_window"];
 
@@ -221,6 +222,15 @@ impl Report {
         self.gauges.insert(Self::REVOKED_TOKENS.to_owned(), settings.revocations() as f64);
         let values = [settings.version, settings.revoked_digest()].map(|value| value as f64);
         self.gauges.extend(Self::SETTINGS.map(str::to_owned).into_iter().zip(values));
+    }
+
+    /// The sender had a later map before its start, so it may have forgotten a revocation.
+    pub fn set_gone_back(&mut self, has_gone_back: bool) {
+        self.gauges.insert(Self::GONE_BACK.to_owned(), u8::from(has_gone_back).into());
+    }
+
+    pub fn has_gone_back(&self) -> bool {
+        self.gauges.get(Self::GONE_BACK) == Some(&1.0)
     }
 
     /// The version of its settings, and their [`crate::Settings::revoked_digest`].
