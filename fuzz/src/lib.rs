@@ -6,7 +6,8 @@ use nordlicht_wire::{Interval, State, Values, Window};
 /// A block's prefix, with the right length and checksum, and then `body`, whose length chooses the version.
 pub fn sealed_block(body: &[u8]) -> Vec<u8> {
     let checked = [&((Block::PREFIX + body.len()) as u32).to_le_bytes(), body].concat();
-    [&b"\xD7NB"[..], &[1 + body.len() as u8 % 2][..], &crc32c::crc32c(&checked).to_le_bytes(), &checked[..]].concat()
+    [&b"\xD7NB"[..], &[1 + body.len() as u8 % 2][..], &crc32c::crc32c(&checked).to_le_bytes(), &checked[..]]
+        .concat()
 }
 
 /// A good block of whatever rows `bytes` spell, and those rows.
@@ -27,4 +28,21 @@ pub fn block_of(bytes: &[u8]) -> (Block, Vec<Row>) {
     rows.sort_by_key(identity);
     rows.dedup_by_key(|row| identity(row));
     (Encoder::default().encode(1, &rows), rows)
+}
+
+/// At a place, so many bytes give way to others. Edits of a real file reach what random bytes never would.
+pub type Edits<'a> = Vec<(u16, u8, &'a [u8])>;
+
+pub fn edited(original: &[u8], edits: &Edits) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    for &(at, removed, new) in edits {
+        let start = usize::from(at) % (bytes.len() + 1);
+        bytes.splice(start..bytes.len().min(start + usize::from(removed)), new.iter().copied());
+    }
+    bytes
+}
+
+/// With its CRC-32C after it.
+pub fn checked(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &crc32c::crc32c(bytes).to_le_bytes()].concat()
 }
