@@ -13,6 +13,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 
 use crate::View;
+use crate::cut::aggregators_can_vouch;
 
 /// How long one report counts.
 pub const TRUST: Duration = Duration::from_secs(5);
@@ -79,7 +80,9 @@ impl Access {
         let each = map
             .with_role(Role::Aggregator)
             .map(|(node, _)| self.agreed(me, node).filter(|_| is_anchored(node)));
-        self.by_majority(me, map).max(each.min().flatten()).map_or(Mono(0), |last| last + TRUST)
+        self.by_majority(me, map)
+            .max(each.min().flatten().filter(|_| aggregators_can_vouch(map)))
+            .map_or(Mono(0), |last| last + TRUST)
     }
 
     fn agreed(&self, me: NodeId, node: NodeId) -> Option<Mono> {

@@ -19,6 +19,7 @@ use nordlicht_core::{ClusterMap, Mono, NodeId, Role};
 use nordlicht_wire::Window;
 
 use crate::completeness::Completeness;
+use crate::cut::{aggregators_can_vouch, outlast_a_site};
 
 const RIGHT_FOR_WINDOWS: u64 = 5;
 /// The last of several reports takes longer to come than the first.
@@ -28,13 +29,8 @@ const DOUBT: Duration = Duration::from_secs(1);
 
 /// Whether `some` nodes are most gateways, and more than one site if there are several.
 pub fn is_most_of_cluster(map: &ClusterMap, some: impl Fn(NodeId) -> bool) -> bool {
-    let has_several_sites = |of: &dyn Fn(NodeId) -> bool| {
-        let mut sites = map.nodes.iter().filter(|(node, _)| of(**node)).map(|(_, info)| &info.site);
-        sites.next().is_some_and(|first| sites.any(|other| other != first))
-    };
     let gateways = || map.with_role(Role::Gateway);
-    2 * gateways().filter(|(node, _)| some(*node)).count() > gateways().count()
-        && has_several_sites(&some) == has_several_sites(&|_| true)
+    2 * gateways().filter(|(node, _)| some(*node)).count() > gateways().count() && outlast_a_site(map, some)
 }
 
 #[derive(Default)]
@@ -80,7 +76,8 @@ impl Headcount {
         };
         let mut coordinators = confirmed(Role::Coordinator);
         coordinators.sort_unstable();
-        let aggregators = confirmed(Role::Aggregator).into_iter().min().unwrap_or(Window::NEVER);
+        let aggregators = confirmed(Role::Aggregator).into_iter().min().unwrap_or(newest);
+        let aggregators = if aggregators_can_vouch(map) { aggregators } else { Window(0) };
         let by_coordinators = coordinators.get(coordinators.len() / 2).copied().unwrap_or_default();
         let known = by_coordinators.max(aggregators).max(self.widely.unwrap_or_default());
         let mut later = (0..WIDELY_RIGHT_FOR_WINDOWS).map(|back| newest.minus(back)).filter(|it| *it > known);

@@ -118,13 +118,13 @@ impl Client {
     }
 
     pub fn status(&self) -> Result<Status, Error> {
-        let stale = |status: &Status| status.regions.iter().any(Region::is_stale);
+        let stale = |status: &Status| staleness(&status.regions);
         let status = self.get_fresh("/v1/status", QUICK, stale)?;
         Ok(Status { api: self.url().to_owned(), ..status })
     }
 
     pub fn regions(&self) -> Result<Vec<Region>, Error> {
-        let stale = |reply: &Regions| reply.regions.iter().any(Region::is_stale);
+        let stale = |reply: &Regions| staleness(&reply.regions);
         Ok(self.get_fresh("/v1/regions", QUICK, stale)?.regions)
     }
 
@@ -178,7 +178,8 @@ impl Client {
         let path =
             format!("/v1/{}/windows?ids={ids}&step={}&limit=100000&to={to}", scope.name(), step.name());
         let stale = |page: &WindowPage| {
-            !page.is_whole() || page.windows.iter().any(|it| it.stale || it.lacks_command())
+            let any = |is: fn(&Aggregate) -> bool| page.windows.iter().any(is);
+            (!page.is_whole() || any(|it| it.stale), any(Aggregate::lacks_command))
         };
         let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
         pages(range.start.start_ms(), fetch, |page| page.next)
@@ -261,11 +262,11 @@ impl Client {
         self.get_fresh(path, SLOW, |_| false)
     }
 
-    fn get_fresh<T: DeserializeOwned + Send + 'static>(
+    fn get_fresh<T: DeserializeOwned + Send + 'static, R: Default + Ord>(
         &self,
         path: &str,
         patience: Duration,
-        stale: impl Fn(&T) -> bool,
+        stale: impl Fn(&T) -> R,
     ) -> Result<T, Error> {
         let path = path.to_owned();
         self.ask(Self::pulse, stale, move |client, url| decode(checked(client.fetch(url, &path, patience))?))
@@ -283,10 +284,10 @@ impl Client {
         self.fetch(url, "/v1/token", PULSE).map_or(Pulse::Silent, |_| Pulse::Well)
     }
 
-    fn ask<T: Send + 'static>(
+    fn ask<T: Send + 'static, R: Default + Ord>(
         &self,
         pulse: fn(&Self, &str) -> Pulse,
-        stale: impl Fn(&T) -> bool,
+        stale: impl Fn(&T) -> R,
         call: impl Fn(&Self, &str) -> Result<T, Error> + Send + Sync + 'static,
     ) -> Result<T, Error> {
         let (client, first) = (self.clone(), self.first.load(Relaxed));
@@ -316,6 +317,11 @@ fn pages<P>(
 ) -> impl Iterator<Item = Result<P, Error>> {
     let mut next = Some(first);
     std::iter::from_fn(move || Some(fetch(next.take()?).inspect(|page| next = next_of(page))))
+}
+
+/// Stale windows are worse than stale settings.
+fn staleness(regions: &[Region]) -> (bool, bool) {
+    (regions.iter().any(|it| it.window.stale), regions.iter().any(|it| it.settings_stale))
 }
 
 fn list(ids: &[u16]) -> String {

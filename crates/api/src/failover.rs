@@ -20,13 +20,13 @@ pub enum Pulse {
     Silent,
 }
 
-/// The first answer that isn't stale, or else the first stale one, with its place in `urls`.
+/// The first answer that isn't stale, or else the first of the least stale, with its place in `urls`.
 /// A call that is left behind runs on, on its own thread, until its own timeout.
-pub fn ask<T: Send + 'static>(
+pub fn ask<T: Send + 'static, R: Default + Ord>(
     urls: &[String],
     first: usize,
     pulse: impl Fn(&str) -> Pulse,
-    stale: impl Fn(&T) -> bool,
+    stale: impl Fn(&T) -> R,
     call: impl Fn(&str) -> Result<T, Error> + Send + Sync + 'static,
 ) -> Result<(usize, T), Error> {
     let (call, (post, outcomes)) = (Arc::new(call), mpsc::sync_channel(urls.len()));
@@ -50,7 +50,9 @@ pub fn ask<T: Send + 'static>(
         asked.retain(|other| *other != index);
         move_on = index == newest;
         match outcome {
-            Ok(reply) if stale(&reply) => best = best.or(Some((index, reply))),
+            Ok(reply) if stale(&reply) > R::default() => {
+                best = best.into_iter().chain([(index, reply)]).min_by_key(|(_, reply)| stale(reply));
+            }
             Ok(reply) => return Ok((index, reply)),
             Err(Error::Unavailable(cause)) => causes.push(format!("{}: {cause}", urls[index])),
             Err(refused) => return Err(refused),
@@ -79,7 +81,7 @@ mod tests {
                 "down" => return Err(Error::Unavailable("refused".to_owned())),
                 _ => {}
             }
-            Ok(name == "stale")
+            Ok((name == "stale", name == "doubtful"))
         };
         let pulse = |name: &str| match name {
             "paused" => Pulse::Silent,
@@ -97,6 +99,7 @@ mod tests {
         assert_eq!(play(&["slow", "well"]), (Ok(0), vec!["slow".to_owned()]));
         assert_eq!(play(&["paused", "stale"]).0, Ok(1));
         assert_eq!(play(&["stale", "paused"]).0, Ok(0));
+        assert_eq!(play(&["stale", "doubtful", "doubtful"]).0, Ok(1));
     }
 
     #[test]

@@ -283,13 +283,6 @@ pub struct Region {
     pub settings_stale: bool,
 }
 
-impl Region {
-    /// Whether another aggregator may know better.
-    pub fn is_stale(&self) -> bool {
-        self.window.stale || self.settings_stale
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FeederFrequency {
     pub feeder: u16,

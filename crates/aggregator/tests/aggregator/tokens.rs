@@ -56,6 +56,16 @@ fn aggregators_that_have_restarted_do_not_vouch_for_each_other() {
 }
 
 #[test]
+fn aggregators_that_share_one_site_of_several_do_not_vouch_for_each_other() {
+    let (mut world, agreeing) = (World::new(Retention::default()), |world: &World| report(world, (0, &[])));
+    let map = std::sync::Arc::make_mut(&mut world.map);
+    map.version += 1;
+    map.nodes.get_mut(&Role::Coordinator.node(0)).unwrap().site = "b".into();
+    assert!(honours_with(&mut world, &[Role::Coordinator.node(0)], agreeing));
+    assert!(!honours_with(&mut world, &[Role::Aggregator.node(1)], agreeing));
+}
+
+#[test]
 fn nodes_that_had_a_later_map_before_their_start_vouch_for_nothing() {
     let most = [Role::Gateway.node(0), Role::Gateway.node(1), Role::Controller.node(0)];
     for has_gone_back in [false, true] {
