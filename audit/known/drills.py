@@ -1,5 +1,7 @@
 """The cases that are drills, each with the part of its verdict that shows the bug."""
 
+import csv
+import gzip
 import json
 import os
 import re
@@ -48,6 +50,19 @@ def breaks(promise: str) -> Sign:
     return sign
 
 
+def no_lease(from_s: int, until_s: int) -> Sign:
+    def sign(_report: Json, out: Path) -> str | None:
+        hosts = json.loads((out / "record/run.json").read_text())["hosts"]
+        with gzip.open(out / "record/grants.csv.gz", "rt") as file:
+            times_s = [(int(row["at_us"]) - hosts[row["host"]]["zero_us"]) / 1e6 for row in csv.DictReader(file)]
+        first_s = min((at_s for at_s in times_s if at_s > from_s), default=None)
+        if first_s is None:
+            raise NoVerdict("control never came back")
+        return f"no lease was granted from {from_s} s to {first_s:.1f} s" if first_s > until_s else None
+
+    return sign
+
+
 def unacked(report: Json, _out: Path) -> str | None:
     return f"{count:,} readings were never acked" if (count := report["readings"]["unacked"]) else None
 
@@ -61,7 +76,7 @@ def late(report: Json, _out: Path) -> str | None:
 CASES = [
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
-    drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", breaks("commands_keep_coming")),
+    drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", no_lease(7, 16)),
     drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),
     drill("worst-day-collapses", "audit/known/drills/worst-day-eighth.toml", unacked, cores=4),
 ]
