@@ -12,3 +12,6 @@
 **Tests.** `no_window_at_the_horizon_stays_stale_after_a_gateways_return_or_a_restart` and `empty_windows_that_memory_could_not_make_final_become_so_by_the_count`, which failed before.
 
 **Cost.** A start leaves up to 50 s more of empty windows before it.
+
+**A review of the fix** found that the doubts of a move still ended at the horizon, so a missed backlog that had aged past it was short and unmarked for up to 40 s. They now reach back to what the former owner may have saved unheard.
+The test is `a_backlog_that_an_unheard_owner_may_have_saved_stays_in_doubt_beyond_the_horizon`.

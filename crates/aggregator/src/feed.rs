@@ -140,15 +140,15 @@ impl Feed {
 
     /// If `next` begins another stream, the first window that this one may have left incomplete.
     pub fn broken_off_by(&self, next: Head, now: Mono, window: Window) -> Option<Window> {
-        let Some((boot, _)) = self.newest else { return Some(window.minus(HORIZON_WINDOWS)) };
+        let Some((boot, _)) = self.newest else { return Some(settled_before(window)) };
         (boot != next.boot).then(|| self.lacks_from(now, window).min(self.unsettled(now, window)))
     }
 
-    /// The first window within the horizon that may be incomplete.
+    /// The first window that may be incomplete. A backlog that was missed may have passed the horizon since.
     pub fn lacks_from(&self, now: Mono, window: Window) -> Window {
-        let (completeness, horizon) =
-            (self.completeness_of_owner(now, window), window.minus(HORIZON_WINDOWS));
-        if completeness.from > horizon { horizon } else { completeness.until.max(horizon) }
+        let completeness = self.completeness_of_owner(now, window);
+        let is_refilled = completeness.from <= window.minus(HORIZON_WINDOWS);
+        if is_refilled { completeness.until } else { completeness.until.min(open_from(self.whole_at)) }
     }
 
     /// Something that the gateway published is missing. It may have revised any window within the horizon.

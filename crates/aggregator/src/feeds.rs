@@ -152,7 +152,7 @@ impl Feeds {
         self.finality.await_gateways(&catalogue.awaited);
         for feeder in Vec::from_iter(self.gaps.keys().copied()) {
             let mut recent =
-                catalogue.tenures(feeder).iter().filter(|it| it.windows.end > window.minus(HORIZON_WINDOWS));
+                catalogue.tenures(feeder).iter().filter(|it| it.windows.end > settled_before(window));
             if recent.any(|it| it.holders.iter().all(|holder| !self.is_up(*holder))) {
                 self.doubt_backlogs(feeder, window);
             }
@@ -165,7 +165,7 @@ impl Feeds {
 
     /// The feeder's owner lacks what its former holders have. A backlog that it saves is counted only once it has that too.
     fn doubt_backlogs(&mut self, feeder: FeederId, window: Window) {
-        self.gaps.entry(feeder).and_modify(|gap| gap.from = gap.from.min(window.minus(HORIZON_WINDOWS)));
+        self.gaps.entry(feeder).and_modify(|gap| gap.from = gap.from.min(settled_before(window)));
     }
 
     /// Notes one `Publish`, and returns whether any before it was lost. `all_kept` is about its own windows.
@@ -240,9 +240,7 @@ impl Feeds {
             .iter()
             .map(|(gateway, feed)| (*gateway, feed.completeness_of_owner(now, window).and(limit)));
         let lacking = |former| {
-            self.streams
-                .get(former)
-                .map_or(window.minus(HORIZON_WINDOWS), |feed| feed.lacks_from(now, window))
+            self.streams.get(former).map_or(settled_before(window), |feed| feed.lacks_from(now, window))
         };
         let mut feeders: BTreeMap<_, _> = self
             .unfilled
@@ -543,6 +541,21 @@ mod tests {
         assert!(bench.is_stale(long_ago));
         bench.run_for_a_second(&[1, 2]);
         assert!(!bench.is_stale(long_ago));
+    }
+
+    #[test]
+    fn a_backlog_that_an_unheard_owner_may_have_saved_stays_in_doubt_beyond_the_horizon() {
+        let mut bench = Bench::new();
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let backlog = bench.window().minus(HORIZON_WINDOWS - 20);
+        assert!(!bench.is_stale(backlog));
+        (0..9).for_each(|_| bench.run_for_a_second(&[1, 2]));
+        let mut moved = map(2, 2);
+        Arc::make_mut(&mut moved).placements[0].copy = 1;
+        bench.feeds.follow([0].into(), &moved, bench.window());
+        assert!(bench.is_stale(backlog));
+        bench.run_for_a_second(&[1, 2]);
+        assert!(!bench.is_stale(backlog));
     }
 
     #[test]
