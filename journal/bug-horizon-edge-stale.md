@@ -13,5 +13,5 @@
 
 **Cost.** A start leaves up to 50 s more of empty windows before it.
 
-**A review of the fix** found that the doubts of a move still ended at the horizon, so a missed backlog that had aged past it was short and unmarked for up to 40 s. They now reach back to what the former owner may have saved unheard.
+**A review of the fix** (`backlog-past-horizon-short-unmarked`) found that the doubts of a move still ended at the horizon, so a missed backlog that had aged past it was short and unmarked for up to 40 s. They now reach back to what the former owner may have saved unheard.
 The test is `a_backlog_that_an_unheard_owner_may_have_saved_stays_in_doubt_beyond_the_horizon`.

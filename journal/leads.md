@@ -16,7 +16,7 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 
 Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and over 128 limited feeders.
 
-## Answers, at d131652 and 24fbadd
+## Answers, at d131652 to b3c6a76
 
 - Live events were short and not `stale` up to 4 s after the acks. Seen once, in the outside check's `roster` with seed 923682, at a load of 400. It may be the reader's lag.
 - After a cut of 12 minutes, a minute stayed `stale` or open until the next sealing, with every gateway in touch. Seen once. See aggregator/src/history/recount.rs, `plan`.
@@ -24,6 +24,12 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - Old windows got 503 for 30 to 45 s after a rebuild, and for over 15 s after a restart of all nodes with a named loss. Seen. See aggregator/src/reader.rs.
 - An aggregator with an old catalogue may claim `two_copies` falsely. Read. See aggregator/src/copies.rs.
 - Retention that deletes only readings from before the founding leaves pages unmarked. Read. See aggregator/src/http/readings.rs, `has_deleted`.
+- After a gateway restarted without a majority of coordinators, no window became `final` and exports failed until it was back. A non-owner gave 503 for over 6 minutes. Seen once. See aggregator/src/feeds.rs, `settle`.
+- After such a restart, `asked_w` of a second was still null 40 s later, with no gap in the command log. Seen once. See aggregator/src/balancer.rs, `make_up`.
+- A rebuilt balance with more devices and no commands outranks a stored one that has its commands. Read. See aggregator/src/balance.rs, `knowledge`.
+- An enrolment through an aggregator that was added during a cut doesn't mark the windows of old ones in two sites. Read. See aggregator/src/headcount.rs, `widely_confirmed`.
+- A window whose mark a stream lifts comes from memory alone, so after a restart it may lack megawatts that the disk has. Read. See aggregator/src/region_view.rs, `lifted`.
+- Coordinators that don't vote yet count towards the half whose word an aggregator needs. Read. See aggregator/src/currency.rs, `at`.
 - The console stayed on an aggregator that didn't hear the controllers, with a false NO COMMANDS. Seen once. See aggregator/console/main.js, `draw`.
 - `export --region` with over about 12,000 feeders makes a URL of over 64 kB. Read. See api/src/client.rs, `list`.
 - `report` without `--step` fails where retention has deleted the 200 ms windows, and doesn't suggest `--step 1s`. Seen once. See export/src/report/mod.rs.

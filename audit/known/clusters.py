@@ -1,14 +1,18 @@
 """The cases that an operator's steps show, on a real cluster with Python devices."""
 
+import json
 import os
+import threading
 import time
+from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
+from device import Battery
 from testbed import wait_for
 
 from .case import NoVerdict, named
-from .harness import Fleet, started
+from .harness import SITES, Cluster, Fleet, started
 
 
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
@@ -26,6 +30,33 @@ def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
         cluster.wait_until_healthy()
         if evidence := cluster.unmarked_hole({0: acked}, 3):
             return evidence
+    return None
+
+
+def one_copy_shown_before_loss(binary: Path, folder: Path) -> str | None:
+    """In a blackout, both logs lose their last half second, within a block. One gateway is back first."""
+    cluster, fleet = started(binary, folder, [2], sites=SITES | {"gateway": [0, 1]})
+    first, second = cluster.named("gateway")
+    for _ in range(5):  # The coordinators may have just recorded the logs' lengths.
+        fleet.collect(15)
+        newest = [max(cluster.home(name).glob("data/readings-*.seg")) for name in (first, second)]
+        lengths = {file: file.stat().st_size for file in newest}
+        lost = fleet.collect(3)[0][-1]
+        cluster.stop()
+        for file, length in lengths.items():
+            os.truncate(file, length + 5)
+        cluster.start_nodes(*set(cluster.nodes) - {second})
+        time.sleep(8)
+        status = wait_for("the status", cluster.status)
+        cluster.start_nodes(second)
+        fleet.collect(25)
+        named_then, named_now = (
+            any(loss["from"] <= lost < loss["until"] for loss in it["losses"])
+            for it in (status, cluster.wait_until_healthy())
+        )
+        page = wait_for("a page", partial(cluster.get, f"/v1/devices/0/readings?from={lost}&to={lost + 1}"))
+        if named_now and not (page["readings"] or named_then or status["no_copy"]):
+            return "status claimed one copy of an acked reading that no disk had"
     return None
 
 
@@ -124,10 +155,72 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
     return f"{len(lost)} windows have their readings back, and no megawatts" if lost else None
 
 
+def revoked_token_works_after_aggregator_added(binary: Path, folder: Path) -> str | None:
+    """Of five sites, the two with the aggregators are cut off. Another is added elsewhere, and takes a revocation."""
+    sites = dict.fromkeys(SITES, [2, 3, 4]) | {"coordinator": [0, 1, 2, 3, 4], "aggregator": [0, 1]}
+    cluster, _ = started(binary, folder, [2], drill=True, sites=sites)
+    token = cluster.cli("token", "--role", "analyst").strip()
+    old = [cluster.running[name] for name in cluster.named("aggregator")]
+    cluster.describe("aggregator", 2, site=2)
+    cluster.init()
+    within = {name for name, node in cluster.nodes.items() if node["site"] in ("site-0", "site-1")}
+    cluster.cut(within, set(cluster.nodes) - within)
+    cluster.start_nodes("aggregator:2")
+    for process in old:  # So the operator is cut off from them too.
+        process.send_signal(SIGSTOP)
+    cluster.order("node", "add", "aggregator:2")
+    cluster.order("revoke-token", token)
+    for process in old:
+        process.send_signal(SIGCONT)
+    time.sleep(8)
+    cluster.token = token
+    try:
+        wait_for("an answer", lambda: cluster.get("/v1/token"), 20)
+    except TimeoutError:
+        return None
+    return "a cut-off aggregator honours a token whose revocation was confirmed"
+
+
+def large_stream_lifts_marks_too_slowly(binary: Path, folder: Path) -> str | None:
+    """The aggregator is cut off from the gateways for 30 s, while a client streams 500 feeders.
+
+    Marks expire only after 10 minutes, so this demands their end within 20 s of a query's having none.
+    """
+    cluster = Cluster(binary, folder, [1] * 500, drill=True, sites=SITES | {"aggregator": [0]})
+    cluster.start()
+    fleet = Fleet(cluster, {0: Battery()})
+    fleet.collect(50)
+    cluster.wait_until_healthy()
+    marked: set[tuple[int, int]] = set()
+
+    def stream() -> None:
+        for line in cluster.open("/v1/feeders/live"):
+            for window in json.loads(line[5:])["windows"] if line.startswith(b"data:") else []:
+                (marked.add if window["stale"] else marked.discard)((window["id"], window["window_start"]))
+
+    (reader := threading.Thread(target=stream, daemon=True)).start()
+    cluster.cut(["aggregator:0"], cluster.named("gateway"))
+    times = fleet.collect(150)[0]
+    cluster.set_faults("aggregator:0")
+
+    def is_whole() -> bool:
+        return not any(it["stale"] for it in cluster.pages("/v1/feeders/windows?", "windows", times[0], times[-1]))
+
+    wait_for("whole windows", is_whole)
+    time.sleep(20)
+    if not reader.is_alive():
+        raise NoVerdict("the stream ended")
+    left = sum(times[0] <= start < times[-1] for _, start in list(marked))
+    return f"20 s after a query had them whole, {left:,} windows are still stale on the stream" if left else None
+
+
 CASES = [
     named(torn_tail_unnoticed),
+    named(one_copy_shown_before_loss),
     named(false_loss),
     named(rollback_unnoticed),
     named(stale_nodes_vouch),
     named(megawatts_lost),
+    named(revoked_token_works_after_aggregator_added),
+    named(large_stream_lifts_marks_too_slowly),
 ]
