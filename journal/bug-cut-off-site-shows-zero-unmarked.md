@@ -14,6 +14,6 @@
 
 **Cost.** While most coordinators, most gateways and an aggregator are down, new windows are `stale`.
 
-**Left.** An enrolment that is forced, or made in the second before such a cut is noticed, still changes `enrolled` of windows that the other side has shown.
+**Left.** An enrolment that is forced, or made in the second before such a cut is noticed, [still changes](bug-final-window-changes-after-cut.md) `enrolled` of windows that the other side has shown.
 
 **Failed.** Taking the word of any node in the sites of most coordinators: the second case cuts through the sites. Taking only that of coordinators and aggregators: with all coordinators and one aggregator down, every window was `stale`.

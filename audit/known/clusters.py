@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import threading
 import time
 from functools import partial
@@ -155,6 +156,31 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
     return f"{len(lost)} windows have their readings back, and no megawatts" if lost else None
 
 
+def final_window_changes_after_cut(binary: Path, folder: Path) -> str | None:
+    """Most coordinators and one aggregator are cut off from the rest, and take an enrolment with `--force`."""
+    cluster, fleet = started(binary, folder, [2], drill=True)
+    apart = {"coordinator:1", "coordinator:2", "aggregator:1"}
+    cluster.cut(apart, set(cluster.nodes) - apart)
+    fleet.collect(15)
+    (rows := folder / "rows.csv").write_text("device,feeder\n100,0\n101,0\n")
+    api = f"http://{cluster.nodes['aggregator:1']['public']}"
+    enrol = [str(binary), "enrol", "--force", str(rows), "--api", api]
+    env = {"NORDLICHT_TOKEN": cluster.token}
+    wait_for("the enrolment", lambda: subprocess.run(enrol, env=env, check=True, capture_output=True))
+    fleet.collect(25)
+    times = fleet.collect(10)[0]
+    fleet.collect(10)
+    path = f"/v1/regions/windows?from={times[0]}&to={times[-1]}"
+    windows = wait_for("windows", lambda: cluster.get(path)["windows"])
+    shown = {it["window_start"] for it in windows if it["enrolled"] == 2 and not it["stale"]}
+    for name in apart:
+        cluster.set_faults(name)
+    fleet.collect(50)
+    windows = wait_for("windows", lambda: cluster.get(path)["windows"])
+    changed = shown & {it["window_start"] for it in windows if it["enrolled"] == 4}
+    return f"{len(changed)} windows that were not stale went from 2 enrolled to 4" if changed else None
+
+
 def revoked_token_works_after_aggregator_added(binary: Path, folder: Path) -> str | None:
     """Of five sites, the two with the aggregators are cut off. Another is added elsewhere, and takes a revocation."""
     sites = dict.fromkeys(SITES, [2, 3, 4]) | {"coordinator": [0, 1, 2, 3, 4], "aggregator": [0, 1]}
@@ -221,6 +247,7 @@ CASES = [
     named(rollback_unnoticed),
     named(stale_nodes_vouch),
     named(megawatts_lost),
+    named(final_window_changes_after_cut),
     named(revoked_token_works_after_aggregator_added),
     named(large_stream_lifts_marks_too_slowly),
 ]
