@@ -89,31 +89,9 @@ impl Findings {
         Self(all)
     }
 
-    /// Decodes the block only if it has a slot that is sought. Its bitmaps tell that, and where that row will be.
     pub fn search(&mut self, block: &Block) {
-        let (mut places, mut before) = (Vec::new(), 0);
-        for plane in block.planes() {
-            let [from, to] = [plane.slot, plane.slot + 1]
-                .map(|slot| self.0.partition_point(|(it, _)| it.row.identity() < (plane.window, slot, 0)));
-            let (mut words, mut rank) = (plane.words().peekable(), before);
-            for (next, (Suspect { row, .. }, _)) in (from..).zip(&self.0[from..to]) {
-                let (index, bit) = (row.seat as usize / 64, 1 << (row.seat % 64));
-                while let Some((_, bits)) = words.next_if(|(at, _)| *at < index) {
-                    rank += bits.count_ones();
-                }
-                if let Some((_, bits)) = words.peek().filter(|(at, bits)| *at == index && bits & bit != 0) {
-                    places.push((next, rank + (bits & (bit - 1)).count_ones()));
-                }
-            }
-            before += plane.totals.readings;
-        }
-        let mut rows = Vec::new();
-        // A block that doesn't decode vouches for nothing.
-        if !places.is_empty() && block.rows(&mut rows).is_ok() {
-            for (index, place) in places {
-                let (suspect, same) = &mut self.0[index];
-                same.get_or_insert(rows[place as usize] == suspect.row);
-            }
+        for (index, same) in block.compare(&self.0, |(suspect, _)| &suspect.row) {
+            self.0[index].1.get_or_insert(same);
         }
     }
 

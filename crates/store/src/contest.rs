@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use nordlicht_core::ranges::{hull, overlap};
+use nordlicht_core::ranges::hull;
 use nordlicht_wire::{FeederId, Window};
 use rustc_hash::FxHashMap;
 
@@ -39,22 +39,12 @@ impl Contested {
 
     /// Notes the slots for which one of the `kept` blocks has another reading than any of the `dropped`. All are of one feeder.
     pub(crate) fn compare(&mut self, kept: &[Block], dropped: &[&Block]) {
-        let dropped = Vec::from_iter(dropped.iter().filter(|block| !kept.contains(block)));
-        let windows = Vec::from_iter(dropped.iter().map(|block| block.windows()));
-        let mut rows = Vec::new();
-        for block in kept.iter().filter(|it| windows.iter().any(|other| overlap(&it.windows(), other))) {
-            let kept_rows = rows_of(block);
-            if rows.is_empty() {
-                rows = Vec::from_iter(dropped.iter().flat_map(|block| rows_of(block)));
-                rows.sort_by_key(Row::identity);
-            }
-            let Range { start, end } = block.windows();
-            let [from, to] = [start, end].map(|at| rows.partition_point(|row| row.window < at));
-            for row in &rows[from..to] {
-                let found = kept_rows.binary_search_by_key(&row.identity(), Row::identity);
-                if found.is_ok_and(|index| kept_rows[index] != *row) {
-                    self.note(block.feeder(), row.window..row.window.plus(1));
-                }
+        let mut rows =
+            Vec::from_iter(dropped.iter().filter(|it| !kept.contains(it)).flat_map(|it| rows_of(it)));
+        rows.sort_by_key(Row::identity);
+        for block in kept.iter().filter(|_| !rows.is_empty()) {
+            for (index, _) in block.compare(&rows, |row| row).into_iter().filter(|(_, same)| !same) {
+                self.note(block.feeder(), rows[index].window..rows[index].window.plus(1));
             }
         }
     }

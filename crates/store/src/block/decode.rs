@@ -19,6 +19,41 @@ impl Block {
         .inspect_err(|_| out.truncate(before))
     }
 
+    /// For each of `others` whose slot this block has: its index, and whether the block has that very reading. They are
+    /// in the order of [`Row::identity`]. Values are decoded only if there is one. Damage vouches for nothing.
+    pub fn compare<T>(&self, others: &[T], row_of: impl Fn(&T) -> &Row) -> Vec<(usize, bool)> {
+        let (mut met, mut before) = (Vec::new(), 0);
+        for plane in self.planes() {
+            let start = |slot| others.partition_point(|it| row_of(it).identity() < (plane.window, slot, 0));
+            let (mut next, end) = (start(plane.slot), start(plane.slot + 1));
+            for (rank, seat) in (before..).zip(plane.seats()) {
+                if next == end {
+                    break;
+                }
+                if row_of(&others[next]).seat < seat {
+                    next += others[next..end].partition_point(|it| row_of(it).seat < seat);
+                }
+                while next < end && row_of(&others[next]).seat == seat {
+                    met.push((rank, next));
+                    next += 1;
+                }
+            }
+            before += plane.totals.readings;
+        }
+        if met.is_empty() {
+            return Vec::new();
+        }
+        let (mut met, mut rank, mut found) = (met.into_iter().peekable(), 0, Vec::new());
+        let decoded = self.visit(|place, index, timing, values| {
+            while let Some((_, other)) = met.next_if(|(at, _)| *at == rank) {
+                let own = row(self.span, place, Seat { feeder: self.feeder, index }, timing, values);
+                found.push((other, own == *row_of(&others[other])));
+            }
+            rank += 1;
+        });
+        decoded.map_or(Vec::new(), |()| found)
+    }
+
     /// Tells the readings whose interval is under 200 ms. It reads one column, which is a byte for 64 others.
     pub fn short_intervals(&self, mut tell: impl FnMut(Window, SeatId, Interval)) {
         let (mut input, mut timing) = (Input(&self.bytes[self.planes.end..]), Vec::new());
