@@ -1,20 +1,30 @@
 # A storm on a short machine can feed itself
 
-**How it showed.** A comparison of releases on `drills/storm.toml` gave 1.15 to 1.50 million readings a server CPU-second, against 1.87 to 1.91 in 0.3. On a host that was short of processor time, one run did not
-recover: 110 of 180 million readings were unacked at its end.
+**Found by** a comparison of releases. **Open.** It is new since 0.3.0.
 
-**Cause.** Not known. The suspect is that every duplicate is now [compared with the saved reading](bug-twin-acked-not-saved.md), so late acks breed searches of the log.
+**How it shows.** `drills/storm.toml`, with its four gateways confined to three cores, sometimes ends with 11 to 55 of its 180 million readings unacked. The simulator was on time in two such runs. All were safe.
 
-**What failed.** Each feeder got only one search at a time, further duplicates were dropped unopened, and a block was decoded only if its bitmap had a sought slot. In three alternating runs on 32 cores:
+| Build | Runs on three cores that recovered | Backlog drained in | On 32 cores |
+|---|---|---|---|
+| 0.3.0 | 3 of 3 | 1.2 to 2.1 s | 3 of 3, in 1.4 to 2.0 s |
+| 58beaee | 2 of 3 | 5 and 31 s | 3 of 3, in 2.7 to 4.0 s |
+| With one comparison for searches and uniting | 2 of 3 | 6 s | Not run |
+| With retries recalled too | 4 of 6 | 9 to 15 s | Not run |
 
-| Run | Without: readings a CPU-second, ack p99 | With |
-|---|---|---|
-| 1 | 1.48 million, 11.5 s | 1.53 million, 11.8 s |
-| 2 | 1.51 million, 11.6 s | 0.95 million, 45.9 s, and 41 million unacked |
-| 3 | 1.06 million, 38.8 s | 1.32 million, 14.1 s |
+The host was mostly busier in the runs that failed, by the time that the machine waited for it.
 
-In the three slow runs the machine waited for its host for 25 to 79 CPU-seconds, and in the others for under 6. All were safe and on time. The change showed no gain, and was dropped. A slow run has not been profiled.
+**Cause, as far as shown.** Every duplicate is [compared with the saved reading](bug-twin-acked-not-saved.md), which decodes the blocks of its window. In a run that recovers, those searches take 3 to 8 CPU-seconds,
+once 30. In one that doesn't they take about 50, nearly a third of the gateways' time. Why the duplicates go on is not known. Taking the comparison out would bring back lost data.
 
-**The console's tests.** With 2,400 feeders, three of 25 timed out in one run of CI on a machine with free cores, during or after tests that pause gateways. Coverage stayed partial for over a minute. An earlier build had passed the same three.
-A second run, beside other tests, failed likewise: minutes after the pause the gateways took 59 to 85% of a core and about 1 GB each, one had all feeders, and a region had no coverage and no controller.
-`FEEDERS=2400 node --test test/marks.test.js` shows it within three minutes. That this bug is the cause is likely, and not shown. CI still plays them unchanged at that size, as expected to fail, and demands the same tests with 240 feeders.
+**What helped.** [Searches and uniting](bug-pause-overloads-gateways.md) no longer walk the index for each feeder. A block is decoded only if its bitmap has a sought slot, and makes rows only for those.
+The log's thread now takes 7 to 26 CPU-seconds in a failing run. It took 66 in one before, and its gateways were left for a slow disk.
+
+**What failed.**
+
+- One search at a time for each feeder showed no gain.
+- Recalling, for four commits, the retries that a search has found: the last row. The searches took as long as before, so it was dropped.
+
+**Not tried.** A bound on the searches' share of a core. Shedding duplicates of windows that owner and copy don't agree on, whose acks are withheld anyway.
+Four bytes in memory for each recent reading would need no search, and take about 8 MB for each second at a gateway of the full fleet.
+
+**Test.** `audit/known/drills/storm-quarter.toml`, on three cores. It is a race.

@@ -28,3 +28,5 @@ A device ignores a welcome that takes so long, so those runs could tell nothing.
 
 **After the fix,** three alternating runs with 2.4 million devices on 32 idle cores were all void. 516b27e collapsed once, and was live and on time twice. 3c07202 collapsed once, never became steady once,
 and was live and on time once. In both collapses the simulator was over a second late. The full fleet was not run.
+
+**With [cheaper searches](bug-storm-feeds-itself.md),** one of three such runs was live and on time. Two collapsed, again with the simulator a second late, on a busier host. All three were void and safe.

@@ -84,8 +84,8 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `timely` and `takeover` of `audit/outsider` (no second reader) | They are `untried` if its devices ran late throughout, where they failed for a missed doctored record. Their counter-examples are the same |
 | `planted/` | `ack-with-one-copy` plants its bug at the copy, since an owner that ignores its copy never becomes steady. `replay.toml` replays at every phase of a renewal |
 
-## Expected to fail
+## The console
 
-The console's tests with 2,400 feeders no longer gate CI: [storm-feeds-itself](bug-storm-feeds-itself.md). The same tests with 240 feeders, their size on two cores, do. The run at full size ends after 900 s, and any failure in it counts as expected. That is **not as strict**, and is to be undone with that bug's fix.
+Its tests with 2,400 feeders did not gate CI while [pause-overloads-gateways](bug-pause-overloads-gateways.md) was open. They do again, unchanged.
 
 The tests of red alarms measure a line again if the banner was redrawn under them. Their assertion is the same. A second reader found them as strict: only a missing box is tried again, a line that has gone times out, and ten misses fail the test.
