@@ -54,6 +54,7 @@ CONTROL = [
                and (next_t < o.mended + 10000000 or next_t = m.t1))
            and not exists (from lags l where l.t1 - l.t0 > 150000 and l.t0 < hold_until and l.t1 > c.t)""",
         ["delete from commands where unit = 0 and t // 3000000 % 2 = 0"],
+        "from answers where not noisy",
     ),
     Promise(
         "reverts",
