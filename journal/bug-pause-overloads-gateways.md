@@ -20,6 +20,8 @@ A copy owes answers for about 64,000 marks at most. Offers have a thread of thei
 **Tests.** `store/tests/searches.rs`, and those in the gateway's `searches.rs`, `agreement.rs`, `fetcher.rs` and `driver.rs`. They use the new interfaces, so they were not run on the old code.
 The console's tests at full size failed without the fix, and gate CI again. `drills/small-feeders.toml` is the case above, and passed in its one run on an idle machine.
 
+**Left.** At full size the console's tests wait up to 41 s for fresh windows after a pause. One of two runs on a machine with a load of 150 timed out there twice, at 60 s.
+
 **Cost.** Comparing many feeders takes longer: that drill is on one copy for 66 s, 40 of them in the pause. Blocks that a gateway partly has are fetched more slowly.
 
 **What failed.** The first fix, for causes 1, 2 and 6 alone, changed nothing that users could see.

@@ -66,6 +66,7 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 - A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read.
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
 - On starved cores, all three aggregators' live streams gave windows without `stale` that lacked readings acked up to 4.5 s before. No query did. The reader may have been late. Seen once, in the plan `split`.
+- In two runs of the plan `limits` whose devices ran late, a feeder of 11 devices was held near 60% of its limit. It is probably the product.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.
 
 ## The operator's tools, at 46b6a1d
