@@ -349,7 +349,7 @@ class Device:
         for relay in dict.fromkeys(relays):
             self.hello_counter += 1
             self.hellos[self.hello_counter] = (relay, now)
-            trip_ms = min(self.round_trip // MS, 255)
+            trip_ms = min(max(self.round_trip // MS, int(self.welcomed)), 255)
             header = struct.pack("<BIIIB", HELLO, self.id, self.boot_count, self.hello_counter, trip_ms)
             self.send(seal(self.control_key, header + self.key_list[:2]), relay)
 
@@ -364,8 +364,9 @@ class Device:
         self.unanswered.discard(relay)
         if header[0] == WELCOME:
             self.report("not_enrolled")
+            is_confirmed = bool(self.disowned_by) and (self.is_refused or now - self.acked > SECOND)
             self.disowned_by.add(relay)
-            if self.disowned_by >= set(self.relays):
+            if is_confirmed or self.disowned_by >= set(self.relays):
                 self.clocks = Clocks()
             return
         self.disowned_by, self.welcomed, self.rank = set(), True, header[15]

@@ -15,7 +15,7 @@ from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from device import FOLLOWING, MS, OVERRULING, SECOND, Address, Battery, Command, Device, Seat
+from device import FOLLOWING, MS, OVERRULING, SECOND, WELCOME, Address, Battery, Command, Device, Seat
 from testbed import Cluster, DeviceProcess, Json, wait_for
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
@@ -78,6 +78,20 @@ class Vectors(unittest.TestCase):
         self.device.round_trip, self.device.welcomed = 0, False
         self.device.greet(5 * SECOND)
         self.assertEqual(self.sent[1][0], self.vectors["waiting"])
+
+    def test_a_hello_after_a_welcome_does_not_pass_for_one_before(self) -> None:
+        self.device.round_trip = MS // 2
+        self.device.greet(5 * SECOND)
+        self.assertEqual(self.sent[1][0][13], 1)
+
+    def test_one_relay_that_keeps_turning_it_away_ends_its_orders_only_if_its_gateway_agrees(self) -> None:
+        for is_refused in (False, True):
+            self.device.is_refused = is_refused
+            for _ in range(2):
+                self.device.greet(SECOND)
+                body = struct.pack("<II", 3, self.device.hello_counter) + bytes(113)
+                self.device.on_welcome(SECOND, bytes([WELCOME]), body)
+            self.assertEqual(bool(self.device.clocks.bounds), not is_refused)
 
     def test_reading_vote_headroom_and_ack(self) -> None:
         self.device.command, self.device.hold_until = Command.parse(self.vectors["command"]), 2 * SECOND

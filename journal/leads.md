@@ -11,8 +11,6 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 - A standby keeps the last dispatch's trust, since a surplus of 0 is not shared. Read. See steering/feeder.rs, `learned`.
 - A region with 12 running meters of thousands got commands at times after a restart, where the docs demand 16. Seen twice. See controller/src/estimator/mod.rs.
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. See controller/src/lib.rs.
-- With one of two relays dead, a revoked device may obey for 100 s, or for good behind a concentrator. Read. See device/src/device/greetings.rs, `on_turned_away`.
-- `examples/device.py` states a round trip of 0 on links under 1 ms, which relays take for a reboot. Read. See `greet` there, and wire/src/session.rs.
 
 Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and over 128 limited feeders.
 

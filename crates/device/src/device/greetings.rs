@@ -17,6 +17,8 @@ use crate::{Backlog, DeviceTime, Event, Host, Path};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
+/// Beside the bits of the device's two relays, this one stands for those of its provision.
+const FLASHED: u8 = 0b100;
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Looks for a gateway or a relay, when one has gone silent or a greeting may be due.
@@ -138,7 +140,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         };
         let round_trip_ms = now.ms_since(attempt.at);
-        let Some(place) = &welcome.place else { return self.on_turned_away(relay, &attempt) };
+        let Some(place) = &welcome.place else { return self.on_turned_away(now, relay, &attempt) };
         if !self.schedule.synced && round_trip_ms > FIRST_ROUND_TRIP_MS {
             return;
         }
@@ -175,14 +177,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.follow(now, version, Servers::Relays, relays, host);
     }
 
-    /// One relay's roster may be out of date, so its word alone takes nothing away. After that of both, the order
-    /// lapses by itself.
-    fn on_turned_away(&mut self, relay: usize, attempt: &Attempt) {
-        self.contacts_mut().turned_away |= match self.schedule.synced {
-            true => u8::from(!attempt.elsewhere) << relay,
-            false => BOTH,
-        };
-        if self.contacts().turned_away == BOTH {
+    /// One relay's roster may be out of date, so its word alone takes nothing away. But the other may be dead, and a
+    /// revoked device learns of no successor. So a repeated word is enough while no gateway saves its readings.
+    fn on_turned_away(&mut self, now: DeviceTime, relay: usize, attempt: &Attempt) {
+        let before = self.contacts().turned_away;
+        let after = before | if attempt.elsewhere { FLASHED } else { 1 << relay };
+        let is_unsaved = self.unseated || self.lacks_acks(now);
+        let is_out = !self.schedule.synced || after & BOTH == BOTH || before != 0 && is_unsaved;
+        self.contacts_mut().turned_away = if is_out { BOTH } else { after };
+        if is_out {
+            // The order lapses by itself.
             self.orders.clocks = Clocks::default();
         }
     }

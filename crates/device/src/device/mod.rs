@@ -59,7 +59,7 @@ pub struct Contacts {
     trials: bypass::Trials,
     last_vote_mhz: u16,
     has_concentrator: bool,
-    /// A bit for each relay whose last word was that the device is not enrolled.
+    /// A bit for each relay that has said, since the last welcome, that the device is not enrolled.
     turned_away: u8,
 }
 
