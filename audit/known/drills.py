@@ -7,7 +7,6 @@ import os
 import re
 import subprocess
 import sys
-from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
@@ -64,19 +63,6 @@ def no_lease(from_s: int, until_s: int) -> Sign:
     return sign
 
 
-def passes_limit(report: Json, out: Path) -> str | None:
-    """The fleet has one feeder."""
-    if report["void"]:
-        raise NoVerdict(f"the simulator ran {report['simulator_lag_p99_ms']} ms late")
-    loads_w = Counter[str]()
-    for path in out.glob("record/devices/*/windows.csv.gz"):
-        with gzip.open(path, "rt") as file:
-            for row in csv.DictReader(file):
-                loads_w[row["window"]] += int(row["load_w"])
-    share = max(loads_w.values()) / json.loads((out / "record/run.json").read_text())["feeders"][0]["limit_w"]
-    return f"the feeder drew {share:.0%} of its limit" if share > 1.05 else None
-
-
 def unacked(report: Json, _out: Path) -> str | None:
     return f"{count:,} readings were never acked" if (count := report["readings"]["unacked"]) else None
 
@@ -90,7 +76,6 @@ def late(report: Json, _out: Path) -> str | None:
 CASES = [
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
-    drill("limit-passed-after-outage", "audit/known/drills/limit-after-outage.toml", passes_limit),
     drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", no_lease(7, 16)),
     drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),
     drill("worst-day-collapses", "audit/known/drills/worst-day-eighth.toml", unacked, cores=4),

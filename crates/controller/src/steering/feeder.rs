@@ -8,15 +8,16 @@ use nordlicht_core::message::power::{ClassPower, FeederPower, Learned};
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Limit};
 
-use super::LEAST_OBEYING;
 use super::doubts::{Absent, Returned};
 use super::gauge::Sample;
 use super::limit::{Bounds, Measured, SIGNS};
-use super::makeup::{self, Makeup};
+use super::makeup::{self, Makeup, SUBSCRIPTION};
+use super::peak::Peak;
 use super::reach::Reach;
 use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, STEP, Swing, side_of, sides};
 use super::speeds;
 use super::voters::Voters;
+use super::{HOLD, LEAST_OBEYING};
 
 /// From a command's signing to its devices, with the step by which [`Past`] runs ahead.
 const DOWN: Duration = Duration::from_millis(55);
@@ -36,13 +37,15 @@ const NARROW: f32 = 0.03;
 const LEAST_TOLD: f32 = 0.1;
 /// A controller that has known the orders for longer keeps its own account of what quick classes gave.
 const JUST_STARTED: Duration = Duration::from_secs(1);
+/// Chargers that start from rest are near their order after this long.
+const RECOVERY: Duration = Duration::from_secs(6);
 
 /// What a feeder's report needs of its region.
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
     /// The mean headroom of a device of each class.
     pub typical: &'a Swing,
-    /// The order in force is known.
+    /// A known order may have held in the report's window.
     pub is_told: bool,
     /// Since when commands that name the classes have been given, and are not seen to fail nearly everywhere.
     pub armed_since: Option<Mono>,
@@ -74,11 +77,16 @@ pub struct Feeder {
     /// Its devices have said that they hold a command. Some firmware never does.
     has_obeyed: bool,
     reach: Reach,
+    /// Until then, devices that have come back may be on their way from anywhere.
+    recovered: Mono,
     limited: Option<Mono>,
     /// Of the last load: the devices that had a link, those of them that an order can count on, and the shares of
     /// batteries and of those that overrule.
     devices: f32,
     obeying: f32,
+    /// The most that have had a link of late. Any order may reach them all.
+    most: f32,
+    linked: Peak,
     batteries: f32,
     overruling: f32,
 }
@@ -122,12 +130,19 @@ impl Feeder {
         let linked_w = load.power_w as f32 * self.devices / load.devices as f32;
         let reported = self.makeup.obeying_share(typical).unwrap_or((at, share(load.obeying)));
         let range = Some(self.reach.on_load(at, load, reported)).filter(|_| is_commanded).unwrap_or([1.0; 2]);
-        if range[1] == 0.0 {
-            self.past.undo(age);
+        let is_idle = self.has_obeyed && load.obeying == 0;
+        if is_idle {
+            self.past.void(age);
+            self.seen = 0.0;
+        }
+        if is_commanded && self.reach.has_risen() && self.told != [0; 2] {
+            self.recovered = at + RECOVERY;
         }
         let reached = self.reach_within(range, age, [linked_w, self.devices / devices], typical);
         let least = LEAST_OBEYING.min(self.needed_share(typical));
-        let (is_deaf, obeying) = (range[1] < least, self.devices * reached);
+        // What is left of earlier orders is that of all.
+        let (is_deaf, obeying) = (range[1] < least, self.devices * if is_idle { 1.0 } else { reached });
+        self.most = self.linked.note(at, self.devices, SUBSCRIPTION).min(devices);
         // Devices that are just back may be on their way. And those of a deaf feeder must not find the full order.
         let is_rising = range[1] > reported.1;
         self.obeying = if is_rising || reached < least { self.devices } else { obeying };
@@ -154,6 +169,8 @@ impl Feeder {
             absent_w,
             response,
             given_w,
+            held_w: self.past.range_w([age.saturating_sub(SLACK), age + SLACK + HOLD], &(each * obeying)),
+            is_sure: load.obeying > 0 && armed_since.is_some_and(|since| at >= since || self.has_adopted),
             is_armed,
             is_narrow,
             is_reported,
@@ -216,7 +233,7 @@ impl Feeder {
         self.bounds.update(
             now,
             &self.past.now(),
-            (&self.each_for_limit(typical), self.obeying),
+            (&self.each_for_limit(typical), [self.obeying, self.most]),
             self.limit_w,
         );
     }
@@ -228,15 +245,18 @@ impl Feeder {
         if !self.makeup.on_power(at, power, self.enrolled as f32) {
             return;
         }
-        let (offered, obeying) = (makeup::offered(power), makeup::obeying(power));
+        let (offered, obeying) = (makeup::offered(power), makeup::holding(power).total());
         let delivered_w = power.classes.iter().map(|class| class.delivered_w as f32).sum::<f32>();
-        if is_first || !is_told {
+        self.has_obeyed |= obeying != [0.0; 2];
+        if obeying == [0.0; 2] {
+            self.seen = 0.0;
+        } else if is_first || !is_told {
             self.assume_reported(power, is_told);
-            self.seen = offered.order_for(delivered_w).clamp(-FULL, FULL);
+            self.seen = offered.order_for(delivered_w).clamp(-FULL, FULL) * f32::from(!is_told);
         }
         let is_commanded = context.armed_since.is_some_and(|since| at >= since + 2 * AROUND);
         self.makeup.on_obedience(is_commanded.then_some(power), typical);
-        if !is_commanded {
+        if !is_commanded || at < self.recovered {
             self.makeup.speeds.interrupt();
             return self.makeup.gauge.interrupt();
         }
@@ -252,7 +272,6 @@ impl Feeder {
             self.makeup.trust.doubt();
             self.bounds.forget_demand();
         }
-        let offered = self.makeup.reported(power);
         let devices = makeup::unreported_obeying(power);
         let assumed = self.makeup.assumed(devices, typical);
         let range_w =
@@ -264,21 +283,18 @@ impl Feeder {
         let sample = Sample { at, devices: devices.iter().sum(), power_w: power.unreported_w as f32, told };
         self.makeup.gauge.on_sample(sample, assumed.size(), is_limited);
 
-        let promised_w = response.watts(&offered);
-        let side = side_of(promised_w);
-        let (all_w, obeying_w) = (offered.total()[side], obeying[side]);
+        let holding = self.makeup.speeds.spread(makeup::holding(power));
+        let promised_w = response.watts(&holding);
+        let all_w = holding.total()[side_of(promised_w)];
         let weight = promised_w.powi(2) / (promised_w.powi(2) + (FAINT * all_w).powi(2));
-        let [least_w, most_w] = self.past.range_w([age.saturating_sub(AROUND), age + AROUND], &offered);
+        let [least_w, most_w] = self.past.range_w([age.saturating_sub(AROUND), age + AROUND], &holding);
         let is_calm = (most_w - promised_w).max(promised_w - least_w) < CALM * promised_w.abs();
-        if context.is_dispatching && obeying_w > 0.0 && self.makeup.is_steady() && is_calm {
+        if context.is_dispatching && self.makeup.is_steady() && is_calm {
             let sign = promised_w.signum();
-            let delay = self.makeup.speeds.longest_delay();
-            let [one, other] = range_w(&offered, delay).map(|watts| sign * watts * obeying_w / all_w);
-            self.makeup.trust.on_delivery(
-                sign * delivered_w,
-                [one.min(other), promised_w.abs() * obeying_w / all_w, one.max(other)],
-                weight,
-            );
+            let [one, other] =
+                range_w(&holding, self.makeup.speeds.longest_delay()).map(|watts| sign * watts);
+            let owed_w = [one.min(other), promised_w.abs(), one.max(other)];
+            self.makeup.trust.on_delivery(sign * delivered_w, owed_w, weight);
         }
     }
 

@@ -19,6 +19,8 @@ use super::response::{FULL, LONGEST_DELAY, OLDEST, Response, Swing};
 /// limit again within [`FORGIVING`], and halves in each such time.
 const RELEASE: Duration = Duration::from_millis(2500);
 const LONGEST_RELEASE: Duration = Duration::from_secs(80);
+/// A load shows a fall to have lasted at most this long, however long ago the last one was.
+const LONGEST_SHOWN: Duration = Duration::from_millis(400);
 /// For this long after a step of what is asked, a change of the demand may only be the devices' own way of following.
 /// It is acted on, but not remembered.
 const SETTLING: Duration = Duration::from_millis(1500);
@@ -59,6 +61,10 @@ pub struct Measured {
     pub response: Response,
     /// The least and the most that this makes in watts: with the feeder's own delay, and with the longest.
     pub given_w: [[f32; 2]; 2],
+    /// The same, if they still held any earlier order that had not lapsed.
+    pub held_w: [f32; 2],
+    /// The devices held orders, and those are known.
+    pub is_sure: bool,
     /// Commands that name the classes are in force.
     pub is_armed: bool,
     /// The limit is passed by the least error.
@@ -116,38 +122,53 @@ impl Bounds {
     }
 
     pub fn on_load(&mut self, now: Mono, measured: &Measured, each: &Swing, limit_w: f32) {
-        let Measured { at, heard, load_w, absent_w, response, given_w, is_armed, is_narrow, is_reported } =
-            *measured;
+        let Measured { at, heard, load_w, absent_w, response, given_w, is_narrow, .. } = *measured;
         let passed = at.since(std::mem::replace(&mut self.known, at));
         self.newest = at;
+        // What the orders have added to each side's load. If that is unsure, a first load counts as demand in full.
+        let pushed_w = SIGNS.map(|sign| (-sign * response.watts(each)).max(0.0));
+        let unsure_push_w = if measured.is_sure { [0.0; 2] } else { pushed_w };
+        let first = Demand { load_w: [0, 1].map(|side| load_w[side] + unsure_push_w[side]), response };
         let mut new = Demand { load_w, response };
-        let (old_w, new_w) = (self.demand.unwrap_or(new).watts(each), new.watts(each));
+        let (old_w, new_w) = (self.demand.unwrap_or(first).watts(each), new.watts(each));
         let is_settling = self.stepped.is_some_and(|it| at < it + SETTLING);
         self.caution = (self.caution - passed.div_duration_f32(FORGIVING)).max(0.0);
         self.overloads.forgive(if is_narrow { Duration::MAX } else { passed });
         let release = RELEASE.mul_f32(self.caution.exp2());
-        let are_few = 2.0 * (heard as f32) < self.usual.0;
+        // Those that are missing would follow a push as soon as they are back.
+        let is_pushed = (0..2).any(|side| self.acts[side] && pushed_w[side] > 0.0);
+        let are_few = (heard as f32) < self.usual.0 * if is_pushed { 0.9 } else { 0.5 };
         for side in 0..2 {
             let is_clear = load_w[side] > limit_w || load_w[side] + absent_w <= limit_w;
             if !is_clear {
                 self.overloads.interrupt(side);
             }
             let least_w = SIGNS[side] * given_w[1][side];
-            let relief = (is_reported && !is_narrow).then(|| Relief {
+            let relief = (measured.is_reported && !is_narrow).then(|| Relief {
                 least_w,
                 likely_w: new_w[side] - load_w[side],
                 soon: each.share_within(side, LONGEST_DELAY),
             });
             let is_again = is_clear
-                && self.overloads.on_load([at, now], side, [load_w[side], limit_w], relief, is_armed);
+                && self.overloads.on_load(
+                    [at, now],
+                    side,
+                    [load_w[side], limit_w],
+                    relief,
+                    measured.is_armed,
+                );
             self.caution += f32::from(is_again && release < LONGEST_RELEASE);
             let beyond_w = |range_w: [f32; 2], end: usize| (range_w[end] - response.watts(each)).abs();
             let unsure_w = beyond_w(given_w[0], 0).max(beyond_w(given_w[0], 1));
             // A limit that has not been passed yet is approached as if the devices had the longest delay.
             let is_untried = !self.overloads.was_over(side, at) && !is_narrow;
             let late_w = unsure_w.max(beyond_w(given_w[1], 1 - side) * f32::from(is_untried));
+            // So is a limit towards which the order pushes, since the last commands may have been lost.
+            let lost_w = beyond_w(measured.held_w, 1 - side) * f32::from(pushed_w[side] > 0.0 && !is_narrow);
+            let late_w = late_w.max(lost_w).max(unsure_push_w[side]);
+            let shown = passed.min(LONGEST_SHOWN);
             let believed =
-                if self.acts[side] && !is_settling { passed.div_duration_f32(release) } else { 1.0 };
+                if self.acts[side] && !is_settling { shown.div_duration_f32(release) } else { 1.0 };
             let fall_w = old_w[side] - new_w[side];
             let mut doubt_w = fall_w * (1.0 - believed.min(1.0));
             // A few devices can show an overload at once, but not that the one which all had shown has ended.
@@ -182,26 +203,35 @@ impl Bounds {
         }
     }
 
-    /// An order can count on so many `devices`.
-    pub fn update(&mut self, now: Mono, response: &Response, (each, devices): (&Swing, f32), limit_w: f32) {
+    /// Relief can count on the first so many `devices`. The room that it leaves must do for the second.
+    pub fn update(
+        &mut self,
+        now: Mono,
+        response: &Response,
+        (each, devices): (&Swing, [f32; 2]),
+        limit_w: f32,
+    ) {
         let Some(demand_w) = self.demand.map(|demand| demand.watts(each)) else { return };
-        let swing = &(*each * devices);
-        let [low, high] = [0, 1].map(|side| {
+        let order = |side: usize, devices: f32| {
             let more_w = self.overloads.more_w(side) * f32::from(now.since(self.known) < OLDEST);
             let needed_w = (demand_w[side] + more_w - LIMIT_TARGET * limit_w)
                 .min(self.overloads.most_relief_w(side, now));
-            let (sign, watts) = (SIGNS[side], SIGNS[side] * needed_w);
+            let (sign, watts, swing) = (SIGNS[side], SIGNS[side] * needed_w, &(*each * devices));
             // Slow classes are hurried into relief, but never into load.
             let orders = [swing.order_for(watts), response.order_for(swing, watts, LEAST_QUICK)];
             sign * (sign * orders[0]).max(sign * orders[1]).clamp(-FULL, FULL).ceil()
-        });
+        };
+        let [[low, high], [low_of_all, high_of_all]] =
+            devices.map(|devices| [0, 1].map(|side| order(side, devices)));
         // The two can cross. Relief that may only be late must not pass the other limit when it comes.
         let middle = match [0, 1].map(|side| self.overloads.may_be_waiting(side, now)) {
             [true, false] => high.min(low),
             [false, true] => low.max(high),
             _ => ((low + high) / 2.0).round(),
         };
-        self.orders = Some([low.min(middle) as i16, high.max(middle) as i16]);
+        let (low, high) = (low.min(middle), high.max(middle));
+        let low = low_of_all.min(high.min(0.0)).max(low);
+        self.orders = Some([low as i16, high_of_all.max(low.max(0.0)).min(high) as i16]);
     }
 
     /// Notes the bounds of a command, which were to hold `wanted`.

@@ -32,11 +32,12 @@ pub fn offered(power: &FeederPower) -> Swing {
     Swing::of(power.classes.map(|class| class.offered))
 }
 
-/// Up and down, of the devices that hold a command.
-pub fn obeying(power: &FeederPower) -> [f32; 2] {
-    let mut classes = power.classes.map(|class| class.following);
-    classes[0] += power.overruling;
-    Swing::of(classes).total()
+/// Of the devices that hold a command. Those that overrule are like all that don't follow.
+pub fn holding(power: &FeederPower) -> Swing {
+    let following = Swing::of(power.classes.map(|class| class.following));
+    let others = offered(power).beyond(following);
+    let overruling_w = [power.overruling.up_w as f32, power.overruling.down_w as f32];
+    following + others.by_side([0, 1].map(|side| overruling_w[side] / others.total()[side].max(1.0)))
 }
 
 /// The devices of each class without a report.
@@ -132,7 +133,10 @@ impl Makeup {
             let unreported_w = (typical.times(unreported) * self.gauge.gain.unwrap_or(1.0)).total();
             [0, 1].map(|side| reported_w[side] * (1.0 + self.trust.surplus) + unreported_w[side])
         };
-        [both(offered(power).total(), unreported(power)), both(obeying(power), unreported_obeying(power))]
+        [
+            both(offered(power).total(), unreported(power)),
+            both(holding(power).total(), unreported_obeying(power)),
+        ]
     }
 
     /// The time of the latest report, and the share of its headroom whose devices held a command.
@@ -182,7 +186,7 @@ impl Makeup {
     }
 
     /// Of the devices with a report.
-    pub fn reported(&self, power: &FeederPower) -> Swing {
+    fn reported(&self, power: &FeederPower) -> Swing {
         self.speeds.spread(offered(power))
     }
 

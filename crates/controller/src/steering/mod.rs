@@ -29,7 +29,7 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
 use self::dispatch::Dispatcher;
 use self::feeder::{Context, Feeder};
 use self::peak::Peak;
-use self::response::{FULL, OLDEST, Past, STEP, Swing, side_of};
+use self::response::{FULL, OLDEST, Past, STEP, Swing, WINDOW, side_of};
 
 const HOLD: Duration = Duration::from_millis(MAX_HOLD_MS as u64);
 /// How often the region's headroom is added up.
@@ -147,8 +147,8 @@ impl Steering {
             return;
         };
         self.step_to(now);
-        let is_told = self.is_told(now);
-        let armed_since = self.armed_since.filter(|_| is_told && !self.is_ignored);
+        let armed_since = self.armed_since.filter(|_| self.is_told(now) && !self.is_ignored);
+        let is_told = self.told.is_some_and(|last| at < last + HOLD + WINDOW);
         let is_dispatching =
             self.dispatcher.state.offset != 0 && self.cancelled.is_none_or(|it| at > it + RECENT);
         let context = Context { typical: &self.typical, is_told, armed_since, is_dispatching };

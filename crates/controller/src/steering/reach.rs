@@ -11,6 +11,10 @@ use nordlicht_core::message::control::Load;
 const BLUR: Duration = Duration::from_millis(400);
 /// Reports that are partial are passed over for 10 s.
 const KEPT: usize = 130;
+/// Many have come back if there were under this share of them.
+const MANY: f32 = 0.8;
+/// A shorter time without a load is put down to lost messages.
+const SILENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Reach {
@@ -31,5 +35,14 @@ impl Reach {
         self.counts.push_front((at, now));
         self.counts.truncate(KEPT);
         if load.obeying == 0 { [0.0; 2] } else { range }
+    }
+
+    /// Whether the last load has many devices with a command that had none before, or were not heard.
+    pub fn has_risen(&self) -> bool {
+        let (Some((now, [_, obeying])), Some((last, _))) = (self.counts.front(), self.counts.get(1)) else {
+            return false;
+        };
+        let mut before = self.counts.iter().skip(1).take_while(|(at, _)| *at + BLUR >= *last);
+        now.since(*last) > SILENCE || before.all(|(_, [_, old])| (*old as f32) < MANY * *obeying as f32)
     }
 }

@@ -14,7 +14,7 @@ pub const STEP: Duration = Duration::from_millis(25);
 pub const OLDEST: Duration = Duration::from_secs(4);
 /// Devices may wait this long before they act on an order, or before their readings show it.
 pub const LONGEST_DELAY: Duration = Duration::from_millis(2200);
-const WINDOW: Duration = Duration::from_millis(WINDOW_MS);
+pub const WINDOW: Duration = Duration::from_millis(WINDOW_MS);
 const WINDOW_STEPS: usize = (WINDOW_MS / STEP.as_millis() as u64) as usize;
 const KEPT_STEPS: usize =
     ((OLDEST.as_millis() + LONGEST_DELAY.as_millis()) / STEP.as_millis()) as usize + 3 * WINDOW_STEPS;
@@ -149,12 +149,12 @@ impl Mul<f32> for Response {
     }
 }
 
-/// A feeder's responses of the last seconds, one for each step and the newest first.
-pub struct Past(VecDeque<Response>);
+/// A feeder's responses of the last seconds, one for each step and the newest first, each with the order of its step.
+pub struct Past(VecDeque<(Response, [f32; 2])>);
 
 impl Default for Past {
     fn default() -> Self {
-        Self(vec![Response::default(); KEPT_STEPS].into())
+        Self(vec![Default::default(); KEPT_STEPS].into())
     }
 }
 
@@ -162,20 +162,21 @@ impl Past {
     pub const STEPS: usize = KEPT_STEPS;
 
     pub fn now(&self) -> Response {
-        self.0[0]
+        self.0[0].0
     }
 
     pub fn step(&mut self, ordered: [f32; 2]) {
         let mut next = self.now();
         next.step(ordered);
         self.0.pop_back();
-        self.0.push_front(next);
+        self.0.push_front((next, ordered));
     }
 
     /// The mean over a window that ended so long ago.
     pub fn window(&self, age: Duration) -> Response {
         let first = (age.div_duration_f32(STEP) as usize).min(KEPT_STEPS - WINDOW_STEPS);
-        let add = |sum, it: &Response| combine(sum, it.0, |sum, part| sum + part / WINDOW_STEPS as f32);
+        let add =
+            |sum, (it, _): &(Response, _)| combine(sum, it.0, |sum, part| sum + part / WINDOW_STEPS as f32);
         Response(self.0.range(first..first + WINDOW_STEPS).fold(ByClass::default(), add))
     }
 
@@ -186,14 +187,19 @@ impl Past {
         watts.fold([f32::MAX, f32::MIN], |[least, most], it| [least.min(it), most.max(it)])
     }
 
-    /// Takes nothing to have been given since the start of a window that ended so long ago.
-    pub fn undo(&mut self, age: Duration) {
-        let steps = age.div_duration_f32(STEP) as usize + WINDOW_STEPS;
-        self.0.iter_mut().take(steps).for_each(|response| *response = Response::default());
+    /// Takes no order to have held in a window that ended so long ago. Later ones may have arrived.
+    pub fn void(&mut self, age: Duration) {
+        let first = (age.div_duration_f32(STEP) as usize).min(KEPT_STEPS - WINDOW_STEPS - 1);
+        let mut response = self.0[first + WINDOW_STEPS].0;
+        for (index, (given, ordered)) in self.0.range_mut(..first + WINDOW_STEPS).enumerate().rev() {
+            *ordered = if index < first { *ordered } else { [0.0; 2] };
+            response.step(*ordered);
+            *given = response;
+        }
     }
 
     /// Takes a class to have given this all along.
     pub fn assume(&mut self, class: usize, given: [f32; 2]) {
-        self.0.iter_mut().for_each(|response| response.0[class] = given);
+        self.0.iter_mut().for_each(|(response, _)| response.0[class] = given);
     }
 }

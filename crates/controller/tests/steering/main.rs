@@ -4,4 +4,5 @@ mod dispatch;
 mod limits;
 mod mishaps;
 mod model;
+mod outages;
 mod seeded;

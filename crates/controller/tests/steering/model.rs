@@ -149,6 +149,26 @@ impl Feeder {
     }
 }
 
+/// Why no command is given for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    /// The controllers have no estimate or no lease.
+    Idle,
+    /// They stand still, and their mail waits.
+    ControllersPaused,
+    /// So do the gateways.
+    AllPaused,
+    /// The controllers are dead, and start afresh.
+    Dead,
+}
+
+impl Outage {
+    /// From its end to the first command.
+    pub fn waking_s(self) -> f64 {
+        if self == Self::Dead { 0.5 } else { 0.25 }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Region {
     pub seed: u64,
@@ -168,6 +188,7 @@ pub struct Region {
     /// When each controller hears no aggregator, and when it starts afresh.
     pub cut: [Range<f64>; 2],
     pub restarts: Vec<(f64, usize)>,
+    pub outage: (Outage, Range<f64>),
 }
 
 /// One tick's truth.
@@ -268,6 +289,7 @@ impl Region {
             loss: 0.0,
             cut: [NEVER, NEVER],
             restarts: Vec::new(),
+            outage: (Outage::Idle, NEVER),
         }
     }
 
@@ -292,17 +314,40 @@ impl Region {
         };
         let mut pasts: Vec<Vec<State>> = self.feeders.iter().map(|feeder| vec![fresh(feeder)]).collect();
         let (mut mail, mut last) = (BTreeMap::<usize, Vec<Mail>>::new(), (0, None));
+        let mut waiting = Vec::new();
         let each_tick = |tick: usize| {
             let (second, time) = (tick as f64 * TICK_S, time_of(tick));
             let now = Mono(time.0 - START_US / 2);
             for &(_, index) in self.restarts.iter().filter(|(second, _)| ticks(*second) == tick) {
                 controllers[index] = self.steering();
             }
+            let (outage, seconds) = &self.outage;
+            let is_out = seconds.contains(&second);
+            let stand_still = is_out && *outage != Outage::Idle;
+            if stand_still && *outage == Outage::Dead && !seconds.contains(&(second + TICK_S)) {
+                controllers = [self.steering(), self.steering()];
+            }
             for letter in mail.remove(&tick).unwrap_or_default() {
-                self.deliver(letter, tick, now, &mut controllers, &mut pasts);
+                if !stand_still || matches!(letter, Mail::Command(_)) {
+                    self.deliver(letter, tick, now, &mut controllers, &mut pasts);
+                } else if *outage != Outage::Dead {
+                    waiting.push(letter);
+                }
+            }
+            if stand_still && !seconds.contains(&(second + TICK_S)) {
+                mail.entry(tick + 1).or_default().splice(..0, waiting.drain(..));
             }
             let moment = self.advance(tick, &mut pasts);
-            self.report(tick, &pasts, &mut rng, &mut mail);
+            if !(is_out && *outage == Outage::AllPaused) {
+                self.report(tick, &pasts, &mut rng, &mut mail);
+            }
+            if stand_still {
+                return moment;
+            }
+            if !seconds.is_empty() && (seconds.start..seconds.end + outage.waking_s()).contains(&second) {
+                controllers.iter_mut().for_each(|steering| steering.follow(now, None, |_| None));
+                return moment;
+            }
 
             let running = self.feeders.iter().map(|feeder| feeder.voters(second)).sum();
             let asked = controllers.each_mut().map(|steering| {

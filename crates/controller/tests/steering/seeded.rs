@@ -4,7 +4,7 @@ use nordlicht_wire::Class;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{DEVICES, Feeder, Make, Region, make};
+use crate::model::{DEVICES, Feeder, Make, Moment, Region, make};
 
 const LIMIT_W: f64 = 4e6;
 const END_S: f64 = 70.0;
@@ -84,7 +84,13 @@ fn dispatch(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     let trace = region.run(END_S);
     let miss = trace.miss(region.stop.end + 20.0..END_S, region.dispatch_w);
     let most = trace.span(0.0..END_S, |moment| moment.given_w / region.dispatch_w).1;
-    (miss < 0.05 && most < 1.4).then_some(()).ok_or(format!("missed by {miss:.3}, and at most {most:.2}"))
+    let is_worst = |it: &&Moment| (it.given_w / region.dispatch_w - 1.0).abs() == miss;
+    let at_s = trace.0.iter().find(is_worst).unwrap().second;
+    let why = format!(
+        "missed by {miss:.3} at {at_s:.1} s, and at most {most:.2}, with restarts {:.1?}",
+        region.restarts
+    );
+    (miss < 0.05 && most < 1.4).then_some(()).ok_or(why)
 }
 
 #[test]
