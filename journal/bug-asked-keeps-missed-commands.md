@@ -11,4 +11,4 @@ The client asks another aggregator for such a page, and prefers it to a stale on
 
 **Cost.** History files have version 4, with 2 bytes more in a row. One window without its commands makes `asked_w` of its second and minute null.
 
-**Left.** The first 800 ms of a silence show the last order until the commands come. They keep it if the gateways have restarted by then and the other owner missed them too.
+**Left.** The first 800 ms of a silence show the last order until the commands come. The gateways' [files of power](bug-megawatts-lost.md) then correct them, also after a restart. They keep it only if no owner ever gets those commands, and the log then names the gap.

@@ -14,8 +14,23 @@
 
 **Cost.** By arithmetic, 100 to 300 kB of a gateway's memory for each feeder. A region with a silent feeder has each window of power sent once more.
 
-**Left.** Megawatts are not saved with the readings. They stay null or partial, and marked, if no owner heard a gateway before it restarted, if both owners were gone for over 10 minutes, or if both lose their disks. Headers written by 0.3 keep their old summary until the file is rewritten, so zeros from before the upgrade show as null and are not fetched.
+## A third copy on the gateways
 
-**Not tried.** They can't be counted again from what is saved: they need the devices' headroom reports, which no disk has, and the commands, which only the owners keep beyond 10 minutes.
-So a fix is a third copy. Gateways could seal their windows of power beside the readings, which by arithmetic adds 2 to 4% for a feeder of 1,700 devices, and far more for small ones.
-That takes a new stored form with its own replication and retention, and would still lack `asked_w` and the stops that make a reserve 0. Copying history files into the archive would have all of it, but only where there is an archive.
+That left them null or partial if no owner heard a gateway before it restarted, if both owners were gone for over 10 minutes, or if both lost their disks. The readings can't give them: they need the devices' headroom reports.
+
+**Fix.**
+- A gateway writes its windows of power to a file for each 10 s, on a thread of its own, and keeps a day of them (`live/power_files.rs`).
+- An aggregator also asks for each chunk that it has counted again, and at its start for those that have readings and no megawatts. It asks a gateway that was down once that is back.
+- What memory can't complete goes to history, which adds the commands that it has on disk (`history/megawatts.rs`). So a rebuilt balance no longer outranks a stored one for its devices and then lacks its commands.
+- A window of power says whether its region was stopped. Without the commands, a stopped region showed its full reserve.
+
+**Tests.** `megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_the_aggregators` on real processes, whose steps were the known issue's case. The aggregator's `power::they_come_from_the_gateways_long_after…` and `power::a_gateway_that_was_down…`, and those of `power_files.rs`.
+
+**Cost.** A new kind of file. By arithmetic 15 to 40 MB a day for each feeder, at most a tenth of the free space, and two more syncs every 10 s. A fleet without headroom reports has a day of chunks asked for at each start of an aggregator, five a second, with empty answers.
+
+**Left.**
+- If both owners lose their disks, the megawatts from before the last day are lost, and the commands and `asked_w` from before the last 10 minutes. The same holds for a time in which no aggregator ran, once it is that long ago.
+- Where `windows_age_s` is shorter than the absence, retention can take the 200 ms windows before their megawatts come.
+- Headers written by 0.3 keep their old summary until the file is rewritten, so zeros from before the upgrade are not fetched from the other owner.
+
+**Not tried.** Copying history files into the archive would keep all of it, where there is an archive. It needs its own retention, and names that keep a rehearsal's files apart. It does nothing for a time in which no owner ran.

@@ -145,15 +145,15 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
     cluster, fleet = started(binary, folder, [10, 10])
     times = fleet.collect(50)[0]
     path = f"/v1/regions/windows?from={times[20]}&to={times[25]}"
-    wait_for("megawatts", lambda: all(window["reserve_up_w"] for window in cluster.get(path)["windows"]))
+    wait_for("megawatts", lambda: all(window["asked_w"] is not None for window in cluster.get(path)["windows"]))
     cluster.stop()
     for name in cluster.named("aggregator"):
         cluster.wipe(name)
     cluster.start()
     wait_for("the windows", lambda: any(window["devices"] == 20 for window in cluster.get(path)["windows"]))
     time.sleep(10)
-    lost = [window for window in cluster.get(path)["windows"] if window["reserve_up_w"] is None]
-    return f"{len(lost)} windows have their readings back, and no megawatts" if lost else None
+    lost = [window for window in cluster.get(path)["windows"] if window["asked_w"] is None]
+    return f"{len(lost)} windows have their readings back, and no asked megawatts" if lost else None
 
 
 def final_window_changes_after_cut(binary: Path, folder: Path) -> str | None:

@@ -16,7 +16,8 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Rol
 use nordlicht_wire::{RegionId, Window};
 
 use crate::access::Access;
-use crate::chunk::Chunk;
+use crate::balancer::Sums;
+use crate::chunk::{Chunk, ChunkKey};
 use crate::completeness::Completeness;
 use crate::feed::Head;
 use crate::headcount::Headcount;
@@ -51,6 +52,9 @@ struct Fleet {
     current: Window,
 }
 
+/// Windows of power that the gateways have repeated for a region, in the order of time.
+pub struct Repeated(pub(crate) RegionId, pub(crate) Vec<(Window, Sums)>);
+
 pub struct Aggregator {
     me: NodeId,
     boot: u64,
@@ -71,6 +75,7 @@ pub struct Aggregator {
     made_final: Window,
     signers: Signers,
     due: Vec<(RegionId, Chunk)>,
+    repeated: Vec<Repeated>,
     counters: Counters,
 }
 
@@ -93,6 +98,7 @@ impl Aggregator {
             made_final: Window(0),
             signers: Signers::default(),
             due: Vec::new(),
+            repeated: Vec::new(),
             counters: Counters::default(),
         }
     }
@@ -147,7 +153,7 @@ impl Aggregator {
             }
             (Role::Gateway, Message::Power(PowerMessage::Repeated { region, windows, feeders })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
-                    region.balancer.missed.on_repeated(from, &windows, feeders);
+                    region.balancer.missed.on_repeated(from, &windows, &feeders);
                 }
             }
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
@@ -168,13 +174,14 @@ impl Aggregator {
         let current_at = self.cluster.currency.at(map).window();
         self.headcount.on_current(current_at);
         let makes_final = std::mem::replace(&mut self.made_final, window) != window;
-        for region in self.regions.values_mut() {
+        for (&id, region) in &mut self.regions {
             self.cluster
                 .catalogue()
                 .into_iter()
                 .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
             region.feeds.map_current_at = current_at;
-            region.balance((now, time), map, &fleet.roster, out);
+            let sums = region.balance((now, time), map, &fleet.roster, out);
+            self.repeated.extend((!sums.is_empty()).then(|| Repeated(id, sums)));
             region.advance(now, time, &fleet.roster);
             if makes_final {
                 region.make_final(now, window, self.headcount.completeness(window));
@@ -214,6 +221,18 @@ impl Aggregator {
         let each = self.regions.iter_mut();
         each.flat_map(|(&id, region)| region.recent.take_logs().into_iter().map(move |log| (id, log)))
             .collect()
+    }
+
+    /// Asks the gateways for the power of the chunks that history has named.
+    pub fn want_megawatts(&mut self, chunks: impl IntoIterator<Item = (RegionId, ChunkKey)>) {
+        for (id, key) in chunks {
+            self.regions.entry(id).and_modify(|region| region.balancer.missed.add(key.windows()));
+        }
+    }
+
+    /// What history should make megawatts of. Take it after each tick, and after the logs.
+    pub fn take_repeated(&mut self) -> Vec<Repeated> {
+        std::mem::take(&mut self.repeated)
     }
 
     /// The window that live views show.

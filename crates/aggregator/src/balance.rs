@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use nordlicht_api::reply::ClassBalance;
+use nordlicht_core::message::history::ChunkSummary;
 use serde::{Deserialize, Serialize};
 
 /// Sums over 200 ms windows. Unlike totals it can't be counted again from saved readings.
@@ -77,6 +78,15 @@ impl Balance {
         let Evidence { commands, guessed } = self.evidence;
         let windows = u64::from(self.windows.saturating_sub(guessed));
         (self.eighths << 18) + (u64::from(self.commanded) << 9) + 2 * u64::from(commands) + windows
+    }
+
+    pub fn knows_more_than(&self, other: Option<Self>) -> bool {
+        self.knowledge() > other.unwrap_or_default().knowledge()
+    }
+
+    /// Whether a chunk with this summary may have the megawatts of any device.
+    pub fn may_be_in(summary: ChunkSummary) -> bool {
+        summary.commands >= Self { eighths: 1, ..Self::default() }.knowledge()
     }
 
     pub fn total(&self) -> Watts {

@@ -5,6 +5,7 @@ mod missed;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub use missed::add_newest;
 use missed::{Missed, Powers};
 use nordlicht_api::reply::{Basis, activation};
 use nordlicht_core::message::power::{FeederPower, Headroom};
@@ -13,7 +14,7 @@ use nordlicht_core::{ClusterTime, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, MAX_HOLD_MS, WINDOW_MS, Window};
 
 use crate::balance::{Balance, Evidence, Watts};
-use crate::chunk::Logged;
+use crate::chunk::{Logged, Row};
 use crate::recent::Recent;
 
 /// Gateways send a window 100 to 150 ms after its end.
@@ -26,6 +27,24 @@ const WARMING_WINDOWS: u64 = 5;
 const HOLD_WINDOWS: u64 = MAX_HOLD_MS as u64 / WINDOW_MS;
 /// The next command comes within so many, through a takeover too. A longer silence may be this aggregator's alone.
 const RENEWED_WITHIN_WINDOWS: u64 = 4;
+
+/// A part of a region's command log, in memory or from the disk.
+pub trait Commands {
+    /// It need not have cells.
+    fn row(&self, window: Window) -> Option<&Row>;
+    /// Whether a window is known to have all its commands.
+    fn is_logged(&self, window: Window) -> bool;
+}
+
+impl Commands for Recent {
+    fn row(&self, window: Window) -> Option<&Row> {
+        self.row(window)
+    }
+
+    fn is_logged(&self, window: Window) -> bool {
+        self.is_logged(window)
+    }
+}
 
 #[derive(Default)]
 struct Open {
@@ -90,7 +109,10 @@ impl Balancer {
         self.open.retain(|window, _| *window >= closed);
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
-            recent.revise_balance(window, balance(window, open.feeders.iter().flatten(), roster, recent));
+            recent.revise_balance(
+                window,
+                balance(window, Sums::of(open.feeders.iter().flatten(), roster), recent),
+            );
         }
     }
 
@@ -114,49 +136,56 @@ impl Balancer {
     }
 }
 
-/// Revises the balances that the gateways' repeated windows, or the commands by now, know more of.
-pub fn make_up(powers: &Powers, roster: &Roster, recent: &mut Recent) {
+/// Revises the balances that the gateways' repeated windows, or the commands by now, know more of. Returns the windows
+/// of which history may have commands that memory lacks, and those that have left memory.
+pub fn make_up(powers: &Powers, roster: &Roster, recent: &mut Recent) -> Vec<(Window, Sums)> {
     let powers = Vec::from_iter(powers.values().filter(|it| roster.roll(it.feeder).is_some()));
+    let mut for_history = Vec::new();
     for feeders in powers.chunk_by(|a, b| a.window == b.window) {
-        let window = feeders[0].window;
-        let new = balance(window, feeders.iter().copied(), roster, recent);
-        let old = recent.row(window).and_then(|row| row.balance).unwrap_or_default();
-        if new.knowledge() > old.knowledge() {
+        let (window, sums) = (feeders[0].window, Sums::of(feeders.iter().copied(), roster));
+        let new = balance(window, sums.clone(), recent);
+        if new.knows_more_than(recent.row(window).and_then(|row| row.balance)) {
             recent.revise_balance(window, new);
         }
+        if !has_all_in_force(window, recent) {
+            for_history.push((window, sums));
+        }
     }
+    for_history
 }
 
-fn balance<'a>(
-    window: Window,
-    feeders: impl Iterator<Item = &'a FeederPower>,
-    roster: &Roster,
-    recent: &Recent,
-) -> Balance {
-    let mut sums = Sums::default();
-    for feeder in feeders {
-        let enrolled = roster.feeders()[usize::from(feeder.feeder)].enrolled(window);
-        sums.add(feeder, enrolled);
-    }
-    let signed = |within: u64| {
-        (0..=within).flat_map(|back| recent.row(window.minus(back))).flat_map(|it| &it.commands)
-    };
-    let is_logged = || (0..=HOLD_WINDOWS).all(|back| recent.is_logged(window.minus(back)));
-    let is_guessed =
-        sums.known_eighths > 0 && signed(RENEWED_WITHIN_WINDOWS).next().is_none() && !is_logged();
+fn has_all_in_force(window: Window, log: &impl Commands) -> bool {
+    (0..=HOLD_WINDOWS).all(|back| log.is_logged(window.minus(back)))
+}
+
+pub fn balance(window: Window, mut sums: Sums, log: &impl Commands) -> Balance {
+    let signed =
+        |within: u64| (0..=within).flat_map(|back| log.row(window.minus(back))).flat_map(|it| &it.commands);
+    let is_guessed = sums.known_eighths > 0
+        && signed(RENEWED_WITHIN_WINDOWS).next().is_none()
+        && !has_all_in_force(window, log);
+    sums.is_stopped &= is_guessed;
     let evidence = Evidence { commands: signed(HOLD_WINDOWS).count() as u32, guessed: is_guessed.into() };
-    Balance { evidence, ..sums.close(&in_force(window, recent)) }
+    Balance { evidence, ..sums.close(&in_force(window, log)) }
 }
 
 /// A region's feeders, added up by class.
 #[derive(Clone, Default)]
-struct Sums {
+pub struct Sums {
     known_eighths: u64,
     offered: [Headroom; 4],
     watts: [Watts; 4],
+    /// By the gateways, whose word counts only where the commands are not known.
+    is_stopped: bool,
 }
 
 impl Sums {
+    fn of<'a>(feeders: impl Iterator<Item = &'a FeederPower>, roster: &Roster) -> Self {
+        let mut sums = Self::default();
+        feeders.for_each(|it| sums.add(it, roster.feeders()[usize::from(it.feeder)].enrolled(it.window)));
+        sums
+    }
+
     fn add(&mut self, feeder: &FeederPower, enrolled: u32) {
         let following = total(feeder.classes.map(|class| class.following));
         let delivered_w: i64 = feeder.classes.iter().map(|class| class.delivered_w).sum();
@@ -170,6 +199,7 @@ impl Sums {
             |room_w: f64, headroom_w: i64| (room_w / (headroom_w.max(1) as f64 * scale)).clamp(0.0, 1.0);
         let (up, down) =
             (usable(bound_w + baseline_w, following.up_w), usable(bound_w - baseline_w, following.down_w));
+        self.is_stopped |= feeder.is_stopped;
         self.known_eighths += u64::from(feeder.known_eighths);
         for (index, class) in feeder.classes.iter().enumerate() {
             self.offered[index] += class.offered;
@@ -196,7 +226,8 @@ impl Sums {
         }
         // Devices that obey a stop follow, but can be asked for nothing.
         let is_stop = |basis| matches!(basis, Basis::Disarmed | Basis::EmergencyStop);
-        let stopped: f64 = commands.iter().filter(|(it, _)| is_stop(it.basis)).map(|(_, share)| share).sum();
+        let stops = commands.iter().filter(|(it, _)| is_stop(it.basis)).map(|(_, share)| share);
+        let stopped = if self.is_stopped { 1.0 } else { stops.sum() };
         for reserve in self.watts.iter_mut().flat_map(|it| [&mut it.reserve_up, &mut it.reserve_down]) {
             *reserve = (*reserve as f64 * (1.0 - stopped)).round() as i64;
         }
@@ -216,9 +247,9 @@ fn total<const N: usize>(parts: [Headroom; N]) -> Headroom {
 }
 
 /// The commands in force in a window, each with its share of it. From the newest back, each holds until the next.
-fn in_force(window: Window, recent: &Recent) -> Vec<(&Logged, f64)> {
+fn in_force(window: Window, log: &impl Commands) -> Vec<(&Logged, f64)> {
     let (mut next_ms, mut shares) = (window.end_ms(), Vec::new());
-    let rows = (0..=HOLD_WINDOWS).filter_map(|back| recent.row(window.minus(back)));
+    let rows = (0..=HOLD_WINDOWS).filter_map(|back| log.row(window.minus(back)));
     for command in rows.flat_map(|row| row.commands.iter().rev()) {
         let until_ms =
             std::mem::replace(&mut next_ms, command.time_ms).min(command.time_ms + u64::from(MAX_HOLD_MS));

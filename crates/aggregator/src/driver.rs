@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError::Disconnected, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError::Disconnected, Sender, SyncSender};
 use std::time::Duration;
 
 use nordlicht_core::catalogue::ARCHIVE;
@@ -16,11 +16,11 @@ use nordlicht_store::Archive;
 use nordlicht_wire::RegionId;
 use tokio::sync::watch;
 
-use crate::Aggregator;
 use crate::archive_gauges::Gauges;
-use crate::chunk::Chunk;
+use crate::chunk::{Chunk, ChunkKey};
 use crate::history::{HistoryStore, HistoryWriter, Retention, archived};
 use crate::http::{self, Api, Views};
+use crate::{Aggregator, Repeated};
 
 const TICK: Duration = Duration::from_millis(20);
 /// While no client waits for a gateway or coordinator, messages are taken this often, and a tick follows.
@@ -38,6 +38,7 @@ const MAX_JOBS: usize = 256;
 enum Job {
     Save(Vec<(RegionId, Chunk)>),
     SaveLogs(Vec<(RegionId, Chunk)>),
+    MakeUp(Repeated),
     Message(NodeId, HistoryMessage),
 }
 
@@ -67,8 +68,10 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         std::thread::Builder::new().name("archive-count".into()).spawn(count)?;
         writer.use_archive();
     }
+    let (wants, unbalanced) = mpsc::channel();
     let history = std::thread::Builder::new().name("history".into());
-    let history = history.spawn(move || write_history(writer, &waiting, &questions, watched, &handle))?;
+    let history =
+        history.spawn(move || write_history(writer, &waiting, (&questions, &wants), watched, &handle))?;
 
     let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
     let mut out = Outbox::default();
@@ -120,11 +123,13 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 caught_up_by = now + CATCH_UP;
             }
             next_tick = now + TICK;
+            aggregator.want_megawatts(unbalanced.try_iter());
             aggregator.tick(now, &mut out);
             queue(&jobs, Job::Save(aggregator.take_chunks()), &store);
             if now >= next_log {
                 next_log = now + SAVE_LOG_EVERY;
                 queue(&jobs, Job::SaveLogs(aggregator.take_logs()), &store);
+                aggregator.take_repeated().into_iter().for_each(|it| queue(&jobs, Job::MakeUp(it), &store));
             }
             if aggregator.member().report_due(now) {
                 aggregator.report(now, report(&node, &store, &api), &mut out);
@@ -153,7 +158,7 @@ fn queue(jobs: &SyncSender<Job>, job: Job, store: &HistoryStore) {
     let chunks = match &job {
         Job::Save(chunks) | Job::SaveLogs(chunks) if chunks.is_empty() => return,
         Job::Save(chunks) | Job::SaveLogs(chunks) => chunks.len() as u64,
-        Job::Message(..) => 0,
+        Job::MakeUp(_) | Job::Message(..) => 0,
     };
     if jobs.try_send(job).is_err() {
         store.counters.dropped.fetch_add(chunks, Relaxed);
@@ -184,7 +189,7 @@ fn count_archived(
 fn write_history(
     mut writer: HistoryWriter,
     jobs: &Receiver<Job>,
-    archive: &SyncSender<Message>,
+    (archive, wants): (&SyncSender<Message>, &Sender<(RegionId, ChunkKey)>),
     mut views: Views,
     handle: &Handle,
 ) {
@@ -202,6 +207,7 @@ fn write_history(
             match job {
                 Job::Save(chunks) => chunks.into_iter().for_each(|(region, it)| writer.save(region, it)),
                 Job::SaveLogs(logs) => logs.into_iter().for_each(|(region, it)| writer.save_log(region, it)),
+                Job::MakeUp(repeated) => writer.make_up(handle.now(), repeated),
                 Job::Message(from, message) => writer.on_message(handle.now(), from, message, &mut out),
             }
         }
@@ -209,6 +215,7 @@ fn write_history(
             writer.follow(view.assignment());
         }
         busy = writer.tick(handle.now(), &mut out);
+        writer.take_unbalanced().into_iter().for_each(|chunk| _ = wants.send(chunk));
         for (_, question) in out.0.extract_if(.., |(to, _)| *to == Role::Gateway.node(ARCHIVE)) {
             _ = archive.try_send(question);
         }

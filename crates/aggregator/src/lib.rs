@@ -47,7 +47,7 @@ mod unheard;
 mod unknown;
 mod view;
 
-pub use aggregator::Aggregator;
+pub use aggregator::{Aggregator, Repeated};
 pub use copies::Copies;
 pub use layout::Layout;
 pub use marks::Marks;

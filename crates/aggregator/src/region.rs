@@ -8,7 +8,7 @@ use nordlicht_core::message::control::Issued;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
-use crate::balancer::{Balancer, make_up};
+use crate::balancer::{Balancer, Sums, make_up};
 use crate::chunk::{Chunk, Logged};
 use crate::completeness::Completeness;
 use crate::copies::Copies;
@@ -97,17 +97,17 @@ impl OwnedRegion {
         windows.into_iter().for_each(|window| self.balancer.on_logged(window, &self.recent));
     }
 
-    /// Makes the balances of new windows, and of those that it has missed.
+    /// Makes the balances of new windows, and of those that it has missed. Returns those that history should make.
     pub fn balance(
         &mut self,
         (now, time): (Mono, ClusterTime),
         map: &ClusterMap,
         roster: &Roster,
         out: &mut Outbox,
-    ) {
+    ) -> Vec<(Window, Sums)> {
         self.balancer.tick(time, (roster, self.feeds.feeders()), &mut self.recent);
         let repeated = self.balancer.missed.tick((now, time.window()), self.id, map, out);
-        make_up(&repeated, roster, &mut self.recent);
+        make_up(&repeated, roster, &mut self.recent)
     }
 
     /// Moves the current window on, and the first that is known back.

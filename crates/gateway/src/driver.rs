@@ -1,5 +1,5 @@
 //! Runs a gateway on real sockets and a real disk: one thread for the state machine, a few that help it
-//! under load, one that writes the log, one for sealed files, four that read, and one that looks whether the disk works.
+//! under load, one that writes the log, one for sealed files, one for power, four that read, and one that looks whether the disk works.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -17,6 +17,7 @@ use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendB
 use nordlicht_store::{Archive, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
+use crate::live::{PowerFiles, PowerJob};
 use crate::pool::MOST_WORKERS;
 use crate::sealed::{Task, Worker, upload};
 use crate::storage::{Done, Read, Write, Writer};
@@ -37,6 +38,8 @@ const SOCKETS: usize = 8;
 const RECEIVE_SLOTS: usize = 32 * SOCKETS;
 /// Beyond this, reads are dropped, and whoever asked asks again.
 const QUEUED_READS: usize = 2048;
+/// Beyond this, windows of power are not saved, and requests for them are dropped.
+const QUEUED_POWER_JOBS: usize = 1024;
 /// Time for the last commits to be saved and acked after an orderly stop.
 const LEAVING: Duration = Duration::from_millis(1000);
 
@@ -62,6 +65,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         .build_global()?;
     let socket = node.device_socket()?.divided(SOCKETS)?;
     let folder: Arc<dyn Disk> = Arc::new(WatchedDisk::new(node.disk()));
+    let power = start_power_thread(&node, config)?;
     while let Some((ledgers, store)) = open_log(&node, &folder) {
         let stored = Stored { log: store.reader(), sealed: Sealed::new(folder.clone()) };
         let worker = Worker::new(folder.clone(), stored.sealed.clone(), store.reader(), archive.clone());
@@ -71,7 +75,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
             Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.found());
         gateway.set_threads(threads);
         let disk = DiskThreads::start(writer, worker, &stored, archive.clone(), &node.handle())?;
-        serve(&mut gateway, &mut node, &socket, &disk)?;
+        serve(&mut gateway, &mut node, &socket, (&disk, &power))?;
         if !node.stopping() {
             tracing::error!(
                 "files in {} were deleted; starting again with what is left",
@@ -81,6 +85,17 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn start_power_thread(node: &Node, config: &NodeConfig) -> Result<SyncSender<PowerJob>> {
+    let (limits, handle) = (&config.retention, node.handle());
+    let mut files = PowerFiles::new(node.disk(), limits.readings_age_s, limits.readings_bytes);
+    let (jobs, queue) = mpsc::sync_channel(QUEUED_POWER_JOBS);
+    let work = move || {
+        queue.iter().filter_map(|job| files.perform(job)).for_each(|(to, answer)| handle.send(to, &answer));
+    };
+    thread::Builder::new().name("power".to_owned()).spawn(work)?;
+    Ok(jobs)
 }
 
 /// None once the node is stopping.
@@ -97,7 +112,12 @@ fn open_log(node: &Node, folder: &Arc<dyn Disk>) -> Option<(Ledgers, Store)> {
 }
 
 /// Until the node has stopped, or the gateway has lost its log.
-fn serve(gateway: &mut Gateway, node: &mut Node, socket: &DeviceSocket, disk: &DiskThreads) -> Result<()> {
+fn serve(
+    gateway: &mut Gateway,
+    node: &mut Node,
+    socket: &DeviceSocket,
+    (disk, power): (&DiskThreads, &SyncSender<PowerJob>),
+) -> Result<()> {
     let (fds, room): (Vec<_>, _) = (socket.fds().collect(), socket.receive_buffer()?);
 
     let (mut received, mut replies) = (RecvBatch::new(RECEIVE_SLOTS), SendBatch::default());
@@ -105,6 +125,7 @@ fn serve(gateway: &mut Gateway, node: &mut Node, socket: &DeviceSocket, disk: &D
     let (mut arrived, mut nap, mut emptied) = (0, SHORTEST_NAP, node.now());
     let mut ran = thread_time();
     while !gateway.has_lost_its_log() {
+        gateway.take_power_jobs().into_iter().for_each(|job| drop(power.try_send(job)));
         let before = std::mem::replace(&mut ran, thread_time());
         gateway.ran(ran - before);
         let start = node.now();

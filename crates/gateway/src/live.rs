@@ -1,6 +1,7 @@
 //! A gateway's view of the last few milliseconds: its feeders' loads.
 
 mod halves;
+mod power_files;
 mod power_log;
 
 use std::ops::Range;
@@ -12,6 +13,7 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, Window};
+pub use power_files::{PowerFiles, PowerJob};
 use power_log::PowerLog;
 
 /// Loads go out this long after each half window, when its readings have passed a slow link and a concentrator.
@@ -57,6 +59,8 @@ pub struct LiveView {
     aggregators: Receivers,
     loads_due: Mono,
     sent: PowerLog,
+    /// `None` if no disk keeps the windows of power.
+    jobs: Option<Vec<PowerJob>>,
 }
 
 impl LiveView {
@@ -67,6 +71,7 @@ impl LiveView {
             aggregators: Receivers::new(),
             loads_due: Mono(0),
             sent: PowerLog::default(),
+            jobs: None,
         }
     }
 
@@ -88,10 +93,13 @@ impl LiveView {
     }
 
     /// Passes windows on to their regions' aggregators.
-    pub fn send_power(&mut self, feeders: Vec<FeederPower>, out: &mut Outbox) {
+    pub fn send_power(&mut self, now: Window, feeders: Vec<FeederPower>, out: &mut Outbox) {
         let placed = |power: FeederPower| Some((*self.regions.get(usize::from(power.feeder))?, power));
         let feeders = Vec::from_iter(feeders.into_iter().filter_map(placed));
-        self.sent.add(&feeders);
+        let grown = self.sent.add(now, &feeders).into_iter();
+        if let Some(jobs) = &mut self.jobs {
+            jobs.extend(grown.map(|((window, region), bytes)| PowerJob::Save(window, region, bytes)));
+        }
         for (aggregator, regions) in &self.aggregators {
             let theirs = of_regions(&feeders, regions);
             if !theirs.is_empty() {
@@ -100,9 +108,16 @@ impl LiveView {
         }
     }
 
-    pub fn repeat_power(&self, to: NodeId, region: RegionId, windows: Range<Window>, out: &mut Outbox) {
+    pub fn repeat_power(&mut self, to: NodeId, region: RegionId, windows: Range<Window>, out: &mut Outbox) {
         let feeders = self.sent.of(region, &windows);
-        out.send(to, Message::Power(PowerMessage::Repeated { region, windows, feeders }));
+        match self.jobs.as_mut().filter(|_| !self.sent.has_all(&windows)) {
+            Some(jobs) => jobs.push(PowerJob::Repeat { to, region, windows, feeders }),
+            None => out.send(to, Message::Power(PowerMessage::Repeated { region, windows, feeders })),
+        }
+    }
+
+    pub fn take_jobs(&mut self) -> Vec<PowerJob> {
+        std::mem::take(self.jobs.get_or_insert_default())
     }
 
     /// Call it about every millisecond.

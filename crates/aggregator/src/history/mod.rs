@@ -6,6 +6,7 @@ mod aside;
 mod files;
 pub(crate) mod format;
 mod handover;
+mod megawatts;
 mod recount;
 mod region;
 mod repair;
@@ -28,7 +29,7 @@ use region::RegionHistory;
 pub use region::Retention;
 
 use crate::chunk::{Chunk, ChunkKey};
-use crate::{Copies, Layout, RegionView, View};
+use crate::{Copies, Layout, RegionView, Repeated, View};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One chunk is checked this often, so that damage is found before someone asks for it.
@@ -142,6 +143,19 @@ impl HistoryWriter {
     pub fn save_log(&mut self, region: RegionId, chunk: Chunk) {
         self.region(region).save_log(chunk);
         self.journal_is_behind = true;
+    }
+
+    pub fn make_up(&mut self, now: Mono, Repeated(region, sums): Repeated) {
+        self.region(region).make_up(now, &sums);
+    }
+
+    /// The chunks that may lack megawatts which the gateways have, for [`crate::Aggregator::want_megawatts`].
+    pub fn take_unbalanced(&mut self) -> Vec<(RegionId, ChunkKey)> {
+        let is_owned = |id| self.assignment.as_ref().is_some_and(|it| it.regions.contains_key(id));
+        let owned = self.regions.iter_mut().filter(|(id, _)| is_owned(id));
+        owned
+            .flat_map(|(&id, region)| region.take_unbalanced().into_iter().map(move |key| (id, key)))
+            .collect()
     }
 
     /// It must have been given every chunk that was made before this assignment.

@@ -19,6 +19,7 @@ use super::files::{Entry, FileError, RegionFiles};
 use super::recount::{Counted, Recount};
 use super::repair::{FILES_AT_ONCE, Repair};
 use super::{Assignment, format};
+use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey};
 use crate::reader::Reader;
 use crate::recent::KEPT_WINDOWS;
@@ -51,6 +52,8 @@ pub struct RegionHistory {
     pub(super) has_learnt: bool,
     /// Coarser chunks that lack something that a finer one has.
     pub(super) unsummed: BTreeSet<ChunkKey>,
+    /// Chunks that may lack megawatts which the gateways have.
+    pub(super) unbalanced: BTreeSet<ChunkKey>,
     /// For each series, retention has removed everything that ends by this window.
     pub(super) removed_until: [Window; 4],
     pub(super) ageing: Ageing,
@@ -83,6 +86,7 @@ impl RegionHistory {
             next_survey: Mono(0),
             has_learnt: false,
             unsummed: BTreeSet::new(),
+            unbalanced: BTreeSet::new(),
             removed_until: [Window(0); 4],
             ageing: Ageing::default(),
             next_ageing: Mono(0),
@@ -273,7 +277,12 @@ impl RegionHistory {
         let Counted { chunks, off } = self.recount.tick(now, kept, &self.files, out);
         let worked = !chunks.is_empty() || self.recount.is_busy(now);
         self.learn_off(off.into_iter().map(|it| (it.start, it.end)).collect(), assignment);
-        chunks.into_iter().for_each(|chunk| self.save(chunk));
+        for chunk in chunks {
+            if chunk.summary().readings > 0 {
+                self.want_megawatts(chunk.key);
+            }
+            self.save(chunk);
+        }
         worked
     }
 
@@ -300,6 +309,10 @@ impl RegionHistory {
                 Err(_) => {}
             }
             self.unindexed.pop();
+            // An earlier life may have counted it, and ended before it had asked for them.
+            if self.files.summary(key).is_some_and(|it| it.readings > 0 && !Balance::may_be_in(it)) {
+                self.want_megawatts(key);
+            }
             // Coarser chunks sort later, so they are indexed first.
             let is_open =
                 |parent: &ChunkKey| self.files.summary(*parent).is_none_or(|it| !parent.is_final(it));

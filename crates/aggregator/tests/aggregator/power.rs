@@ -3,8 +3,9 @@
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::message::power::{ClassPower, FeederPower, Headroom, PowerMessage};
-use nordlicht_core::{Message, Role};
+use nordlicht_core::{Message, NodeState, Role};
 
+use crate::history::set_state;
 use crate::world::{SIZES, World};
 
 /// Half of feeder 3's devices have reported. Its region is asked for an activation of 0.5.
@@ -31,6 +32,7 @@ fn run_keeping(world: &mut World, seconds: u64, keeps: bool) {
             known_eighths,
             classes,
             limit: world.map.settings.feeder_limit(3),
+            is_stopped: world.map.settings.emergency_stop,
             ..FeederPower::default()
         };
         world.powers.extend(keeps.then_some(power));
@@ -162,4 +164,67 @@ fn a_reserve_that_is_made_up_later_has_the_limits_of_its_own_time() {
     run_keeping(&mut world, 20, true);
     assert_known(&world, 0, (60, 120));
     assert!(read(&world, 0, Step::Second, (150, 151))[0].reserve_down_w.is_some_and(|watts| watts < 1e5));
+}
+
+/// All but `asked_w`, which needs the commands.
+fn assert_rebuilt(world: &World, seconds: (u64, u64), reserve_w: f64) {
+    for window in Step::ALL.into_iter().flat_map(|step| read(world, 0, step, seconds)) {
+        let figures = [window.reserve_up_w, window.delivered_w, window.asked_w];
+        assert_eq!(figures, [Some(reserve_w), Some(39e4), None], "{window:?}");
+        assert!((0.49..0.5).contains(&window.headroom_coverage.unwrap()), "{window:?}");
+    }
+}
+
+#[test]
+fn they_come_from_the_gateways_long_after_both_owners_went_with_or_without_their_disks() {
+    for (loses_disks, restarts) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::after(2.0);
+        world.holder = Some(0);
+        run_keeping(&mut world, 130, true);
+        (0..2).for_each(|index| world.kill(index));
+        run_keeping(&mut world, 120, true);
+        std::sync::Arc::make_mut(&mut world.map).settings.emergency_stop = true;
+        run_keeping(&mut world, 800, true);
+        if loses_disks {
+            world.disks[0].restore(&Default::default());
+        }
+        if restarts {
+            // It has counted the readings again, and has none of the megawatts yet.
+            let powers = std::mem::take(&mut world.powers);
+            world.start(0);
+            world.run_s(60.0);
+            world.kill(0);
+            world.powers = powers;
+        }
+        world.start(0);
+        world.run_s(90.0);
+        if loses_disks {
+            assert_rebuilt(&world, (60, 120), 8e5);
+        } else {
+            assert_known(&world, 0, (60, 120));
+        }
+        assert_rebuilt(&world, (180, 240), 8e5);
+        assert_rebuilt(&world, (300, 360), 0.0);
+    }
+}
+
+#[test]
+fn a_gateway_that_was_down_is_asked_once_it_is_back_and_the_commands_come_from_the_disk() {
+    for away_s in [30.0, 900.0] {
+        let mut world = World::after(2.0);
+        world.holder = Some(0);
+        run_keeping(&mut world, 70, true);
+        world.kill(1);
+        world.cuts = vec![(1, 0)];
+        run_keeping(&mut world, 60, true);
+        set_state(&mut world, 1, NodeState::Down);
+        world.kill(0);
+        world.controllers = [(); 2].map(|()| Some(Default::default()));
+        world.start(0);
+        world.run_s(away_s);
+        world.cuts.clear();
+        set_state(&mut world, 1, NodeState::Up);
+        world.run_s(90.0);
+        assert_known(&world, 0, (60, 120));
+    }
 }

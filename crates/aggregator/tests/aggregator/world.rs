@@ -447,8 +447,10 @@ impl World {
         aggregator.tick(now, &mut out);
         aggregator.take_chunks().into_iter().for_each(|(region, chunk)| writer.save(region, chunk));
         aggregator.take_logs().into_iter().for_each(|(region, chunk)| writer.save_log(region, chunk));
+        aggregator.take_repeated().into_iter().for_each(|repeated| writer.make_up(now, repeated));
         aggregator.view(now).into_iter().for_each(|view| writer.follow(view.assignment()));
         while writer.tick(now, &mut out) {}
+        aggregator.want_megawatts(writer.take_unbalanced());
         self.route(index, out);
     }
 

@@ -9,11 +9,14 @@ use super::Lane;
 use crate::ClusterTime;
 use crate::settings::FeederLimit;
 
+/// A gateway keeps the windows of power of at most this many spans: a day.
+pub const KEPT_SPANS: usize = 8640;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
     /// Gateway to aggregators, and on to controllers. Of two for one feeder and window, the one with more `known_eighths` stands.
     Feeders(Vec<FeederPower>),
-    /// Aggregator to gateways, which keep what they have sent up to the horizon.
+    /// Aggregator to gateways, for one span of what they have sent.
     Repeat { region: RegionId, windows: Range<Window> },
     /// The answer.
     Repeated { region: RegionId, windows: Range<Window>, feeders: Vec<FeederPower> },
@@ -36,7 +39,7 @@ impl PowerMessage {
     }
 }
 
-/// One feeder's window, from readings that need not be saved yet.
+/// One feeder's window, from readings that need not be saved yet. Gateways store it in this form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeederPower {
     pub feeder: FeederId,
@@ -55,6 +58,8 @@ pub struct FeederPower {
     pub classes: [ClassPower; 4],
     /// The feeder's limit then. An aggregator that asks for the window later knows only today's.
     pub limit: FeederLimit,
+    /// Its region was disarmed or stopped then, for an aggregator that lacks the commands.
+    pub is_stopped: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -309,6 +309,11 @@ impl Gateway {
         (writes, std::mem::take(&mut self.reads), std::mem::take(&mut self.files.tasks))
     }
 
+    /// What its [`crate::live::PowerFiles`] are to do. Until the first call it takes it that there are none.
+    pub(crate) fn take_power_jobs(&mut self) -> Vec<crate::live::PowerJob> {
+        self.live.take_jobs()
+    }
+
     /// Tells the coordinators that this gateway is stopping, so that its feeders move at once.
     pub fn leave(&mut self, out: &mut Outbox) {
         self.member.leave(out);

@@ -1,52 +1,64 @@
-//! The windows of power that a gateway has sent, kept for aggregators that missed them.
+//! The windows of power that a gateway has sent lately, kept for aggregators that missed them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use bytes::Bytes;
 use nordlicht_core::message::power::FeederPower;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
-/// A window is sent again as it grows, until it is this much older than the newest.
+/// A window is sent again as it grows, until it is this old.
 const GROWING_WINDOWS: u64 = 5;
 
 #[derive(Default)]
 pub struct PowerLog {
     growing: BTreeMap<(Window, RegionId, FeederId), FeederPower>,
     /// In postcard, which takes a quarter of the room.
-    grown: BTreeMap<(Window, RegionId), Box<[u8]>>,
+    grown: BTreeMap<(Window, RegionId), Bytes>,
+    /// An earlier life may have sent earlier windows, or they are forgotten.
+    whole_from: Option<Window>,
+}
+
+pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = FeederPower> {
+    std::iter::from_fn(move || {
+        let power;
+        (power, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(power)
+    })
 }
 
 impl PowerLog {
-    pub fn add(&mut self, sent: &[(RegionId, FeederPower)]) {
-        self.growing.extend(sent.iter().map(|(region, it)| ((it.window, *region, it.feeder), *it)));
-        let Some(newest) = sent.iter().map(|(_, it)| it.window).max() else { return };
-        let young = self.growing.split_off(&(newest.minus(GROWING_WINDOWS), 0, 0));
+    /// Returns the windows that have stopped growing. Those without any headroom add nothing to a region's megawatts.
+    pub fn add(&mut self, now: Window, sent: &[(RegionId, FeederPower)]) -> Vec<((Window, RegionId), Bytes)> {
+        let known = sent.iter().filter(|(_, it)| it.known_eighths > 0);
+        self.growing.extend(known.map(|(region, it)| ((it.window, *region, it.feeder), *it)));
+        let young = self.growing.split_off(&(now.minus(GROWING_WINDOWS), 0, 0));
         let mut encoded = BTreeMap::<_, Vec<u8>>::new();
         for ((window, region, _), power) in std::mem::replace(&mut self.growing, young) {
             let bytes = encoded.entry((window, region)).or_default();
             *bytes = postcard::to_extend(&power, std::mem::take(bytes)).expect("plain data always encodes");
         }
-        self.grown.extend(encoded.into_iter().map(|(key, bytes)| (key, bytes.into())));
-        while self.grown.first_key_value().is_some_and(|((first, _), _)| first.plus(HORIZON_WINDOWS) < newest)
-        {
+        let grown = Vec::from_iter(encoded.into_iter().map(|(key, it)| (key, it.into_boxed_slice().into())));
+        self.grown.extend(grown.iter().cloned());
+        let kept_from = now.minus(HORIZON_WINDOWS);
+        self.whole_from = Some(self.whole_from.unwrap_or(now.plus(2)).max(kept_from));
+        while self.grown.first_key_value().is_some_and(|((first, _), _)| *first < kept_from) {
             self.grown.pop_first();
         }
+        grown
+    }
+
+    /// Whether the disk can have no more of `windows`.
+    pub fn has_all(&self, windows: &Range<Window>) -> bool {
+        self.whole_from.is_some_and(|from| from <= windows.start)
     }
 
     pub fn of(&self, region: RegionId, windows: &Range<Window>) -> Vec<FeederPower> {
-        let mut found = Vec::new();
         let from_start = self.grown.range((windows.start, 0)..).take_while(|((it, _), _)| *it < windows.end);
-        for (_, bytes) in from_start.filter(|((_, of), _)| *of == region) {
-            let mut bytes = &bytes[..];
-            while let Ok((power, rest)) = postcard::take_from_bytes(bytes) {
-                found.push(power);
-                bytes = rest;
-            }
-        }
+        let grown = from_start.filter(|((_, of), _)| *of == region).flat_map(|(_, bytes)| decode(bytes));
         let growing =
             self.growing.iter().filter(|((window, of, _), _)| *of == region && windows.contains(window));
-        found.extend(growing.map(|(_, power)| *power));
-        found
+        grown.chain(growing.map(|(_, power)| *power)).collect()
     }
 }
 
@@ -64,9 +76,11 @@ mod tests {
         };
         let mut log = PowerLog::default();
         for window in 1..=4000 {
-            log.add(&[(1, power(7, window, 8)), (1, power(7, window - 1, 16)), (0, power(2, window, 8))]);
+            let sent = [(1, power(7, window, 8)), (1, power(7, window - 1, 16)), (0, power(2, window, 8))];
+            log.add(Window(window), &sent);
         }
         assert_eq!(log.of(1, &(Window(0)..Window(1002))), [power(7, 1000, 16), power(7, 1001, 16)]);
         assert_eq!(log.of(1, &(Window(3999)..Window(4050))), [power(7, 3999, 16), power(7, 4000, 8)]);
+        assert_eq!([999, 1000].map(|from| log.has_all(&(Window(from)..Window(1050)))), [false, true]);
     }
 }

@@ -153,3 +153,27 @@ fn both_owners_of_a_region_can_be_removed_and_its_command_log_stays() {
         );
     }
 }
+
+#[test]
+fn megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_the_aggregators() {
+    let _permit = permit();
+    let mut cluster = Cluster::with_devices();
+    let client = cluster.client();
+    let megawatts = |range: &Range<Window>| {
+        let windows = client.windows(Scope::Regions, &[], range.clone()).ok()?;
+        let is_whole = windows.len() == 20 && windows.iter().all(|it| it.headroom_coverage == Some(1.0));
+        is_whole.then(|| Vec::from_iter(windows.iter().map(|it| (it.reserve_up_w, it.delivered_w))))
+    };
+    let (range, before) = eventually("whole megawatts", || {
+        let range = whole_time(&client);
+        megawatts(&range).map(|before| (range, before))
+    });
+    // A gateway without feeders begins no further file, so one that has written 20 s more speaks for both.
+    let later = format!("power-{:010}.span", range.end.0 / 50 + 2);
+    let has_later = |index| cluster.dir.data_path(Role::Gateway.node(index)).join(&later).exists();
+    eventually("later files", || (0..2).any(has_later).then_some(()));
+    cluster.kill_all();
+    (0..2).for_each(|index| cluster.put_files(Role::Aggregator.node(index), &Default::default()));
+    cluster.start_all();
+    assert_eq!(eventually("the megawatts", || megawatts(&range)), before);
+}
