@@ -8,8 +8,6 @@
 
 **Fix:** a relay that passes on no votes of a region while its partner does lowers the quorum, as a dead one does. Coordinators replace a relay that hears no device for 50 s while its feeders' readings come.
 
-**Tests:** `and_has_it_back_long_before_commands_lapse_when_a_relay_stops_hearing_devices`, and that of `coordinator/src/watch/relays.rs`.
+**Tests:** `and_has_it_back_long_before_commands_lapse_when_a_relay_stops_hearing_devices`, and that of `core/src/deaf_relays.rs`.
 
 **Cost:** 8 meters can speak for a region if they all vote through one relay, though the other works.
-
-**Left:** only the coordinators' log names such a relay.

@@ -1,12 +1,13 @@
 # large-stream-lifts-marks-too-slowly
 
-**Open. Found by** a review of the fix of [stream-keeps-stale](bug-stream-keeps-stale.md).
+**Found by** a review of the fix of [stream-keeps-stale](bug-stream-keeps-stale.md).
 
 **Showed:** a client streamed the 2,000 feeders of one region, and its aggregator was cut off from the gateways for 100 s. Of 897,334 windows that it had carried as `stale`, 485,934 never came again.
-A query by time range had the one feeder that was checked whole after 36 s.
 
-**Cause:** an event carries at most 200 such windows for each region, however many feeders it has (`LIFTED_AT_ONCE` in `aggregator/src/region_view.rs`). After 10 minutes the stream forgets the rest.
+**Cause:** an event carried at most 200 such windows for each region, however many feeders it had. After 10 minutes the stream forgets the rest.
 
-**Tried:** nothing. The limit could grow with the feeders that are streamed.
+**Fix:** it carries up to four for each feeder, oldest first (`lifted` in `aggregator/src/region_view.rs`). So marks go four times as fast as they came, and faster than they are forgotten.
 
-**Test:** `large_stream_lifts_marks_too_slowly` in `audit/known/clusters.py`, with 500 feeders and a cut of 30 s.
+**Test:** `a_stream_of_many_feeders_lifts_their_marks_faster_than_they_came`, and the known issue's case, with 500 feeders and a cut of 30 s.
+
+**Cost:** for a quarter of a cut's length, events are about five times their usual size.

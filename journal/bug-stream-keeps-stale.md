@@ -14,4 +14,4 @@
 
 **Test:** `a_stream_lifts_the_marks_of_windows_that_have_left_its_last_ten_seconds`, and the tester's case, which failed before.
 
-**Cost:** an event can have up to 200 older aggregates for each region. A stream of 2,000 feeders of one region therefore keeps about half of its marks after a cut of 100 s.
+**Cost:** an event can have up to 200 older aggregates for each region. A large stream has [more](bug-large-stream-lifts-marks-too-slowly.md).

@@ -25,9 +25,7 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - After a gateway restarted without a majority of coordinators, no window became `final` and exports failed until it was back. A non-owner gave 503 for over 6 minutes. Seen once. See aggregator/src/feeds.rs, `settle`.
 - After such a restart, `asked_w` of a second was still null 40 s later, with no gap in the command log. Seen once. See aggregator/src/balancer.rs, `make_up`.
 - An enrolment through an aggregator that was added during a cut doesn't mark the windows of old ones in two sites. Read. See aggregator/src/headcount.rs, `widely_confirmed`.
-- A window whose mark a stream lifts comes from memory alone, so after a restart it may lack megawatts that the disk has. Read. See aggregator/src/region_view.rs, `lifted`.
 - Coordinators that don't vote yet count towards the half whose word an aggregator needs. Read. See aggregator/src/currency.rs, `at`.
-- The console stayed on an aggregator that didn't hear the controllers, with a false NO COMMANDS. Seen once. See aggregator/console/main.js, `draw`.
 - `export --region` with over about 12,000 feeders makes a URL of over 64 kB. Read. See api/src/client.rs, `list`.
 - `report` without `--step` fails where retention has deleted the 200 ms windows, and doesn't suggest `--step 1s`. Seen once. See export/src/report/mod.rs.
 

@@ -83,7 +83,13 @@ export class Alarms {
       status,
       "grave",
       "NO COMMANDS",
-      (it) => it.controller !== null && it.enrolled > 0 && !it.basis && !it.unreachable,
+      (it) => it.controller !== null && it.enrolled > 0 && !it.basis && !it.commands_stale,
+    );
+    this.#regions(
+      status,
+      "grave",
+      "COMMANDS NOT HEARD",
+      (it) => it.controller !== null && it.commands_stale && !it.unreachable,
     );
     this.#regions(status, "grave", "NOT FOLLOWING", (it) => it.not_following, 0);
     if (this.#lasts("loop", (status.loop_time?.total_ms ?? 0) > PROMISED_MS, 5 * BRIEF_MS))

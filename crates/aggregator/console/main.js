@@ -66,8 +66,8 @@ function draw() {
   }
   const [{ status }, { chosen, mayOrder }, now] = [picture, state, performance.now()];
   const late = SOURCES.find((source) => now - (state.heard[source] ?? 0) > FRESH_MS);
-  if (!late && !status?.regions.some((region) => region.stale) && !status?.settings_stale)
-    state.trusted = now;
+  const isDoubted = status?.regions.some((region) => region.stale || region.commands_stale);
+  if (!late && !isDoubted && !status?.settings_stale) state.trusted = now;
   else if (now - state.trusted > TRIAL_MS) moveOn();
   main.classList.toggle("frozen", Boolean(late));
   const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];

@@ -31,6 +31,7 @@ interface Region extends Aggregate {
   dispatch: { power_w: number } | null;
   not_following: boolean;
   unreachable: boolean;
+  commands_stale: boolean;
   disagreeing_feeders: { feeder: number; median_hz: number }[];
   limited_feeders: { feeder: number }[];
 }

@@ -300,6 +300,7 @@ impl Aggregator {
 
     fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
         if let Some(fleet) = &self.fleet {
+            self.cluster.watch_relays(now, from, &report, &fleet.map);
             self.headcount.on_report(now, &fleet.map, (self.me, from), &report);
         }
         if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {

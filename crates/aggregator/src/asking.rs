@@ -118,7 +118,9 @@ impl Asking {
 
     pub fn on_part(&mut self, owner: u16, part: Result<Part, String>) {
         self.awaited.retain(|it| *it != owner);
-        let rank = |owner, part: &Part| (part.windows.is_whole(), part.is_best, Some(owner) == self.first);
+        let rank = |owner, part: &Part| {
+            (part.windows.is_whole(), part.is_best, part.is_whole(), Some(owner) == self.first)
+        };
         match part {
             Ok(part)
                 if self.best.as_ref().is_some_and(|best| rank(best.0, &best.1) >= rank(owner, &part)) => {}
@@ -133,7 +135,7 @@ impl Asking {
     }
 
     fn is_content(&self, wait: &Wait) -> bool {
-        self.best.as_ref().is_some_and(|(_, part)| part.is_best && part.windows.is_whole() || wait.is_slow())
+        self.best.as_ref().is_some_and(|(_, part)| part.is_best && part.is_whole() || wait.is_slow())
     }
 }
 

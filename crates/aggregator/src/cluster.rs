@@ -56,8 +56,15 @@ impl View {
     /// Without a `response`, no owner was in reach.
     pub fn region(&self, window: Aggregate, response: Option<Response>) -> Region {
         let (lease, unreachable) = (self.lease(window.id), response.is_none());
-        let Response { epoch, command, not_following, disagreeing_feeders, limited_feeders, .. } =
-            response.unwrap_or_default();
+        let Response {
+            epoch,
+            command,
+            commands_stale,
+            not_following,
+            disagreeing_feeders,
+            limited_feeders,
+            ..
+        } = response.unwrap_or_default();
         let settings = &self.map.settings;
         let armed = settings.regions.get(usize::from(window.id)).is_some_and(|region| region.armed)
             && !settings.emergency_stop;
@@ -82,6 +89,7 @@ impl View {
             dispatch: self.dispatch(window.id),
             aggregators: self.map.owners(window.id).serving.clone(),
             unreachable,
+            commands_stale: commands_stale || unreachable,
             settings_stale: self.doubts_settings(),
         }
     }
@@ -115,6 +123,10 @@ impl View {
         let nodes = self.map.nodes.iter().map(|(&node, info)| {
             let (counters, mut gauges) =
                 self.report(node).map(|it| (it.counters.clone(), it.gauges.clone())).unwrap_or_default();
+            if node.role == Role::Relay && !gauges.is_empty() {
+                let is_deaf = self.cluster.relays.is_deaf(self.now, node.index);
+                gauges.insert("relay_deaf".to_owned(), u8::from(is_deaf).into());
+            }
             let heard = self.cluster.reports.get(&node).map(|(at, _)| self.now.since(*at));
             let feeders = match node.role {
                 Role::Gateway => owned.get(usize::from(node.index)),

@@ -11,7 +11,7 @@ use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Role};
 use nordlicht_wire::{FeederId, Window};
 
-use crate::cut::Cut;
+use crate::cut::moved_from;
 
 /// A gateway keeps a file for longer than this after the catalogue has taken it away.
 const FILES_STAY_WINDOWS: u64 = 20;
@@ -225,11 +225,11 @@ impl Copies {
             || others.any(|other| gathered().all(|it| it.gateway != other))
     }
 
-    /// Whether a pair that this map doesn't name may have acked readings of the feeder's `windows`, by `now`.
-    pub fn may_have_moved(&self, feeder: FeederId, windows: &Range<Window>, now: ClusterTime) -> bool {
+    /// Whether a pair that this map doesn't name may have acked readings of `windows`, by `now`.
+    pub fn may_have_moved(&self, windows: &Range<Window>, now: ClusterTime) -> bool {
         let is_heard = |gateway| self.report(gateway).is_some_and(|it| it.map_version <= self.map.version);
-        let cut = Cut::of(&self.map, self.current_at.window()..now.window(), is_heard);
-        cut.is_some_and(|cut| cut.from < windows.end && cut.may_have_moved(feeder))
+        moved_from(&self.map, self.current_at.window()..now.window(), is_heard)
+            .is_some_and(|it| it < windows.end)
     }
 
     /// Whether sealed files of `windows` may have left the holders that this catalogue names, by `now`.

@@ -14,7 +14,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, 
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
 use crate::completeness::{Completeness, CompletenessByFeeder};
-use crate::cut::Cut;
+use crate::cut::moved_from;
 use crate::feed::{Feed, Head, republished_from};
 use crate::finality::Finality;
 use crate::recent::KEPT_WINDOWS;
@@ -280,9 +280,10 @@ impl Feeds {
 
     fn may_have_moved(&self, now: Mono, window: Window) -> Vec<(FeederId, Completeness)> {
         let is_heard = |gateway: u16| self.streams.get(&gateway).is_some_and(|it| it.pause(now).is_some());
-        let Some(cut) = Cut::of(&self.map, self.map_current_at..window, is_heard) else { return Vec::new() };
-        let doubted = self.feeders.iter().filter(|feeder| cut.may_have_moved(**feeder));
-        doubted.map(|feeder| (*feeder, Completeness { until: cut.from, ..Completeness::ALL })).collect()
+        let Some(until) = moved_from(&self.map, self.map_current_at..window, is_heard) else {
+            return Vec::new();
+        };
+        self.feeders.iter().map(|feeder| (*feeder, Completeness { until, ..Completeness::ALL })).collect()
     }
 
     /// Forgets the gaps for windows that have left memory.

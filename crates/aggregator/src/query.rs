@@ -75,6 +75,13 @@ pub struct Part {
     pub response: Option<Response>,
 }
 
+impl Part {
+    /// It names nothing as unknown that the other owner may know.
+    pub fn is_whole(&self) -> bool {
+        self.windows.is_whole() && self.response.as_ref().is_none_or(|it| !it.commands_stale)
+    }
+}
+
 /// The view from which each live stream was last told of each region, and up to which window.
 #[derive(Default)]
 pub struct Subscriptions(Mutex<HashMap<(u64, RegionId), Subscription>>);

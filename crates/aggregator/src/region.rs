@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::control::Issued;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, Totals};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
 use crate::balancer::{Balancer, Sums, make_up};
@@ -182,18 +182,23 @@ impl OwnedRegion {
             .and(known)
     }
 
-    /// Whether a window has settled early: no feeder is partial, and 99% of the region is counted.
+    /// Whether a window has settled early: no feeder is partial, and 99% of the region is counted. A device that
+    /// reports faster counts with its first reading, so the further ones must be as many as in the window before.
     fn is_in(&self, window: Window, roster: &Roster) -> bool {
         let Some(row) = self.recent.row(window) else { return false };
-        let (mut all_devices, mut all_enrolled) = (0, 0);
+        let before = self.recent.row(window.minus(1));
+        let further = |cell: Totals| u64::from(cell.readings.saturating_sub(cell.devices));
+        let (mut all_counted, mut all_expected) = (0, 0);
         for (place, &feeder) in self.feeds.feeders().iter().enumerate() {
-            let devices = row.cells.get(place).map_or(0, |cell| cell.devices.into());
-            let enrolled = roster.feeders()[usize::from(feeder)].enrolled(window).into();
-            if enrolled > 0 && is_partial(devices, enrolled) {
+            let (cell, usual) = (row.cell(place), before.map_or(0, |row| further(row.cell(place))));
+            let devices = u64::from(cell.devices);
+            let enrolled = u64::from(roster.feeders()[usize::from(feeder)].enrolled(window));
+            let (counted, expected) = (devices + further(cell).min(usual), enrolled + usual);
+            if enrolled > 0 && (is_partial(devices, enrolled) || is_partial(counted, expected)) {
                 return false;
             }
-            (all_devices, all_enrolled) = (all_devices + devices, all_enrolled + enrolled);
+            (all_counted, all_expected) = (all_counted + counted, all_expected + expected);
         }
-        all_devices * 100 >= all_enrolled * 99
+        all_counted * 100 >= all_expected * 99
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, Step};
 use nordlicht_core::catalogue::{Miscount, settled_before};
-use nordlicht_core::frequency::Spread;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
@@ -28,6 +27,8 @@ const REPEATED_WITHIN_WINDOWS: u64 = 86_400_000 / WINDOW_MS;
 const COUNTED_WITHIN_WINDOWS: u64 = 5;
 /// For each event of a stream, so that the end of an overload doesn't bring the next.
 const LIFTED_AT_ONCE: usize = 200;
+/// Or so many for each of its feeders, if that is more. Marks then go four times as fast as they came.
+const LIFTED_OF_EACH: usize = 4;
 
 pub fn is_partial(devices: u64, enrolled: u64) -> bool {
     enrolled == 0 || devices * 10 < enrolled * 9
@@ -209,7 +210,7 @@ impl RegionView {
 
     /// Some of the `marked` windows whose marks have no cause any more, oldest first.
     pub fn lifted(&self, groups: &[Group], marked: &[(u16, Range<Window>)]) -> Vec<Aggregate> {
-        let mut due = Vec::new();
+        let (mut due, at_once) = (Vec::new(), LIFTED_AT_ONCE.max(LIFTED_OF_EACH * groups.len()));
         for group in groups {
             let is_clear = |window: &Window| {
                 (self.memory_from()..self.roster_until).contains(window)
@@ -220,7 +221,7 @@ impl RegionView {
             for (_, windows) in own.take_while(|(id, _)| *id == group.id) {
                 // A cause that lasts has one stretch of them, at either end or in the middle.
                 let all = || (windows.start.0..windows.end.0).map(Window);
-                let most = (LIFTED_AT_ONCE / groups.len()).max(1);
+                let most = at_once / groups.len();
                 let mut clear = Vec::from_iter(all().take(most).take_while(is_clear));
                 if clear.is_empty() {
                     clear.extend(all().rev().take(most).take_while(is_clear));
@@ -234,7 +235,7 @@ impl RegionView {
             let found = self.found(window, &mut unpacked)?;
             self.aggregates(std::slice::from_ref(group), window..window.plus(1), &found).next()
         };
-        due.iter().take(LIFTED_AT_ONCE).filter_map(aggregate).collect()
+        due.iter().take(at_once).filter_map(aggregate).collect()
     }
 
     /// All that an aggregate in memory depends on, besides its row.
@@ -323,7 +324,7 @@ fn break_down<'a>(aggregate: &mut Aggregate, cells: impl Iterator<Item = &'a Tot
         let parts = cell.breakdown.mode_eighths.map(u64::from);
         mode_eighths.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
     }
-    let median_mhz = Spread::merged(cells.map(|cell| cell.breakdown.spread)).median_mhz();
+    let median_mhz = Totals::median_mhz(cells);
     aggregate.median_hz = median_mhz.map(|mhz| f64::from(mhz) / 1000.0);
     aggregate.following = Some(share(mode_eighths[0], 8 * aggregate.enrolled));
     [aggregate.following_devices, aggregate.faulty_devices, aggregate.overruling_devices] =
@@ -353,6 +354,8 @@ pub struct Response {
     pub epoch: u64,
     /// The newest, unless there has been none for a while.
     pub command: Option<Command>,
+    /// There is none, and the log doesn't show that none was signed.
+    pub commands_stale: bool,
     pub not_following: bool,
     pub disagreeing_feeders: Vec<FeederFrequency>,
     pub limited_feeders: Vec<FeederOrder>,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{Catalogue, Replica, Update};
+use nordlicht_core::deaf_relays::DeafRelays;
 use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
@@ -31,6 +32,7 @@ pub struct Cluster {
     pub overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
     pub catalogue: Replica,
     pub currency: Currency,
+    pub relays: DeafRelays,
     /// No page of it is asked for before this.
     pub next_fetch: Mono,
 }
@@ -39,6 +41,13 @@ impl Cluster {
     pub fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
         let kind = if report.gateway.is_some() { &mut self.gateways } else { &mut self.reports };
         kind.insert(from, (now, Arc::new(report)));
+    }
+
+    pub fn watch_relays(&mut self, now: Mono, from: NodeId, report: &Report, map: &ClusterMap) {
+        report.gateway.iter().for_each(|gateway| self.relays.on_readings(now, gateway, map));
+        if from.role == Role::Relay {
+            self.relays.on_report(now, from.index, report);
+        }
     }
 
     pub fn on_overview(

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_api::reply::{FeederFrequency, FeederOrder, activation};
-use nordlicht_core::frequency::{AGREE_MHZ, Spread};
-use nordlicht_core::lock;
+use nordlicht_api::reply::{FeederFrequency, FeederOrder, UNSETTLED_LOG_WINDOWS, activation};
+use nordlicht_core::frequency::AGREE_MHZ;
+use nordlicht_core::{Totals, lock};
 use nordlicht_wire::Window;
 
 use crate::chunk::{Logged, Row};
@@ -29,11 +29,18 @@ impl RegionView {
         Response {
             epoch: self.newest.as_ref().map_or(0, |(_, command)| command.fence.epoch.0),
             command: command.map(Logged::to_reply),
+            commands_stale: command.is_none() && !self.has_whole_log_lately(),
             not_following: self.is_not_following(),
             disagreeing_feeders: self.disagreeing_feeders(),
             limited_feeders: command.map(|command| self.limited_feeders(command)).unwrap_or_default(),
             partial_feeders: self.feeders.iter().enumerate().filter(is_partial).count(),
         }
+    }
+
+    /// Of the time in which a command would count as the newest, as far as that has settled.
+    fn has_whole_log_lately(&self) -> bool {
+        let mut ago = UNSETTLED_LOG_WINDOWS..=Window::of_ms(FRESH.as_millis() as u64).0;
+        ago.all(|ago| self.is_logged(self.time.window().minus(ago)))
     }
 
     /// Whether under half of the devices heard have followed, in each of the last windows, though none was told not to.
@@ -59,8 +66,7 @@ impl RegionView {
             if apart.is_empty() {
                 break;
             }
-            let median_of =
-                |row: &Row| Spread::merged(row.cells.iter().map(|it| it.breakdown.spread)).median_mhz();
+            let median_of = |row: &Row| Totals::median_mhz(row.cells.iter());
             let Some((row, median)) = row.and_then(|row| Some((row, median_of(row)?))) else {
                 return Vec::new();
             };

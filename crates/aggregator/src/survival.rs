@@ -26,7 +26,9 @@ impl View {
         let has_copy = |gateway: &u16| copies.is_present(*gateway) && is_left(Role::Gateway.node(*gateway));
         let staying = |role| self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);
         let left = |role| staying(role).filter(|(node, _)| is_left(*node)).count();
-        let has_relay = |relays: [u16; 2]| relays.into_iter().any(|relay| is_left(Role::Relay.node(relay)));
+        let serves =
+            |relay| is_left(Role::Relay.node(relay)) && !self.cluster.relays.is_deaf(self.now, relay);
+        let has_relay = |relays: [u16; 2]| relays.into_iter().any(serves);
         let has_history = |(region, owners): (RegionId, &Owners)| {
             let is_there = |it: &&u16| {
                 self.map.nodes.get(&Role::Aggregator.node(**it)).is_some_and(|it| it.site == site)

@@ -319,9 +319,10 @@ fn pages<P>(
     std::iter::from_fn(move || Some(fetch(next.take()?).inspect(|page| next = next_of(page))))
 }
 
-/// Stale windows are worse than stale settings.
-fn staleness(regions: &[Region]) -> (bool, bool) {
-    (regions.iter().any(|it| it.window.stale), regions.iter().any(|it| it.settings_stale))
+/// Stale windows are worse than stale settings, and those than unknown commands.
+fn staleness(regions: &[Region]) -> [bool; 3] {
+    let any = |is: fn(&Region) -> bool| regions.iter().any(is);
+    [any(|it| it.window.stale), any(|it| it.settings_stale), any(|it| it.commands_stale)]
 }
 
 fn list(ids: &[u16]) -> String {

@@ -281,6 +281,10 @@ pub struct Region {
     /// This aggregator may have missed an order, so `armed` and `dispatch` may be out of date.
     #[serde(default)]
     pub settings_stale: bool,
+    /// No command has been heard for two seconds, and there may be some. `activation`, `basis`,
+    /// `command_frequency_hz` and `limited_feeders` are then unknown.
+    #[serde(default)]
+    pub commands_stale: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -60,7 +60,9 @@ impl Planner {
             }
             Input::Report(from, report) => {
                 if from.role == Role::Relay {
-                    self.watch.relays.on_report(now, from.index, &report);
+                    if self.watch.relays.on_report(now, from.index, &report) {
+                        tracing::warn!("{from} doesn't hear its devices");
+                    }
                 } else if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
                     self.history.on_report(now, from.index, &report, cluster);
                     self.watch.on_report(now, from, report, cluster);

@@ -2,6 +2,10 @@
 //!
 //! A median of medians would fall to a quarter of the meters, if they were the majority of half the parts. So each
 //! part also says how many of its readings lie far below and far above its median, and where.
+//!
+//! Such an outer group may have sound meters beyond its own median. So it says whether any lie far beyond that, and
+//! then its outer half counts as infinitely far. That way no part ever counts more readings on one side of a frequency
+//! than it has that disagree with it, however often it has been merged.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +16,7 @@ pub const AGREE_MHZ: u16 = 100;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {
     pub counts: [u32; 3],
-    /// The median of each group, or 0 if it is empty.
+    /// The median of each group, or 0 if it is empty. That of an outer group is odd if some lie far beyond it.
     pub mhz: [u16; 3],
 }
 
@@ -36,7 +40,7 @@ impl Spread {
         Self::split(mhz.len() as u32, (least, most), ranked, |bound| count_up_to(mhz, bound))
     }
 
-    /// The same for the readings of several spreads, each taken to lie at its group's median.
+    /// The same for the readings of several spreads, each taken to lie at its group's median or beyond all.
     pub fn merged(parts: impl IntoIterator<Item = Self>) -> Self {
         let groups = Groups::of(parts);
         let (Some(&(least, _)), Some(&(most, all))) = (groups.0.first(), groups.0.last()) else {
@@ -50,6 +54,19 @@ impl Spread {
 
     pub fn readings(&self) -> u64 {
         self.counts.iter().copied().map(u64::from).sum()
+    }
+
+    /// The same in proportion, for so many readings. The middle group keeps at least one.
+    pub fn scaled_to(self, readings: u64) -> Self {
+        let all = self.readings();
+        if all == readings || all == 0 {
+            return self;
+        }
+        let readings = readings.min(u32::MAX.into());
+        let scaled = |count: u32| ((u64::from(count) * readings + all / 2) / all).min(readings / 2);
+        let below = scaled(self.counts[0]);
+        let above = scaled(self.counts[2]).min((readings - below).saturating_sub(1));
+        Self { counts: [below, readings - below - above, above].map(|count| count as u32), ..self }
     }
 
     /// That of the middle group, so that readings far off don't even pull it to the edge of the honest noise.
@@ -70,10 +87,22 @@ impl Spread {
         let middle_of = |first: u32, count: u32| if count == 0 { 0 } else { ranked(first + (count - 1) / 2) };
         let near = all - below - above;
         let median = if below == above { median } else { middle_of(below, near) };
+        let outer = |first: u32, count: u32, furthest: u16| {
+            let mhz = middle_of(first, count);
+            mhz & !1 | u16::from(count > 0 && mhz.abs_diff(furthest) > AGREE_MHZ)
+        };
         Self {
             counts: [below, near, above],
-            mhz: [middle_of(0, below), median, middle_of(all - above, above)],
+            mhz: [outer(0, below, least), median, outer(all - above, above, most)],
         }
+    }
+
+    /// Frequencies, each with the readings that are taken to lie there.
+    fn places(self) -> [(u16, u32); 5] {
+        let ([below, near, above], [low, median, high]) = (self.counts, self.mhz);
+        let (lowest, highest) =
+            (u32::from(low & 1) * (below.saturating_sub(1) / 2), u32::from(high & 1) * (above / 2));
+        [(0, lowest), (low, below - lowest), (median, near), (high, above - highest), (u16::MAX, highest)]
     }
 }
 
@@ -89,7 +118,7 @@ struct Groups(Vec<(u16, u64)>);
 
 impl Groups {
     fn of(parts: impl IntoIterator<Item = Spread>) -> Self {
-        let all = parts.into_iter().flat_map(|part| part.mhz.into_iter().zip(part.counts.map(u64::from)));
+        let all = parts.into_iter().flat_map(Spread::places).map(|(mhz, count)| (mhz, u64::from(count)));
         let mut groups: Vec<_> = all.filter(|(_, count)| *count > 0).collect();
         groups.sort_unstable_by_key(|(mhz, _)| *mhz);
         let mut so_far = 0;
@@ -142,6 +171,32 @@ mod tests {
                 let median = region((0..100).map(|index| feeder(share(index), |_| 50_000, liar)));
                 assert!(median.abs_diff(50_000) <= 3, "{feeders} feeders with {stuck}%: {median}");
             }
+        }
+    }
+
+    #[test]
+    fn nor_does_a_minority_with_several_values_however_it_is_cut_into_pieces() {
+        let uneven = [vec![45_000; 11], vec![47_000; 6], vec![50_000; 4]].concat();
+        assert!(region([uneven, vec![50_000; 20]].into_iter()).abs_diff(50_000) <= 1);
+        let mut state = 1_u64;
+        let mut below = |bound: usize| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+            (state >> 33) as usize % bound
+        };
+        for _ in 0..20_000 {
+            let (wrong, values) = (1 + below(30), 1 + below(6));
+            let liar = |_| [45_000, 47_000, 48_001, 53_000, 49_000, 55_001][below(values)];
+            let mut mhz = Vec::from_iter((0..wrong).map(liar).chain(vec![50_000; wrong + 1]));
+            for _ in 0..below(40) {
+                let (a, b) = (below(mhz.len()), below(mhz.len()));
+                mhz.swap(a, b);
+            }
+            let mut parts = Vec::from_iter(mhz.chunks(1 + below(25)).map(Spread::of));
+            while parts.len() > 1 {
+                let merged = Spread::merged(parts.drain(..parts.len().min(2 + below(3))));
+                parts.insert(below(parts.len() + 1), merged);
+            }
+            assert!(parts[0].mhz[1].abs_diff(50_000) <= 1, "{mhz:?}: {parts:?}");
         }
     }
 

@@ -28,6 +28,7 @@ pub struct Breakdown {
     pub watt_eighths: [i64; 3],
     /// The eighths of a window covered by readings that say following, fault and overruling.
     pub mode_eighths: [u32; 3],
+    /// Its counts add up to the readings. In a whole window they are in proportion to the devices.
     pub spread: Spread,
 }
 
@@ -47,8 +48,20 @@ impl Totals {
     pub fn sum(parts: impl Iterator<Item = Self> + Clone) -> Self {
         let mut sum = Self::default();
         parts.clone().for_each(|part| sum.add_sums(&part));
-        sum.breakdown.spread = Spread::merged(parts.map(|part| part.breakdown.spread));
+        let readings = parts.clone().map(|part| part.breakdown.spread.readings()).sum();
+        sum.breakdown.spread = Spread::merged(parts.map(|part| part.meters())).scaled_to(readings);
         sum
+    }
+
+    /// That of disjoint sets together.
+    pub fn median_mhz<'a>(parts: impl Iterator<Item = &'a Self>) -> Option<u16> {
+        Spread::merged(parts.map(Self::meters)).median_mhz()
+    }
+
+    /// Its spread with each device counted once, however often it has reported.
+    fn meters(&self) -> Spread {
+        let spread = self.breakdown.spread;
+        spread.scaled_to(spread.readings().min(self.devices.into()))
     }
 
     fn add_sums(&mut self, other: &Self) {
@@ -69,6 +82,38 @@ impl std::ops::AddAssign for Totals {
         self.add_sums(&other);
         let (mine, theirs) = (self.breakdown.spread, other.breakdown.spread);
         self.breakdown.spread = if mine.readings() == 0 { theirs } else { Spread::merged([mine, theirs]) };
+    }
+}
+
+/// Adds up the planes of one feeder's window. Every device has its first slot, so only that one decides the spread.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Planes {
+    sums: Totals,
+    first_slot: Spread,
+}
+
+impl Planes {
+    pub fn add(&mut self, slot: u8, plane: Totals) {
+        let is_first_slot_alone = self.first_slot == self.sums.breakdown.spread;
+        self.sums += plane;
+        match slot {
+            0 if is_first_slot_alone => self.first_slot = self.sums.breakdown.spread,
+            0 => self.first_slot = Spread::merged([self.first_slot, plane.breakdown.spread]),
+            _ => {}
+        }
+    }
+
+    /// They count each reading as a device.
+    pub fn sums(&self) -> &Totals {
+        &self.sums
+    }
+
+    pub fn totals(&self, devices: u32) -> Totals {
+        let mut totals = Totals { devices, ..self.sums };
+        if self.first_slot.readings() > 0 {
+            totals.breakdown.spread = self.first_slot.scaled_to(totals.breakdown.spread.readings());
+        }
+        totals
     }
 }
 
@@ -105,5 +150,34 @@ impl Counter {
         let mut counter = Self::default();
         counter.count(interval, values);
         counter.totals(&[values.frequency_mhz])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A feeder's window, with meters that are stuck at 45 Hz and report every 25 ms.
+    fn feeder(sound: usize, stuck: usize) -> Totals {
+        let mut planes = Planes::default();
+        for slot in (0..8).rev() {
+            let mhz = [vec![50_000; if slot == 0 { sound } else { 0 }], vec![45_000; stuck]].concat();
+            planes.add(slot, Counter::default().totals(&mhz));
+        }
+        planes.totals((sound + stuck) as u32)
+    }
+
+    #[test]
+    fn a_meter_that_reports_faster_has_no_more_weight_in_a_feeder_a_region_or_a_longer_window() {
+        let median = |parts: &[Totals]| {
+            let sum = Totals::sum(parts.iter().copied());
+            assert!(sum.has_breakdown() && parts.iter().all(Totals::has_breakdown));
+            assert_eq!(Totals::median_mhz([sum].iter()), Totals::median_mhz(parts.iter()));
+            sum.breakdown.spread.median_mhz().unwrap()
+        };
+        assert_eq!(median(&[feeder(21, 20)]), 50_000);
+        assert_eq!(median(&[feeder(20, 21)]), 45_000);
+        assert_eq!(median(&[feeder(4, 19), feeder(16, 0)]), 50_000);
+        assert_eq!(median(&[feeder(4, 21), feeder(16, 0)]), 45_000);
     }
 }

@@ -109,7 +109,7 @@ impl Options {
         let output = Output::create(&self.out, table)?;
         let (client, mut selection) = self.source.select(&self.region, &self.feeder)?;
         selection.align(step);
-        selection.settle(&client)?;
+        selection.settle(&client, &self.region, &self.feeder)?;
 
         let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);

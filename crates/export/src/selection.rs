@@ -24,6 +24,14 @@ pub struct Selection {
 /// A longer wait is announced.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
+fn chosen(roster: &Roster, regions: &[RegionId], feeders: &[FeederId]) -> Vec<FeederId> {
+    let all = regions.is_empty() && feeders.is_empty();
+    let rolls = (0..=FeederId::MAX).zip(roster.feeders());
+    let wanted =
+        rolls.filter(|(feeder, roll)| all || feeders.contains(feeder) || regions.contains(&roll.region));
+    wanted.map(|(feeder, _)| feeder).collect()
+}
+
 impl Selection {
     /// The windows that start in `times` and have begun, of `feeders`, of `regions`, or else of all.
     pub fn new(
@@ -51,12 +59,7 @@ impl Selection {
         if let Some(region) = regions.iter().find(|&&region| rolls.iter().all(|roll| roll.region != region)) {
             bail!("no feeder is in region {region}");
         }
-        let all = regions.is_empty() && feeders.is_empty();
-        let feeders = (0..=FeederId::MAX)
-            .zip(rolls)
-            .filter(|(feeder, roll)| all || feeders.contains(feeder) || regions.contains(&roll.region))
-            .map(|(feeder, _)| feeder)
-            .collect();
+        let feeders = chosen(&roster, regions, feeders);
         Ok(Self { roster, windows, feeders, allow_missing: false })
     }
 
@@ -66,8 +69,8 @@ impl Selection {
         self.windows = next(self.windows.start)..next(self.windows.end);
     }
 
-    /// Returns once the last window has ended and settled.
-    pub fn settle(&self, client: &Client) -> Result<()> {
+    /// Returns once the last window has ended and settled, with the feeders that were enrolled meanwhile.
+    pub fn settle(&mut self, client: &Client, regions: &[RegionId], feeders: &[FeederId]) -> Result<()> {
         // The newest readings are still on their way, and the command log names a gap only once it has settled.
         let settled_ms = self.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
         let wait = Duration::from_millis(settled_ms.saturating_sub(client.nodes()?.time));
@@ -76,6 +79,11 @@ impl Selection {
                 eprintln!("Waiting {} s for the last window to end", wait.as_secs());
             }
             std::thread::sleep(wait);
+        }
+        let roster = client.roster_without_seats()?;
+        // Another aggregator may have answered, which has yet to hear of the newest.
+        if roster.feeders().len() > self.roster.feeders().len() {
+            (self.feeders, self.roster) = (chosen(&roster, regions, feeders), roster);
         }
         Ok(())
     }

@@ -30,7 +30,6 @@ pub struct Source {
 impl Source {
     pub fn select(&self, regions: &[RegionId], feeders: &[FeederId]) -> Result<(Client, Selection)> {
         let client = self.cluster.client()?;
-        // The roster comes second, so that it has every feeder of the range.
         let (Nodes { time: now_ms, time_is_behind, .. }, roster) =
             (client.nodes()?, client.roster_without_seats()?);
         if time_is_behind && self.to.ms(now_ms) >= now_ms {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Mark;
+use nordlicht_core::totals::Planes;
 use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Plane, Reader, Row, Span};
@@ -56,8 +57,7 @@ pub struct Entry {
     /// The words of one slot.
     width: usize,
     intervals: Codes,
-    /// `devices` stays 0 here; [`Self::totals`] counts them.
-    sums: Totals,
+    planes: Planes,
     fingerprint: u64,
     /// The newest totals known to have been on two disks.
     pub published: Totals,
@@ -114,15 +114,15 @@ impl Entry {
 
     pub fn totals(&self) -> Totals {
         let devices = match self.slots() {
-            1 => self.sums.readings,
+            1 => self.planes.sums().readings,
             _ => (0..self.width).map(|index| self.seen(index).count_ones()).sum(),
         };
-        Totals { devices, ..self.sums }
+        self.planes.totals(devices)
     }
 
-    fn add(&mut self, sums: Totals, fingerprint: u64) {
-        self.sums += Totals { devices: 0, ..sums };
-        self.fingerprint = self.fingerprint.wrapping_add(fingerprint);
+    fn add(&mut self, plane: &Plane) {
+        self.planes.add(plane.slot, plane.totals);
+        self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
     }
 }
 
@@ -223,9 +223,10 @@ impl Ledger {
     }
 
     pub fn mark(&self, window: Window) -> Mark {
-        let Some(Entry { sums, fingerprint, .. }) = self.get(window) else {
+        let Some(Entry { planes, fingerprint, .. }) = self.get(window) else {
             return Mark { window, ..Mark::default() };
         };
+        let sums = planes.sums();
         let folded = (sums.watt_eighths as u32)
             .wrapping_add((sums.frequency_sum_mhz as u32).wrapping_mul(0x9E37_79B9));
         Mark { window, readings: sums.readings, fingerprint: *fingerprint, sums: folded }
@@ -235,7 +236,7 @@ impl Ledger {
     pub fn since(&self, first: Window) -> impl Iterator<Item = (Window, &Entry)> {
         let spans = self.spans.iter().skip_while(move |(span, _)| span.windows().end <= first);
         let all = spans.flat_map(|(span, entries)| (span.windows().start.0..).map(Window).zip(&**entries));
-        all.filter(move |(window, entry)| *window >= first && entry.sums.readings > 0)
+        all.filter(move |(window, entry)| *window >= first && entry.planes.sums().readings > 0)
     }
 
     /// Tells the newest window of each seat of word `index` that has a reading.
@@ -262,7 +263,7 @@ impl Ledger {
     /// Adds the sums of a block whose bits were claimed one by one.
     pub fn add_own(&mut self, block: &Block) {
         for plane in block.planes() {
-            self.entry(plane.window).add(plane.totals, plane.fingerprint);
+            self.entry(plane.window).add(&plane);
         }
     }
 

@@ -172,7 +172,7 @@ fn an_export_is_whole_or_fails() {
 }
 
 #[test]
-fn a_feeder_that_is_enrolled_meanwhile_is_left_out() {
+fn a_feeder_that_is_enrolled_while_it_waits_has_its_row() {
     let (cluster, _) = Cluster::start();
     let client = Client::open(&cluster.path("cluster")).unwrap();
     // The export waits for the minute to end, and says so once it has its roster.
@@ -189,9 +189,12 @@ fn a_feeder_that_is_enrolled_meanwhile_is_left_out() {
     let feeders = client.roster_without_seats().unwrap().feeders().len();
     let rows = format!("device,feeder,region\n1000000,{feeders},0\n");
     client.post::<Enrolled>("/v1/enrolment", "text/csv", rows.as_bytes()).unwrap();
+    // On a crowded machine, the minute may have ended first.
+    let may_be_late = client.nodes().unwrap().time / 60_000 > now / 60_000;
     let said = Vec::from_iter(said.map(Result::unwrap));
     assert!(export.wait().unwrap().success(), "{said:?}");
-    assert_eq!(csv::Reader::from_path(cluster.path("out.csv")).unwrap().records().count(), feeders);
+    let rows = csv::Reader::from_path(cluster.path("out.csv")).unwrap().records().count();
+    assert!(rows == feeders + 1 || may_be_late && rows == feeders, "{rows} rows of {feeders} feeders");
 }
 
 #[test]

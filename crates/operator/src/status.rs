@@ -139,6 +139,7 @@ fn region(region: &Region) -> String {
         (region.not_following, "  NOT FOLLOWING"),
         (!region.limited_feeders.is_empty(), "  LIMITED"),
         (region.unreachable, "  NO AGGREGATOR"),
+        (region.commands_stale && !region.unreachable, "  COMMANDS UNKNOWN"),
         (window.partial, "  PARTIAL"),
         (window.stale, "  STALE"),
     ];
@@ -188,6 +189,7 @@ fn remarks(region: &Region) -> Vec<String> {
     let suspended = match region.basis {
         _ if !region.armed => ", SUSPENDED while it is disarmed",
         Some(Basis::Manual) => ", SUSPENDED by a setpoint",
+        _ if region.commands_stale => ", UNCONFIRMED: its commands are not heard",
         _ if region.window.headroom_coverage.is_none_or(|known| known < 0.9) => {
             ", UNCONFIRMED: under 90% of its devices are heard with their headroom"
         }

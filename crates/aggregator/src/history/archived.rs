@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_api::reply::Step;
-use nordlicht_core::Totals;
 use nordlicht_core::catalogue::{Catalogue, File};
 use nordlicht_core::message::history::Recounted;
 use nordlicht_core::message::windows::FeederWindow;
+use nordlicht_core::totals::Planes;
 use nordlicht_store::{Archive, Block, Union};
 use nordlicht_wire::{FeederId, Window};
 
@@ -29,22 +29,22 @@ pub fn count(
         Vec::from_iter(catalogue.files_in(&windows).filter(is_wanted).map(|it| (it.id, it.seal.bytes)));
     let read = || {
         let (mut union, mut cursor) = (Union::default(), Some(0));
-        let mut cells = BTreeMap::<_, (Totals, BTreeMap<usize, u64>)>::new();
+        let mut cells = BTreeMap::<_, (Planes, BTreeMap<usize, u64>)>::new();
         while let Some(at) = cursor {
             let page = archive.scan(files.iter().copied(), &feeders, windows.clone(), at, PAGE_BYTES)?;
             cursor = page.next;
             for bytes in page.blocks {
                 let Some(block) = union.add_new(&Block::parse(bytes)?)? else { continue };
                 for plane in block.planes() {
-                    let (totals, seats) = cells.entry((block.feeder(), plane.window)).or_default();
-                    *totals += plane.totals;
+                    let (planes, seats) = cells.entry((block.feeder(), plane.window)).or_default();
+                    planes.add(plane.slot, plane.totals);
                     plane.words().for_each(|(index, bits)| *seats.entry(index).or_default() |= bits);
                 }
             }
         }
-        let cells = cells.into_iter().map(|((feeder, window), (totals, seats))| {
+        let cells = cells.into_iter().map(|((feeder, window), (planes, seats))| {
             let devices = seats.values().map(|bits| bits.count_ones()).sum();
-            FeederWindow { feeder, window, totals: Totals { devices, ..totals } }
+            FeederWindow { feeder, window, totals: planes.totals(devices) }
         });
         io::Result::Ok((cells.collect(), files.iter().map(|(id, _)| *id).collect()))
     };

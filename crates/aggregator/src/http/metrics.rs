@@ -232,18 +232,20 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
             at,
             region.not_following,
         );
-        out.flag(
-            "region_manual",
-            "A setpoint replaces the droop law.",
-            at,
-            region.basis == Some(Basis::Manual),
-        );
-        out.add(
-            "region_limited_feeders",
-            "Feeders held within their limits.",
-            at,
-            region.limited_feeders.len(),
-        );
+        if !region.commands_stale {
+            out.flag(
+                "region_manual",
+                "A setpoint replaces the droop law.",
+                at,
+                region.basis == Some(Basis::Manual),
+            );
+            out.add(
+                "region_limited_feeders",
+                "Feeders held within their limits.",
+                at,
+                region.limited_feeders.len(),
+            );
+        }
         out.add(
             "region_disagreeing_feeders",
             "Feeders with a frequency of their own.",

@@ -83,7 +83,7 @@ async fn readings(
         let wanted = asked.start.max(held.start)..asked.end.min(held.end);
         stale |= !copies.is_agreed(feeder)
             || copies.lacks(feeder, &wanted)
-            || copies.may_have_moved(feeder, &wanted, view.time);
+            || copies.may_have_moved(&wanted, view.time);
         let sets = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.holders(feeder, &wanted));
         let gateways = copies.read_from(feeder, sets).into_iter();
         sources.extend(gateways.map(|gateway| Source { gateway, feeder, seat, held: held.clone() }));

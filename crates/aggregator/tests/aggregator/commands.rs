@@ -35,6 +35,25 @@ pub fn gaps(world: &World, index: usize) -> Vec<[u64; 2]> {
 }
 
 #[test]
+fn commands_that_are_not_heard_are_unknown_and_a_region_without_any_is_not() {
+    let mut world = commanded_for(10.0);
+    let state = |world: &World, index| {
+        let question = Question::Window(world.view(index).current);
+        let part = world.ask(index, (Scope::Regions, &[1]), &question, None).unwrap().remove(0);
+        let is_whole = part.is_whole();
+        let region = world.view(index).region(part.windows.windows[0], part.response);
+        assert_eq!(is_whole, !region.commands_stale);
+        (region.activation, region.commands_stale)
+    };
+    world.controllers[0].as_mut().unwrap().cuts.push(0);
+    world.run_s(3.0);
+    assert_eq!([state(&world, 0), state(&world, 1)], [(None, true), (Some(0.5), false)]);
+    world.holder = None;
+    world.run_s(5.0);
+    assert_eq!([state(&world, 0), state(&world, 1)], [(None, false); 2]);
+}
+
+#[test]
 fn a_power_cut_of_all_aggregators_loses_no_command() {
     let mut world = commanded_for(27.0);
     (0..2).for_each(|index| world.kill(index));

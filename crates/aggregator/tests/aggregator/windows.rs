@@ -10,10 +10,11 @@ use nordlicht_aggregator::query::Question;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::Tenure;
+use nordlicht_core::message::member::{FeederReport, GatewayReport, MemberMessage, Report};
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
-use nordlicht_core::{ClusterTime, Message, Role, Totals};
+use nordlicht_core::{ClusterTime, Message, NodeInfo, Role, Roster, Totals};
 
-use crate::world::World;
+use crate::world::{SIZES, World};
 
 fn world() -> World {
     World::new(Retention::default())
@@ -32,6 +33,72 @@ fn the_current_window_is_whole_as_soon_as_its_last_piece_is_in() {
             assert_eq!(region.window(), world.window().minus(3));
         }
     }
+}
+
+#[test]
+fn nor_is_it_current_sooner_when_each_fast_device_has_only_its_first_reading_in() {
+    let mut world = world();
+    world.slots = 8;
+    world.run_s(2.0);
+    for _ in 0..20 {
+        world.run_s(0.1);
+        for region in world.current(0, Scope::Regions).unwrap() {
+            assert_eq!((region.revision, region.window()), (8 * region.enrolled, world.window().minus(3)));
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_hears_none_of_its_running_devices_does_not_count_as_a_survivor() {
+    let mut world = world();
+    let map = Arc::make_mut(&mut world.map);
+    for (index, site) in [(0, "a"), (1, "b")] {
+        let info = NodeInfo { site: site.into(), ..map.nodes[&Role::Gateway.node(0)].clone() };
+        map.nodes.insert(Role::Relay.node(index), info);
+    }
+    map.placements.iter_mut().for_each(|it| it.relays = [0, 1]);
+    map.version += 1;
+    let mut hellos = [0; 2];
+    for (heard, seconds, survives) in [([1, 1], 60, true), ([1, 0], 60, false), ([1, 1], 1, true)] {
+        for _ in 0..seconds {
+            world.run_s(1.0);
+            let owned =
+                vec![FeederReport { feeder: 0, epoch: 1, offered_per_s: 5, accepted_per_s: 5, agreed: true }];
+            let own =
+                Report { gateway: Some(GatewayReport { owned, ..Default::default() }), ..Default::default() };
+            world.deliver(Role::Gateway.node(0), 0, Message::Member(MemberMessage::Report(own)));
+            for relay in 0..2 {
+                hellos[relay] += heard[relay];
+                let own = Report {
+                    counters: [("relay_hellos".into(), hellos[relay])].into(),
+                    ..Default::default()
+                };
+                world.deliver(Role::Relay.node(relay as u16), 0, Message::Member(MemberMessage::Report(own)));
+            }
+        }
+        let view = world.view(0);
+        let losses = Vec::from_iter(view.site_losses(&view.copies).iter().map(|it| it.relays_survive));
+        assert_eq!(losses, [survives, true]);
+    }
+}
+
+#[test]
+fn a_stream_of_many_feeders_lifts_their_marks_faster_than_they_came() {
+    let mut world = world();
+    let sizes = [&SIZES[..], &[0; 996]].concat();
+    (world.roster, world.gateways_roster) = (Roster::numbered(&sizes, 2), 2);
+    world.roster.version = 2;
+    let map = Arc::make_mut(&mut world.map);
+    map.placements.resize(1000, map.placements[0]);
+    (map.version, map.roster_version) = (map.version + 1, 2);
+    world.run_s(20.0);
+    let view = world.view(0);
+    let (region, ids) = (view.served(0).unwrap(), Vec::from_iter((0..1000).step_by(2)));
+    let marked = Vec::from_iter(ids.iter().map(|id| (*id, World::span(5, 10))));
+    let lifted = region.lifted(&region.groups(Scope::Feeders, &ids), &marked);
+    let oldest = World::span(5, 5).start..World::span(5, 5).start.plus(4);
+    assert_eq!(lifted.len(), 4 * 500);
+    assert!(lifted.iter().all(|it| !it.stale && oldest.contains(&it.window())));
 }
 
 #[test]

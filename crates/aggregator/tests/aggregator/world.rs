@@ -62,6 +62,8 @@ pub struct World {
     pub retention: Retention,
     /// How many of each feeder's devices report.
     pub reporting: [u32; 4],
+    /// Each has so many readings in a window. All but its first come with the last piece.
+    pub slots: u32,
     /// Pairs of (gateway, aggregator) whose messages are lost.
     pub cuts: Vec<(u16, usize)>,
     /// False while gateways have restarted, and not yet compared their copies.
@@ -132,6 +134,7 @@ impl World {
             disks: [(); 2].map(|()| Arc::new(MemoryDisk::new())),
             retention,
             reporting: SIZES,
+            slots: 1,
             cuts: Vec::new(),
             compared: true,
             has_gathered: true,
@@ -299,15 +302,19 @@ impl World {
 
     /// Has a gateway publish that `devices` have reported.
     pub fn publish(&mut self, feeder: u16, window: Window, devices: u32) {
+        self.publish_slots(feeder, window, (devices, 1));
+    }
+
+    fn publish_slots(&mut self, feeder: u16, window: Window, (devices, slots): (u32, u32)) {
         let totals = Totals {
-            readings: devices,
+            readings: devices * slots,
             devices,
             watt_eighths: i64::from(devices) * 8 * ((window.0 % 997) as i64 - 300),
             frequency_sum_mhz: u64::from(devices) * (49_900 + window.0 % 211),
             ..Totals::default()
         };
         let saved = self.saved.entry((window, feeder)).or_default();
-        *saved = if devices > saved.readings { totals } else { *saved };
+        *saved = if totals.readings > saved.readings { totals } else { *saved };
         for index in 0..2 {
             let stream = self.streams.entry((feeder / 2, index)).or_default();
             stream.pending.push(FeederWindow { feeder, window, totals });
@@ -320,8 +327,12 @@ impl World {
             // Half of a window's readings are published 200 ms after its end, and the rest 200 ms later.
             let begins_window = self.now.0.is_multiple_of(200_000);
             for (feeder, devices) in (0..).zip(self.reporting).filter(|_| begins_window) {
-                self.publish(feeder, self.window().minus(2), devices / 2);
-                self.publish(feeder, self.window().minus(3), devices);
+                self.publish(
+                    feeder,
+                    self.window().minus(2),
+                    if self.slots > 1 { devices } else { devices / 2 },
+                );
+                self.publish_slots(feeder, self.window().minus(3), (devices, self.slots));
             }
             for (gateway, index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
                 self.speak(gateway, index);

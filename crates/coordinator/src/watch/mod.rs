@@ -5,7 +5,6 @@
 mod aggregators;
 mod feeders;
 mod liveness;
-mod relays;
 mod symptoms;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,9 +13,9 @@ use std::time::Duration;
 use aggregators::Aggregators;
 use feeders::Feeders;
 pub use liveness::{Liveness, Opinion};
+use nordlicht_core::deaf_relays::DeafRelays;
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
-use relays::Relays;
 use symptoms::Symptoms;
 
 use crate::placement::{self, Conditions, Readiness};
@@ -35,7 +34,7 @@ pub struct Watch {
     symptoms: Symptoms,
     feeders: Feeders,
     pub aggregators: Aggregators,
-    pub relays: Relays,
+    pub relays: DeafRelays,
     /// Gateways that have said that their logs have readings.
     stocked: BTreeSet<u16>,
     /// Whether the map has each node running, and when that changed, if this coordinator saw it.

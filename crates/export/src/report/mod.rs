@@ -57,7 +57,7 @@ impl Options {
         // Unlike exports, reports needn't adjoin, so this one doesn't wait for a long window to end.
         let now = client.nodes()?.time / WINDOW_MS;
         selection.windows.end = selection.windows.end.min(Window(now - now % step.windows()));
-        selection.settle(&client)?;
+        selection.settle(&client, &self.region, &[])?;
         let (regions, warnings) = fetch(&client, &selection, step)?;
         let [from, to] =
             [selection.windows.start, selection.windows.end].map(|at| moment::text(at.start_ms()));

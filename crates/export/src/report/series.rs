@@ -65,6 +65,7 @@ impl Series {
 }
 
 /// Like a region's, its megawatts are those that are known, and its headroom coverage says of how many devices.
+/// Its `asked_w` is unknown where that of any region with megawatts is.
 fn sum(windows: &[&Aggregate]) -> Aggregate {
     let total = |figure: &dyn Fn(&Aggregate) -> Option<f64>| {
         windows.iter().filter_map(|it| figure(it)).reduce(|sum, part| sum + part)
@@ -73,11 +74,12 @@ fn sum(windows: &[&Aggregate]) -> Aggregate {
     let share = |of: fn(&Aggregate) -> Option<f64>| {
         total(&|window| Some(of(window)? * window.enrolled as f64)).map(|sum| sum / enrolled.max(1) as f64)
     };
+    let has_commands = !windows.iter().any(|window| window.lacks_command());
     let [all, classes @ ..] = PARTS.map(|part| {
         Some(ClassBalance {
             reserve_up_w: total(&|window| Some(balance(window, part)?.reserve_up_w))?,
             reserve_down_w: total(&|window| Some(balance(window, part)?.reserve_down_w))?,
-            asked_w: total(&|window| balance(window, part)?.asked_w),
+            asked_w: total(&|window| balance(window, part)?.asked_w).filter(|_| has_commands),
             delivered_w: total(&|window| Some(balance(window, part)?.delivered_w))?,
         })
     });
@@ -135,5 +137,14 @@ mod tests {
         let new = region(1..4, |number| [0, 0, 1, 50][number as usize], None);
         assert_eq!(figures(new), [false, false, false, true].map(|partial| (5e3, partial)));
         assert_eq!(figures(region(2..4, |_| 100, Some(1e3))), [(6e3, false); 2]);
+    }
+
+    #[test]
+    fn what_was_asked_of_them_together_is_unknown_where_it_is_of_one() {
+        let mut other = region(0..2, |_| 1, Some(1e3));
+        other.windows[1].asked_w = None;
+        let sum = Series::sum(&[region(0..2, |_| 100, Some(5e3)), other]).windows;
+        let figures = Vec::from_iter(sum.iter().map(|it| (it.asked_w, it.delivered_w, it.lacks_command())));
+        assert_eq!(figures, [(Some(6e3), Some(6e3), false), (None, Some(6e3), true)]);
     }
 }

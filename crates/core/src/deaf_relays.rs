@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_core::message::member::{GatewayReport, Report};
-use nordlicht_core::{ClusterMap, Mono, Role};
+use crate::message::member::{GatewayReport, Report};
+use crate::{ClusterMap, Mono};
 
 /// A device greets each of its relays at least every 40 s.
 const SILENCE: Duration = Duration::from_secs(50);
@@ -13,7 +13,7 @@ const GAP: Duration = Duration::from_secs(5);
 /// Without feeders it may hear nothing though it has mended, so it is tried again after this.
 const PENALTY: Duration = Duration::from_secs(600);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Relay {
     /// The frames that it has had from devices.
     heard: u64,
@@ -22,10 +22,10 @@ struct Relay {
     deaf_until: Mono,
 }
 
-#[derive(Debug, Default)]
-pub struct Relays(BTreeMap<u16, Relay>);
+#[derive(Clone, Debug, Default)]
+pub struct DeafRelays(BTreeMap<u16, Relay>);
 
-impl Relays {
+impl DeafRelays {
     pub fn on_readings(&mut self, now: Mono, report: &GatewayReport, map: &ClusterMap) {
         let running = report.owned.iter().filter(|it| it.accepted_per_s > 0);
         running
@@ -40,7 +40,8 @@ impl Relays {
             Some((needed.filter(|(_, last)| now.since(*last) < GAP).map_or(now, |(first, _)| first), now));
     }
 
-    pub fn on_report(&mut self, now: Mono, index: u16, report: &Report) {
+    /// Returns whether this report shows it to be deaf.
+    pub fn on_report(&mut self, now: Mono, index: u16, report: &Report) -> bool {
         let counters = ["relay_hellos", "relay_shed_hellos", "relay_votes"];
         let heard = counters.iter().filter_map(|name| report.counters.get(*name)).sum();
         let relay = self.0.entry(index).or_default();
@@ -48,8 +49,9 @@ impl Relays {
             *relay = Relay { heard, ..Relay::default() };
         } else if relay.needed.take_if(|(first, last)| last.since(*first) >= SILENCE).is_some() {
             relay.deaf_until = now + PENALTY;
-            tracing::warn!("{} doesn't hear its devices", Role::Relay.node(index));
+            return true;
         }
+        false
     }
 
     pub fn is_deaf(&self, now: Mono, index: u16) -> bool {
@@ -63,7 +65,7 @@ mod tests {
 
     /// The seconds in which a relay counts as deaf.
     fn deaf(is_needed: impl Fn(u64) -> bool, heard: impl Fn(u64) -> u64) -> Vec<u64> {
-        let (mut relays, mut report) = (Relays::default(), Report::default());
+        let (mut relays, mut report) = (DeafRelays::default(), Report::default());
         let is_deaf = |&second: &u64| {
             let now = Mono(second * 1_000_000);
             if is_needed(second) {
