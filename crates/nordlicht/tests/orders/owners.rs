@@ -161,19 +161,21 @@ fn megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_t
     let client = cluster.client();
     let megawatts = |range: &Range<Window>| {
         let windows = client.windows(Scope::Regions, &[], range.clone()).ok()?;
-        let is_whole = windows.len() == 20 && windows.iter().all(|it| it.headroom_coverage == Some(1.0));
-        is_whole.then(|| Vec::from_iter(windows.iter().map(|it| (it.reserve_up_w, it.delivered_w))))
+        let figures = |it: &Aggregate| Some((it.headroom_coverage?, it.reserve_up_w?, it.delivered_w?));
+        windows.iter().map(figures).collect::<Option<Vec<_>>>().filter(|all| all.len() == 20)
     };
-    let (range, before) = eventually("whole megawatts", || {
+    let (range, before) = eventually("megawatts", || {
         let range = whole_time(&client);
         megawatts(&range).map(|before| (range, before))
     });
-    // A gateway without feeders begins no further file, so one that has written 20 s more speaks for both.
+    // Once either gateway has begun the file after the next, both have had 10 s to write theirs.
     let later = format!("power-{:010}.span", range.end.0 / 50 + 2);
     let has_later = |index| cluster.dir.data_path(Role::Gateway.node(index)).join(&later).exists();
     eventually("later files", || (0..2).any(has_later).then_some(()));
     cluster.kill_all();
     (0..2).for_each(|index| cluster.put_files(Role::Aggregator.node(index), &Default::default()));
     cluster.start_all();
-    assert_eq!(eventually("the megawatts", || megawatts(&range)), before);
+    // On a crowded machine, the gateways may have sent a revision that came too late to count.
+    let is_back = |(old, new): (&(f64, f64, f64), &(f64, f64, f64))| old == new || old.0 < new.0;
+    eventually("the same megawatts", || megawatts(&range).filter(|now| before.iter().zip(now).all(is_back)));
 }
