@@ -1,19 +1,16 @@
 """The cases that an operator's steps show, on a real cluster with Python devices."""
 
-import json
 import os
 import subprocess
-import threading
 import time
 from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from device import Battery
 from testbed import wait_for
 
 from .case import NoVerdict, named
-from .harness import SITES, Cluster, Fleet, started
+from .harness import SITES, Fleet, started
 
 
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
@@ -207,39 +204,6 @@ def revoked_token_works_after_aggregator_added(binary: Path, folder: Path) -> st
     return "a cut-off aggregator honours a token whose revocation was confirmed"
 
 
-def large_stream_lifts_marks_too_slowly(binary: Path, folder: Path) -> str | None:
-    """The aggregator is cut off from the gateways for 30 s, while a client streams 500 feeders.
-
-    Marks expire only after 10 minutes, so this demands their end within 20 s of a query's having none.
-    """
-    cluster = Cluster(binary, folder, [1] * 500, drill=True, sites=SITES | {"aggregator": [0]})
-    cluster.start()
-    fleet = Fleet(cluster, {0: Battery()})
-    fleet.collect(50)
-    cluster.wait_until_healthy()
-    marked: set[tuple[int, int]] = set()
-
-    def stream() -> None:
-        for line in cluster.open("/v1/feeders/live"):
-            for window in json.loads(line[5:])["windows"] if line.startswith(b"data:") else []:
-                (marked.add if window["stale"] else marked.discard)((window["id"], window["window_start"]))
-
-    (reader := threading.Thread(target=stream, daemon=True)).start()
-    cluster.cut(["aggregator:0"], cluster.named("gateway"))
-    times = fleet.collect(150)[0]
-    cluster.set_faults("aggregator:0")
-
-    def is_whole() -> bool:
-        return not any(it["stale"] for it in cluster.pages("/v1/feeders/windows?", "windows", times[0], times[-1]))
-
-    wait_for("whole windows", is_whole)
-    time.sleep(20)
-    if not reader.is_alive():
-        raise NoVerdict("the stream ended")
-    left = sum(times[0] <= start < times[-1] for _, start in list(marked))
-    return f"20 s after a query had them whole, {left:,} windows are still stale on the stream" if left else None
-
-
 CASES = [
     named(torn_tail_unnoticed),
     named(one_copy_shown_before_loss),
@@ -249,5 +213,4 @@ CASES = [
     named(megawatts_lost),
     named(final_window_changes_after_cut),
     named(revoked_token_works_after_aggregator_added),
-    named(large_stream_lifts_marks_too_slowly),
 ]

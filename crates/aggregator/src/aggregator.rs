@@ -181,7 +181,7 @@ impl Aggregator {
                 .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
             region.feeds.map_current_at = current_at;
             let sums = region.balance((now, time), map, &fleet.roster, out);
-            self.repeated.extend((!sums.is_empty()).then(|| Repeated(id, sums)));
+            self.repeated.extend((!sums.is_empty()).then_some(Repeated(id, sums)));
             region.advance(now, time, &fleet.roster);
             if makes_final {
                 region.make_final(now, window, self.headcount.completeness(window));
