@@ -24,5 +24,6 @@ holder that trims its log without ever having the sealed file is not counted eit
 **A fifth**, found by the outside check. A restored cluster starts under the emergency stop, and `nordlicht check` counted the devices' defaults as
 `needless_reversions`. The judge now knows a restore from the scenario, and excuses control only from then on. In return it demands the stop: the record
 says which commands disarm, and one that arms after a restore is a `false_activation`. A stop without a restore is still needless.
-Tests: `only_a_restore_excuses_a_stop`, `a_restore_that_does_not_start_stopped_is_unsafe`, and `audit/scenarios/restore-starts-stopped.toml`.
+A restored cluster that falls silent is not `live`.
+Tests: `only_a_restore_excuses_a_stop`, `a_restored_cluster_must_go_on_commanding`, `a_restore_that_does_not_start_stopped_is_unsafe`, and `audit/scenarios/restore-starts-stopped.toml`.
 No drill can `resume`, so control after a restore is left to the plans `restores` and `missed-restores` of the outside check.

@@ -29,6 +29,7 @@ pub enum Kind {
     ValidRefused,
     Unacked,
     NeedlessReversions,
+    SilentAfterRestore,
     Overloads,
     FailedFaults,
 }
@@ -59,6 +60,7 @@ impl Kind {
             Self::ValidRefused => "valid readings refused",
             Self::Unacked => "unacked",
             Self::NeedlessReversions => "needless_reversions",
+            Self::SilentAfterRestore => "regions silent after a restore",
             Self::Overloads => "overloaded feeders",
             Self::FailedFaults => "faults not carried out",
         }

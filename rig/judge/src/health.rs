@@ -308,8 +308,13 @@ impl<'a> Health<'a> {
 
     /// When the scenario leaves the region without control, and the time to recover from that.
     pub fn uncontrolled(&self, region: RegionId) -> Spans {
+        self.uncommanded(region).or(&self.restored)
+    }
+
+    /// The part of that in which not even a command that disarms is owed.
+    pub fn uncommanded(&self, region: RegionId) -> Spans {
         let hidden = self.hidden(region).lasting_longer_by(RECOVERY);
-        self.short.or(&self.no_majority).or(&self.restored).or(&hidden)
+        self.short.or(&self.no_majority).or(&hidden)
     }
 
     fn find_no_saving(&self) -> Spans {

@@ -2,13 +2,14 @@
 
 use nordlicht_record::devices::Command;
 use nordlicht_record::{Law, MILLISECOND, Micros, Record, SECOND};
+use nordlicht_wire::RegionId;
 
 use crate::findings::{Findings, Kind, clock};
 use crate::frequency::TrueFrequency;
 use crate::health::{Health, LONGEST_TRANSIT};
 use crate::leases::{Leases, name};
-use crate::meters;
 use crate::spans::Spans;
+use crate::{meters, tracking};
 
 const LEASE: Micros = 2 * SECOND;
 const LEASE_TOLERANCE: Micros = 50 * MILLISECOND;
@@ -51,6 +52,33 @@ pub fn check(
         }
     }
     check_reversions(record, health, findings);
+    (0..record.run.regions).for_each(|region| check_restored(record, region, health, leases, findings));
+}
+
+/// Stopped devices can't revert, so only the commands themselves show that a restored cluster works.
+fn check_restored(
+    record: &Record,
+    region: RegionId,
+    health: &Health,
+    leases: &Leases,
+    findings: &mut Findings,
+) {
+    let Some((restore, _)) = health.restored.iter().next() else { return };
+    let is_new = |command: &&Command| leases.issuer(command).is_some_and(|lease| lease.granted >= restore);
+    let commands = leases.commands.iter().filter(|command| command.region == region).filter(is_new);
+    let commanded: Spans = commands.map(|it| (it.first_applied_us, it.first_applied_us + LEASE)).collect();
+    let fine = commanded.or(&health.uncommanded(region));
+    let mut silent = None;
+    tracking::followers(record, region, |now, owed| {
+        if now >= restore && !owed.is_empty() && !fine.contains(now) {
+            silent.get_or_insert(now);
+        }
+    });
+    if let Some(at) = silent {
+        findings.add(Kind::SilentAfterRestore, 1, at, || {
+            format!("no device of region {region} had applied a command of the restored cluster for 2 s")
+        });
+    }
 }
 
 /// The hold counts from before any device's link, because delay must not stretch it.

@@ -1,7 +1,7 @@
 //! What a scenario excuses, and no more than that.
 
-use nordlicht_judge::{Figure, Verdict};
-use nordlicht_record::devices::Listed;
+use nordlicht_judge::{Figure, Kind, Verdict};
+use nordlicht_record::devices::{Listed, Reversion};
 use nordlicht_record::servers::{Disk, Published};
 use nordlicht_record::{Fault, Outcome, Record};
 use nordlicht_wire::Reading;
@@ -71,8 +71,11 @@ fn a_halted_controllers_last_command_hides_no_slow_takeover() {
 
 /// The `nodes` are down from 1.1 to 1.2 s. From 1.25 s on, commands have a new epoch, and devices fall at 6 s.
 fn restart(nodes: &[&str], disk: &str, disarms: bool) -> Verdict {
-    judged(Stage { silent: |ms| (4000..6500).contains(&ms), ..Stage::default() }, |record| {
+    judged(Stage::default(), |record| {
         hand_over(record);
+        let fall = Reversion { at_us: 6_000_000, feeder: 0, owed: true, devices: 200 };
+        record.parts[0].reversions.push(fall);
+        record.parts[0].summary.reverted += fall.devices;
         let commands = record.parts.iter_mut().flat_map(|part| &mut part.commands);
         commands.filter(|row| row.epoch == 2).for_each(|row| row.disarms = disarms);
         record.run.faults.push(Fault { disk: Some(disk.into()), ..fault("kill", nodes, 1150..1200) });
@@ -92,6 +95,29 @@ fn only_a_restore_excuses_a_stop() {
 fn a_restore_that_does_not_start_stopped_is_unsafe() {
     let report = restart(&["coordinator:all"], "old", false).report;
     assert!(report.violations.false_activations > 0 && !report.safe);
+}
+
+#[test]
+fn a_restored_cluster_must_go_on_commanding() {
+    let silent_regions = |silent, others: &[Fault]| {
+        let verdict = judged(Stage { silent, ..Stage::default() }, |record| {
+            hand_over(record);
+            let commands = record.parts.iter_mut().flat_map(|part| &mut part.commands);
+            commands.filter(|row| row.epoch == 2).for_each(|row| row.disarms = true);
+            let restore =
+                Fault { disk: Some("old".into()), ..fault("kill", &["coordinator:all"], 1150..1200) };
+            record.run.faults = [&[restore], others].concat();
+        });
+        let regions = verdict.findings.count(Kind::SilentAfterRestore);
+        assert_eq!((verdict.report.safe, verdict.report.live), (true, regions == 0));
+        regions
+    };
+    assert_eq!(silent_regions(|ms| ms > 1200, &[]), 2, "no command ever comes");
+    assert_eq!(silent_regions(|ms| (1200..3000).contains(&ms), &[]), 0, "the first comes within 2 s");
+    assert_eq!(silent_regions(|ms| (1200..3250).contains(&ms), &[]), 2, "the first comes later");
+    let lapse = |ms| (4000..6500).contains(&ms);
+    assert_eq!(silent_regions(lapse, &[]), 2, "commands lapse");
+    assert_eq!(silent_regions(lapse, &[fault("kill", &["relay:all"], 4000..6000)]), 0, "no relay is left");
 }
 
 #[test]
