@@ -51,8 +51,9 @@ A `contested` loss must then name the slot, just those windows must be `stale`, 
 | `zeros_in_what_was_saved_shorten_the_log` | A tear is still told at the next start | It is now told until it has been heard | After `forget_tear` the old demand holds, and a new test covers the time before |
 | `a_node_added_later_needs_no_change_to_the_others` | The initial nodes may include a later one | It asserted [init-again-keeps-first-addresses](bug-init-again-keeps-first-addresses.md) | Secrets and links are checked as before |
 | `archive/tests/upkeep.rs`, the two former expected failures after a restore | They have a gateway's evidence | The fixes rest on it | Without any gateway's disk, [restore-from-before-rebuild](bug-restore-from-before-rebuild.md) is still a named loss |
-| The judge's `restored` (no second reader) | Reversions, late edges and overloads after a restore | It starts stopped: [judges-false-alarms](bug-judges-false-alarms.md) | Every later command must disarm. A stop without a restore still fails |
+| The judge's `restored` (no second reader) | Reversions, late edges and overloads after a restore | It starts stopped: [judges-false-alarms](bug-judges-false-alarms.md) | Every later command must disarm, and each region must get one every 2 s. A stop without a restore still fails |
 | `orders` of `audit/outsider` (no second reader) | A command that some device had before an order doesn't count as obeying it | A late copy of an earlier stop made the `resume` between two stops look like a relapse | Commands that don't obey are judged as before |
+| `short` of `audit/outsider` (no second reader) | A live event may lack what was acked while it lay unread in the reader's socket | A false alarm: [late-reader-blames-stream](bug-late-reader-blames-stream.md) | It must have what was acked 3 s before its `window_end`, and 3 s before the reader last waited for it |
 
 The simulation leaves out the archive's upkeep, so its records count as written. `crates/archive/tests/upkeep.rs` and the plan `archive` cover it.
 
@@ -82,6 +83,7 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `audit/known/clusters.py` | Fixed cases became tests that gate. `rollback_unnoticed` rolls back every server, and its former case gates |
 | The judge's `takeover_ms` (no second reader) | [A halted holder can't carry on](bug-judge-misses-slow-takeover.md) |
 | `timely` and `takeover` of `audit/outsider` (no second reader) | They are `untried` if its devices ran late throughout, where they failed for a missed doctored record. Their counter-examples are the same |
+| `no-revert` of `audit/outsider` (no second reader) | It is `untried` only if every hold met a lag of over 150 ms or an outage. Its doctored record drops a renewal that was owed |
 | `planted/` | `ack-with-one-copy` plants its bug at the copy, since an owner that ignores its copy never becomes steady. `replay.toml` replays at every phase of a renewal |
 
 ## Objections that stand
@@ -91,8 +93,6 @@ A second reader found these looser without a sound reason.
 | Test | Objection |
 |---|---|
 | `no_lease` in `audit/known/drills.py` | It takes one coordinator's grant for a lease, and gives no verdict if control never returns. It should demand an applied command in each region |
-| The judge's `health.rs` | After a restore it demands that every command disarms, which also holds if none comes |
-| `no-revert` of `audit/outsider` | It is `untried` from 25 ms of lag, though it excuses only lags of over 150 ms. Counter-examples still fail |
 | `controller/tests/steering/seeded.rs` | Four new seeds replace 200 to 1,000 in the test of `loops-miss-rarely`. Seed 789, the first failure, gates nothing |
 
 ## The console

@@ -16,7 +16,6 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 
 ## Answers, at d131652 to b3c6a76
 
-- Live events were short and not `stale` up to 4 s after the acks. Seen once, in the outside check's `roster` with seed 923682, at a load of 400. It may be the reader's lag.
 - After a cut of 12 minutes, a minute stayed `stale` or open until the next sealing, with every gateway in touch. Seen once. See aggregator/src/history/recount.rs, `plan`.
 - While one owner's disk hung and the other's was full, their region's history got 503 for 12 minutes, though a third aggregator was well. Seen once. See coordinator/src/placement/aggregators.rs, `step`.
 - Old windows got 503 for 30 to 45 s after a rebuild, and for over 15 s after a restart of all nodes with a named loss. Seen. See aggregator/src/reader.rs.
@@ -60,7 +59,6 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 
 - A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read.
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
-- On starved cores, all three aggregators' live streams gave windows without `stale` that lacked readings acked up to 4.5 s before. No query did. The reader may have been late. Seen once, in the plan `split`.
 - In two runs of the plan `limits` whose devices ran late, a feeder of 11 devices was held near 60% of its limit. It is probably the product.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.
 

@@ -1,13 +1,39 @@
 """A client of the HTTP API."""
 
+import contextlib
 import http.client
+import io
 import json
+import select
+import socket
 import ssl
+from collections.abc import Iterator
 from typing import Any
 
 from .network import IP, PUBLIC_PORT
+from .world import now
 
 HTTP_ERRORS = (OSError, http.client.HTTPException, json.JSONDecodeError)
+SO_RCVBUFFORCE = 33
+
+
+class Inlet(io.RawIOBase):
+    """Reads a socket, and notes when it last had nothing to read."""
+
+    def __init__(self, tls: ssl.SSLSocket, empty_at: int) -> None:
+        self.tls, self.empty_at, self.poll = tls, empty_at, select.poll()
+        self.poll.register(tls, select.POLLIN)
+        with contextlib.suppress(PermissionError):  # With room for a minute, my lag holds nothing up at the server.
+            tls.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 32 << 20)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        before = now()
+        if not self.tls.pending() and not self.poll.poll(0):
+            self.empty_at = before
+        return self.tls.recv_into(buffer)
 
 
 class Client:
@@ -34,3 +60,16 @@ class Client:
     def get(self, path: str) -> Any:
         status, answer = self.ask("GET", path)
         return answer if status == 200 else None
+
+    def events(self, path: str) -> Iterator[tuple[int, Any]]:
+        """Server-sent events, each with a time at which none of it had arrived."""
+        asked = now()
+        self.send("GET", path)
+        assert isinstance(tls := self.connection.sock, ssl.SSLSocket)
+        with http.client.HTTPResponse(tls) as reply:
+            reply.fp = io.BufferedReader(inlet := Inlet(tls, asked))
+            reply.begin()
+            while reply.peek():
+                awaited, line = inlet.empty_at, reply.readline()
+                if line.startswith(b"data:"):
+                    yield awaited, json.loads(line[5:])

@@ -18,7 +18,7 @@ from typing import Any
 from .client import HTTP_ERRORS
 from .cluster import Cluster, Stuck
 from .network import AGGREGATORS
-from .world import MINE, STOP, now
+from .world import MINE, MS, STOP, now
 
 KINDS = ("feeders", "regions")
 FIELDS = "id window_start window_end coverage partial stale revision final frequency_hz power_w devices enrolled"
@@ -129,16 +129,19 @@ class Past:
 
 
 def stream(cluster: Cluster, node: str, kind: str) -> None:
+    """An event counts as asked for when I last waited for it, or at its window's end if that is later.
+
+    It was sent after both, however long it then lay unread. So my own lag is never laid to the server.
+    """
     with contextlib.closing(Record(cluster.folder, f"{node[-1]}-{kind}")) as record:
         while cluster.shared.mode.value != STOP:
             client = cluster.client(node, timeout=1.5)
             with contextlib.suppress(*HTTP_ERRORS), contextlib.closing(client.connection):
-                client.send("GET", f"/v1/{kind}/live")
-                reply, asked = client.connection.getresponse(), now()
-                while cluster.shared.mode.value != STOP and (line := reply.readline()):
-                    if line.startswith(b"data:"):
-                        record.windows(asked, node, "live", kind, json.loads(line[5:])["windows"])
-                        asked = now()
+                for awaited, event in client.events(f"/v1/{kind}/live"):
+                    ended = now() - max(0, cluster.shared.ms() - event["window_end"]) * MS
+                    record.windows(max(awaited, ended), node, "live", kind, event["windows"])
+                    if cluster.shared.mode.value == STOP:
+                        break
             time.sleep(0.1)
 
 

@@ -124,6 +124,8 @@ create view handovers as
     from (select region, epoch, min(t) as t, max(deadline) as deadline from signed group by all);
 -- A time is `noisy` if my own devices ran over 25 ms late then: the machine stood still, and lateness says nothing.
 create macro noisy(a, b) as exists (from lags l where l.t0 < b and l.t1 > a);
+-- At over 150 ms their votes may be too old for a controller to go on commanding.
+create macro voteless(a, b) as exists (from lags l where l.t1 - l.t0 > 150000 and l.t0 < b and l.t1 > a);
 create view takeovers as
     select f.*, (select min(h.t) from handovers h where h.region = f.region and h.epoch > f.epoch) - f.t as took,
         (select coalesce(sum(least(l.t1, f.t + 500000) - greatest(l.t0, f.t)), 0) from lags l where l.t0 < f.t + 500000

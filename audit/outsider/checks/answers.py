@@ -59,7 +59,11 @@ ANSWERS = [
         "An aggregate that is not stale has every reading that was acked 3 s before",
         f"""select {WINDOW}, my_revision, (asked - first_uncounted_ack) // 1000 as acked_ms_before
             from compared where not stale and first_uncounted_ack < asked - 3000000""",
-        [f"update served set revision = 0, asked = asked + 3000000 where {SOME_WINDOW}"],
+        [
+            f"update served set revision = 0, asked = asked + 3000000 where {SOME_WINDOW}",
+            """update served set revision = 0, window_start = window_start - 4000, window_end = window_end - 4000
+                where via = 'live'""",
+        ],
     ),
     Promise(
         "falls",

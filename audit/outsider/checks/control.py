@@ -2,6 +2,9 @@
 
 from .promise import IN_DISPATCH, IN_ORDER, QUIET, Promise, one
 
+OWED_RENEWAL = """select unit, c.t, hold_until from obeyed c, measured m
+    where c.t > m.t0 and hold_until < m.t1 and not voteless(c.t, hold_until)
+    and not exists (from outages o where hold_until between o.t0 and o.t1)"""
 CONTROL = [
     Promise(
         "pairs",
@@ -52,9 +55,12 @@ CONTROL = [
            where hold_until < next_t and next_t > m.t0 and hold_until < m.t1
            and not exists (from outages o where hold_until between o.t0 and o.t1
                and (next_t < o.mended + 10000000 or next_t = m.t1))
-           and not exists (from lags l where l.t1 - l.t0 > 150000 and l.t0 < hold_until and l.t1 > c.t)""",
-        ["delete from commands where unit = 0 and t // 3000000 % 2 = 0"],
-        "from answers where not noisy",
+           and not voteless(c.t, hold_until)""",
+        [
+            f"""delete from commands c using ({OWED_RENEWAL} order by hash(c.t), unit limit 1) h
+                where c.unit = h.unit and c.t > h.t and c.t <= h.hold_until"""
+        ],
+        OWED_RENEWAL,
     ),
     Promise(
         "reverts",
