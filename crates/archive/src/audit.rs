@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId, Loss};
+use nordlicht_core::catalogue::{
+    ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId, Loss, Miscount,
+};
 use nordlicht_core::ranges::hull;
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
@@ -84,6 +86,7 @@ pub struct Legacy {
     kept_from: Window,
     losses: Vec<Loss>,
     pub lost_lists: BTreeMap<String, Loss>,
+    pub miscounts: Vec<Miscount>,
     /// The files of clusters that were rebuilt after the backup, by their foundings. One may be a rehearsal, so they are
     /// taken over only once a gateway turns out to have served it.
     successors: BTreeMap<ClusterTime, Vec<File>>,
@@ -151,6 +154,7 @@ impl Legacy {
             kept_from,
             losses,
             lost_lists,
+            miscounts: manifest.map(|(_, it)| it.miscounts.clone()).unwrap_or_default(),
             lacking: successors.values().flatten().cloned().collect(),
             successors,
             written,

@@ -76,6 +76,7 @@ impl Recorder {
             roster: 0,
             lists: Some(self.name_lists(life, catalogue)),
             damaged: catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied().collect(),
+            miscounts: catalogue.recalled.miscounts.clone(),
         };
         let is_undecided = is_undecided(cluster);
         if std::mem::replace(&mut self.was_undecided, is_undecided) != is_undecided {

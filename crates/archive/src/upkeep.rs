@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Miscount};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
@@ -36,8 +36,9 @@ pub struct Cluster<'a> {
 pub struct Round {
     /// Where the archive differs from the catalogue.
     pub stock: Option<ArchiveStock>,
-    /// It comes with a `stock`.
+    /// These two come with a `stock`.
     pub lists: ListNews,
+    pub miscounts: Vec<Miscount>,
     /// A rebuild would find every archived file of the catalogue, and know their seats.
     pub is_recorded: bool,
     /// The duties that are not done, each with its reason.
@@ -130,6 +131,7 @@ impl Upkeep {
         if let Some(legacy) = &mut self.legacy {
             round.stock = Some(legacy.next_stock(catalogue));
             round.lists.lost.clone_from(&legacy.lost_lists);
+            round.miscounts = catalogue.lacking_miscounts(&legacy.miscounts).collect();
             round.troubles.push("the catalogue has yet to take over its files".to_owned());
         }
         if !is_audited {

@@ -30,6 +30,7 @@ use crate::watch::Liveness;
 /// How often [`Coordinator::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(20);
 const OVERVIEW_EVERY: Duration = Duration::from_millis(200);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Setup {
     pub me: NodeId,
@@ -103,6 +104,7 @@ pub struct Coordinator<B = Worker> {
     history_pace: ProposalGate,
     address_pace: ProposalGate,
     next_gossip: Mono,
+    next_complaint: Mono,
     /// The enrolment that it has told the others it can apply, and since when.
     drafted: Option<(u64, Window)>,
     overview: (Mono, Overview),
@@ -159,6 +161,7 @@ impl<B: Background> Coordinator<B> {
             history_pace: ProposalGate::default(),
             address_pace: ProposalGate::default(),
             next_gossip: now,
+            next_complaint: now,
             drafted: None,
             overview: (now, Overview::default()),
         }
@@ -520,6 +523,7 @@ impl<B: Background> Coordinator<B> {
             sent: now,
             guess: self.timekeeper.guess(now),
             caught_up: cluster.is_some(),
+            would_rebuild: self.founding.as_ref().is_some_and(|it| it.archived.is_some()),
             disk_failed: self.disk_failed,
             founded: self.state.epochs.founded(),
             map_version: self.state.map_version(),
@@ -553,6 +557,16 @@ impl<B: Background> Coordinator<B> {
                 beginning: self.start.begins.then(|| self.beginning(now, at, self.start.restore.clone())),
             },
             Some(founding) if self.leader == Some(self.me.index) => {
+                if let Some(other) = self.peers.rebuilder().filter(|_| founding.archived.is_none()) {
+                    if now >= self.next_complaint {
+                        self.next_complaint = now + COMPLAIN_EVERY;
+                        tracing::error!(
+                            "coordinator:{other} has the form-cluster file of a rebuild, and this one doesn't; copy \
+                             it into every coordinator's data folder, and start them again"
+                        );
+                    }
+                    return;
+                }
                 let follows = self.may_follow || founding.archived.is_some() || self.shown.seen.ever > 0;
                 Command::Found { founding: founding.clone(), at, follows }
             }

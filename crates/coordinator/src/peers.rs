@@ -28,6 +28,8 @@ pub struct Gossip {
     pub sent: Mono,
     pub guess: Guess,
     pub caught_up: bool,
+    /// No cluster is founded yet, and it has the file of a `rebuild`.
+    pub would_rebuild: bool,
     /// Its disk takes no writes.
     pub disk_failed: bool,
     /// When its cluster was formed, and the map that it has applied.
@@ -68,6 +70,11 @@ impl Peers {
     /// The newest map that any coordinator has named.
     pub fn map_version(&self) -> u64 {
         self.0.values().map(|(_, gossip)| gossip.map_version).max().unwrap_or(0)
+    }
+
+    /// One that has said so, however long ago.
+    pub fn rebuilder(&self) -> Option<u16> {
+        self.0.iter().find(|(_, (_, gossip))| gossip.would_rebuild).map(|(index, _)| *index)
     }
 
     pub fn recent(&self, now: Mono, coordinator: u16) -> Option<&Gossip> {

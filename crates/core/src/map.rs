@@ -39,6 +39,10 @@ pub struct NodeInfo {
     pub state: NodeState,
 }
 
+impl NodeInfo {
+    pub const MAX_SITE_BYTES: usize = 64;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {

@@ -34,6 +34,9 @@ struct Contents {
     gateways: BTreeMap<u16, (String, bool)>,
     losses: Vec<Loss>,
     has_archive: bool,
+    /// Those of earlier restores, whose own memos may be gone.
+    #[serde(default)]
+    miscounts: Vec<Miscount>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +96,7 @@ impl Memos {
             has_archive: last.is_some_and(|(.., last)| last.has_archive)
                 || catalogue.recalled.has_archive
                 || may_archive && catalogue.files().any(File::is_archived),
+            miscounts: catalogue.recalled.miscounts.clone(),
         };
         let memo = match last.filter(|(.., last)| *last == contents) {
             Some((memo, ..)) => memo.clone(),
@@ -116,18 +120,21 @@ impl Memos {
 
     /// What the catalogue has yet to learn from the memos of undone times. It goes before the checks of the gateways.
     pub fn changes(&self, state: &State, cluster: &Cluster) -> Vec<Change> {
-        let (catalogue, mut changes) = (&cluster.catalogue, BTreeMap::new());
+        let (catalogue, mut memos) = (&cluster.catalogue, BTreeMap::new());
         for (heading @ Heading { id, .. }, contents) in self.told.values().flatten() {
             let is_new =
                 contents.founded >= catalogue.founded && !catalogue.recalled.memos.contains(&id.version);
             if let Some(undone) = catalogue.undone().iter().rfind(|it| is_new && heading.tells_of(it, state))
             {
-                let compare = || contents.compare(id.version, undone.clone(), state, cluster);
-                changes.entry(id.version).or_insert_with(compare);
+                memos.entry(id.version).or_insert((contents, undone));
             }
         }
+        let changes = memos.into_iter().flat_map(|(version, (contents, undone))| {
+            let recalled = Change::Recalled(contents.compare(version, undone.clone(), state, cluster));
+            catalogue.lacking_miscounts(&contents.miscounts).map(Change::Miscounted).chain([recalled])
+        });
         let first = (!catalogue.recalled.is_kept).then_some(Change::KeepsMemos);
-        first.into_iter().chain(changes.into_values().map(Change::Recalled)).collect()
+        first.into_iter().chain(changes).collect()
     }
 }
 

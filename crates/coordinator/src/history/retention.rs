@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews, Miscount};
 use nordlicht_core::message::sealed::ArchiveWork;
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{ClusterTime, Mono};
@@ -46,7 +46,8 @@ pub struct Retention {
     expired: Window,
     leaving: Window,
     pub uploads: Uploads,
-    stock: Option<(ArchiveStock, ListNews)>,
+    /// With the changes that go before it.
+    stock: Option<(ArchiveStock, Vec<Change>)>,
 }
 
 impl Retention {
@@ -54,8 +55,9 @@ impl Retention {
         Self { limits, ..Self::default() }
     }
 
-    pub fn on_stock(&mut self, stock: ArchiveStock, lists: ListNews) {
-        self.stock = Some((stock, lists));
+    pub fn on_stock(&mut self, stock: ArchiveStock, lists: ListNews, miscounts: Vec<Miscount>) {
+        let lists = (lists != ListNews::default()).then_some(Change::Lists(lists));
+        self.stock = Some((stock, miscounts.into_iter().map(Change::Miscounted).chain(lists).collect()));
     }
 
     /// A new leader starts afresh, but for what it has seen of the time.
@@ -79,7 +81,7 @@ impl Retention {
         if let Some(id) = bad {
             let (missing, damaged) = (vec![id], vec![id]);
             let stock = ArchiveStock { missing, damaged, is_routine: true, ..Default::default() };
-            self.stock.get_or_insert((stock, ListNews::default()));
+            self.stock.get_or_insert((stock, Vec::new()));
         }
         match self.limits.archive_after {
             None if !catalogue.unaudited.is_empty() => changes.push(Change::AuditPutOff),
@@ -87,8 +89,8 @@ impl Retention {
             _ => {}
         }
         // The aggregator says it again if this is lost.
-        if let Some((stock, lists)) = self.stock.take() {
-            changes.extend((lists != ListNews::default()).then_some(Change::Lists(lists)));
+        if let Some((stock, news)) = self.stock.take() {
+            changes.extend(news);
             // No file may leave a gateway in the edit that finds it missing from the archive.
             return changes.push(Change::Audited(stock));
         }

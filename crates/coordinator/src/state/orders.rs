@@ -11,7 +11,6 @@ use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 
 use super::{Cluster, State, enrolment, redundancy};
 
-const MAX_SITE_BYTES: usize = 64;
 const MAX_NODES: usize = 4096;
 const MAX_REVOKED_TOKENS: usize = 10_000;
 
@@ -165,8 +164,8 @@ fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), Refusal> {
 fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo, upgraded: bool) -> Result<(), Refusal> {
     let has_clients = matches!(node.role, Role::Gateway | Role::Relay | Role::Aggregator);
     require(info.public.is_some() || !has_clients, || format!("{node} needs a public address"))?;
-    require(info.site.len() <= MAX_SITE_BYTES, || {
-        format!("a site's name takes at most {MAX_SITE_BYTES} bytes")
+    require(info.site.len() <= NodeInfo::MAX_SITE_BYTES, || {
+        format!("a site's name takes at most {} bytes", NodeInfo::MAX_SITE_BYTES)
     })?;
     let map = Arc::make_mut(&mut cluster.map);
     let mut others = map.nodes.iter().filter(|(other, _)| **other != node);

@@ -91,6 +91,10 @@ fn the_feeders_of_undone_enrolments_are_known_through_further_restores_and_no_ot
         let now = ClusterTime(WALL_US + world.now).window();
         assert_eq!(catalogue(&world).recalled.miscounts(&(now..Window::NEVER)).count(), 0);
     }
+    // The memo of a history that was restored has it too, once many starts have pushed the first one out.
+    world.disks.values_mut().for_each(|disk| disk.memos = disk.memos.pop_last().into_iter().collect());
+    backup.restore(&mut world, &[]);
+    assert_eq!(found(&world), undone);
     // A later backup has it, and needs no memo.
     let later = Backup::of(&mut world);
     world.disks.values_mut().for_each(|disk| disk.memos.clear());
@@ -354,4 +358,20 @@ fn the_end_of_a_tentative_time_stretches_no_loss_that_was_told_with_its_dates() 
     world.devices = Devices::Running;
     world.run(2000);
     assert_eq!(catalogue(&world).losses, losses);
+}
+
+#[test]
+fn a_leader_without_the_file_of_a_rebuild_founds_nothing_while_another_has_had_it() {
+    let mut world = World::start(founding(3, 2, 12, 3));
+    (world.state, world.members, world.coordinators, world.marks) = Default::default();
+    [0, 1].into_iter().for_each(|index| world.boot(Role::Coordinator.node(index)));
+    Arc::make_mut(&mut world.founding).archived = Some((Catalogue::default(), ClusterTime(WALL_US)));
+    world.boot(Role::Coordinator.node(2));
+    world.run(3000);
+    world.kill(Role::Coordinator.node(2));
+    world.run(3000);
+    assert!(world.state.cluster.is_none());
+    world.boot(Role::Coordinator.node(0));
+    world.run(3000);
+    assert!(world.map().settings.emergency_stop);
 }

@@ -96,7 +96,8 @@ pub struct World {
     pub moves: usize,
     leader: Option<u16>,
     index: u64,
-    founding: Arc<Founding>,
+    /// What the next coordinator to boot would found.
+    pub founding: Arc<Founding>,
     pub marks: [TimeMark; 3],
     pub disks: BTreeMap<u16, Disk>,
     pub thresholds: Thresholds,

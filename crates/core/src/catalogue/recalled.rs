@@ -73,6 +73,15 @@ impl Recalled {
         self.miscounts.iter().filter(move |it| overlap(&it.windows, windows))
     }
 
+    fn covers(&self, new: &Miscount) -> bool {
+        self.miscounts.iter().any(|old| {
+            (old.windows.start <= new.windows.start && new.windows.end <= old.windows.end)
+                && old.feeders.is_superset(&new.feeders)
+                && old.regions.is_superset(&new.regions)
+                && old.reseated.is_superset(&new.reseated)
+        })
+    }
+
     pub fn add_miscount(&mut self, new: Miscount) {
         match self.miscounts.iter_mut().find(|old| old.windows == new.windows) {
             _ if new.feeders.is_empty() => {}
@@ -92,6 +101,24 @@ impl Recalled {
 }
 
 impl Catalogue {
+    /// Those of another catalogue's miscounts that this one lacks. One that a tentative time has left open ends with
+    /// the time that was last undone here.
+    pub fn lacking_miscounts(&self, told: &[Miscount]) -> impl Iterator<Item = Miscount> {
+        let undone_until = self.undone().last().map_or(Window::NEVER, |it| it.end);
+        let dated = told.iter().cloned().map(move |mut it| {
+            it.windows.end = if it.windows.end == Window::NEVER { undone_until } else { it.windows.end };
+            it
+        });
+        dated.filter(|new| !self.recalled.covers(new))
+    }
+
+    /// An earlier change of the same edit may have brought it.
+    pub(super) fn take_miscount(&mut self, told: &Miscount) {
+        if !self.recalled.covers(told) {
+            Arc::make_mut(&mut self.recalled).add_miscount(told.clone());
+        }
+    }
+
     pub(super) fn recall(&mut self, at: ClusterTime, told: &Recollection) {
         let recalled = Arc::make_mut(&mut self.recalled);
         recalled.memos.insert(told.memo);

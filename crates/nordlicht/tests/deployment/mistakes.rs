@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use nordlicht_core::Role;
 use nordlicht_runtime::ClusterDir;
 
-use crate::{edit, fails, init, nordlicht, succeeds};
+use crate::{edit, fails, init, node_table, nordlicht, succeeds};
 
 #[test]
 fn a_rotation_that_fails_is_finished_by_the_next_run_and_not_passed_over() {
@@ -116,5 +117,23 @@ fn gateways_can_have_an_archive_key_of_their_own() {
         let secrets =
             fs::read_to_string(folder.path().join(format!("dir/nodes/{node}/secrets.toml"))).unwrap();
         assert!(secrets.contains(has) && !secrets.contains(lacks), "{node}");
+    }
+}
+
+#[test]
+fn what_a_later_step_would_refuse_is_refused_at_once() {
+    let (folder, _) = init();
+    let (folder, more) = (folder.path(), (3..9).map(|index| node_table(Role::Coordinator.node(index))));
+    let text = fs::read_to_string(folder.join("c.toml")).unwrap();
+    let mistakes = [
+        (text.clone() + &String::from_iter(more), "use at most 7"),
+        (format!("{text}site = {:?}", "x".repeat(70)), "over 64 bytes"),
+        (format!("api_names = [\"müller.de\"]\n{text}"), "Punycode"),
+    ];
+    for (text, complaint) in mistakes {
+        fs::write(folder.join("c.toml"), text).unwrap();
+        for arguments in ["config check c.toml", "init c.toml --dir new"] {
+            assert!(fails(folder, arguments).contains(complaint), "{arguments}: {complaint}");
+        }
     }
 }

@@ -50,6 +50,11 @@ impl ClusterSpec {
         Table::Top.blame(require(self.data_root.as_ref().is_none_or(|root| root.is_absolute()), || {
             "`data_root` must be an absolute path".to_owned()
         }))?;
+        for name in &self.api_names {
+            Table::Top.blame(require(name.is_ascii(), || {
+                format!("`api_names` must be DNS names in ASCII; write {name:?} in Punycode")
+            }))?;
+        }
         let mut names = BTreeSet::new();
         for (index, concentrator) in self.concentrators.iter().enumerate() {
             let (name, here) = (&concentrator.name, Table::Concentrator(index));

@@ -3,6 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use nordlicht_core::message::lease::Voters;
+use nordlicht_core::{NodeInfo, Role};
 
 use super::{ClusterSpec, NodeConfig, Retention};
 use crate::ClusterDir;
@@ -47,6 +49,22 @@ impl ClusterSpec {
                  leave out `ids` and the devices, and add them with `nordlicht enrol`"
             ));
         }
+        // A cluster that runs with these must still open, so they are no errors.
+        let coordinators = self.with_role(Role::Coordinator).count();
+        if in_force.is_none() && coordinators > Voters::MAX {
+            mistakes.push(format!(
+                "with {coordinators} coordinators, `node add` refuses every node; use at most {}",
+                Voters::MAX
+            ));
+        }
+        let long = self.nodes.iter().find(|node| node.site().len() > NodeInfo::MAX_SITE_BYTES);
+        mistakes.extend(long.filter(|_| in_force.is_none()).map(|node| {
+            format!(
+                "the site of {} has over {} bytes, so `node add` refuses every node there",
+                node.id,
+                NodeInfo::MAX_SITE_BYTES
+            )
+        }));
         mistakes
     }
 }
