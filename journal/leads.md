@@ -41,17 +41,11 @@ All are from reading.
 ## Restores and the operator's tools, at d131652 and 24fbadd
 
 - A backup from the middle of a sealing makes that attempt `abandoned` after a restore. A gateway that has its files and has not trimmed would delete them. Read. See gateway/src/sealed/worker.rs.
-- After `rebuild`, a coordinator that lacks the `form-cluster` file and leads first would found the original fleet, armed. Read. See coordinator/src/driver.rs.
-- A rebuild keeps no `Miscount`, so pages that an undone move has left short may lose `stale`. Read. See archive/src/record.rs, `Manifest`.
-- A second restore has only the first one's memos of undone enrolments, which go after 16 starts of all coordinators. Read. See gateway/src/sealed/memos.rs.
-- `recalled.has_archive` is never cleared, so the size limit deletes nothing after the archive has been given up. Read. See coordinator/src/history/retention.rs.
 - A gateway that is checked before a rollback is noticed may stay `unchecked`. Read. See core/src/catalogue/untracked.rs, `undo`.
 - A full disk takes no memo, so the leader sends it with every round of jobs. Read. See coordinator/src/history/mod.rs.
 - An aggregator or gateway that ran on through a restore on new machines never found the new coordinators by itself. Seen. See runtime/src/link/mod.rs, `set_peers`.
 - No acks for 60 s after an orderly stop of all nodes and devices, with wall clocks 8 minutes on. Seen in 2 of 8 runs, at a load near 200, without logs. It may be the harness.
 - With two gateways on one machine, `node remove --force` of the third was still draining after 50 s, with no reason given. Seen once alive and once dead. See coordinator/src/history/gateways.rs.
-- `init` accepts nine coordinators, and every `node add` is then refused. Seen once. See runtime/src/config/check.rs.
-- `config check` passes `api_names = ["müller.de"]`, which `init` refuses. Both pass a site of 70 bytes, which `node add` refuses. Seen. See the same file.
 
 Not tried: torn writes or cuts between sites during a restore, memos of thousands of feeders, and rotations of link and command keys.
 

@@ -193,14 +193,9 @@ impl Requests {
             Request::Order(Order::RemoveNode { node }) if context.parting_relays.contains(&node) => {
                 Err(Refusal::Conflict(format!("devices still use {node}; try again in half a minute")))
             }
-            Request::Order(order) => Ok(Step::Propose(Command::Order {
-                id,
-                at,
-                token: token.id,
-                who: token.name,
-                order,
-                precondition,
-            })),
+            Request::Order(order) => {
+                Ok(Step::Propose(Command::of_order(id, at, (token.id, token.name), order, precondition)))
+            }
         }
     }
 }

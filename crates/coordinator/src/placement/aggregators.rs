@@ -132,7 +132,7 @@ impl<'a> Planner<'a> {
         } else if !kept.is_empty() && kept.iter().all(|it| self.runs(*it) && ready(*it).is_some()) {
             for old in spare {
                 let leaves = match self.runs(old) {
-                    true => kept.iter().all(|it| has_fetched(*it, old)),
+                    true => kept.iter().all(|it| has_fetched(*it, old)) && !self.stands_in(old, &kept),
                     false => !self.stays(old),
                 };
                 if leaves {
@@ -156,6 +156,19 @@ impl<'a> Planner<'a> {
             (absent, self.same_site(*pair), self.load(pair[0]) + self.load(pair[1]))
         };
         pairs.min_by_key(rank).map_or_else(|| staying.to_vec(), Vec::from)
+    }
+
+    /// Whether `old` has the region's second copy, or its only one outside a site, which one that is away could take.
+    fn stands_in(&self, old: u16, kept: &[u16]) -> bool {
+        let mut others = self.conditions.keys().copied().filter(|it| self.stays(*it) && !kept.contains(it));
+        match *kept {
+            [a, b] => {
+                self.same_site([a, b])
+                    && !self.same_site([a, old])
+                    && others.any(|it| !self.same_site([a, it]))
+            }
+            _ => others.next().is_some(),
+        }
     }
 
     /// The aggregator without which the region would have one owner, or both in one site.

@@ -119,9 +119,35 @@ pub enum Command {
         id: u64,
         silent: Vec<u16>,
     },
+    /// The order to remove a gateway by force. In a [`Self::Order`], as older logs have it, force also lifts the check
+    /// of sites.
+    ForcedRemoval {
+        id: u64,
+        at: ClusterTime,
+        token: u64,
+        who: String,
+        gateway: u16,
+        precondition: Precondition,
+    },
 }
 
 impl Command {
+    /// The entry for an operator's order.
+    pub fn of_order(
+        id: u64,
+        at: ClusterTime,
+        (token, who): (u64, String),
+        order: Order,
+        precondition: Precondition,
+    ) -> Self {
+        match order {
+            Order::RemoveNode { node } if node.role == Role::Gateway && precondition.force => {
+                Self::ForcedRemoval { id, at, token, who, gateway: node.index, precondition }
+            }
+            order => Self::Order { id, at, token, who, order, precondition },
+        }
+    }
+
     /// The least [`History::base`] from this entry on, if it is applied.
     pub fn base(&self) -> u64 {
         match self {
@@ -254,7 +280,10 @@ impl State {
                 .cluster
                 .iter_mut()
                 .for_each(|cluster| Arc::make_mut(&mut cluster.catalogue).apply(index, edit)),
-            Command::Stage { id, .. } | Command::Order { id, .. } | Command::Refuse { id, .. }
+            Command::Stage { id, .. }
+            | Command::Order { id, .. }
+            | Command::ForcedRemoval { id, .. }
+            | Command::Refuse { id, .. }
                 if self.outcome(id).is_some() => {}
             Command::Refuse { id, ref refusal } => self.remember(id, Err(refusal.clone())),
             Command::Stage { id, at, upload, part, ref rows } => {
@@ -267,6 +296,24 @@ impl State {
                 self.queue_enrolment(signed, upload, parts);
                 if !self.upgraded {
                     self.finish_enrolment(index, id, at, &[]);
+                }
+            }
+            Command::ForcedRemoval { id, at, token, ref who, gateway, precondition } => {
+                let node = Role::Gateway.node(gateway);
+                let order = Order::RemoveNode { node };
+                let is_judged = |it: &&Cluster| {
+                    it.draining.contains(&node) && self.voids(&order, &precondition).is_none()
+                };
+                match self
+                    .cluster
+                    .as_ref()
+                    .filter(is_judged)
+                    .map(|it| redundancy::check_sites_of_copies(it, node))
+                {
+                    Some(Err(refusal)) => self.remember(id, Err(refusal)),
+                    _ => {
+                        self.carry_out(index, at, Signed { id, token, who: who.clone(), order, precondition })
+                    }
                 }
             }
             Command::CannotDate { id, ref silent } => self.put_off_undated(index, id, silent),

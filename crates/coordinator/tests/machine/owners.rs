@@ -152,3 +152,22 @@ fn aggregators_that_all_had_every_region_keep_a_share_each() {
     bench.settle();
     assert!(bench.shares().iter().all(|it| (3..=5).contains(it)), "{:?}", bench.shares());
 }
+
+#[test]
+fn a_draining_aggregator_keeps_a_region_for_one_that_is_away_if_its_history_would_be_in_one_site() {
+    for (others, ends_as) in
+        [(&[3, 4][..], Presence::Running), (&[3, 4], Presence::Gone), (&[4], Presence::Running)]
+    {
+        let mut bench = Bench::new(2, 1);
+        others.iter().for_each(|index| bench.add(*index));
+        bench.draining.insert(1);
+        for presence in [Presence::Restarting, Presence::Away] {
+            bench.set(&[4], presence);
+            assert!(bench.map.owners[0].serving.contains(&1), "{:?}", bench.map.owners);
+        }
+        bench.set(&[4], ends_as);
+        let serving = &bench.map.owners[0].serving;
+        assert!(serving.len() == 2 && !serving.contains(&1), "{serving:?}");
+        assert_eq!(serving.contains(&4), ends_as == Presence::Running);
+    }
+}

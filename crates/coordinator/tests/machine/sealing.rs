@@ -517,7 +517,8 @@ fn a_draining_gateway_keeps_the_only_copy_in_its_site_while_its_neighbour_is_awa
     world.kill(gateway(3));
     let remove = |world: &mut World| {
         world.run(10_000);
-        world.order_with(Order::RemoveNode { node: gateway(1) }, Default::default()).is_ok()
+        let order = Order::RemoveNode { node: gateway(1) };
+        world.order_with(order.clone(), Default::default()).or_else(|_| world.order(order)).is_ok()
     };
     let is_spread =
         |world: &World, id: &FileId| catalogue(world).file(*id).unwrap().holders.iter().any(|it| it % 2 == 1);

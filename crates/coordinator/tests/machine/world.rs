@@ -201,14 +201,8 @@ impl World {
 
     pub fn order_with(&mut self, order: Order, precondition: Precondition) -> Result<Reply, Refusal> {
         let id = self.index;
-        self.commit(&Command::Order {
-            id,
-            at: ClusterTime(WALL_US + self.now),
-            token: 1,
-            who: String::new(),
-            order,
-            precondition,
-        });
+        let at = ClusterTime(WALL_US + self.now);
+        self.commit(&Command::of_order(id, at, (1, String::new()), order, precondition));
         let fate = |state: &State| {
             let put_off = state.put_off.as_ref().filter(|it| it.id == id);
             state.outcome(id).cloned().or(put_off.map(|it| Err(it.refusal.clone())))
