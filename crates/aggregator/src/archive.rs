@@ -74,7 +74,7 @@ fn tend(
         );
     }
     let recorded = round.is_recorded.then_some(SealedMessage::ArchiveRecorded(catalogue.version));
-    let stock = round.stock.map(|stock| SealedMessage::ArchiveStock(stock, round.lists, round.miscounts));
+    let stock = round.stock.map(|stock| SealedMessage::ArchiveStock(stock, round.lists, round.undone));
     for message in stock.into_iter().chain(recorded).map(Message::Sealed) {
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }

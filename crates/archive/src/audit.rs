@@ -5,7 +5,7 @@ use std::io;
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{
-    ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId, Loss, Miscount,
+    ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId, Loss, Undone,
 };
 use nordlicht_core::ranges::hull;
 use nordlicht_store::Archive;
@@ -86,7 +86,7 @@ pub struct Legacy {
     kept_from: Window,
     losses: Vec<Loss>,
     pub lost_lists: BTreeMap<String, Loss>,
-    pub miscounts: Vec<Miscount>,
+    pub undone: Undone,
     /// The files of clusters that were rebuilt after the backup, by their foundings. One may be a rehearsal, so they are
     /// taken over only once a gateway turns out to have served it.
     successors: BTreeMap<ClusterTime, Vec<File>>,
@@ -154,7 +154,7 @@ impl Legacy {
             kept_from,
             losses,
             lost_lists,
-            miscounts: manifest.map(|(_, it)| it.miscounts.clone()).unwrap_or_default(),
+            undone: manifest.map(|(_, it)| it.undone.clone()).unwrap_or_default(),
             lacking: successors.values().flatten().cloned().collect(),
             successors,
             written,

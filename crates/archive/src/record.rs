@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Loss, Miscount, Seal};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Loss, Seal, Undone};
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::{Archive, is_damage};
 use nordlicht_wire::{FeederId, Window};
@@ -79,9 +79,9 @@ pub struct Manifest {
     /// The listed files whose objects are known to be damaged.
     #[serde(default)]
     pub damaged: Vec<FileId>,
-    /// Where the roster is wrong, since a restore has undone enrolments.
+    /// The roster may be wrong for these times.
     #[serde(default)]
-    pub miscounts: Vec<Miscount>,
+    pub undone: Undone,
 }
 
 impl Manifest {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Undone};
 use nordlicht_core::{ClusterTime, Mono, Roster};
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
@@ -76,7 +76,10 @@ impl Recorder {
             roster: 0,
             lists: Some(self.name_lists(life, catalogue)),
             damaged: catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied().collect(),
-            miscounts: catalogue.recalled.miscounts.clone(),
+            undone: Undone {
+                times: catalogue.undone().to_vec(),
+                miscounts: catalogue.recalled.miscounts.clone(),
+            },
         };
         let is_undecided = is_undecided(cluster);
         if std::mem::replace(&mut self.was_undecided, is_undecided) != is_undecided {

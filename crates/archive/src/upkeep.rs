@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Miscount};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Undone};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
@@ -38,7 +38,7 @@ pub struct Round {
     pub stock: Option<ArchiveStock>,
     /// These two come with a `stock`.
     pub lists: ListNews,
-    pub miscounts: Vec<Miscount>,
+    pub undone: Option<Undone>,
     /// A rebuild would find every archived file of the catalogue, and know their seats.
     pub is_recorded: bool,
     /// The duties that are not done, each with its reason.
@@ -131,7 +131,7 @@ impl Upkeep {
         if let Some(legacy) = &mut self.legacy {
             round.stock = Some(legacy.next_stock(catalogue));
             round.lists.lost.clone_from(&legacy.lost_lists);
-            round.miscounts = catalogue.lacking_miscounts(&legacy.miscounts).collect();
+            round.undone = catalogue.lacking_undone(legacy.undone.clone());
             round.troubles.push("the catalogue has yet to take over its files".to_owned());
         }
         if !is_audited {

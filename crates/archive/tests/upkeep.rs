@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nordlicht_archive::{Cluster, Rebuilt, Round, Upkeep, rebuild};
 use nordlicht_core::catalogue::{
-    ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Miscount, Recollection, Seal,
+    ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Miscount, Recollection, Seal, Undone,
 };
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::settings::Droop;
@@ -147,7 +147,7 @@ impl Life {
         if let Some(stock) = &round.stock {
             self.change(Change::Audited(stock.clone()));
             self.change(Change::Lists(round.lists.clone()));
-            round.miscounts.iter().for_each(|it| self.change(Change::Miscounted(it.clone())));
+            round.undone.iter().for_each(|it| self.change(Change::Undone(it.clone())));
         }
         round
     }
@@ -615,11 +615,15 @@ fn a_rebuilt_cluster_knows_which_enrolments_a_restore_had_undone() {
     let mut life = Life::with(&[1, 2, 3]);
     let (feeders, regions, reseated) = ([0].into(), [0].into(), [0].into());
     let undone = Miscount { windows: Window(4000)..Window(7000), feeders, regions, reseated };
-    life.change(Change::Miscounted(undone.clone()));
+    life.change(Change::Undone(Undone {
+        times: vec![undone.windows.clone()],
+        miscounts: vec![undone.clone()],
+    }));
     for founded in [1, 2].map(|hours| ClusterTime(NOW.0 + hours * 7_200_000_000)) {
         life.settle();
         life = Life::rebuilt(&life.store, founded);
         life.settle();
         assert_eq!(life.catalogue.recalled.miscounts, std::slice::from_ref(&undone));
+        assert_eq!(life.catalogue.undone(), std::slice::from_ref(&undone.windows));
     }
 }

@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_core::catalogue::{Catalogue, Change, File, FormerLog, LogMark, Loss, Miscount, Recollection};
+use nordlicht_core::catalogue::{
+    Catalogue, Change, File, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
+};
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
 use nordlicht_core::roster::{Roll, Term};
@@ -131,7 +133,9 @@ impl Memos {
         }
         let changes = memos.into_iter().flat_map(|(version, (contents, undone))| {
             let recalled = Change::Recalled(contents.compare(version, undone.clone(), state, cluster));
-            catalogue.lacking_miscounts(&contents.miscounts).map(Change::Miscounted).chain([recalled])
+            // The time that is undone now has that of any restore in it.
+            let earlier = Undone { times: Vec::new(), miscounts: contents.miscounts.clone() };
+            catalogue.lacking_undone(earlier).map(Change::Undone).into_iter().chain([recalled])
         });
         let first = (!catalogue.recalled.is_kept).then_some(Change::KeepsMemos);
         first.into_iter().chain(changes).collect()

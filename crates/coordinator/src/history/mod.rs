@@ -133,8 +133,8 @@ impl History {
                     out.send(from, Message::Sealed(SealedMessage::Catalogue(Box::new(update))));
                 }
             }
-            (Role::Aggregator, SealedMessage::ArchiveStock(stock, lists, miscounts)) => {
-                self.retention.on_stock(stock, lists, miscounts)
+            (Role::Aggregator, SealedMessage::ArchiveStock(stock, lists, undone)) => {
+                self.retention.on_stock(stock, lists, undone)
             }
             (Role::Aggregator, SealedMessage::ArchiveRecorded(version)) => {
                 self.retention.uploads.on_recorded(self.next_round, version);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews, Miscount};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews, Undone};
 use nordlicht_core::message::sealed::ArchiveWork;
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{ClusterTime, Mono};
@@ -55,9 +55,9 @@ impl Retention {
         Self { limits, ..Self::default() }
     }
 
-    pub fn on_stock(&mut self, stock: ArchiveStock, lists: ListNews, miscounts: Vec<Miscount>) {
+    pub fn on_stock(&mut self, stock: ArchiveStock, lists: ListNews, undone: Option<Undone>) {
         let lists = (lists != ListNews::default()).then_some(Change::Lists(lists));
-        self.stock = Some((stock, miscounts.into_iter().map(Change::Miscounted).chain(lists).collect()));
+        self.stock = Some((stock, undone.map(Change::Undone).into_iter().chain(lists).collect()));
     }
 
     /// A new leader starts afresh, but for what it has seen of the time.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::logs::common;
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Holes,
-    ListNews, Miscount, Period, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, all_time,
+    ListNews, Period, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, Undone, all_time,
     settled_before,
 };
 use crate::ranges::{hull, overlap};
@@ -151,8 +151,8 @@ pub enum Change {
     Lists(ListNews),
     /// The first change of the first leader that gives gateways memos.
     KeepsMemos,
-    /// A memo or a manifest tells of enrolments that an earlier restore had undone.
-    Miscounted(Miscount),
+    /// From a memo or a manifest.
+    Undone(Undone),
 }
 
 impl Edit {
@@ -348,7 +348,7 @@ impl Catalogue {
             Change::AuditResumed => (self.unasked, self.unaudited) = (None, all_time()),
             Change::KeepsMemos => Arc::make_mut(&mut self.recalled).is_kept = true,
             Change::Recalled(ref told) => self.recall(at, told),
-            Change::Miscounted(ref told) => self.take_miscount(told),
+            Change::Undone(ref told) => self.take_undone(told),
             Change::Lists(ref news) => self.follow_lists(news),
         }
     }

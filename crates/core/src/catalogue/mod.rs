@@ -25,7 +25,7 @@ pub use holdings::Holdings;
 pub use logs::{CheckedLog, FormerLog, Holes, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
 pub use losses::LOSSES_KEPT;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
-pub use recalled::{ListNews, Miscount, Recalled, Recollection};
+pub use recalled::{ListNews, Miscount, Recalled, Recollection, Undone};
 pub use replica::{Cursor, Replica, Update};
 use serde::{Deserialize, Serialize};
 pub use untracked::Untracked;

@@ -54,6 +54,14 @@ pub struct Miscount {
     pub reseated: BTreeSet<FeederId>,
 }
 
+/// What earlier restores have undone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Undone {
+    /// As in [`Catalogue::undone`].
+    pub times: Vec<Range<Window>>,
+    pub miscounts: Vec<Miscount>,
+}
+
 /// Where one memo differs from the restored state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recollection {
@@ -101,22 +109,22 @@ impl Recalled {
 }
 
 impl Catalogue {
-    /// Those of another catalogue's miscounts that this one lacks. One that a tentative time has left open ends with
-    /// the time that was last undone here.
-    pub fn lacking_miscounts(&self, told: &[Miscount]) -> impl Iterator<Item = Miscount> {
-        let undone_until = self.undone().last().map_or(Window::NEVER, |it| it.end);
-        let dated = told.iter().cloned().map(move |mut it| {
-            it.windows.end = if it.windows.end == Window::NEVER { undone_until } else { it.windows.end };
-            it
-        });
-        dated.filter(|new| !self.recalled.covers(new))
+    /// What this catalogue lacks of another's. What a tentative time has left open ends with the time that was last
+    /// undone here.
+    pub fn lacking_undone(&self, mut told: Undone) -> Option<Undone> {
+        let until = self.undone().last().map_or(Window::NEVER, |it| it.end);
+        let all = told.times.iter_mut().chain(told.miscounts.iter_mut().map(|it| &mut it.windows));
+        all.filter(|it| it.end == Window::NEVER).for_each(|it| it.end = until);
+        told.times.retain(|it| !it.is_empty() && !self.undone().contains(it));
+        told.miscounts.retain(|it| !self.recalled.covers(it));
+        (told != Undone::default()).then_some(told)
     }
 
-    /// An earlier change of the same edit may have brought it.
-    pub(super) fn take_miscount(&mut self, told: &Miscount) {
-        if !self.recalled.covers(told) {
-            Arc::make_mut(&mut self.recalled).add_miscount(told.clone());
-        }
+    /// An earlier change of the same edit may have brought some of it.
+    pub(super) fn take_undone(&mut self, told: &Undone) {
+        let Undone { times, miscounts } = self.lacking_undone(told.clone()).unwrap_or_default();
+        self.untracked.add_earlier(times);
+        miscounts.into_iter().for_each(|it| Arc::make_mut(&mut self.recalled).add_miscount(it));
     }
 
     pub(super) fn recall(&mut self, at: ClusterTime, told: &Recollection) {

@@ -29,6 +29,10 @@ pub struct Untracked {
 }
 
 impl Untracked {
+    pub(super) fn add_earlier(&mut self, undone: Vec<Range<Window>>) {
+        self.undone.splice(..0, undone);
+    }
+
     pub(super) fn is_unchecked(&self, gateway: u16) -> bool {
         self.unchecked.contains(&gateway)
     }

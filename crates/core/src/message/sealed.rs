@@ -8,7 +8,7 @@ use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::{
-    ArchiveStock, Cursor, DiskStamp, File, FileId, Holes, ListNews, Miscount, Remains, Seal, Update,
+    ArchiveStock, Cursor, DiskStamp, File, FileId, Holes, ListNews, Remains, Seal, Undone, Update,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub enum SealedMessage {
     Verify(FileId),
     /// Aggregator to coordinator.
     FetchCatalogue(Cursor),
-    ArchiveStock(ArchiveStock, ListNews, Vec<Miscount>),
+    ArchiveStock(ArchiveStock, ListNews, Option<Undone>),
     /// The archive has a roster, and a manifest that lists every archived file of this version of the catalogue.
     ArchiveRecorded(u64),
     Catalogue(Box<Update>),
