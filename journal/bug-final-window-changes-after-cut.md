@@ -1,14 +1,23 @@
 # final-window-changes-after-cut
 
-**Open** for a forced enrolment, and for one in the second before a cut is noticed. **Found by** a tester of the core promises.
+**Found by** a tester of the core promises.
 
 **Showed:** two coordinators and an aggregator were cut off from the rest, and two devices were enrolled through them. The other aggregator showed later windows with the old `enrolled`, not `stale` and in the end `final`.
 After the cut their coverage fell from 1 to 0.5.
 
 **Cause:** that aggregator heard every gateway, and took the word of nodes that had missed the enrolment too.
 
-**Fix, in part:** such an enrolment [needs force](bug-cut-off-site-shows-zero-unmarked.md).
+**Fix:** the leader warns every node before it applies an enrolment (`coordinator/src/warnings.rs`). A warned node vouches for its roster no more. The enrolment waits until each aggregator is warned, or the
+unwarned nodes are too few to assure one. After 5 s it is put off with 503, even with `--force`. Both sides go by the rules in `core/src/vouching.rs`.
 
-**Failed:** taking only the word of coordinators and aggregators. With all coordinators and one aggregator down, every window was then `stale`.
+Coordinators that don't vote no longer count towards the half whose word an aggregator needs. That was found by reading.
 
-**Test:** `final_window_changes_after_cut` in `audit/known/clusters.py`. It doesn't wait the 10 minutes until the windows are `final`.
+**Tests:** `no_enrolment_is_made_while_an_aggregator_may_hear_most_gateways_and_none_of_them_is_warned`, `a_node_stays_warned_while_it_hears_no_outcome`,
+`a_warning_ends_the_word_of_this_aggregator_or_of_another_node`, `a_coordinator_that_does_not_vote_vouches_for_nothing`.
+
+**Cost:** no enrolment while most gateways and an aggregator are away, until one is back or the aggregator is removed. If most coordinators die between a warning and its outcome, new windows are `stale` until they are back.
+
+**Left:** the operator's word counts. An aggregator that is removed while it is only cut off is not waited for, and gateways that are added or removed during the cut change what "most" is.
+
+**Failed:** taking only the word of coordinators and aggregators. With all coordinators and one aggregator down, every window was then `stale`. Asking for `--force` while nodes were seen to be away missed the first second of a cut.
+It also made an aggregator that had just reconnected take its own cut for the others', and refuse an enrolment for good under its key. The outside check found that (`reconnected-aggregator-refuses-enrolment`).

@@ -23,8 +23,6 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - Retention that deletes only readings from before the founding leaves pages unmarked. Read. See aggregator/src/http/readings.rs, `has_deleted`.
 - After a gateway restarted without a majority of coordinators, no window became `final` and exports failed until it was back. A non-owner gave 503 for over 6 minutes. Seen once. See aggregator/src/feeds.rs, `settle`.
 - After such a restart, `asked_w` of a second was still null 40 s later, with no gap in the command log. Seen once. See aggregator/src/balancer.rs, `make_up`.
-- An enrolment through an aggregator that was added during a cut doesn't mark the windows of old ones in two sites. Read. See aggregator/src/headcount.rs, `widely_confirmed`.
-- Coordinators that don't vote yet count towards the half whose word an aggregator needs. Read. See aggregator/src/currency.rs, `at`.
 - `export --region` with over about 12,000 feeders makes a URL of over 64 kB. Read. See api/src/client.rs, `list`.
 - `report` without `--step` fails where retention has deleted the 200 ms windows, and doesn't suggest `--step 1s`. Seen once. See export/src/report/mod.rs.
 
@@ -40,7 +38,6 @@ All are from reading.
 
 ## Restores and the operator's tools, at d131652 and 24fbadd
 
-- A backup from the middle of a sealing makes that attempt `abandoned` after a restore. A gateway that has its files and has not trimmed would delete them. Read. See gateway/src/sealed/worker.rs.
 - A gateway that is checked before a rollback is noticed may stay `unchecked`. Read. See core/src/catalogue/untracked.rs, `undo`.
 - A full disk takes no memo, so the leader sends it with every round of jobs. Read. See coordinator/src/history/mod.rs.
 - An aggregator or gateway that ran on through a restore on new machines never found the new coordinators by itself. Seen. See runtime/src/link/mod.rs, `set_peers`.

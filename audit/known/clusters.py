@@ -1,7 +1,6 @@
 """The cases that an operator's steps show, on a real cluster with Python devices."""
 
 import os
-import subprocess
 import time
 from functools import partial
 from pathlib import Path
@@ -153,57 +152,6 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
     return f"{len(lost)} windows have their readings back, and no asked megawatts" if lost else None
 
 
-def final_window_changes_after_cut(binary: Path, folder: Path) -> str | None:
-    """Most coordinators and one aggregator are cut off from the rest, and take an enrolment with `--force`."""
-    cluster, fleet = started(binary, folder, [2], drill=True)
-    apart = {"coordinator:1", "coordinator:2", "aggregator:1"}
-    cluster.cut(apart, set(cluster.nodes) - apart)
-    fleet.collect(15)
-    (rows := folder / "rows.csv").write_text("device,feeder\n100,0\n101,0\n")
-    api = f"http://{cluster.nodes['aggregator:1']['public']}"
-    enrol = [str(binary), "enrol", "--force", str(rows), "--api", api]
-    env = {"NORDLICHT_TOKEN": cluster.token}
-    wait_for("the enrolment", lambda: subprocess.run(enrol, env=env, check=True, capture_output=True))
-    fleet.collect(25)
-    times = fleet.collect(10)[0]
-    fleet.collect(10)
-    path = f"/v1/regions/windows?from={times[0]}&to={times[-1]}"
-    windows = wait_for("windows", lambda: cluster.get(path)["windows"])
-    shown = {it["window_start"] for it in windows if it["enrolled"] == 2 and not it["stale"]}
-    for name in apart:
-        cluster.set_faults(name)
-    fleet.collect(50)
-    windows = wait_for("windows", lambda: cluster.get(path)["windows"])
-    changed = shown & {it["window_start"] for it in windows if it["enrolled"] == 4}
-    return f"{len(changed)} windows that were not stale went from 2 enrolled to 4" if changed else None
-
-
-def revoked_token_works_after_aggregator_added(binary: Path, folder: Path) -> str | None:
-    """Of five sites, the two with the aggregators are cut off. Another is added elsewhere, and takes a revocation."""
-    sites = dict.fromkeys(SITES, [2, 3, 4]) | {"coordinator": [0, 1, 2, 3, 4], "aggregator": [0, 1]}
-    cluster, _ = started(binary, folder, [2], drill=True, sites=sites)
-    token = cluster.cli("token", "--role", "analyst").strip()
-    old = [cluster.running[name] for name in cluster.named("aggregator")]
-    cluster.describe("aggregator", 2, site=2)
-    cluster.init()
-    within = {name for name, node in cluster.nodes.items() if node["site"] in ("site-0", "site-1")}
-    cluster.cut(within, set(cluster.nodes) - within)
-    cluster.start_nodes("aggregator:2")
-    for process in old:  # So the operator is cut off from them too.
-        process.send_signal(SIGSTOP)
-    cluster.order("node", "add", "aggregator:2")
-    cluster.order("revoke-token", token)
-    for process in old:
-        process.send_signal(SIGCONT)
-    time.sleep(8)
-    cluster.token = token
-    try:
-        wait_for("an answer", lambda: cluster.get("/v1/token"), 20)
-    except TimeoutError:
-        return None
-    return "a cut-off aggregator honours a token whose revocation was confirmed"
-
-
 CASES = [
     named(torn_tail_unnoticed),
     named(one_copy_shown_before_loss),
@@ -211,6 +159,4 @@ CASES = [
     named(rollback_unnoticed),
     named(stale_nodes_vouch),
     named(megawatts_lost),
-    named(final_window_changes_after_cut),
-    named(revoked_token_works_after_aggregator_added),
 ]

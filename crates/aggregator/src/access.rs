@@ -2,18 +2,21 @@
 //!
 //! Every node's report says which revocations it knows of. An aggregator needs a recent report with none that it
 //! lacks from a majority of coordinators, a majority of all nodes, or all other aggregators. A revocation is called
-//! done once both majorities and the ordering aggregator know it, so each of the three then has a member that objects.
+//! done once both majorities know it, and an aggregator that the others have in their maps, so
+//! each of the three then has a member that objects.
 //! An aggregator forgets what it has ordered when it restarts, so its word counts only once a majority has agreed with it.
 //! Nor does that of any node count while it has an older map than before its start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::member::Report;
+use nordlicht_core::vouching::{aggregators_can_vouch, may_vouch_for_each_other};
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 
 use crate::View;
-use crate::cut::aggregators_can_vouch;
 
 /// How long one report counts.
 pub const TRUST: Duration = Duration::from_secs(5);
@@ -121,11 +124,17 @@ impl View {
             self.map.nodes.keys().filter(move |node| role.is_none_or(|it| it == node.role))
         };
         let most_know = |role| nodes(role).filter(knows).count() * 2 > nodes(role).count();
+        let is_missed = |(_, overview): &(Mono, Arc<Overview>)| {
+            !may_vouch_for_each_other(&self.map, &overview.introduced, |node| !knows(&&node))
+        };
         if !revoked.contains(&revoked_token) {
             Spread::Few
         } else if nodes(Some(Role::Aggregator)).all(|node| knows(&node)) {
             Spread::Everywhere
-        } else if most_know(Some(Role::Coordinator)) && most_know(None) {
+        } else if most_know(Some(Role::Coordinator))
+            && most_know(None)
+            && self.cluster.overviews.values().any(is_missed)
+        {
             Spread::Majorities
         } else {
             Spread::Few

@@ -171,8 +171,9 @@ impl Aggregator {
         let (map, window) = (&fleet.map, time.window());
         self.loads.tick(now, map, &fleet.roster, out);
         let checks_leases = self.leases_checked.replace(window) != Some(window);
-        let current_at = self.cluster.currency.at(map).window();
-        self.headcount.on_current(current_at);
+        let current_at = self.cluster.currency.at().window();
+        self.headcount.on_current(current_at, &self.cluster.currency.voters);
+        self.headcount.warned_since = self.member.warned_since();
         let makes_final = std::mem::replace(&mut self.made_final, window) != window;
         for (&id, region) in &mut self.regions {
             self.cluster

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use nordlicht_core::{ClusterMap, NodeId, Role};
+use nordlicht_core::{ClusterMap, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 /// No feeder is moved, and its readings acked elsewhere, sooner after the coordinators' last word.
@@ -23,20 +23,6 @@ pub fn moved_from(
     let unheard = map.with_role(Role::Gateway).filter(|(it, _)| !is_heard(it.index)).count();
     let backlog = if windows > BACKLOG_AFTER_WINDOWS { HORIZON_WINDOWS } else { 0 };
     (unheard >= 2).then(|| unconfirmed.start.minus(backlog))
-}
-
-/// Whether `some` nodes are in more than one site, if there are several.
-pub fn outlast_a_site(map: &ClusterMap, some: impl Fn(NodeId) -> bool) -> bool {
-    let has_several_sites = |of: &dyn Fn(NodeId) -> bool| {
-        let mut sites = map.nodes.iter().filter(|(node, _)| of(**node)).map(|(_, info)| &info.site);
-        sites.next().is_some_and(|first| sites.any(|other| other != first))
-    };
-    has_several_sites(&some) == has_several_sites(&|_| true)
-}
-
-/// Whether one of them takes part in every order. If a site with all of them is cut off, another is added elsewhere.
-pub fn aggregators_can_vouch(map: &ClusterMap) -> bool {
-    outlast_a_site(map, |node| node.role == Role::Aggregator)
 }
 
 #[cfg(test)]

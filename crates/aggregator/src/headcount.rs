@@ -4,22 +4,22 @@
 //! is right for a second more, however long their word took to get here. Coordinators need not be up for that.
 //!
 //! Nodes that are cut off together prove nothing to each other. So the word must come from half of the coordinators,
-//! or from every other aggregator, since an enrolment takes most of the first and one of the second. Or it comes from
-//! [`is_most_of_cluster`], without which no enrolment is made unless it is forced.
+//! from every other aggregator, or from [`is_most_of_cluster`]. An enrolment is made only once most coordinators are
+//! ready for it, and a member of each of the other two has been warned of it, or else this aggregator.
 //!
-//! No node has an enrolment whose entry is slow to commit. But it is made only once most coordinators are ready for
-//! it, and they say since when they have been.
+//! No node has an enrolment whose entry is slow to commit. So those that are ready or warned say since when.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::roster::LEAD_WINDOWS;
+use nordlicht_core::vouching::{aggregators_can_vouch, is_most_of_cluster};
 use nordlicht_core::{ClusterMap, Mono, NodeId, Role};
 use nordlicht_wire::Window;
 
 use crate::completeness::Completeness;
-use crate::cut::{aggregators_can_vouch, outlast_a_site};
 
 const RIGHT_FOR_WINDOWS: u64 = 5;
 /// The last of several reports takes longer to come than the first.
@@ -27,14 +27,11 @@ const WIDELY_RIGHT_FOR_WINDOWS: u64 = LEAD_WINDOWS - 1;
 /// Longer than the time between a node's reports.
 const DOUBT: Duration = Duration::from_secs(1);
 
-/// Whether `some` nodes are most gateways, and more than one site if there are several.
-pub fn is_most_of_cluster(map: &ClusterMap, some: impl Fn(NodeId) -> bool) -> bool {
-    let gateways = || map.with_role(Role::Gateway);
-    2 * gateways().filter(|(node, _)| some(*node)).count() > gateways().count() && outlast_a_site(map, some)
-}
-
 #[derive(Default)]
 pub struct Headcount {
+    /// Set while this aggregator itself is warned of an enrolment.
+    pub warned_since: Option<Window>,
+    voters: Voters,
     /// The last window in which another node had no newer roster.
     confirmed: Option<Window>,
     /// The same for each node.
@@ -52,7 +49,8 @@ pub struct Headcount {
 impl Headcount {
     pub fn on_report(&mut self, now: Mono, map: &ClusterMap, (me, from): (NodeId, NodeId), report: &Report) {
         let (ours, Some((theirs, window))) = (map.roster_version, report.roster()) else { return };
-        self.on_roster(now, from, ours, (theirs, window));
+        let warned_since = report.enrolment_ready().filter(|_| from.role != Role::Coordinator);
+        self.on_roster(now, from, ours, (theirs, warned_since.map_or(window, |since| since.min(window))));
         if self.widely < Some(window.minus(2)) {
             self.widely = Some(self.widely_confirmed(me, map, window));
         }
@@ -61,31 +59,31 @@ impl Headcount {
             self.coordinators.insert(from, (theirs, window, report.enrolment_ready()));
         }
         self.coordinators.retain(|node, (version, ..)| *version >= ours && map.nodes.contains_key(node));
-        let (words, all) = (self.coordinators.values(), map.with_role(Role::Coordinator).count());
-        let is_open = |since: &Window| {
-            2 * words.clone().filter(|(_, at, ready)| ready.is_none() && at >= since).count() <= all
+        let unready_at = |voter| {
+            let (_, at, ready) = self.coordinators.get(&Role::Coordinator.node(voter))?;
+            ready.is_none().then_some(*at)
         };
-        let earliest = words.clone().filter_map(|(.., ready)| *ready).filter(is_open).min();
+        let closed_until = self.voters.majority(unready_at);
+        let ready = self.coordinators.values().filter_map(|(.., ready)| *ready);
+        let earliest = ready.filter(|since| Some(*since) > closed_until).min();
         self.open_from = earliest.map(|since| since.plus(LEAD_WINDOWS - 1));
     }
 
     fn widely_confirmed(&self, me: NodeId, map: &ClusterMap, newest: Window) -> Window {
-        let confirmed = |role| {
-            let others = map.with_role(role).filter(|(node, _)| *node != me);
-            Vec::from_iter(others.map(|(node, _)| self.by_node.get(&node).copied().unwrap_or_default()))
-        };
-        let mut coordinators = confirmed(Role::Coordinator);
-        coordinators.sort_unstable();
-        let aggregators = confirmed(Role::Aggregator).into_iter().min().unwrap_or(newest);
+        let confirmed = |node| self.by_node.get(&node).copied().unwrap_or_default();
+        let others = map.with_role(Role::Aggregator).filter(|(node, _)| *node != me);
+        let aggregators = others.map(|(node, _)| confirmed(node)).min().unwrap_or(newest);
         let aggregators = if aggregators_can_vouch(map) { aggregators } else { Window(0) };
-        let by_coordinators = coordinators.get(coordinators.len() / 2).copied().unwrap_or_default();
+        let by_coordinators =
+            self.voters.half(|it| Some(confirmed(Role::Coordinator.node(it)))).unwrap_or_default();
         let known = by_coordinators.max(aggregators).max(self.widely.unwrap_or_default());
         let mut later = (0..WIDELY_RIGHT_FOR_WINDOWS).map(|back| newest.minus(back)).filter(|it| *it > known);
         later.find(|it| is_most_of_cluster(map, |node| self.by_node.get(&node) >= Some(it))).unwrap_or(known)
     }
 
     /// Most coordinators had no newer map in this window. They say so more often than they report.
-    pub fn on_current(&mut self, window: Window) {
+    pub fn on_current(&mut self, window: Window, voters: &Voters) {
+        self.voters.clone_from(voters);
         self.widely = self.widely.max(Some(window));
     }
 
@@ -112,6 +110,7 @@ impl Headcount {
                 .into_iter()
                 .chain(widely)
                 .chain(self.open_from)
+                .chain(self.warned_since.map(|since| since.plus(LEAD_WINDOWS - 1)))
                 .min()
                 .filter(|until| *until <= now)
                 .unwrap_or(Window::NEVER),
@@ -129,6 +128,10 @@ mod tests {
     const ME: NodeId = Role::Aggregator.node(0);
     const NEAR: NodeId = Role::Relay.node(0);
     const FAR: NodeId = Role::Relay.node(1);
+
+    fn of_three_voters() -> Headcount {
+        Headcount { voters: Voters { current: vec![0, 1, 2], ..Voters::default() }, ..Headcount::default() }
+    }
 
     #[test]
     fn reports_that_queued_during_a_pause_vouch_only_for_their_own_time() {
@@ -166,13 +169,13 @@ mod tests {
     fn a_node_that_is_first_heard_with_a_newer_roster_casts_no_doubt_on_what_the_coordinators_have_confirmed()
     {
         let mut headcount = Headcount::default();
-        headcount.on_current(Window(140));
+        headcount.on_current(Window(140), &Voters::default());
         headcount.on_roster(Mono(0), FAR, 1, (2, Window(145)));
         assert_eq!(headcount.completeness(Window(146)).until, Window(145));
     }
 
-    #[test]
-    fn it_takes_most_coordinators_every_other_aggregator_or_most_gateways_to_vouch() {
+    /// Three nodes of each role, in three sites.
+    fn three_sites() -> ClusterMap {
         let info = |index: u16| {
             let peer = ([127, 0, 0, 1], 1).into();
             NodeInfo { peer, public: None, site: index.to_string(), state: NodeState::Up }
@@ -180,8 +183,39 @@ mod tests {
         let roles = [Role::Coordinator, Role::Aggregator, Role::Relay, Role::Gateway].into_iter();
         let nodes = roles.flat_map(|role| (0..3).map(move |index| (role.node(index), info(index)))).collect();
         let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
-        let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
-        let mut headcount = Headcount::default();
+        ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings }
+    }
+
+    #[test]
+    fn a_warning_ends_the_word_of_this_aggregator_or_of_another_node() {
+        for role in [Role::Gateway, Role::Aggregator] {
+            let (map, mut headcount, mut report) = (three_sites(), of_three_voters(), Report::default());
+            for window in 100..120 {
+                report.set_roster(1, Window(window));
+                let mut warned = report.clone();
+                warned.set_enrolment_ready(Window(105));
+                headcount.on_report(Mono(0), &map, (ME, role.node(1)), &warned);
+                headcount.on_report(Mono(0), &map, (ME, role.node(2)), &report);
+            }
+            assert!((Window(112)..=Window(114)).contains(&headcount.completeness(Window(120)).until));
+            headcount.warned_since = Some(Window(101));
+            assert_eq!(headcount.completeness(Window(120)).until, Window(110));
+        }
+    }
+
+    #[test]
+    fn a_coordinator_that_does_not_vote_vouches_for_nothing() {
+        let (mut map, mut headcount, mut report) = (three_sites(), of_three_voters(), Report::default());
+        let [voter, learner] = [2, 3].map(|index| Role::Coordinator.node(index));
+        map.nodes.insert(learner, map.nodes[&voter].clone());
+        report.set_roster(1, Window(100));
+        [voter, learner].into_iter().for_each(|from| headcount.on_report(Mono(0), &map, (ME, from), &report));
+        assert_eq!(headcount.completeness(Window(100)).until, Window(9));
+    }
+
+    #[test]
+    fn it_takes_most_coordinators_every_other_aggregator_or_most_gateways_to_vouch() {
+        let (map, mut headcount) = (three_sites(), of_three_voters());
         let mut hear = |nodes: &[NodeId], window| {
             let mut report = Report::default();
             report.set_roster(1, Window(window));
@@ -203,7 +237,7 @@ mod tests {
         let nodes = (0..3).map(|index| (Role::Coordinator.node(index), info.clone())).collect();
         let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
         let mut map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
-        let mut headcount = Headcount::default();
+        let mut headcount = of_three_voters();
         let mut hear_from = |map: &ClusterMap, theirs: &ClusterMap, from, window, ready: Option<u64>| {
             let mut report = Report::default();
             report.set_roster(theirs.roster_version, Window(window));

@@ -47,6 +47,7 @@ mod unheard;
 mod unknown;
 mod view;
 
+pub use access::Spread;
 pub use aggregator::{Aggregator, Repeated};
 pub use copies::Copies;
 pub use layout::Layout;

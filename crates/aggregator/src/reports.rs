@@ -92,7 +92,7 @@ impl Cluster {
             (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
         });
         let mut copies = Copies::new(map.clone(), self.catalogue.clone(), reports);
-        copies.current_at = self.currency.at(map);
+        copies.current_at = self.currency.at();
         copies
     }
 

@@ -17,6 +17,7 @@ use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 use crate::background::{Background, Job, Worker};
 use crate::duties::{ProposalGate, Succession, agreed_changes};
 use crate::history::Thresholds;
+use crate::introductions::Introductions;
 use crate::notices::{self, Notices};
 use crate::partings::Partings;
 use crate::peers::{Gossip, PeerMessage, Peers};
@@ -25,6 +26,7 @@ use crate::requests::{Context, Requests, Spread};
 use crate::shown::{Seen, Shown};
 use crate::state::{Cluster, Command, Founding, Restore, State, Step};
 use crate::timekeeper::{TimeMark, Timekeeper};
+use crate::warnings::Warnings;
 use crate::watch::Liveness;
 
 /// How often [`Coordinator::tick`] should be called.
@@ -93,6 +95,8 @@ pub struct Coordinator<B = Worker> {
     liveness: Liveness,
     partings: Partings,
     notices: Notices,
+    warnings: Warnings,
+    introductions: Introductions,
     peers: Peers,
     requests: Requests,
     succession: Succession,
@@ -149,6 +153,8 @@ impl<B: Background> Coordinator<B> {
             liveness: Liveness::default(),
             partings: Partings::default(),
             notices: Notices::default(),
+            warnings: Warnings::default(),
+            introductions: Introductions::default(),
             background,
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
@@ -174,6 +180,7 @@ impl<B: Background> Coordinator<B> {
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
         let old = std::mem::replace(&mut self.state, state.clone());
         self.shown.on_state(&state);
+        self.introductions.on_state(&state);
         self.requests.on_state(&self.state);
         self.answer_requests(now, out);
         self.run(now, Job::KeepMap(state.clone()), out);
@@ -393,6 +400,7 @@ impl<B: Background> Coordinator<B> {
                     self.propose(Command::Adopted(from), out);
                 }
                 self.shown.hear(now, from, beat.map_version, beat.saved_version, &state);
+                self.introductions.on_heartbeat(from, beat.map_version);
                 if beat.wants_echo
                     || self.timekeeper.sure_time(now).is_none()
                     || beat.map_version < self.state.map_version()
@@ -423,6 +431,11 @@ impl<B: Background> Coordinator<B> {
             }
             (MemberMessage::Saved { until }, _) if from.role == Role::Gateway => {
                 self.timekeeper.on_saved(from, until);
+            }
+            (MemberMessage::Warned(warning), _)
+                if self.floor.is_some() && self.leader == Some(self.me.index) =>
+            {
+                self.warnings.on_answer(now, from, warning, &state, out);
             }
             (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
@@ -583,21 +596,37 @@ impl<B: Background> Coordinator<B> {
         {
             self.proposals.push(step);
         }
-        if let Some((id, true)) = self.state.next_enrolment()
-            && voters.majority(|voter| Some(self.peers.recent(now, voter)?.drafted == Some(id))) == Some(true)
-            && let Some(unheard) = self.notices.give(now, id, (&self.state, cluster), out)
-            && self.enrolment_pace.take(now, id)
-        {
-            let at = self.timekeeper.past_readings(now).unwrap_or(time);
-            self.proposals.push(match self.timekeeper.may_have_later_readings(now, &cluster.map) {
-                silent if silent.is_empty() => Command::Enrol { id, at, unheard },
-                silent => Command::CannotDate { id, silent },
-            });
+        if let Some(step) = self.enrolment_step(now, time, cluster, voters, out) {
+            self.proposals.push(step);
         }
         let changes = agreed_changes(now, self.me.index, &self.peers, voters);
         let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
         let round = Round { time, term: self.term, changes, unheard: unheard.copied().collect() };
         self.run(now, Job::Plan(Input::Lead(round)), out);
+    }
+
+    /// The entry that applies the next enrolment or puts it off, once the nodes have had their say.
+    fn enrolment_step(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        cluster: &Cluster,
+        voters: &Voters,
+        out: &mut Outbox,
+    ) -> Option<Command> {
+        let (id, _) = self.state.next_enrolment().filter(|(_, is_drafted)| *is_drafted)?;
+        let is_ready = |index| self.peers.recent(now, index).is_some_and(|it| it.drafted == Some(id));
+        voters.majority(|voter| is_ready(voter).then_some(()))?;
+        let (state, introduced) = ((&*self.state, cluster), self.introductions.introduced(&cluster.map));
+        let unheard = self.notices.give(now, id, state, out);
+        let misled = self.warnings.give(now, id, state, (is_ready, &introduced), out);
+        let (unheard, misled) = unheard.zip(misled).filter(|_| self.enrolment_pace.take(now, id))?;
+        let at = self.timekeeper.past_readings(now).unwrap_or(time);
+        Some(match self.timekeeper.may_have_later_readings(now, &cluster.map) {
+            silent if !silent.is_empty() => Command::CannotDate { id, silent },
+            _ if !misled.is_empty() => Command::Unwarned { id, aggregators: misled },
+            _ => Command::Enrol { id, at, unheard },
+        })
     }
 
     fn run(&mut self, now: Mono, job: Job, out: &mut Outbox) {
@@ -622,6 +651,8 @@ impl<B: Background> Coordinator<B> {
             leases: self.grantor.leases(now).collect(),
             catalogue_version: cluster.catalogue.version,
             map_version: cluster.map.version,
+            voters: self.state.epochs.voters.clone(),
+            introduced: self.introductions.introduced(&cluster.map),
             time: self.overview.1.time,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {

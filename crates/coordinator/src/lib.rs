@@ -10,6 +10,7 @@ mod coordinator;
 pub mod driver;
 mod duties;
 mod history;
+mod introductions;
 mod maps;
 mod notices;
 mod partings;
@@ -26,6 +27,7 @@ pub mod state;
 mod tenures;
 mod threads;
 pub mod timekeeper;
+mod warnings;
 mod watch;
 
 pub use coordinator::{Coordinator, Setup, Start, TICK};

@@ -18,6 +18,7 @@ pub mod settings;
 pub mod time;
 pub mod token;
 pub mod totals;
+pub mod vouching;
 pub mod witnesses;
 
 pub use homes::Homes;

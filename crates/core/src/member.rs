@@ -8,10 +8,10 @@ use std::time::Duration;
 
 pub use clock::Clock;
 use fetch::Fetcher;
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, Window};
 
 use crate::message::lease::Stamp;
-use crate::message::member::{Echo, Heartbeat, MemberMessage, Report, Waiting};
+use crate::message::member::{Echo, Heartbeat, MemberMessage, Report, Waiting, Warning};
 use crate::message::roster::RosterAnswer;
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster, Witnesses};
 
@@ -52,6 +52,8 @@ pub struct Member {
     saved_until: Option<ClusterTime>,
     last_saved: Witnesses,
     fetcher: Fetcher,
+    /// The last that it took, and when.
+    warning: Option<(Warning, Window)>,
     next_heartbeat: Mono,
     next_echo: Mono,
     next_report: Mono,
@@ -74,6 +76,7 @@ impl Member {
             saved_until: None,
             last_saved: Witnesses::default(),
             fetcher: Fetcher::new(me),
+            warning: None,
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
             next_report: Mono(0),
@@ -113,6 +116,8 @@ impl Member {
             MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. } => {
                 self.fetcher.on_tables(tables)
             }
+            MemberMessage::Warn(warning) => return self.on_warning(now, from, warning, out),
+            MemberMessage::WarningOver(over) => _ = self.warning.take_if(|it| it.0 == over),
             _ => return,
         }
         self.fetcher.ask(now, out);
@@ -141,6 +146,9 @@ impl Member {
             self.next_echo = now + ECHOES;
         }
         self.tell_coordinators(&MemberMessage::Heartbeat(heartbeat), out);
+        if let Some((warning, _)) = self.open_warning() {
+            self.tell_coordinators(&MemberMessage::Warned(warning), out);
+        }
         if self.clock.is_vague() {
             self.ask_a_peer(now, out);
         }
@@ -198,6 +206,11 @@ impl Member {
         self.fetcher.current.as_ref().map(|current| &current.roster)
     }
 
+    /// Since when an enrolment may have replaced its roster.
+    pub fn warned_since(&self) -> Option<Window> {
+        self.open_warning().map(|(_, since)| since)
+    }
+
     pub fn has_its_tables(&self) -> bool {
         self.fetcher.has_its_tables()
     }
@@ -230,6 +243,7 @@ impl Member {
         if let (Some(roster), Some(time)) = (self.roster(), self.time(now)) {
             report.set_roster(roster.version, time.window());
         }
+        self.warned_since().into_iter().for_each(|since| report.set_enrolment_ready(since));
         let has_counters = now >= self.next_counters;
         if has_counters {
             self.next_counters = now + (REPORT - GATEWAY_REPORT / 2);
@@ -248,6 +262,21 @@ impl Member {
     pub fn leave(&mut self, out: &mut Outbox) {
         self.left = true;
         self.tell_coordinators(&MemberMessage::Leave { boot: self.boot }, out);
+    }
+
+    fn has_roster_of(&self, warning: Warning) -> bool {
+        self.roster().is_some_and(|roster| roster.version == warning.roster_version)
+    }
+
+    fn open_warning(&self) -> Option<(Warning, Window)> {
+        self.warning.filter(|(warning, _)| self.has_roster_of(*warning))
+    }
+
+    fn on_warning(&mut self, now: Mono, from: NodeId, warning: Warning, out: &mut Outbox) {
+        if let Some(time) = self.time(now).filter(|_| self.has_roster_of(warning)) {
+            self.warning = self.warning.filter(|it| it.0 == warning).or(Some((warning, time.window())));
+            out.send(from, Message::Member(MemberMessage::Warned(warning)));
+        }
     }
 
     /// A slow path may be slow in one direction only. A relay would pass that error on to its devices.

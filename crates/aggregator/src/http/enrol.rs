@@ -11,7 +11,6 @@ use nordlicht_api::reply::Enrolled;
 use nordlicht_core::message::admin::{
     MAX_ROWS_PER_ENROLMENT, MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row,
 };
-use nordlicht_core::{NodeState, Role};
 use nordlicht_enrolment::BadFile;
 use utoipa_axum::routes;
 
@@ -19,8 +18,6 @@ use super::admission::ENROLMENTS;
 use super::auth::Admin;
 use super::calls::unexpected;
 use super::{Failure, Lane, Routes};
-use crate::View;
-use crate::headcount::is_most_of_cluster;
 
 const MAX_FILE_BYTES: usize = 512 << 20;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(300);
@@ -102,30 +99,7 @@ async fn send(caller: &Admin, upload: u64, rows: &[Row]) -> Result<Result<Reply,
             .await??;
         parts += 1;
     }
-    let order = Request::Order(Order::Enrol { upload, parts });
-    let id = caller.id_of(&order);
-    // It may be a retry of one that was in order then.
-    let request = if !caller.force && may_be_cut_off(&*caller.api.view()?) {
-        Request::Object(cut_off())
-    } else {
-        order
-    };
-    caller.ask_coordinators_as(id, request, PATIENCE).await
-}
-
-/// Whether an aggregator that is away may hear enough nodes to take its old roster for the newest.
-fn may_be_cut_off(view: &View) -> bool {
-    let is_away = |node| view.map.nodes[&node].state == NodeState::Down || view.report(node).is_none();
-    view.map.with_role(Role::Aggregator).any(|(node, _)| is_away(node))
-        && is_most_of_cluster(&view.map, is_away)
-}
-
-fn cut_off() -> Refusal {
-    Refusal::NeedsForce(
-        "most gateways and an aggregator are away, and if they are only cut off, they go on publishing windows with \
-         the old number of devices"
-            .to_owned(),
-    )
+    caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), PATIENCE).await
 }
 
 #[cfg(test)]

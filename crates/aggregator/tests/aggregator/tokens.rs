@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use nordlicht_aggregator::Spread;
 use nordlicht_aggregator::history::Retention;
+use nordlicht_core::message::admin::{AdminMessage, Overview};
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{Message, NodeId, Role};
 
@@ -133,4 +135,20 @@ fn a_map_alone_vouches_for_no_token() {
     world.start(0);
     world.run_s(0.5);
     assert!(world.now >= world.view(0).tokens_until);
+}
+
+#[test]
+fn a_revocation_has_not_spread_while_only_an_aggregator_has_it_that_the_others_may_not_know() {
+    let mut world = World::new(Retention::default());
+    let map = std::sync::Arc::make_mut(&mut world.map);
+    (map.version, map.settings.version, map.settings.revoked_tokens) = (5, 5, [1].into());
+    let coordinator = Role::Coordinator.node(0);
+    let most = [coordinator, Role::Gateway.node(0), Role::Gateway.node(1), Role::Controller.node(0)];
+    world.kill(1);
+    honours_with(&mut world, &most, |world| report(world, (5, &[1])));
+    for (introduced, spread) in [(vec![1], Spread::Few), (vec![0, 1], Spread::Majorities)] {
+        let overview = Overview { introduced, ..Overview::default() };
+        world.deliver(coordinator, 0, Message::Admin(AdminMessage::Overview(overview)));
+        assert_eq!(world.view(0).spread_of(1), spread);
+    }
 }

@@ -376,6 +376,7 @@ impl World {
         (overview.catalogue_version, overview.time) = (self.catalogue.version, time);
         overview.map_version = self.map.version;
         overview.leader = Some(Role::Coordinator.node(0));
+        overview.voters.current = vec![0];
         if let Some(controller) = self.holder.and_then(|index| self.controllers[index].as_mut()) {
             overview.leases.push(HeldLease { region: 1, epoch: Epoch(3), holder });
             self.promises.none_from.insert((1, holder.index), time.window().plus(1));

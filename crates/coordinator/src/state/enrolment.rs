@@ -99,25 +99,30 @@ impl State {
     pub(super) fn finish_enrolment(&mut self, index: u64, id: u64, at: ClusterTime, unheard: &[u16]) {
         let Some(queued) = self.enrolments.front().filter(|it| it.signed.id == id) else { return };
         if unheard.is_empty() || queued.signed.precondition.force {
-            self.carry_out(index, at, queued.signed.clone());
+            self.carry_out(index, at, queued.signed.clone(), false);
             self.enrolments.pop_front();
         } else {
             let why = "may go on saving these devices' readings on their old seats; try again, or add --force if they \
                        are off for good";
-            self.put_off_for(index, id, unheard, why);
+            self.put_off_for(index, id, (Role::Gateway, unheard), why);
         }
     }
 
     pub(super) fn put_off_undated(&mut self, index: u64, id: u64, silent: &[u16]) {
         let why = "no device has been heard since a blackout, so nothing says where their readings end; start or \
                    remove them, and try again";
-        self.put_off_for(index, id, silent, why);
+        self.put_off_for(index, id, (Role::Gateway, silent), why);
     }
 
-    fn put_off_for(&mut self, version: u64, id: u64, gateways: &[u16], why: &str) {
+    pub(super) fn put_off_unwarned(&mut self, index: u64, id: u64, aggregators: &[u16]) {
+        let why = "may be cut off with so many nodes that they go on publishing windows with the old number of \
+                   devices; start them or the gateways, or remove them if they are off for good";
+        self.put_off_for(index, id, (Role::Aggregator, aggregators), why);
+    }
+
+    fn put_off_for(&mut self, version: u64, id: u64, (role, nodes): (Role, &[u16]), why: &str) {
         if self.enrolments.pop_front_if(|it| it.signed.id == id).is_some() {
-            let names =
-                Vec::from_iter(gateways.iter().map(|it| Role::Gateway.node(*it).to_string())).join(", ");
+            let names = Vec::from_iter(nodes.iter().map(|it| role.node(*it).to_string())).join(", ");
             let refusal = Refusal::Unheard(format!("{names} don't answer, and {why}"));
             self.put_off = Some(PutOff { id, version, refusal });
         }

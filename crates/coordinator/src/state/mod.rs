@@ -129,6 +129,11 @@ pub enum Command {
         gateway: u16,
         precondition: Precondition,
     },
+    /// Puts off that enrolment, even a forced one. These may be cut off with enough nodes to trust their roster.
+    Unwarned {
+        id: u64,
+        aggregators: Vec<u16>,
+    },
 }
 
 impl Command {
@@ -292,30 +297,19 @@ impl State {
             }
             Command::Order { id, at, token, ref who, ref order, precondition } => {
                 let signed = Signed { id, token, who: who.clone(), order: order.clone(), precondition };
-                let Order::Enrol { upload, parts } = *order else { return self.carry_out(index, at, signed) };
+                let Order::Enrol { upload, parts } = *order else {
+                    return self.carry_out(index, at, signed, false);
+                };
                 self.queue_enrolment(signed, upload, parts);
                 if !self.upgraded {
                     self.finish_enrolment(index, id, at, &[]);
                 }
             }
             Command::ForcedRemoval { id, at, token, ref who, gateway, precondition } => {
-                let node = Role::Gateway.node(gateway);
-                let order = Order::RemoveNode { node };
-                let is_judged = |it: &&Cluster| {
-                    it.draining.contains(&node) && self.voids(&order, &precondition).is_none()
-                };
-                match self
-                    .cluster
-                    .as_ref()
-                    .filter(is_judged)
-                    .map(|it| redundancy::check_sites_of_copies(it, node))
-                {
-                    Some(Err(refusal)) => self.remember(id, Err(refusal)),
-                    _ => {
-                        self.carry_out(index, at, Signed { id, token, who: who.clone(), order, precondition })
-                    }
-                }
+                let order = Order::RemoveNode { node: Role::Gateway.node(gateway) };
+                self.carry_out(index, at, Signed { id, token, who: who.clone(), order, precondition }, true);
             }
+            Command::Unwarned { id, ref aggregators } => self.put_off_unwarned(index, id, aggregators),
             Command::CannotDate { id, ref silent } => self.put_off_undated(index, id, silent),
             Command::Enrol { id, at, ref unheard } => self.finish_enrolment(index, id, at, unheard),
         }
@@ -349,6 +343,7 @@ impl State {
         index: u64,
         at: ClusterTime,
         Signed { id, token, who, order, precondition }: Signed,
+        always_keeps_sites: bool,
     ) {
         // It is not remembered, since its sender may try again.
         if self.voids(&order, &precondition).is_some() {
@@ -361,6 +356,7 @@ impl State {
             token,
             &order,
             precondition.force || !self.upgraded,
+            always_keeps_sites,
         );
         if let Ok((_, note)) = &outcome {
             let note = [note.as_str(), if precondition.force { "forced" } else { "" }].join("; ");

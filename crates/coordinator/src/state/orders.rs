@@ -22,6 +22,7 @@ pub fn obey(
     token: u64,
     order: &Order,
     force: bool,
+    always_keeps_sites: bool,
 ) -> Result<(Reply, String), Refusal> {
     let mut cluster = state.cluster.clone().ok_or(Refusal::Unavailable)?;
     // The coordinator that checked the token may have been behind.
@@ -47,8 +48,8 @@ pub fn obey(
                 Some(Err(Refusal::NeedsForce(_))) if force => Ok(()),
                 checked => checked.unwrap_or(Ok(())),
             };
-            let keeps_sites = match node.role == Role::Gateway && !force && cluster.catalogue.recalled.is_kept
-            {
+            let checks_sites = always_keeps_sites || !force && cluster.catalogue.recalled.is_kept;
+            let keeps_sites = match node.role == Role::Gateway && checks_sites {
                 true => redundancy::check_sites_of_copies(&cluster, node),
                 false => Ok(()),
             };

@@ -10,7 +10,7 @@ use nordlicht_wire::Seat;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::world::{WALL_US, World, founding};
+use crate::world::{WALL_US, World, founding, info};
 
 /// Returns the order that would apply them.
 pub fn stage(world: &mut World, upload: u64, rows: &[Row]) -> Order {
@@ -206,4 +206,60 @@ fn an_order_passes_an_enrolment_that_is_not_yet_drafted_and_a_late_enrolment_und
     assert!(matches!(world.state.outcome(1000), Some(Ok(Reply::Enrolled { moved: 1, .. }))));
     assert_eq!((world.state.outcome(1001), world.state.next_enrolment()), (None, None));
     assert_eq!(world.roster().seat(0).unwrap().feeder, 1);
+}
+
+/// Three gateways, and aggregators 0 and 1, go round three sites.
+fn with_two_aggregators() -> World {
+    let mut founding = founding(3, 2, 3, 2);
+    Arc::make_mut(&mut founding).nodes.insert(Role::Aggregator.node(1), info(99, 1));
+    World::start(founding)
+}
+
+const NEW_DEVICE: [Row; 1] = [Row::Enrol { device: 900_000, feeder: 1, region: None }];
+
+#[test]
+fn no_enrolment_is_made_while_an_aggregator_may_hear_most_gateways_and_none_of_them_is_warned() {
+    let (aggregator, gateways) = (Role::Aggregator.node(1), [0, 1].map(|it| Role::Gateway.node(it)));
+    for returning in [aggregator, gateways[0]] {
+        let mut world = with_two_aggregators();
+        gateways.into_iter().chain([aggregator]).for_each(|node| world.kill(node));
+        let refusal = enrol(&mut world, &NEW_DEVICE);
+        assert!(
+            matches!(&refusal, Err(Refusal::Unheard(why)) if why.contains("aggregator:1")),
+            "{refusal:?}"
+        );
+        assert!(world.members.values().all(|member| member.warned_since().is_none()));
+        world.boot(returning);
+        enrol(&mut world, &NEW_DEVICE).unwrap();
+        assert!(world.members.values().all(|member| member.warned_since().is_none()));
+    }
+}
+
+#[test]
+fn a_node_stays_warned_while_it_hears_no_outcome() {
+    let mut world = with_two_aggregators();
+    let (at, order) = (ClusterTime(WALL_US + world.now), stage(&mut world, 1, &NEW_DEVICE));
+    world.commit(&Command::of_order(7, at, (1, String::new()), order, Precondition::default()));
+    let node = Role::Gateway.node(0);
+    assert!((0..50).any(|_| {
+        world.run(20);
+        world.members[&node].warned_since().is_some()
+    }));
+    world.coordinators.clear();
+    world.run(60_000);
+    assert!(world.members[&node].warned_since().is_some_and(|since| since < at.window().plus(5)));
+}
+
+#[test]
+fn an_aggregator_that_was_added_unknown_to_the_others_is_not_enough_for_an_enrolment() {
+    for is_introduced in [true, false] {
+        let (mut world, old) = (with_two_aggregators(), [0, 1].map(|it| Role::Aggregator.node(it)));
+        old.into_iter().filter(|_| !is_introduced).for_each(|node| world.kill(node));
+        let node = Role::Aggregator.node(2);
+        world.order(Order::AddNode { node, info: info(98, 2) }).unwrap();
+        world.boot(node);
+        world.run(1000);
+        old.into_iter().for_each(|node| world.kill(node));
+        assert_eq!(enrol(&mut world, &NEW_DEVICE).is_ok(), is_introduced);
+    }
 }

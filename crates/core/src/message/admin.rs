@@ -3,6 +3,7 @@
 use nordlicht_wire::{DeviceId, Epoch, FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::lease::Voters;
 use crate::settings::Droop;
 use crate::token::TokenRole;
 use crate::{ClusterTime, NodeId, NodeInfo};
@@ -299,6 +300,9 @@ pub struct Overview {
     pub leases: Vec<HeldLease>,
     pub catalogue_version: u64,
     pub map_version: u64,
+    pub voters: Voters,
+    /// The aggregators that every other one is known to have in its map.
+    pub introduced: Vec<u16>,
     /// When it was sent. It may have waited for long in a queue.
     pub time: ClusterTime,
 }

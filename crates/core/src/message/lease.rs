@@ -114,10 +114,19 @@ impl Voters {
 
     /// The highest value that a majority of each set reaches.
     pub fn majority<T: Ord>(&self, value: impl Fn(u16) -> Option<T>) -> Option<T> {
+        self.reached(|count| count / 2 + 1, value)
+    }
+
+    /// The same for half of each set, among whom is a member of any majority.
+    pub fn half<T: Ord>(&self, value: impl Fn(u16) -> Option<T>) -> Option<T> {
+        self.reached(|count| count.div_ceil(2), value)
+    }
+
+    fn reached<T: Ord>(&self, needed: fn(usize) -> usize, value: impl Fn(u16) -> Option<T>) -> Option<T> {
         let reached_by = |set: &Vec<u16>| {
             let mut values: Vec<T> = set.iter().filter_map(|&voter| value(voter)).collect();
             values.sort_by(|a, b| b.cmp(a));
-            values.into_iter().nth(set.len() / 2)
+            values.into_iter().nth(needed(set.len()).checked_sub(1)?)
         };
         self.sets().map(reached_by).min().flatten()
     }

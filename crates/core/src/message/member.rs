@@ -102,6 +102,19 @@ pub enum MemberMessage {
     Replaced {
         restored: u64,
     },
+    /// The leader to every node: stop vouching for this roster.
+    Warn(Warning),
+    /// The answer, and with each heartbeat until the node has another roster or is told that the warning is over.
+    Warned(Warning),
+    /// The enrolment has changed nothing.
+    WarningOver(Warning),
+}
+
+/// An enrolment is about to replace a roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Warning {
+    pub enrolment: u64,
+    pub roster_version: u64,
 }
 
 impl MemberMessage {
@@ -207,8 +220,8 @@ impl Report {
         Some((*version? as u64, Window(*window? as u64)))
     }
 
-    /// The sending coordinator has been ready since `window` to apply an enrolment, which may count from soon after that
-    /// however late it is committed.
+    /// Since `window` the sender has been warned of an enrolment, or as a coordinator been ready to apply it. That may
+    /// count from soon after, however late it is committed.
     pub fn set_enrolment_ready(&mut self, window: Window) {
         self.gauges.insert(Self::ENROLMENT_READY.to_owned(), window.0 as f64);
     }
