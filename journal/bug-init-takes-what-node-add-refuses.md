@@ -1,4 +1,4 @@
-# init-accepts-what-node-add-refuses
+# init-takes-what-node-add-refuses
 
 **Found by** a tester of the operator's tools.
 
