@@ -17,14 +17,7 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 ## Answers, at d131652 to b3c6a76
 
 - After a cut of 12 minutes, a minute stayed `stale` or open until the next sealing, with every gateway in touch. Seen once. See aggregator/src/history/recount.rs, `plan`.
-- While one owner's disk hung and the other's was full, their region's history got 503 for 12 minutes, though a third aggregator was well. Seen once. See coordinator/src/placement/aggregators.rs, `step`.
-- Old windows got 503 for 30 to 45 s after a rebuild, and for over 15 s after a restart of all nodes with a named loss. Seen. See aggregator/src/reader.rs.
 - An aggregator with an old catalogue may claim `two_copies` falsely. Read. See aggregator/src/copies.rs.
-- Retention that deletes only readings from before the founding leaves pages unmarked. Read. See aggregator/src/http/readings.rs, `has_deleted`.
-- After a gateway restarted without a majority of coordinators, no window became `final` and exports failed until it was back. A non-owner gave 503 for over 6 minutes. Seen once. See aggregator/src/feeds.rs, `settle`.
-- After such a restart, `asked_w` of a second was still null 40 s later, with no gap in the command log. Seen once. See aggregator/src/balancer.rs, `make_up`.
-- `export --region` with over about 12,000 feeders makes a URL of over 64 kB. Read. See api/src/client.rs, `list`.
-- `report` without `--step` fails where retention has deleted the 200 ms windows, and doesn't suggest `--step 1s`. Seen once. See export/src/report/mod.rs.
 
 ## Sealed files and logs, at d131652 and 24fbadd
 
@@ -66,7 +59,6 @@ Not tried: the systemd units, real concentrators under load, the master keys, `r
 
 ## Fixes of answers, at 1c4a909
 
-- `node remove --force` of a controller, with SIGTERM right after it, leaves 200 ms of gap in the command log. Twice in one run. None when the stop came 2 s later. See recall.rs, `tick`.
 
 Not tried: history files of 516b27e under the new format, TLS, the console in a browser, and a full list of revocations.
 

@@ -1,5 +1,6 @@
 //! What the other nodes last said of themselves, and the replies made from it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use nordlicht_api::reply::{
@@ -172,6 +173,11 @@ impl View {
         let all = (0..=FeederId::MAX).take(self.map.placements.len());
         let lacking =
             all.filter(|it| windows.as_ref().is_some_and(|asked| copies.lacks(*it, asked))).collect();
+        let miscounts =
+            windows.iter().zip(copies.catalogue()).flat_map(|(asked, it)| it.recalled.miscounts(asked));
+        let undone =
+            miscounts.filter(|it| it.feeders.iter().any(|feeder| self.roster.roll(*feeder).is_none()));
+        let undone_regions = Vec::from_iter(BTreeSet::from_iter(undone.flat_map(|it| it.regions.clone())));
         let within = windows.zip(copies.catalogue()).map(|(windows, it)| Holdings::new(it, &windows));
         let (holdings, one_copy) = (within.as_ref().or(copies.holdings()), copies.one_copy());
         let mut said = vec![FeederReport::default(); self.map.placements.len()];
@@ -203,7 +209,7 @@ impl View {
                 accepted_per_s: said.accepted_per_s,
             }
         });
-        Placements { map_version: self.map.version, feeders: feeders.collect(), lacking }
+        Placements { map_version: self.map.version, feeders: feeders.collect(), lacking, undone_regions }
     }
 
     pub fn loop_time(&self) -> Option<LoopTime> {

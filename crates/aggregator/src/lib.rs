@@ -43,6 +43,7 @@ mod signers;
 mod silence;
 mod sources;
 mod survival;
+mod undone;
 mod unheard;
 mod unknown;
 mod view;

@@ -19,10 +19,9 @@ use crate::copies::Copies;
 use crate::feed::republished_from;
 use crate::packed::HeldChunk;
 use crate::recent::grade;
+use crate::undone::{first_with_devices, repeats_of};
 use crate::unknown::Unknown;
 
-/// An enrolment within a day after a restore is taken for one that it had undone.
-const REPEATED_WITHIN_WINDOWS: u64 = 86_400_000 / WINDOW_MS;
 /// What has left the gateways' ledgers is usually counted again this soon.
 const COUNTED_WITHIN_WINDOWS: u64 = 5;
 /// For each event of a stream, so that the end of an overload doesn't bring the next.
@@ -128,9 +127,9 @@ impl RegionView {
         *self.cache.is_in_touch.get_or_init(|| heard.all(is_whole))
     }
 
-    /// The first window in which it has a device.
+    /// The first window in which it may have had a device.
     pub(crate) fn first_enrolled(&self) -> Window {
-        self.roster.first_enrolled(&self.feeders)
+        first_with_devices(&self.copies, self.id, self.roster.first_enrolled(&self.feeders))
     }
 
     /// The windows from before it took the region that the gateways have yet to publish or count again.
@@ -248,9 +247,8 @@ impl RegionView {
     fn may_be_undone(&self, group: &Group, windows: &Range<Window>, row: &Row) -> bool {
         let mut strangers = row.cells.iter().skip(self.feeders.len()).filter(|_| group.is_region());
         let is_repeated = |undone: &Range<Window>| {
-            let after = undone.end..undone.end.plus(REPEATED_WITHIN_WINDOWS);
             let mut feeders = self.feeders[group.places.clone()].iter();
-            feeders.any(|feeder| self.roster.feeders()[usize::from(*feeder)].changes_in(after.clone()))
+            feeders.any(|feeder| self.roster.feeders()[usize::from(*feeder)].changes_in(repeats_of(undone)))
         };
         let concerns =
             |it: &Miscount| if group.is_region() { &it.regions } else { &it.feeders }.contains(&group.id);

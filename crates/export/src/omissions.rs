@@ -43,7 +43,7 @@ pub fn require_whole<'a>(
         Some(format!("region {region} lacks the windows {}: {}. {REMEDY}", span(from..to), explain(cause)))
     };
     if let Some(deleted) = lack(GapCause::Deleted) {
-        bail!(deleted);
+        bail!("{deleted}. Of windows and reports, a longer --step may still be whole");
     } else if let Some(unknown) = lack(GapCause::Unknown) {
         bail!(Doubt(unknown));
     } else if let Some(stale) = windows.find(|window| window.stale) {

@@ -10,6 +10,8 @@ use nordlicht_api::reply::{Step, UNSETTLED_LOG_WINDOWS};
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
+use crate::retry::retry;
+
 #[derive(Clone)]
 pub struct Selection {
     /// Without seats, unless it comes from [`Self::with_seats`].
@@ -21,6 +23,8 @@ pub struct Selection {
     pub allow_missing: bool,
 }
 
+/// More would make a URL that is too long.
+const MOST_IDS: usize = 8000;
 /// A longer wait is announced.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
@@ -85,6 +89,22 @@ impl Selection {
         if roster.feeders().len() > self.roster.feeders().len() {
             (self.feeders, self.roster) = (chosen(&roster, regions, feeders), roster);
         }
+        if feeders.is_empty() && !self.windows.is_empty() {
+            self.require_every_feeder(client, regions)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// No window says that a feeder is missing from the roster. No `regions` stand for all.
+    fn require_every_feeder(&self, client: &Client, regions: &[RegionId]) -> Result<()> {
+        let undone = retry(|_| Ok(client.placement_of(&self.windows)?))?.undone_regions;
+        if let Some(region) = undone.into_iter().find(|it| regions.is_empty() || regions.contains(it)) {
+            let doubt =
+                format!("a restore has undone an enrolment, so a feeder of region {region} may be left out");
+            ensure!(self.allow_missing, "{doubt}. Give another range, or --allow-missing to write the rest");
+            eprintln!("warning: {doubt}");
+        }
         Ok(())
     }
 
@@ -105,15 +125,25 @@ impl Selection {
         regions
     }
 
-    /// Its feeders as the API takes them, where none stands for all.
+    /// Its feeders as the API takes them, where none stands for all. The answer may then have others too.
     pub fn feeder_ids(&self) -> &[FeederId] {
-        if self.feeders.len() == self.roster.feeders().len() { &[] } else { &self.feeders }
+        if self.feeders.len() >= self.roster.feeders().len().min(MOST_IDS) { &[] } else { &self.feeders }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_region_of_very_many_feeders_is_asked_for_without_naming_them() {
+        let named = |feeders| {
+            let (roster, times) =
+                (Roster::numbered(&vec![1; feeders], 2), "0".parse().unwrap().."now".parse().unwrap());
+            Selection::new(roster, 1_800_000_000_000, times, &[1], &[]).unwrap().feeder_ids().len()
+        };
+        assert_eq!([2000, 30_000].map(named), [1000, 0]);
+    }
 
     #[test]
     fn adjoining_ranges_share_no_minute_and_lack_none_even_if_each_is_asked_for_as_it_ends() {

@@ -17,6 +17,7 @@ use super::region::RegionHistory;
 use crate::Copies;
 use crate::chunk::{ChunkKey, Series};
 use crate::recent::KEPT_WINDOWS;
+use crate::undone::first_with_devices;
 
 /// Beyond it the oldest but the first are forgotten, and become unknown.
 const MAX_RANGES: usize = 50_000;
@@ -141,11 +142,15 @@ impl RegionHistory {
 
     /// Withdraws `off` for the time of each file that has turned up since, as one can after a restore.
     pub(super) fn check_absences(&mut self, Assignment { copies, layout, .. }: &Assignment) {
+        let feeders = layout.feeders(self.files.region);
+        // A feeder that is enrolled again after a restore may have files already.
+        if std::mem::replace(&mut self.survey.checked_feeders, feeders.len()) != feeders.len() {
+            self.survey.checked_until = 0;
+        }
         let Some(catalogue) = copies.catalogue().filter(|it| it.version >= self.survey.checked_until) else {
             return;
         };
         let since = std::mem::replace(&mut self.survey.checked_until, catalogue.version + 1);
-        let feeders = layout.feeders(self.files.region);
         self.take_absences(&grounds(catalogue, (&feeders, since), &self.files.absences().off));
     }
 
@@ -156,7 +161,10 @@ impl RegionHistory {
         let (region, until) = (self.files.region, self.window.minus(HORIZON_WINDOWS));
         let mut off = self.survey.idle(copies, &layout.feeders(region), until);
         if catalogue.unaudited.is_empty() {
-            off.push((Window(0), layout.first_enrolled(region).min(until)));
+            off.push((
+                Window(0),
+                first_with_devices(copies, region, layout.first_enrolled(region)).min(until),
+            ));
         }
         // The catalogue has forgotten its beginning. A history that begins with the cluster shows that nothing is older.
         let founded = catalogue.founded.window();
@@ -178,6 +186,8 @@ pub struct Survey {
     settled_until: Window,
     /// The absences have been held against the catalogue's periods of earlier versions.
     checked_until: u64,
+    /// For so many feeders.
+    checked_feeders: usize,
 }
 
 impl Survey {

@@ -43,7 +43,7 @@ pub fn routes() -> Routes {
 
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
     let id = caller.id_of(&Request::Order(order.clone()));
-    let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await };
+    let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await? };
     settle(caller, id, checked.map(|()| order)).await
 }
 

@@ -1,8 +1,10 @@
 //! Orders that are valid, and yet most likely a slip of the unit. They need force.
 
 use nordlicht_api::client::Scope;
+use nordlicht_api::reply::Aggregate;
 use nordlicht_core::message::admin::{Order, Refusal};
 
+use super::Failure;
 use super::auth::Caller;
 use super::present::Present;
 
@@ -10,23 +12,29 @@ use super::present::Present;
 const FAR: f64 = 10.0;
 /// A feeder's load may be near zero for the moment, since homes draw and feed in.
 const LEAST_W_PER_DEVICE: u64 = 40;
+/// What a device is taken to draw at most while its load is unknown: a charger on three phases.
+const UNKNOWN_W_PER_DEVICE: f64 = 11_000.0;
 const MOST_W_PER_DEVICE: u32 = 1_000_000;
 /// With a steeper droop, the meters' noise alone swings the fleet from end to end.
 const LEAST_SPAN_MHZ: u16 = 10;
 /// No grid runs this far from 50 Hz.
 const MOST_MHZ: u16 = 5000;
 
-pub async fn check<const ROLE: usize>(caller: &Caller<ROLE>, order: &Order) -> Result<(), Refusal> {
+/// It fails if it can't tell now.
+pub async fn check<const ROLE: usize>(
+    caller: &Caller<ROLE>,
+    order: &Order,
+) -> Result<Result<(), Refusal>, Failure> {
     let doubt = match *order {
         Order::FeederLimit { feeder, limit_w: Some(watts @ 1..) } => {
-            too_low(caller, |other| other == feeder, |_| watts).await
+            too_low(caller, |other| other == feeder, |_| watts).await?
         }
         Order::DefaultLimit { w_per_device: MOST_W_PER_DEVICE.. } => {
             Some("no home draws a megawatt, so this would be no limit at all".to_owned())
         }
         Order::DefaultLimit { w_per_device: watts @ 1.. } => {
             let has_default = |feeder| !caller.view.map.settings.feeder_limits_w.contains_key(&feeder);
-            too_low(caller, has_default, |devices| devices * u64::from(watts)).await
+            too_low(caller, has_default, |devices| devices * u64::from(watts)).await?
         }
         Order::Droop { droop, .. } if droop.full_mhz > droop.deadband_mhz => {
             let span = droop.full_mhz - droop.deadband_mhz;
@@ -38,7 +46,7 @@ pub async fn check<const ROLE: usize>(caller: &Caller<ROLE>, order: &Order) -> R
         }
         _ => None,
     };
-    doubt.map_or(Ok(()), |doubt| Err(Refusal::NeedsForce(doubt)))
+    Ok(doubt.map_or(Ok(()), |doubt| Err(Refusal::NeedsForce(doubt))))
 }
 
 /// `limit_w` gives the limit of the feeders together, from their devices.
@@ -46,7 +54,7 @@ async fn too_low<const ROLE: usize>(
     caller: &Caller<ROLE>,
     concerns: impl Fn(u16) -> bool,
     limit_w: impl Fn(u64) -> u64,
-) -> Option<String> {
+) -> Result<Option<String>, Failure> {
     let view = &caller.view;
     let ids =
         Vec::from_iter((0..=u16::MAX).take(view.layout.feeder_count()).filter(|feeder| concerns(*feeder)));
@@ -54,10 +62,47 @@ async fn too_low<const ROLE: usize>(
     let rolls = (0..=u16::MAX).zip(view.roster.feeders()).filter(|(feeder, _)| concerns(*feeder));
     let devices: u64 = rolls.map(|(_, roll)| u64::from(roll.open())).sum();
     let loads = present.iter().flat_map(|it| &it.windows).filter(|window| concerns(window.id));
-    let (load_w, limit_w) = (loads.map(|window| window.power_w.abs()).sum::<f64>(), limit_w(devices));
-    (limit_w as f64 * FAR < load_w || limit_w < devices * LEAST_W_PER_DEVICE).then(|| {
-        format!(
+    judge(limit_w(devices), devices, loads)
+}
+
+/// The devices that no fresh window speaks for may draw anything that is usual.
+fn judge<'a>(
+    limit_w: u64,
+    devices: u64,
+    loads: impl Iterator<Item = &'a Aggregate>,
+) -> Result<Option<String>, Failure> {
+    let (mut load_w, mut unknown) = (0.0, devices);
+    for window in loads {
+        load_w += window.power_w.abs();
+        unknown = unknown.saturating_sub(if window.stale { window.devices } else { window.enrolled });
+    }
+    if limit_w as f64 * FAR < load_w || limit_w < devices * LEAST_W_PER_DEVICE {
+        Ok(Some(format!(
             "that is {limit_w} W for {devices} devices, whose load is {load_w:.0} W, and limits are in watts"
-        )
-    })
+        )))
+    } else if limit_w as f64 * FAR < load_w + unknown as f64 * UNKNOWN_W_PER_DEVICE {
+        Err(Failure::unavailable(format!(
+            "that is only {limit_w} W for {devices} devices, and this aggregator doesn't know their load now; try again, or add --force"
+        )))
+    } else {
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_low_limit_waits_while_the_load_is_unknown_and_a_usual_one_does_not() {
+        let needs_force = |limit_w, stale, devices: u64| {
+            let power_w = 2000.0 * devices as f64;
+            let window = Aggregate { stale, devices, enrolled: 10, power_w, ..Aggregate::default() };
+            judge(limit_w, 10, [window].iter()).map(|doubt| doubt.is_some()).ok()
+        };
+        assert_eq!([10, 0].map(|heard| needs_force(500, false, heard)), [Some(true), Some(false)]);
+        assert_eq!([10, 0].map(|heard| needs_force(500, true, heard)), [Some(true), None]);
+        assert_eq!(needs_force(20_000, true, 0), Some(false));
+        assert!(judge(500, 10, [].iter()).is_err());
+    }
 }

@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{BlockPage, Reading, ReadingPage};
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::roster::Listing;
 use nordlicht_core::{Message, Role};
@@ -136,11 +136,12 @@ fn may_have_missed(catalogue: &Catalogue, feeder: FeederId, windows: &Range<Wind
     files.any(|file| !file.holders.iter().any(|holder| read.contains(holder)))
 }
 
-/// Whether retention may have deleted readings of `windows`. In a young cluster, its mark lies before any reading.
+/// Whether retention may have deleted readings of `windows`. In a young cluster, the mark of release 0.3 lies before any
+/// reading: before the backlogs that devices brought to its founding.
 fn has_deleted(catalogue: &Catalogue, windows: Range<Window>) -> bool {
-    let founded = catalogue.founded.window();
+    let founded = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
     let is_rebuilt =
-        catalogue.periods.keys().next().is_some_and(|first| first.plus(HORIZON_WINDOWS) < founded);
+        catalogue.inherited.is_some() || catalogue.periods.keys().next().is_some_and(|it| *it < founded);
     windows.start < windows.end.min(catalogue.kept_from) && (catalogue.kept_from > founded || is_rebuilt)
 }
 
@@ -311,14 +312,14 @@ fn reading(feeder: FeederId, row: &Row) -> Reading {
 #[cfg(test)]
 mod tests {
     use nordlicht_core::ClusterTime;
-    use nordlicht_core::catalogue::{FileId, Seal};
+    use nordlicht_core::catalogue::{FileId, Inheritance, Seal};
 
     use super::*;
 
     #[test]
     fn a_page_is_stale_if_its_time_is_deleted_or_has_moved_to_a_gateway_that_was_not_read() {
         let mut catalogue =
-            Catalogue { founded: ClusterTime(Window(3000).start_ms() * 1000), ..Catalogue::default() };
+            Catalogue { founded: ClusterTime(Window(5500).start_ms() * 1000), ..Catalogue::default() };
         let (id, windows) = (FileId::new(Window(6000)..Window(9000), 1, 0), Window(0)..Window(7000));
         catalogue.seal(
             id.until,
@@ -333,5 +334,8 @@ mod tests {
             )
         };
         assert_eq!([deleted(2000, 0), deleted(6000, 5999), deleted(6000, 6000)], [false, true, false]);
+        assert!(deleted(3000, 0), "devices may have brought readings from before the founding");
+        let inherited = Some(Inheritance { of: ClusterTime(0), until: Window(2000) });
+        assert!(has_deleted(&Catalogue { inherited, kept_from: Window(2000), ..catalogue }, windows));
     }
 }

@@ -9,10 +9,11 @@ use nordlicht_aggregator::history::Retention;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::GapCause::{self, Deleted, Off};
 use nordlicht_api::reply::{Aggregate, Step};
-use nordlicht_core::NodeState;
 use nordlicht_core::catalogue::Unvouched;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::ranges::merged;
+use nordlicht_core::roster::{Ids, Roll, SeatTable};
+use nordlicht_core::{ClusterTime, NodeState, Roster};
 use nordlicht_wire::Window;
 
 use crate::history::{after_a_day_off, assert_final, set_state};
@@ -387,4 +388,25 @@ fn coarse_windows_are_counted_again_however_much_of_the_finer_ones_retention_tak
         count(&mut world);
         assert!(world.recounts == 0, "what is final is not counted at each start");
     }
+}
+
+#[test]
+fn a_time_whose_enrolment_a_restore_has_undone_is_not_off_and_the_time_before_it_is() {
+    let mut world = World::after(1300.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks[0].restore(&Snapshot::default());
+    let (ends, at) = (World::span(0, 0).start, world.window());
+    world.catalogue.undo(ClusterTime(ends.start_ms() * 1000), at, Default::default());
+    world.catalogue.version += 1;
+    let again = |roll: &Roll| {
+        let ids = Ids::Consecutive { first: 0, count: roll.seats() };
+        Roll::new(roll.region, SeatTable::default().changed(ids, &[], at.plus(10)))
+    };
+    world.roster = Roster::new(1, world.roster.feeders().iter().map(again).collect());
+    world.start(0);
+    world.run_s(60.0);
+    assert_eq!(causes(&world, 0, Step::Window, World::span(1, 500)), []);
+    assert_eq!(causes(&world, 0, Step::Window, ends.minus(9000)..ends.minus(6000)), [Off]);
+    let range = World::span(100, 101);
+    assert!(world.commands(0, range.start.start_ms()..range.end.start_ms(), 100).stale);
 }

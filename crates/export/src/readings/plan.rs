@@ -93,7 +93,12 @@ mod tests {
                 let plan = Plan::new(
                     &selection,
                     windows.clone(),
-                    &Placements { map_version: 1, feeders: Vec::new(), lacking: Vec::new() },
+                    &Placements {
+                        map_version: 1,
+                        feeders: Vec::new(),
+                        lacking: Vec::new(),
+                        undone_regions: Vec::new(),
+                    },
                 );
                 let mut reached = vec![windows.start; sizes.len()];
                 for (group, part) in (0..plan.parts()).map(|number| plan.part(number)) {

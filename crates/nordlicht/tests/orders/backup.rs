@@ -119,6 +119,36 @@ fn a_move_that_a_restore_has_undone_leaves_its_pages_and_windows_stale() {
 }
 
 #[test]
+fn no_export_passes_for_whole_without_a_feeder_that_a_restore_has_undone() {
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
+    let memos = |cluster: &Cluster| {
+        let files = cluster.files(Role::Gateway.node(0)).into_iter();
+        Vec::from_iter(files.filter(|(name, _)| name.starts_with("memo-")))
+    };
+    let before = eventually("a memo", || Some(memos(&cluster)).filter(|it| !it.is_empty()));
+    cluster.run(&format!("{} --force", cluster.enrol("1000000,4,2,")));
+    eventually("the next memo", || (memos(&cluster) != before).then_some(()));
+    let window = eventually("the new region's window", || {
+        let regions = cluster.client().regions().ok()?;
+        regions.get(2).filter(|it| it.window.enrolled > 0).map(|it| it.window.window())
+    });
+    restore(&mut cluster, &backup);
+    assert_starts_stopped(&mut cluster);
+    cluster.run("resume");
+    let range = window..window.plus(1);
+    eventually("the memo", || {
+        cluster.client().placement_of(&range).ok().filter(|it| it.undone_regions == [2])
+    });
+    for what in ["readings", "windows --by region"] {
+        let export =
+            format!("export {what} --from {} --to {} --out all.csv", window.start_ms(), window.end_ms());
+        assert!(cluster.refused(&export).contains("a feeder of region 2 may be left out"));
+        cluster.run(&format!("{export} --allow-missing"));
+    }
+}
+
+#[test]
 fn a_page_that_reaches_beyond_a_tentative_time_is_stale() {
     let (_permit, mut cluster) = (permit(), Cluster::with_devices());
     let saved = eventually("a reading", || {
