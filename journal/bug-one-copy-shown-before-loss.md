@@ -1,12 +1,15 @@
 # one-copy-shown-before-loss
 
-**Open. Found by** the outside check, too late for a fix.
+**Found by** the outside check.
 
-**Showed:** both gateways of a feeder came back from a power cut with torn logs, which had lost acked readings. `status` took the feeders out of `no_copy` 0.1 to 0.5 s before it named the loss, in 2 runs of 7.
-If one gateway returns later, that lasts until it does. The feeders are in `one_copy` meanwhile, and the loss is then named rightly.
+**Showed:** both gateways of a feeder came back from a power cut with torn logs, which had lost acked readings. `status` took the feeders out of `no_copy` when the first was back, and named the loss only when the second was.
 
-**Cause,** by reading: `Copies::no_copy` (`aggregator/src/copies.rs`) counts a holder whose log is unvouched as a copy. The loss is named only once the second log has been checked.
+**Cause:** a torn log counted as a copy of its whole tenure, though its last seconds could only be with the other holder.
 
-**Tried:** nothing. A feeder could stay in `no_copy` while its holder's log is torn and the witness has not been checked.
+**Fix:** a feeder is in `no_copy` while the witness of a torn log is away (`aggregator/src/copies.rs`). The check that makes the witness count also names the loss, so nothing lies between the two.
 
-**Test:** `one_copy_shown_before_loss` in `audit/known/clusters.py`. A drill with both disks `torn` shows it as `false_health` in only a few runs.
+**Test:** `a_torn_log_is_no_copy_of_its_last_seconds_while_their_witness_is_away`.
+
+**Cost:** `ReadingsOutOfReach` fires after an honest power cut too, if it tore an unfinished commit and the other holder stays away.
+
+**Left:** a log that shows no tear counts as one copy, with those seconds `stale`. See [torn-tail-unnoticed](bug-torn-tail-unnoticed.md).

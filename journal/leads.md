@@ -17,17 +17,8 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 ## Answers, at d131652 to b3c6a76
 
 - After a cut of 12 minutes, a minute stayed `stale` or open until the next sealing, with every gateway in touch. Seen once. See aggregator/src/history/recount.rs, `plan`.
-- An aggregator with an old catalogue may claim `two_copies` falsely. Read. See aggregator/src/copies.rs.
 
-## Sealed files and logs, at d131652 and 24fbadd
 
-All are from reading.
-
-- A gateway with a full disk is a source but no sealer. If it is alone in its site, the file goes to one site, and it trims its own copy. See coordinator/src/history/sealing.rs, `sealers`.
-- An earlier supplement of late readings, or two salvages that overlap, keep a loss that has been made up. See core/src/catalogue/damage.rs, `note_made_up`.
-- An archived file is never shed, so the third copy that a supplement fetched stays until `after_s`. See coordinator/src/history/repair.rs, `is_in_order`.
-- Until it is shed, that copy may push history out under `readings_bytes`. See coordinator/src/history/retention.rs, `count`.
-- A successor that connected before the map changed keeps an outsider's slot, so the old machine can end that connection once. See runtime/src/link/accept.rs.
 
 ## Restores and the operator's tools, at d131652 and 24fbadd
 
@@ -59,7 +50,6 @@ Not tried: the systemd units, real concentrators under load, the master keys, `r
 
 ## Fixes of answers, at 1c4a909
 
-
 Not tried: history files of 516b27e under the new format, TLS, the console in a browser, and a full list of revocations.
 
 ## Fixes of gateways, at 1c4a909
@@ -67,7 +57,6 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 - No acks for 60 s after a plain blackout, at a load average of over 120. Seen once, without logs. 135 further blackouts passed. It may be the harness.
 
 ## Fixes of coordinators, at 1e77906
-
 
 Not tried: whole-disk snapshots, partitions, and nodes that run on through a restore.
 

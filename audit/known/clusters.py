@@ -30,33 +30,6 @@ def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
     return None
 
 
-def one_copy_shown_before_loss(binary: Path, folder: Path) -> str | None:
-    """In a blackout, both logs lose their last half second, within a block. One gateway is back first."""
-    cluster, fleet = started(binary, folder, [2], sites=SITES | {"gateway": [0, 1]})
-    first, second = cluster.named("gateway")
-    for _ in range(5):  # The coordinators may have just recorded the logs' lengths.
-        fleet.collect(15)
-        newest = [max(cluster.home(name).glob("data/readings-*.seg")) for name in (first, second)]
-        lengths = {file: file.stat().st_size for file in newest}
-        lost = fleet.collect(3)[0][-1]
-        cluster.stop()
-        for file, length in lengths.items():
-            os.truncate(file, length + 5)
-        cluster.start_nodes(*set(cluster.nodes) - {second})
-        time.sleep(8)
-        status = wait_for("the status", cluster.status)
-        cluster.start_nodes(second)
-        fleet.collect(25)
-        named_then, named_now = (
-            any(loss["from"] <= lost < loss["until"] for loss in it["losses"])
-            for it in (status, cluster.wait_until_healthy())
-        )
-        page = wait_for("a page", partial(cluster.get, f"/v1/devices/0/readings?from={lost}&to={lost + 1}"))
-        if named_now and not (page["readings"] or named_then or status["no_copy"]):
-            return "status claimed one copy of an acked reading that no disk had"
-    return None
-
-
 def false_loss(binary: Path, folder: Path) -> str | None:
     """In a power cut, one bit flips in the newest segment of every log, each time in another second."""
     cluster, fleet = started(binary, folder, [2])
@@ -154,7 +127,6 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
 
 CASES = [
     named(torn_tail_unnoticed),
-    named(one_copy_shown_before_loss),
     named(false_loss),
     named(rollback_unnoticed),
     named(stale_nodes_vouch),

@@ -47,13 +47,13 @@ impl Copies {
             .retain(|gateway, it| it.gateway.as_ref().is_some_and(|report| kept(*gateway, report.stamp)));
     }
 
-    /// Whether gateways have sealed files that the coordinators have yet to learn of, as after a restore from a backup.
+    /// Whether gateways have sealed files that the coordinators have yet to learn of, as after a restore from a backup,
+    /// or have trimmed or deleted by a catalogue that has yet to arrive here.
     fn is_behind(&self, catalogue: &Catalogue) -> bool {
         catalogue.has_unlisted()
-            || self
-                .present()
-                .filter_map(|it| self.report(it))
-                .any(|report| report.log_from > catalogue.sealed_until)
+            || self.present().filter_map(|it| self.report(it)).any(|report| {
+                report.log_from > catalogue.sealed_until || report.deleted_by > catalogue.version
+            })
     }
 
     pub fn catalogue(&self) -> Option<&Catalogue> {
@@ -109,9 +109,15 @@ impl Copies {
         short
     }
 
-    /// Those of which some are not known to be on any.
+    /// Those of which some are not known to be on any. What was torn off a log is with its witness, or nowhere.
     pub fn no_copy(&self) -> BTreeSet<FeederId> {
-        self.holdings().map(|it| it.feeders(|holders| self.count(holders) == 0)).unwrap_or_default()
+        let mut out_of_reach =
+            self.holdings().map(|it| it.feeders(|holders| self.count(holders) == 0)).unwrap_or_default();
+        let doubts = self.catalogue().into_iter().flat_map(|it| &it.unvouched);
+        out_of_reach.extend(
+            doubts.filter(|it| it.is_torn && !self.is_present(it.witness)).flat_map(|it| &it.feeders),
+        );
+        out_of_reach
     }
 
     /// Whether every acked reading is known to be in the archive, or on a gateway that is not `gone`.

@@ -11,9 +11,10 @@ use nordlicht_api::reply::GapCause::{self, Deleted, Off};
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::catalogue::Unvouched;
 use nordlicht_core::disk::Snapshot;
+use nordlicht_core::message::member::{GatewayReport, MemberMessage, Report};
 use nordlicht_core::ranges::merged;
 use nordlicht_core::roster::{Ids, Roll, SeatTable};
-use nordlicht_core::{ClusterTime, NodeState, Roster};
+use nordlicht_core::{ClusterTime, Message, NodeState, Role, Roster};
 use nordlicht_wire::Window;
 
 use crate::history::{after_a_day_off, assert_final, set_state};
@@ -409,4 +410,28 @@ fn a_time_whose_enrolment_a_restore_has_undone_is_not_off_and_the_time_before_it
     assert_eq!(causes(&world, 0, Step::Window, ends.minus(9000)..ends.minus(6000)), [Off]);
     let range = World::span(100, 101);
     assert!(world.commands(0, range.start.start_ms()..range.end.start_ms(), 100).stale);
+}
+
+#[test]
+fn a_torn_log_is_no_copy_of_its_last_seconds_while_their_witness_is_away() {
+    for (is_torn, witness, no_copy) in [(true, 1, vec![2]), (true, 0, vec![]), (false, 1, vec![])] {
+        let mut world = World::after(20.0);
+        let (gateway, feeders, windows) = (1 - witness, vec![2], World::span(17, 20));
+        world.catalogue.unvouched.push(Unvouched { gateway, witness, feeders, windows, is_torn });
+        world.catalogue.version += 1;
+        world.cuts = vec![(1, 0)];
+        world.run_s(2.0);
+        assert_eq!(Vec::from_iter(world.view(0).copies.no_copy()), no_copy);
+    }
+}
+
+#[test]
+fn a_catalogue_that_is_older_than_a_deletion_vouches_for_no_copy() {
+    let mut world = World::after(20.0);
+    for (deleted_by, is_known) in [(0, true), (1, false)] {
+        let own = GatewayReport { deleted_by: world.catalogue.version + deleted_by, ..Default::default() };
+        let report = MemberMessage::Report(Report { gateway: Some(own), ..Report::default() });
+        world.deliver(Role::Gateway.node(1), 0, Message::Member(report));
+        assert_eq!(world.view(0).copies.has_all_without(|gateway| gateway == 0), is_known);
+    }
 }

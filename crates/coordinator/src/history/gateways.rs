@@ -160,6 +160,13 @@ impl<'a> States<'a> {
         sites.next().is_some_and(|first| sites.any(|other| other != first || !self.several_sites))
     }
 
+    /// Whether `gateway` adds a second site to these holders, in a cluster that is to keep several.
+    pub fn adds_a_site(&self, gateway: u16, holders: &[u16]) -> bool {
+        let is_other =
+            |it: &u16| self.site(*it) == self.site(holders[0]) && self.site(*it) != self.site(gateway);
+        self.several_sites && holders.iter().all(is_other)
+    }
+
     pub fn is_lost(&self, gateway: u16) -> bool {
         self.all.get(&gateway).is_none_or(|state| state.is_lost)
     }

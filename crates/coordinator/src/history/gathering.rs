@@ -25,13 +25,20 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
     let mut returning = BTreeMap::from_iter(returning.map(|(gateway, _)| (*gateway, 0)));
     // For a feeder whose owner and copy are level, the gateways of which they have all.
     let mut gather = |feeder: FeederId, has_all_of: &dyn Fn(&u16) -> bool| {
-        let Some((_, former)) = catalogue.tenures(feeder).split_last() else { return };
+        let Some((current, former)) = catalogue.tenures(feeder).split_last() else { return };
         // A pair that has not parted may still add to what either has.
         let has_parted = |gateway: &u16| {
             former.iter().all(|it| it.windows.end != Window::NEVER || !it.holders.contains(gateway))
         };
         let recent = former.iter().filter(|tenure| tenure.windows.end > from);
         let holders = recent.flat_map(|it| &it.holders).copied();
+        // Without its tenure, a gateway that drains could be removed with the only copy in a second site.
+        let is_vital = |it: u16| {
+            states.present(it).is_some() && !states.stays(it) && states.adds_a_site(it, &current.holders)
+        };
+        if holders.clone().any(is_vital) {
+            return;
+        }
         let gateways: Vec<u16> = holders.filter(|it| has_all_of(it)).filter(has_parted).collect();
         for tenure in former.iter().filter(|it| it.is_gathered(from, &gateways)) {
             let windows =

@@ -136,10 +136,15 @@ impl Retention {
         };
     }
 
-    /// A third copy is about to go, and so is one on a gateway that drains, so neither may push history out.
+    /// One of three copies is about to go, and so is one on a gateway that drains, so none of them may push history out.
     fn count(&mut self, file: &File, states: &States) {
         let Some(most) = self.limits.bytes else { return };
-        for &gateway in file.holders.iter().filter(|holder| states.stays(**holder)).take(2) {
+        let staying = || file.holders.iter().copied().filter(|holder| states.stays(*holder));
+        // An archived file is not shed, and loses nothing by leaving.
+        if staying().count() > 2 && !file.is_archived() {
+            return;
+        }
+        for gateway in staying() {
             let held = self.sweep.held.entry(gateway).or_default();
             *held += file.seal.bytes;
             if *held > most {

@@ -29,6 +29,8 @@ struct Attempt {
     files: Vec<File>,
     /// With their boots. Any that goes away is left out from then on.
     sources: BTreeMap<u16, u64>,
+    /// Those that can't seal, and whose logs are the only copy in a second site. They trim only after a supplement.
+    keepers: BTreeSet<u16>,
 }
 
 #[derive(Default)]
@@ -92,7 +94,8 @@ impl Sealing {
         match attempt.outcome(states) {
             Outcome::Open => {}
             Outcome::Agreed(files, rivals) => {
-                let sources = attempt.sources.keys().copied().collect();
+                let sources =
+                    attempt.sources.keys().copied().filter(|it| !attempt.keepers.contains(it)).collect();
                 changes.push(Change::Sealed { until: attempt.windows.end, files, sources });
                 changes.extend(rivals);
             }
@@ -288,6 +291,13 @@ impl Attempt {
             let pair = sealers(catalogue.tenures(feeder), is_holder, &windows, (&sources, ailing), states)?;
             groups.entry(pair).or_default().push(feeder);
         }
+        let is_keeper = |gateway: &u16| {
+            let is_logged = |feeder| surveys[gateway].due.1.binary_search(feeder).is_ok();
+            groups
+                .iter()
+                .any(|(pair, feeders)| states.adds_a_site(*gateway, pair) && feeders.iter().any(is_logged))
+        };
+        let keepers = sources.iter().copied().filter(is_keeper).collect();
         let files = (0..).zip(groups).map(|(number, (holders, feeders))| File {
             id: FileId::new(windows.clone(), at.ms(), number),
             feeders: Arc::new(feeders),
@@ -295,7 +305,7 @@ impl Attempt {
             ..File::default()
         });
         let sources = sources.iter().filter_map(|it| Some((*it, states.present(*it)?.stamp.boot))).collect();
-        Some(Self { began: at, files: files.collect(), windows, sources })
+        Some(Self { began: at, files: files.collect(), windows, sources, keepers })
     }
 
     fn id(&self) -> u64 {
@@ -373,11 +383,10 @@ fn sealers(
                 && first.is_none_or(|first| first != *gateway && !states.share_a_machine(first, *gateway))
         });
         let ranked = able.map(|(gateway, state, _)| {
-            let elsewhere = first.is_some_and(|first| states.site(first) != state.site);
             (
                 !ailing.contains(&gateway),
+                first.is_some_and(|first| states.adds_a_site(gateway, &[first])),
                 !state.is_draining,
-                elsewhere,
                 held(gateway),
                 is_holder(gateway),
                 gateway,

@@ -118,3 +118,22 @@ fn a_leader_whose_config_lacks_the_archive_gives_up_nothing_for_lack_of_room() {
         catalogue(&world).losses
     );
 }
+
+#[test]
+fn a_third_copy_pushes_no_history_out() {
+    let mut world = world(Limits { bytes: Some(10_000), ..Limits::default() });
+    world.run(20 * MINUTE_MS);
+    // So the copy is not shed.
+    world.disks.values_mut().for_each(|disk| disk.is_slow = true);
+    let files =
+        Vec::from_iter(catalogue(&world).files().filter(|it| !it.holders.contains(&0)).map(|it| it.id));
+    world.disks.get_mut(&0).unwrap().files.extend(&files);
+    let (basis, changes) = (catalogue(&world).version, vec![Change::Copied { gateway: 0, files }]);
+    world.commit(&nordlicht_coordinator::state::Command::Catalogue(Edit {
+        basis,
+        at: ClusterTime(0),
+        changes,
+    }));
+    world.run(3000);
+    assert_eq!(kept_minutes(&world), 4);
+}

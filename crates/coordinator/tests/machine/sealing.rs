@@ -8,7 +8,7 @@ use nordlicht_coordinator::state::{Command, Founding, Restore, State};
 use nordlicht_coordinator::{Limits, Thresholds};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Inheritance};
 use nordlicht_core::message::admin::{Order, Reply, Row};
-use nordlicht_core::{ClusterTime, Role};
+use nordlicht_core::{ClusterTime, Placement, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::disk::Disk;
@@ -506,10 +506,7 @@ fn disks_that_are_replaced_in_turn_soon_after_a_restore_are_no_loss() {
 
 #[test]
 fn a_draining_gateway_keeps_the_only_copy_in_its_site_while_its_neighbour_is_away() {
-    let mut founding = Founding::clone(&founding(4, 2, 12, 3));
-    (0..4).for_each(|it| founding.nodes.get_mut(&gateway(it)).unwrap().site = format!("site-{}", it % 2));
-    let mut world =
-        World::start_with(Arc::new(founding), Thresholds { period_windows: 300, ..Default::default() });
+    let mut world = in_two_sites(4);
     world.run(13 * MINUTE_MS);
     let held = Vec::from_iter(catalogue(&world).files().filter(|it| it.holders.contains(&1)).map(|it| it.id));
     assert!(!held.is_empty());
@@ -525,4 +522,53 @@ fn a_draining_gateway_keeps_the_only_copy_in_its_site_while_its_neighbour_is_awa
     assert!(!(0..30).any(|_| remove(&mut world)) && held.iter().all(|id| is_spread(&world, id)));
     world.boot(gateway(3));
     assert!((0..200).any(|_| remove(&mut world)) && held.iter().all(|id| is_spread(&world, id)));
+}
+
+/// Even gateways are in one site, and odd ones in the other. Periods are a minute long.
+fn in_two_sites(gateways: u16) -> World {
+    let mut founding = Founding::clone(&founding(gateways, 2, 12, 3));
+    (0..gateways)
+        .for_each(|it| founding.nodes.get_mut(&gateway(it)).unwrap().site = format!("site-{}", it % 2));
+    World::start_with(Arc::new(founding), Thresholds { period_windows: 300, ..Default::default() })
+}
+
+#[test]
+fn a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away() {
+    // In the first case nothing is old enough to be sealed.
+    for minutes in [1, 13] {
+        let mut world = in_two_sites(4);
+        world.run(minutes * MINUTE_MS);
+        let holds = |it: &Placement| it.owner == 1 || it.copy == 1;
+        let feeder = world.map().placements.iter().position(holds).unwrap() as u16;
+        let acked = Window(0)..ClusterTime(WALL_US + world.now).window();
+        world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+        world.kill(gateway(3));
+        let remove = |world: &mut World| {
+            world.run(10_000);
+            world.order_with(Order::RemoveNode { node: gateway(1) }, Default::default()).is_ok()
+        };
+        for _ in 0..30 {
+            assert!(!remove(&mut world), "after {minutes} minutes");
+            let mut files = catalogue(&world).files_in(&acked).filter(|it| it.has_feeder(feeder));
+            assert!(files.all(|it| it.holders.contains(&1)));
+        }
+        world.boot(gateway(3));
+        assert!((0..200).any(|_| remove(&mut world)));
+        assert!(catalogue(&world).holders(feeder, &acked).all(|holders| holders.contains(&3)));
+    }
+}
+
+#[test]
+fn a_full_gateway_that_is_alone_in_its_site_trims_no_reading_that_is_sealed_only_in_the_other() {
+    let mut world = in_two_sites(3);
+    world.run(13 * MINUTE_MS);
+    let from = catalogue(&world).sealed_until;
+    world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1);
+    world.run(3 * MINUTE_MS);
+    assert!(catalogue(&world).sealed_until > from);
+    assert_eq!(catalogue(&world).trimmable(1), from);
+    world.ailment = Box::new(|_, _, _| {});
+    world.run(MINUTE_MS);
+    assert_eq!(catalogue(&world).trimmable(1), catalogue(&world).sealed_until);
+    assert!(catalogue(&world).files().all(|it| it.holders.contains(&1)));
 }

@@ -7,8 +7,11 @@ use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::logs::common;
-use super::{ARCHIVE, Catalogue, File, FileId, Remains};
+use super::{ARCHIVE, Catalogue, File, FileId, Remains, Seal};
 use crate::ranges::hull;
+
+/// Of the files that may make up for a lost one, so many of the oldest are also tried without.
+const OPTIONAL_PARTS: usize = 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Damage {
@@ -73,12 +76,8 @@ impl Catalogue {
             let is_part = |it: &&File| {
                 it.id > lost.id && !it.holders.is_empty() && it.feeders.iter().all(|it| lost.has_feeder(*it))
             };
-            let parts = || self.files_in(period).filter(is_part);
-            let sum = parts().fold((0, 0u64), |(readings, fingerprint), File { seal, .. }| {
-                (readings + seal.readings, fingerprint.wrapping_add(seal.fingerprint))
-            });
             let File { id, seal, .. } =
-                *parts().last().filter(|_| sum == (lost.seal.readings, lost.seal.fingerprint))?;
+                *last_of_sum(&Vec::from_iter(self.files_in(period).filter(is_part)), lost.seal)?;
             Some((lost.id, Remains { id, seal, lost_feeders: Vec::new(), lost_windows: Range::default() }))
         };
         let found =
@@ -147,4 +146,16 @@ impl Catalogue {
             .retain(|(gateway, id)| self.disks.get(gateway).is_some_and(|it| it.surplus.contains(id)));
         self.damage = damage;
     }
+}
+
+/// The last of some `parts` that add up to `whole`. Others may have late readings, or be an earlier salvage.
+fn last_of_sum<'a>(parts: &[&'a File], whole: Seal) -> Option<&'a File> {
+    (0..1u32 << parts.len().min(OPTIONAL_PARTS)).find_map(|left_out| {
+        let chosen =
+            parts.iter().enumerate().filter(|(at, _)| *at >= OPTIONAL_PARTS || left_out >> at & 1 == 0);
+        let (sum, last) = chosen.fold(((0, 0u64), None), |((readings, fingerprint), _), (_, file)| {
+            ((readings + file.seal.readings, fingerprint.wrapping_add(file.seal.fingerprint)), Some(*file))
+        });
+        last.filter(|_| sum == (whole.readings, whole.fingerprint))
+    })
 }

@@ -264,6 +264,8 @@ pub struct GatewayReport {
     pub parting: Vec<FeederId>,
     /// Its log has been trimmed up to here.
     pub log_from: Window,
+    /// The version of the catalogue by which this boot last deleted a sealed file. An older one may still list it.
+    pub deleted_by: u64,
     /// The share of the last half second that the ingest thread worked, 0 to 1.
     pub busy: f32,
     /// How long the last commit took, or the unfinished one has taken if that is longer.

@@ -69,6 +69,7 @@ impl Gateway {
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
+            deleted_by: self.files.deleted_by,
             log: LogReport { caught_up, ..self.log.report(now, time, self.files.stamp) }.into(),
             disk_failed: self.log.state.failed || self.files.stamp.unreadable,
             unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),

@@ -71,6 +71,8 @@ pub struct Files {
     pub found_damaged: u64,
     /// The leader is told until the log is trimmed of that time.
     pub contested: Contested,
+    /// The newest catalogue that a deletion has rested on.
+    pub deleted_by: u64,
     copying: Copying,
     memos: Memos,
     uploading: Uploading,
@@ -91,8 +93,8 @@ pub struct Files {
     spare_bytes: u64,
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
-    /// When each file that is to go may go.
-    doomed: BTreeMap<FileId, Mono>,
+    /// When each file that is to go may go, and the first catalogue that has said so.
+    doomed: BTreeMap<FileId, (Mono, u64)>,
     deleted: BTreeSet<FileId>,
     listing: TaskGate,
     tidying: TaskGate,
@@ -210,10 +212,11 @@ impl Files {
     fn delete(&mut self, now: Mono, mut files: Vec<FileId>) {
         self.deleted.retain(|id| files.contains(id));
         self.copying.copied.retain(|id| !files.contains(id));
-        self.doomed =
-            files.iter().map(|id| (*id, self.doomed.get(id).copied().unwrap_or(now + GRACE))).collect();
-        files.retain(|id| !self.deleted.contains(id) && now >= self.doomed[id]);
+        let doom = |id: &FileId| (*id, self.doomed.get(id).copied().unwrap_or((now + GRACE, self.version)));
+        self.doomed = files.iter().map(doom).collect();
+        files.retain(|id| !self.deleted.contains(id) && now >= self.doomed[id].0);
         if !files.is_empty() && self.deleting.take(now) {
+            self.deleted_by = files.iter().map(|id| self.doomed[id].1).fold(self.deleted_by, u64::max);
             self.tasks.push(Task::Delete(files));
         }
     }
