@@ -27,12 +27,24 @@ It then holds all else that only it has, whether its log has come back or never 
 **Tests:** `a_loss_is_withdrawn_also_after_it_has_been_merged_with_others` and `a_log_that_comes_back_with_a_damaged_block_withdraws_all_but_that` in `coordinator/tests/machine/logs.rs`,
 `a_loss_of_files_is_withdrawn_also_after_many_others` in `core/tests/catalogue.rs`, and `a_log_tells_where_its_lost_blocks_were_only_if_an_index_knew_them_all` in `store/tests/lineage.rs`.
 
+## In the newest segment
+
+**Found by** the work on [one-bit-in-each-log-false-loss](bug-one-bit-in-each-log-false-loss.md), whose fix needs an index. With one bad bit in each log, every acked reading was served, and 10 minutes were named as lost.
+
+**Cause:** the segment that is being written had no index, so damaged bytes may have been any block. And a feeder's lost blocks were told as one stretch, from the first to the last, which took in those of the other log.
+
+**Fix:** each commit adds its entries to a running index (`store/src/log/running.rs`), which is fsynced once a second. A feeder's holes are told one by one, up to eight.
+
+**What was weighed:** a damaged block's header or neighbours prove nothing, since a backlog puts any window between them, and a wrong guess would hide a loss. Marks that agree say nothing of a block that both logs lack.
+
+**Tests:** `damage_in_the_open_segment_costs_only_its_own_blocks` and the one after it in `store/tests/lineage.rs`, and `of_two_damaged_logs_only_what_both_lack_is_lost`.
+
+**Cost:** a small write with each commit, and an fsync a second. Earlier releases ignore the file.
+
 ## What can't be known
 
-**Open. Found by** the work on [one-bit-in-each-log-false-loss](bug-one-bit-in-each-log-false-loss.md), whose fix needs an index. No remedy was built for the newest segment, which has none.
-
-Damaged bytes in a segment without an index may have been any feeder's block, of any time of the horizon. In a last copy something is lost then, and the loss names the whole tenures.
-It does so too if both logs are damaged in different places and mend each other, since neither can tell that the other had its block.
+**Open.** Damage still can't be placed if it is in what was written in the last second before a power cut, in a log's very last block, or in both a block and its entry. The gateway then leaves its whole tenures.
+They are named as lost if it had the last copy, and so is whatever the other log has lost. A second fsync before each ack would end the first case alone.
 If the second disk goes before the new copy has caught up, the loss is named, even if what it lacked turns out to be nothing that was acked.
 
-**Test:** `false_loss` in `audit/known/clusters.py`. With one bad bit in each log, every acked reading was served, and 10 minutes were named as lost.
+**Test:** `false_loss` in `audit/known/clusters.py`.

@@ -8,4 +8,4 @@
 
 **Test.** `of_two_damaged_logs_only_what_both_lack_is_lost` in `coordinator/tests/machine/logs.rs`.
 
-**Left.** Damage in a segment without an index [can't be placed](bug-false-loss.md#what-cant-be-known).
+**Left.** Damage that no index covers [can't be placed](bug-false-loss.md#what-cant-be-known).

@@ -17,7 +17,9 @@ def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
     cluster, fleet = started(binary, folder, [2])
     for _ in range(5):  # The coordinators may have just recorded the logs' lengths.
         fleet.collect(15)
-        lengths = {file: file.stat().st_size for file in cluster.dir.glob("nodes/gateway-*/data/readings-*.seg")}
+        # The running indexes come first, so that they tell of nothing that the segments lose.
+        names = ("readings.running", "readings-*.seg")
+        lengths = {it: it.stat().st_size for name in names for it in cluster.dir.glob(f"nodes/gateway-*/data/{name}")}
         acked = fleet.collect(3)[0]
         cluster.stop()
         for file, length in lengths.items():
@@ -31,7 +33,10 @@ def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
 
 
 def false_loss(binary: Path, folder: Path) -> str | None:
-    """In a power cut, one bit flips in the newest segment of every log, each time in another second."""
+    """In a power cut, one bit flips in the newest segment of every log, each time in another second.
+
+    The running indexes are ruined too.
+    """
     cluster, fleet = started(binary, folder, [2])
     acked = fleet.collect(100)[0]
     cluster.stop()
@@ -40,6 +45,7 @@ def false_loss(binary: Path, folder: Path) -> str | None:
         content = bytearray(segment.read_bytes())
         content[len(content) * (number + 1) // 4] ^= 1
         segment.write_bytes(content)
+        segment.with_name("readings.running").write_bytes(b"")
     cluster.start()
     fleet.collect(75)
     losses = cluster.wait_until_healthy()["losses"]

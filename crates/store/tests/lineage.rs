@@ -129,6 +129,8 @@ fn one_segment(disk: &MemoryDisk) -> LogMark {
 fn zeros_in_what_was_saved_shorten_the_log() {
     let disk = MemoryDisk::new();
     let mark = one_segment(&disk);
+    // The running index was not synced, so nothing shows that the commit had ended.
+    disk.power_cut();
     disk.open(&segment(1)).unwrap().write_all_at(&[0; 512], 5120).unwrap();
     let mut store = open(&disk);
     assert!(store.was_torn() && !mark.is_within(&store.runs()));
@@ -278,7 +280,7 @@ fn trimming_around_a_kept_segment_needs_no_space_and_a_power_cut_makes_it_no_los
         assert!(store.damaged() == 0 && has(&disk, mark), "after {changes} changes");
         store.trim(Window(1000)).unwrap();
         disk.set_full(false);
-        let files = Vec::from_iter(disk.files().into_iter().filter(|it| !it.0.ends_with(".run")));
+        let files = Vec::from_iter(disk.files().into_iter().filter(|it| !it.0.contains(".run")));
         assert_eq!(files, [("readings-0000000007-1000.trimmed".into(), 0)], "after {changes} changes");
     }
 }
@@ -287,13 +289,13 @@ fn trimming_around_a_kept_segment_needs_no_space_and_a_power_cut_makes_it_no_los
 fn a_log_tells_where_its_lost_blocks_were_only_if_an_index_knew_them_all() {
     let disk = MemoryDisk::new();
     run(&disk, 1, 0..5);
-    assert_eq!(open(&disk).reader().holes(), None);
+    assert_eq!(open(&disk).reader().holes(), []);
     disk.flip_bit(&segment(3), 200);
-    let holes = open(&disk).reader().holes().unwrap();
+    let holes = open(&disk).reader().holes().remove(0);
     assert_eq!((holes.of(1), holes.of(0)), (Window(2)..Window(3), Window(0)..Window(0)));
     disk.remove(&index(&disk, 2)).unwrap();
     disk.flip_bit(&segment(2), 200);
-    assert_eq!(open(&disk).reader().holes(), None);
+    assert_eq!(open(&disk).reader().holes(), []);
 }
 
 #[test]
@@ -306,4 +308,68 @@ fn the_end_of_a_log_tells_of_a_backlog_that_was_still_going_on() {
         store.commit().unwrap();
         assert_eq!(open(&disk).reader().open_from().unwrap(), Some(Window(from)));
     }
+}
+
+const RUNNING: &str = "readings.running";
+
+/// An open segment of 100 commits, after a power cut. Returns its end, and the offset of each window's block.
+fn open_segment(disk: &MemoryDisk, first: u64) -> (LogMark, Vec<u64>) {
+    let mut store = open(disk);
+    for window in first..first + 100 {
+        store.append(readings(window));
+        store.commit().unwrap();
+    }
+    store.maintain(Window(0)).unwrap();
+    disk.power_cut();
+    (store.mark(), locate_blocks(disk).unwrap().iter().map(|it| it.offset).collect())
+}
+
+fn holes(store: &Store) -> Vec<std::ops::Range<u64>> {
+    store.reader().holes().iter().map(|it| it.of(1)).map(|it| it.start.0..it.end.0).collect()
+}
+
+#[test]
+fn damage_in_the_open_segment_costs_only_its_own_blocks() {
+    let disk = MemoryDisk::new();
+    let ((mark, offsets), whole) = (open_segment(&disk, 0), disk.snapshot());
+    // Any bit of a block, its header's too.
+    for bit in (8 * offsets[20]..8 * offsets[21]).step_by(5) {
+        disk.restore(&whole);
+        [bit, 8 * offsets[70]].into_iter().for_each(|bit| disk.flip_bit(&segment(1), bit));
+        // The records of other blocks.
+        [3, 2000].into_iter().for_each(|bit| disk.flip_bit(RUNNING, bit));
+        let store = open(&disk);
+        assert_eq!(holes(&store), [20..21, 70..71]);
+        assert!(mark.is_within(&store.runs()) && !store.was_torn() && store.reader().lost() == 2);
+    }
+    disk.restore(&whole);
+    disk.open(&segment(1)).unwrap().write_all_at(&[0; 1024], 5120).unwrap();
+    let [first, last] = [5120, 6143].map(|at| offsets.partition_point(|it| *it <= at) as u64 - 1);
+    let store = open(&disk);
+    assert!(holes(&store).into_iter().eq(Some(first..last + 1)) && mark.is_within(&store.runs()));
+}
+
+#[test]
+fn damage_is_not_placed_by_a_running_index_that_lacks_it_or_is_of_another_log() {
+    let (disk, other) = (MemoryDisk::new(), MemoryDisk::new());
+    let ((_, offsets), mut left) = (open_segment(&disk, 0), disk.snapshot());
+    open_segment(&other, 100);
+    let own = left.0[RUNNING].clone();
+    for running in [own[..own.len() / 2].to_vec(), other.snapshot().0[RUNNING].clone()] {
+        left.0.insert(RUNNING.into(), running);
+        disk.restore(&left);
+        [20, 70].into_iter().for_each(|block| disk.flip_bit(&segment(1), 8 * offsets[block]));
+        let store = open(&disk);
+        assert!(store.reader().lost() == 2 && holes(&store).is_empty());
+    }
+}
+
+#[test]
+fn a_segment_that_has_lost_whole_commits_is_torn_if_the_running_index_has_them() {
+    let disk = MemoryDisk::new();
+    let (_, offsets) = open_segment(&disk, 0);
+    assert!(!open(&disk).was_torn());
+    disk.open(&segment(1)).unwrap().set_size(offsets[98]).unwrap();
+    let store = open(&disk);
+    assert!(store.was_torn() && store.reader().lost() == 0);
 }

@@ -69,6 +69,7 @@ fn a_crash_inside_a_deletion_leaves_oldest_true_and_no_litter() {
         assert_whole_since_oldest(&store, &written);
         (0..4).for_each(|_| store.trim(Window(9 * HOUR)).unwrap());
         disk.power_cut();
+        disk.remove("readings.running").unwrap();
         // The mark, and the one run.
         assert_eq!((disk.files().len(), size(&disk)), (2, 0));
     }

@@ -380,7 +380,7 @@ fn trimming_survives_a_crash_frees_a_full_disk_and_keeps_the_position() {
         log.append(block(&Vec::from_iter(readings(0..1, 149..150, 3))));
         log.commit().unwrap();
         log.maintain(Window(0)).unwrap();
-        let files = Vec::from_iter(disk.files().into_iter().filter(|it| !it.0.ends_with(".run")));
+        let files = Vec::from_iter(disk.files().into_iter().filter(|it| !it.0.contains(".run")));
         assert_eq!(files, [("readings-0000000003-150.trimmed".into(), 0)]);
         assert!(open(&disk).position() >= position);
     }

@@ -12,7 +12,7 @@ pub struct Told {
     pub kept_from: Window,
     pub had_log: bool,
     pub was_open_from: Option<Window>,
-    pub holes: Option<Holes>,
+    pub holes: Vec<Holes>,
 }
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ impl Inventories {
             if !files.is_empty() || catalogue.damage.copies.contains_key(&gateway) {
                 more.push(Change::Damaged { gateway, files: files.clone() });
             }
-            more.extend(holes.clone().map(|holes| Change::Holes { gateway, holes }));
+            more.extend(holes.iter().cloned().map(|holes| Change::Holes { gateway, holes }));
             if *had_log && !catalogue.disks.contains_key(&gateway) {
                 more.push(Change::Untracked { gateway });
             }

@@ -39,7 +39,7 @@ pub struct Disk {
     pub can_mend: bool,
     /// How many spans of feeder 0 a damaged file of its has lost beyond the first.
     pub more_bad_spans: u64,
-    pub holes: Option<Holes>,
+    pub holes: Vec<Holes>,
     damaged: BTreeSet<FileId>,
     pub kept_from: Window,
     had_log: bool,

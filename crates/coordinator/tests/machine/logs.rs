@@ -242,9 +242,9 @@ fn a_log_that_comes_back_with_a_damaged_block_withdraws_all_but_that() {
         blackout(&mut world, &[0, 1]);
         world.disks.extend(disks.remove_entry(&0));
         world.boot(gateway(0));
-        let (disk, mut holes) = (world.disks.get_mut(&0).unwrap(), Holes::default());
-        holes.add(3, dark.minus(60)..dark.minus(58));
-        (disk.stamp.lost_blocks, disk.holes) = (1, is_placed.then_some(holes));
+        let disk = world.disks.get_mut(&0).unwrap();
+        let placed = Vec::from_iter(is_placed.then(|| (3, dark.minus(60)..dark.minus(58))));
+        (disk.stamp.lost_blocks, disk.holes) = (1, Holes::around(&placed));
         world.run(5000);
         let lost = |feeder, age| catalogue(&world).has_lost(feeder, &(dark.minus(age)..dark.minus(age - 1)));
         assert_eq!(
@@ -265,11 +265,11 @@ fn of_two_damaged_logs_only_what_both_lack_is_lost() {
         let mut world = start(2, &[]);
         let dark = now(&world);
         blackout(&mut world, &[]);
-        for (index, from) in [(0, dark.minus(60)), (1, dark.minus(60 - apart))] {
+        for (index, ages) in [(0, [60, 20]), (1, [60 - apart, 100])] {
             world.boot(gateway(index));
-            let (disk, mut holes) = (world.disks.get_mut(&index).unwrap(), Holes::default());
-            holes.add(3, from..from.plus(2));
-            (disk.stamp.lost_blocks, disk.holes) = (1, Some(holes));
+            let disk = world.disks.get_mut(&index).unwrap();
+            let blocks = ages.map(|age| (3, dark.minus(age)..dark.minus(age - 2)));
+            (disk.stamp.lost_blocks, disk.holes) = (2, Holes::around(&blocks));
         }
         world.run(5000);
         let named = catalogue(&world).losses.iter().map(|it| (it.feeders.clone(), it.windows.clone()));

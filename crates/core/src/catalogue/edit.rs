@@ -140,7 +140,7 @@ pub enum Change {
     AuditPutOff,
     /// It does now.
     AuditResumed,
-    /// All the blocks that the gateway's log has lost were here. It bears on the gateway's check in the same edit.
+    /// Those of one edit cover all the blocks that the gateway's log has lost. They bear on its check in that edit.
     Holes {
         gateway: u16,
         holes: Holes,
@@ -156,8 +156,8 @@ pub enum Change {
 }
 
 impl Edit {
-    fn holes_of(&self, of: u16) -> Option<&Holes> {
-        self.changes.iter().find_map(|change| match change {
+    fn holes_of(&self, of: u16) -> impl Iterator<Item = &Holes> {
+        self.changes.iter().filter_map(move |change| match change {
             Change::Holes { gateway, holes } if *gateway == of => Some(holes),
             _ => None,
         })
@@ -201,8 +201,8 @@ impl Catalogue {
                     files.binary_search(&it.id).is_ok() && !surplus.contains(&it.id)
                 });
                 let restart = log.restart.as_ref();
-                let holes = edit.holes_of(gateway).filter(|_| is_damaged);
-                let is_riddled = is_damaged && holes.is_none();
+                let holes = Vec::from_iter(edit.holes_of(gateway).filter(|_| is_damaged));
+                let is_riddled = is_damaged && holes.is_empty();
                 if !log_is_whole || is_riddled {
                     let former =
                         |it: &Restart| Some(FormerLog { gateway, end: it.before?, open_from: it.open_from });
@@ -213,9 +213,7 @@ impl Catalogue {
                 if let Some(restart) = restart.filter(|_| !is_riddled) {
                     self.regain_log(at, gateway, restart);
                 }
-                if holes.is_some() {
-                    self.lose_log(at, gateway, None, holes);
-                }
+                holes.into_iter().for_each(|holes| self.lose_log(at, gateway, None, Some(holes)));
                 if self.is_unchecked(gateway) {
                     self.note_checked(gateway);
                     self.rely_on_untracked(|_, witness| witness == gateway);

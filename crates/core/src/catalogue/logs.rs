@@ -1,5 +1,6 @@
 //! What the catalogue knows of the gateways' logs: which log each has, what it may have lost, and when a lost one is back.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,12 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, Tenure};
 use crate::ClusterTime;
-use crate::ranges::{hull, overlap};
+use crate::ranges::{hull, merged, overlap};
 
 /// A log remembers where so many of its runs ended.
 pub const RUNS_KEPT: usize = 16;
 /// A reading may be dated so far ahead of its gateway's clock.
 const AHEAD_WINDOWS: u64 = 5;
+/// Beyond this, the nearest holes of a feeder are told as one.
+const MOST_HOLES: usize = 8;
 
 /// A place in a log, with the history that it belongs to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,13 +96,29 @@ pub struct FormerLog {
     pub open_from: Window,
 }
 
-/// For each feeder, the windows from the first block that a log has lost to the last.
+/// For each feeder, one stretch of windows of which a log has lost blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holes(BTreeMap<FeederId, Range<Window>>);
 
 impl Holes {
-    pub fn add(&mut self, feeder: FeederId, windows: Range<Window>) {
-        self.0.entry(feeder).and_modify(|known| *known = hull(known, &windows)).or_insert(windows);
+    /// A few, which between them cover the windows of these blocks.
+    pub fn around(blocks: &[(FeederId, Range<Window>)]) -> Vec<Self> {
+        let (mut by_feeder, mut all) = (BTreeMap::<_, Vec<_>>::new(), Vec::<Self>::new());
+        blocks.iter().for_each(|(feeder, it)| by_feeder.entry(*feeder).or_default().push((it.start, it.end)));
+        for (feeder, lost) in by_feeder {
+            let lost = merged(lost);
+            let mut cuts = Vec::from_iter(1..lost.len());
+            cuts.sort_by_key(|&at| Reverse(lost[at].0.0 - lost[at - 1].1.0));
+            cuts.truncate(MOST_HOLES - 1);
+            cuts.extend([0, lost.len()]);
+            cuts.sort_unstable();
+            cuts.dedup();
+            all.resize_with(all.len().max(cuts.len() - 1), Self::default);
+            for (holes, part) in all.iter_mut().zip(cuts.windows(2)) {
+                holes.0.insert(feeder, lost[part[0]].0..lost[part[1] - 1].1);
+            }
+        }
+        all
     }
 
     pub fn of(&self, feeder: FeederId) -> Range<Window> {
@@ -343,6 +362,17 @@ impl Catalogue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn holes_stay_apart_but_for_the_nearest_of_too_many() {
+        let starts = [0, 2, 10, 20, 30, 33, 40, 50, 60, 70];
+        let blocks = starts.map(|at| (3, Window(at)..Window(at + 2)));
+        let holes = Holes::around(&[&blocks[..], &[(5, Window(7)..Window(8))]].concat());
+        let of =
+            |feeder| Vec::from_iter(holes.iter().map(|it| it.of(feeder)).map(|it| (it.start.0, it.end.0)));
+        assert_eq!(of(3), [(0, 4), (10, 12), (20, 22), (30, 35), (40, 42), (50, 52), (60, 62), (70, 72)]);
+        assert_eq!(of(5)[..2], [(7, 8), (0, 0)]);
+    }
 
     #[test]
     fn a_place_without_a_run_is_held_against_the_end_of_a_log_that_has_come_from_then() {

@@ -32,7 +32,7 @@ pub enum SealedMessage {
         /// The oldest window that the log was taking readings of then, by its last blocks.
         was_open_from: Option<Window>,
         /// Where all the blocks were that its log has lost, if it can tell.
-        holes: Option<Holes>,
+        holes: Vec<Holes>,
     },
     /// Gateway to gateway.
     FetchPiece {

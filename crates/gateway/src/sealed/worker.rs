@@ -96,7 +96,7 @@ pub struct Listing {
     pub damaged: Vec<FileId>,
     pub memos: Vec<Bytes>,
     pub kept_from: Window,
-    pub holes: Option<Holes>,
+    pub holes: Vec<Holes>,
 }
 
 pub enum Written {

@@ -8,9 +8,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use nordlicht_core::catalogue::Holes;
 use nordlicht_core::disk::Disk;
+use nordlicht_wire::{FeederId, Window};
 
 use super::index::{self, Entry};
 use super::names::Name;
+use super::running::Committed;
 use super::segment::Source;
 use super::{SegmentId, overlap, unless_missing};
 use crate::{Block, Span};
@@ -21,6 +23,8 @@ const CACHED_ENTRIES: usize = 1 << 20;
 /// What the rebuilding of an index has found.
 #[derive(Default)]
 struct Rebuilt {
+    /// The damaged blocks that the running index knows, and how many other stretches are damaged.
+    gone: Vec<Entry>,
     damaged: u64,
     /// How many of those stretches are torn, and where the first begins.
     torn: u64,
@@ -80,8 +84,8 @@ pub struct Catalog {
     pub damaged: u64,
     /// Those of them that a power cut may have left of a write that was never synced.
     pub torn: u64,
-    /// How many of them an index knew, and where those were.
-    placed: (u64, Holes),
+    /// Where those were that an index knew.
+    placed: Vec<(FeederId, Range<Window>)>,
     /// Blocks of earlier spans are no part of the log, though a segment may still have some.
     pub trimmed: Span,
     /// The others that are in memory, with their counts of entries, the least recently used first.
@@ -103,9 +107,14 @@ impl Catalog {
         self.damaged - self.torn
     }
 
-    /// None unless an index knew every block that is lost.
-    pub fn holes(&self) -> Option<Holes> {
-        (self.lost() > 0 && self.placed.0 == self.lost()).then(|| self.placed.1.clone())
+    /// Empty unless an index knew every block that is lost.
+    pub fn holes(&self) -> Vec<Holes> {
+        if self.placed.len() as u64 == self.lost() { Holes::around(&self.placed) } else { Vec::new() }
+    }
+
+    fn note_gone(&mut self, blocks: &[Entry]) {
+        self.damaged += blocks.len() as u64;
+        self.placed.extend(blocks.iter().map(|entry| (entry.feeder, entry.windows())));
     }
 
     /// Makes blocks at the end of a segment visible, and returns how many it has.
@@ -192,11 +201,12 @@ impl Shared {
                 segment.spans.clear();
                 segment.cover(&entries);
                 segment.entries = Some(Arc::new(entries));
-                if let Some(Rebuilt { damaged, torn, torn_from }) = rebuilt {
+                if let Some(Rebuilt { gone, damaged, torn, torn_from }) = rebuilt {
                     (segment.revision, segment.torn_from) = (segment.revision + 1, torn_from);
                     catalog.unsaved.insert(id);
                     catalog.damaged += damaged;
                     catalog.torn += torn;
+                    catalog.note_gone(&gone);
                 }
             }
         }
@@ -231,16 +241,28 @@ impl Shared {
         }
         let source = Source::open(&*self.disk, &Name::Segment(id))?;
         let (entries, stretches) = source.walk()?;
-        let damaged = stretches.len() as u64 + u64::from(source.size < least_size);
-        let mut found = Rebuilt { damaged, ..Rebuilt::default() };
-        for stretch in &stretches {
+        let running = Committed::load(&*self.disk, id, &entries)?;
+        let mut found = Rebuilt { damaged: u64::from(source.size < least_size), ..Rebuilt::default() };
+        // A file that ends at a block looks whole, so only the running index can show that it was longer.
+        let is_cut = (least_size..running.end()).contains(&source.size)
+            && committed == 0
+            && stretches.last().is_none_or(|it| it.end < source.size);
+        let cut = Some(source.size..source.size).filter(|_| is_cut);
+        for stretch in stretches.iter().chain(&cut) {
+            // One at the end stays a tear, since the log's position is the end of a sound block.
+            if let Some(blocks) = running.blocks_in(stretch).filter(|_| stretch.end < source.size) {
+                found.gone.extend(blocks);
+                continue;
+            }
+            found.damaged += 1;
             if stretch.start >= committed.into() && source.is_torn(stretch)? {
                 found.torn += 1;
                 found.torn_from.get_or_insert(stretch.start as u32);
             }
         }
-        if damaged > 0 {
-            tracing::warn!(file = %Name::Segment(id), stretches = damaged, torn = found.torn, "skipped torn or damaged bytes");
+        if found.damaged > 0 || !found.gone.is_empty() {
+            let (blocks, stretches) = (found.gone.len(), found.damaged);
+            tracing::warn!(file = %Name::Segment(id), blocks, stretches, torn = found.torn, "skipped torn or damaged bytes");
         }
         Ok((entries, Some(found)))
     }
@@ -265,9 +287,7 @@ impl Shared {
             let blocks = gone.len() as u64;
             segment.revision += 1;
             catalog.unsaved.insert(id);
-            catalog.damaged += blocks;
-            catalog.placed.0 += blocks;
-            gone.iter().for_each(|entry| catalog.placed.1.add(entry.feeder, entry.windows()));
+            catalog.note_gone(&gone);
             break blocks;
         };
         tracing::warn!(file = %Name::Segment(id), blocks, "dropped damaged blocks");

@@ -8,7 +8,7 @@ use super::SegmentId;
 use crate::block::varint::{self, Input};
 use crate::{Block, Damage, Span};
 
-const MAGIC: [u8; 3] = [0xD7, b'N', b'I'];
+pub const MAGIC: [u8; 3] = [0xD7, b'N', b'I'];
 const VERSION: u8 = 4;
 /// Of 0.2 and 0.3. It may leave out sound blocks that its writer could not read, and has no checksums.
 const FIRST_VERSION: u8 = 1;

@@ -140,8 +140,8 @@ impl Reader {
         self.0.lock().lost()
     }
 
-    /// Where the [`Self::lost`] blocks were, if that is known of them all.
-    pub fn holes(&self) -> Option<nordlicht_core::catalogue::Holes> {
+    /// Where the [`Self::lost`] blocks were. Empty unless that is known of them all.
+    pub fn holes(&self) -> Vec<nordlicht_core::catalogue::Holes> {
         self.0.lock().holes()
     }
 

@@ -13,6 +13,7 @@ use super::index::Entry;
 use super::lineage::Lineage;
 use super::names::Name;
 use super::open::{Recovered, recover};
+use super::running::RunningIndex;
 use super::segment::{MAX_UNSYNCED, Source};
 use super::tear::Tear;
 use super::trim::{Runs, Trimmer};
@@ -57,6 +58,7 @@ struct OpenSegment {
     file: Box<dyn DiskFile>,
     committed: u64,
     since: Option<Window>,
+    running: Option<RunningIndex>,
 }
 
 impl Store {
@@ -167,9 +169,10 @@ impl Store {
                 let id =
                     self.end.0.checked_add(1).ok_or_else(|| io::Error::other("no segment number is left"))?;
                 let file = self.shared.disk.create(&Name::Segment(id).to_string())?;
+                let running = RunningIndex::begin(&*self.shared.disk, id).ok();
                 self.shared.disk.sync_folder()?;
                 self.end = (id, 0);
-                self.open.insert(OpenSegment { id, file, committed: 0, since: None })
+                self.open.insert(OpenSegment { id, file, committed: 0, since: None, running })
             }
         };
         let end = u32::try_from(open.committed + self.buffered_bytes as u64)
@@ -196,6 +199,7 @@ impl Store {
         let (id, committed) = (open.id, u64::from(end));
         self.look_for([(id, committed)])?;
         self.end.1 = end;
+        self.running().into_iter().for_each(|running| running.add(&entries));
         let blocks = self.shared.lock().extend(id, &entries, committed);
         let is_full = committed >= self.segment_bytes || blocks >= SEGMENT_BLOCKS;
         self.open = self.open.take().filter(|_| !is_full).map(|open| OpenSegment { committed, ..open });
@@ -206,6 +210,7 @@ impl Store {
 
     /// Call it each second. It deletes trimmed segments, looks for deleted ones, and writes indexes.
     pub fn maintain(&mut self, now: Window) -> io::Result<()> {
+        self.running().into_iter().for_each(RunningIndex::sync);
         // A commit that failed must be repeated in the same place, so only an idle segment is closed.
         if let Some(open) = &mut self.open
             && now >= open.since.get_or_insert(now).plus(SEGMENT_WINDOWS)
@@ -280,6 +285,10 @@ impl Store {
     /// The bytes that wait for a commit.
     pub fn buffered(&self) -> usize {
         self.buffered_bytes
+    }
+
+    fn running(&mut self) -> Option<&mut RunningIndex> {
+        self.open.as_mut()?.running.as_mut()
     }
 
     fn open_id(&self) -> Option<SegmentId> {
