@@ -16,8 +16,6 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 
 ## Answers, at d131652 to b3c6a76
 
-- After a cut of 12 minutes, a minute stayed `stale` or open until the next sealing, with every gateway in touch. Seen once. See aggregator/src/history/recount.rs, `plan`.
-
 
 
 ## Restores and the operator's tools, at d131652 and 24fbadd

@@ -194,12 +194,19 @@ fn next_step(
     // Only sealing restores the second copy of what is too old for a move to have taken along.
     let is_short = |it: &Tenure| !states.are_safe(it.holders.iter().copied());
     // Time without readings costs nothing to seal, and its former holders' loss would be taken for one of readings.
-    let is_due = |it: &Tenure| it.windows.end <= settled && (first == settled || is_short(it));
+    // Time that no one gateway has all of can be counted only from a file.
+    let is_due = |all: &Vec<Tenure>| {
+        let is_split = |it: &Tenure| {
+            let mut others = all.iter().filter(|other| overlap(&other.windows, &it.windows));
+            others.any(|other| other.holders.iter().all(|holder| !it.holders.contains(holder)))
+        };
+        all.iter().any(|it| it.windows.end <= settled && (first == settled || is_short(it) || is_split(it)))
+    };
     // Only sealing ends a doubt of such old time, once the gateway that can end it is back.
     let mut doubts =
         catalogue.unvouched.iter().map(|it| (&it.witness, &it.windows)).chain(&catalogue.awaited);
     let is_urgent = catalogue.seal_due > from
-        || catalogue.tenures.iter().flatten().any(is_due)
+        || catalogue.tenures.iter().any(is_due)
         || doubts
             .any(|(gateway, windows)| surveys.contains_key(gateway) && overlap(windows, &(from..settled)));
     let end = if is_urgent { settled } else { period_of(settled) };

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use nordlicht_coordinator::state::{Command, Founding, Restore, State};
 use nordlicht_coordinator::{Limits, Thresholds};
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Inheritance};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Inheritance, Tenure, settled_before};
 use nordlicht_core::message::admin::{Order, Reply, Row};
+use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterTime, Placement, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
@@ -571,4 +572,27 @@ fn a_full_gateway_that_is_alone_in_its_site_trims_no_reading_that_is_sealed_only
     world.run(MINUTE_MS);
     assert_eq!(catalogue(&world).trimmable(1), catalogue(&world).sealed_until);
     assert!(catalogue(&world).files().all(|it| it.holders.contains(&1)));
+}
+
+#[test]
+fn time_that_no_one_gateway_has_all_of_is_sealed_at_once() {
+    let mut world = World::start(founding(4, 2, 12, 3));
+    world.run(21 * MINUTE_MS);
+    let Placement { owner, copy, .. } = world.map().placements[0];
+    // The pair's disks hang, so it hands nothing over.
+    world.ailment = Box::new(move |index, _, report| {
+        report.disk_failed = [owner, copy].contains(&index);
+        report.gathered.clear();
+    });
+    world.run(70_000);
+    world.ailment = Box::new(|_, _, _| {});
+    world.run(30_000);
+    let tenures = catalogue(&world).tenures(0);
+    let shares = |a: &Tenure, b: &Tenure| a.holders.iter().any(|it| b.holders.contains(it));
+    let settled = settled_before(ClusterTime(WALL_US + world.now).window());
+    let mut old = tenures.iter().filter(|it| it.windows.end <= settled);
+    assert!(
+        old.all(|a| tenures.iter().all(|b| shares(a, b) || !overlap(&a.windows, &b.windows))),
+        "{tenures:?}"
+    );
 }
