@@ -8,7 +8,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from testbed import wait_for
 
 from .case import NoVerdict, named
-from .harness import SITES, Fleet, started
+from .harness import Fleet, started
 
 
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
