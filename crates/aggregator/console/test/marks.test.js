@@ -143,3 +143,17 @@ test("a dispatch is shown as suspended while its region is disarmed", async () =
   for (const line of ["clear-dispatch 4", "arm 4"]) run(...line.split(" "));
   await finish(page, "suspended");
 });
+
+test("an aggregator that hears no commands says so, and is left for another", async () => {
+  const page = await openAs("operator");
+  await page.locator("#clock", { hasText: "from" }).waitFor();
+  const unheard = { basis: null, activation: null, commands_stale: true };
+  await alter(page, "status", (json) => {
+    for (const region of json.regions) Object.assign(region, unheard);
+  });
+  await alarm(page, "COMMANDS NOT HEARD").waitFor();
+  assert.equal(await alarm(page, "NO COMMANDS").count(), 0);
+  const host = (await page.locator("#clock").textContent()).split(" ").at(-1);
+  await page.locator("#clock", { hasNotText: host }).waitFor();
+  await finish(page, "unheard");
+});
