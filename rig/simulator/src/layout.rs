@@ -12,6 +12,8 @@ use crate::plan::Plan;
 const DEVICES_PER_THREAD: f64 = 30_000.0;
 /// A direct device costs as much as this many bundled ones, nearly all of it in the kernel.
 const DIRECT_COST: f64 = 10.0;
+/// A concentrator sends up to so many datagrams of readings in a window, and each costs what a direct device's does.
+const DATAGRAMS_OF_A_CONCENTRATOR: f64 = 5.0;
 /// What a flood's frame costs, as a share of a reading with its ack.
 const FLOOD_COST: f64 = 0.15;
 /// Smaller shards lose less to a stalled thread, but each polls its own sockets.
@@ -78,8 +80,9 @@ fn pieces(plan: &Plan) -> Vec<(Piece, f64)> {
 /// At the scenario's worst.
 fn cost_of_a_device(scenario: &Scenario, feeder: FeederId) -> f64 {
     let (rate, flood) = worst_rate_and_flood(scenario, feeder);
+    let datagrams = (DATAGRAMS_OF_A_CONCENTRATOR / scenario.fleet.devices_on(feeder).len() as f64).min(rate);
     match scenario.fleet.access {
-        Access::Bundled => rate + FLOOD_COST * flood,
+        Access::Bundled => rate + (DIRECT_COST - 1.0) * datagrams + FLOOD_COST * flood,
         Access::Direct => DIRECT_COST * (rate + flood),
     }
 }
@@ -110,25 +113,39 @@ mod tests {
     use super::*;
     use crate::plan::Keys;
 
-    #[test]
-    fn a_large_feeder_is_cut_between_its_concentrators_and_spread() {
-        let text = "seed = 1\nduration_s = 1\n\
-            cluster = { gateways = 2, aggregators = 1, controllers = 1, relays = 2, coordinators = 3 }\n\
-            fleet = { devices = 120_001, feeders = 3, regions = 1, sizes = [{ feeders = [1], devices = 100_001 }] }";
-        let scenario = Scenario::parse(text, "large.toml".as_ref()).unwrap();
-        let concentrators = scenario.fleet.concentrators();
-        let (threads, shards) = shards(&Plan {
+    fn plan(fleet: &str, max_threads: usize) -> Plan {
+        let text = format!(
+            "seed = 1\nduration_s = 1\nfleet = {{ {fleet} }}\n\
+            cluster = {{ gateways = 2, aggregators = 1, controllers = 1, relays = 2, coordinators = 3 }}"
+        );
+        let scenario = Scenario::parse(&text, "fleet.toml".as_ref()).unwrap();
+        Plan {
+            feeders: scenario.fleet.feeder_ids().collect(),
             scenario,
             endless: false,
             index: 0,
             host: String::new(),
-            feeders: vec![0, 1, 2],
-            max_threads: 2,
+            max_threads,
             relays: Vec::new(),
             keys: Keys { telemetry: [0; 32], control: [0; 32], command: [0; 32] },
             flash: Default::default(),
             record: None,
-        });
+        }
+    }
+
+    #[test]
+    fn feeders_too_small_to_bundle_much_get_nearly_the_threads_of_direct_devices() {
+        let threads =
+            |feeders| shards(&plan(&format!("devices = 12_000, feeders = {feeders}, regions = 1"), 8)).0;
+        assert_eq!([threads(12), threads(2400)], [1, threads_for(12_000, Access::Direct)]);
+    }
+
+    #[test]
+    fn a_large_feeder_is_cut_between_its_concentrators_and_spread() {
+        let fleet =
+            "devices = 120_001, feeders = 3, regions = 1, sizes = [{ feeders = [1], devices = 100_001 }]";
+        let plan = plan(fleet, 2);
+        let (concentrators, (threads, shards)) = (plan.scenario.fleet.concentrators(), shards(&plan));
         assert_eq!((threads, shards.len()), (2, 4));
         assert!(shards.iter().all(|pieces| pieces.iter().any(|piece| piece.feeder == 1)));
         let mut pieces = shards.concat();
