@@ -32,6 +32,9 @@ const IDLE_WAIT: Duration = Duration::from_millis(10);
 /// The socket and deferred work take turns of about this length. If the socket's turn runs over, as in a flood,
 /// deferred work gets as long.
 const SLICE: Duration = Duration::from_micros(500);
+/// Messages that have queued get this long before the next commit. They finish the commits that have left, and a
+/// gateway that began new ones first would save readings and never ack them.
+const MESSAGES_TURN: Duration = Duration::from_millis(10);
 /// For how long datagrams may queue before the gateway takes only new readings.
 const HURRIED_AFTER: Duration = Duration::from_millis(15);
 const SOCKETS: usize = 8;
@@ -154,9 +157,12 @@ fn serve(
         loop {
             let mut worked = gateway.work(now, &mut replies, &mut out);
             socket.send(&mut replies);
-            if let Some((from, message)) = node.try_recv() {
+            while let Some((from, message)) = node.try_recv() {
                 gateway.on_message(now, from, message, &mut out);
-                worked = true;
+                (now, worked) = (node.now(), true);
+                if now.since(start) >= slice.max(MESSAGES_TURN) {
+                    break;
+                }
             }
             // All of them: a look at the disk that waited behind others would make the disk seem to hang.
             for done in disk.done.try_iter() {

@@ -2,8 +2,10 @@
 //! duplicates make it longer and never make a queue of searches that their devices have outrun.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use itertools::Itertools;
+use nordlicht_core::Mono;
 use nordlicht_wire::FeederId;
 
 use crate::storage::Read;
@@ -14,13 +16,18 @@ const MOST_WAITING: usize = 250_000;
 /// One search reads about so many readings of a feeder, in its oldest windows that have suspects.
 const MOST_READINGS: usize = 1 << 20;
 const LEAST_WINDOWS: usize = 16;
+/// While cores are short, a search is followed by a rest so many times as long, within the limit. A search decodes a
+/// whole block for one duplicate, so many small ones would take the time that new readings need.
+const RESTS: u32 = 9;
+const LONGEST_REST: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Searches {
     /// Each feeder's suspects, and its number of seats.
     waiting: BTreeMap<FeederId, (Vec<Suspect>, usize)>,
     count: usize,
-    is_running: bool,
+    running_since: Option<Mono>,
+    rested: Mono,
 }
 
 impl Searches {
@@ -34,13 +41,12 @@ impl Searches {
     }
 
     /// Its result, which always comes, must be told to [`Self::on_ended`].
-    pub fn start(&mut self) -> Option<Read> {
-        if self.is_running || self.waiting.is_empty() {
+    pub fn start(&mut self, now: Mono, cores_are_short: bool) -> Option<Read> {
+        if self.running_since.is_some() || self.waiting.is_empty() || cores_are_short && now < self.rested {
             return None;
         }
-        let (waiting, running) =
-            (std::mem::take(&mut self.waiting), Self { is_running: true, ..Self::default() });
-        *self = running;
+        let waiting = std::mem::take(&mut self.waiting);
+        (self.count, self.running_since) = (0, Some(now));
         let oldest = |(feeder, (mut suspects, seats)): (FeederId, (Vec<Suspect>, usize))| {
             let mut windows = suspects.iter().map(|it| it.row.window).sorted_unstable().dedup();
             if let Some(end) = windows.nth((MOST_READINGS / seats.max(1)).max(LEAST_WINDOWS)) {
@@ -51,8 +57,9 @@ impl Searches {
         Some(Read::Vet(waiting.into_iter().map(oldest).collect()))
     }
 
-    pub fn on_ended(&mut self) {
-        self.is_running = false;
+    pub fn on_ended(&mut self, now: Mono) {
+        let took = self.running_since.take().map_or(Duration::ZERO, |since| now.since(since));
+        self.rested = now + LONGEST_REST.min(RESTS * took);
     }
 }
 
@@ -69,7 +76,7 @@ mod tests {
     }
 
     fn started(searches: &mut Searches) -> Vec<(FeederId, Vec<Suspect>)> {
-        let Some(Read::Vet(all)) = searches.start() else { return Vec::new() };
+        let Some(Read::Vet(all)) = searches.start(Mono(0), false) else { return Vec::new() };
         all
     }
 
@@ -80,11 +87,25 @@ mod tests {
         assert_eq!(started(&mut searches).len(), 1);
         for feeder in (0..1000).cycle().take(100_000) {
             searches.add(feeder, 5, suspects(0..10));
-            assert!(searches.start().is_none());
+            assert!(searches.start(Mono(0), false).is_none());
         }
-        searches.on_ended();
+        searches.on_ended(Mono(0));
         let all = started(&mut searches);
         assert_eq!((all.len(), all.iter().map(|it| it.1.len()).sum()), (1000, MOST_WAITING));
+    }
+
+    #[test]
+    fn steady_duplicates_keep_searches_running_for_only_a_tenth_of_the_time_while_cores_are_short() {
+        let starts = |cores_are_short| {
+            let mut searches = Searches::default();
+            let starts_one = |step: &u64| {
+                searches.add(0, 5, suspects(0..3));
+                let started = searches.start(Mono(step * 50_000), cores_are_short);
+                started.map(|_| searches.on_ended(Mono((step + 1) * 50_000))).is_some()
+            };
+            (0..100).filter(starts_one).count()
+        };
+        assert_eq!([starts(false), starts(true)], [100, 10]);
     }
 
     #[test]

@@ -13,6 +13,9 @@ use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
 use crate::vetting::Suspect;
 
+/// The share of the time for which the gateway's thread has work, and waits for a core.
+const SHORT_OF_CORES: f32 = 0.3;
+
 impl Gateway {
     /// `feeders` are sorted.
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
@@ -55,8 +58,8 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_vetted(&mut self, all: Vec<(FeederId, Vec<(Suspect, bool)>)>) {
-        self.searches.on_ended();
+    pub(super) fn on_vetted(&mut self, now: Mono, all: Vec<(FeederId, Vec<(Suspect, bool)>)>) {
+        self.searches.on_ended(now);
         for (feeder, findings) in all {
             let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) else { continue };
             for (suspect, same) in findings {
@@ -69,7 +72,7 @@ impl Gateway {
         self.batches_due = false;
         self.replication.send_batches(now, self.log.barrier(), out);
         self.log.commit(now);
-        self.reads.extend(self.searches.start());
+        self.reads.extend(self.searches.start(now, self.busy - self.running > SHORT_OF_CORES));
     }
 
     /// Finishes every commit that is now on both disks, and gives up those that are overdue.

@@ -233,7 +233,7 @@ impl Gateway {
             Done::Compared { from, purpose, differing } => {
                 self.on_compared(now, from, purpose, &differing, out)
             }
-            Done::Vetted(findings) => self.on_vetted(findings),
+            Done::Vetted(findings) => self.on_vetted(now, findings),
         }
     }
 
