@@ -2,7 +2,7 @@
 
 **Open. Found by** the seeded model of both loops, with more seeds than CI plays.
 
-**Shows:** of the first 5,000 seeds, 4 miss a dispatch by 5 to 7% for some seconds. In 3 an overload lasts up to 3.3 s, and in 3 a feeder gets up to 18% of its limit more relief than it needs.
+**Shows:** of the first 5,000 seeds, 4 miss a dispatch by 5 to 9% for some seconds. In 1 an overload lasts 2.3 s, and in 2 a feeder gets up to 22% of its limit more relief than it needs. The first 1,000 gate CI.
 Which seeds fail changes with any change of timing.
 
 **Cause:** in those that were traced, chargers are up to twice as slow or quick as any lag that is tried, or the demand rises just as an order acts. What the model of the devices then gets wrong passes for
@@ -15,7 +15,11 @@ demand, or for their strength. With most devices unheard, such a demand takes 80
 | With 1 to 10% of a feeder unheard, it was held 5% too low | The count of voters is scaled only where a sample votes |
 | With most devices unheard, every error of the model took 80 s to fade | Only the demand that all had shown does |
 | A dispatch was 12 to 14% over, long after it had settled | The trust in the devices' word goes by a median |
+| A controller took over before it had a report of every feeder, and guessed one: 14% over | The holder's sum stands until it has, for up to 5 s |
+| A few devices heard set the trust in a whole feeder | That takes 30, or half of them |
+| A controller that had just started kept the demand of a load from before its time, for 80 s | Only a load whose orders are known is kept so |
+| A rise of the demand made chargers pass for batteries, and the feeder rang for 30 s | Once the new baseline is reported, the lags of the last 6 s are taken back |
 
-**Failed:** the plain median trailed slow devices, and missed by up to 7% more often. Small differences from it now count.
+**Failed:** fitting no lags at all under a limit while baselines move made quick heat pumps ring. The plain median trailed slow devices, and missed by up to 7% more often. Small differences from it now count.
 
 **Test:** `known_loops_miss_rarely`.

@@ -21,6 +21,7 @@ Devices that give far less than they say get the rest only then.
 
 **Left:** devices that report no headroom, and are stronger than the guess, can still pass the other limit once (`known_loops_ring_with_dead_time`). Until their dead time has passed,
 their readings are just those of empty batteries, which must get the full order within 1.5 s. So no rule serves both.
+A delay of 250 ms is enough for a milder form: in the model, a first overload's relief takes the load to 48% of the limit, and it is back at 90% after 4 s. The outside check saw the like on starved cores.
 
 **Failed:** one range of 2.2 s for all feeders made narrow limits unsteady and quick feeders sluggish. Sharing every feeder's modelled response with a new standby made 1% of random dispatches overshoot by over 40%.
 The stop at 15% for devices without a report kept weak ones over the limit for 7 s. A stop at 35% or 50% was too late for slow batteries.

@@ -93,7 +93,6 @@ A second reader found these looser without a sound reason.
 | Test | Objection |
 |---|---|
 | `no_lease` in `audit/known/drills.py` | It takes one coordinator's grant for a lease, and gives no verdict if control never returns. It should demand an applied command in each region |
-| `controller/tests/steering/seeded.rs` | Four new seeds replace 200 to 1,000 in the test of `loops-miss-rarely`. Seed 789, the first failure, gates nothing |
 
 ## The console
 

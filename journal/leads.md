@@ -4,12 +4,7 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 
 ## Control, at d131652 and 24fbadd
 
-- Headroom that falls to just over a tenth of a dispatch still gets the full order. Its return gave 300% for 1 s, then 117% for 4 s. Seen once. See steering/dispatch.rs.
-- Moving one feeder's devices to another dipped a dispatch to 66% for 1 s. Seen once. See steering/makeup.rs, `expire`.
 - Moving 15 devices onto a limited feeder left it at 150% for 3 to 4 s. Seen twice, with a reboot or a backlog. See relay/src/detours.rs.
-- After headroom had gone and come back, a feeder stayed at 68 to 86% of its limit for over 20 s. Seen once. See steering/limit.rs, `caution`.
-- A standby keeps the last dispatch's trust, since a surplus of 0 is not shared. Read. See steering/feeder.rs, `learned`.
-- A region with 12 running meters of thousands got commands at times after a restart, where the docs demand 16. Seen twice. See controller/src/estimator/mod.rs.
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. See controller/src/lib.rs.
 
 Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and over 128 limited feeders.
@@ -32,7 +27,6 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 
 - A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read.
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
-- In two runs of the plan `limits` whose devices ran late, a feeder of 11 devices was held near 60% of its limit. It is probably the product.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.
 
 ## The operator's tools, at 46b6a1d

@@ -8,6 +8,7 @@ use nordlicht_core::message::power::{ClassPower, FeederPower, Learned};
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Limit};
 
+use super::baseline::Baseline;
 use super::doubts::{Absent, Returned};
 use super::gauge::Sample;
 use super::limit::{Bounds, Measured, SIGNS};
@@ -37,6 +38,8 @@ const NARROW: f32 = 0.03;
 const LEAST_TOLD: f32 = 0.1;
 /// A controller that has known the orders for longer keeps its own account of what quick classes gave.
 const JUST_STARTED: Duration = Duration::from_secs(1);
+/// Headroom that is this many times what was last reported has come back.
+const MORE: f32 = 1.2;
 /// Chargers that start from rest are near their order after this long.
 const RECOVERY: Duration = Duration::from_secs(6);
 
@@ -62,6 +65,7 @@ pub struct Feeder {
     pub voters: Voters,
     pub returned: Returned,
     absent: Absent,
+    baseline: Baseline,
     /// What its devices that obey give at full activation, up and down.
     pub headroom_w: [f32; 2],
     past: Past,
@@ -170,7 +174,8 @@ impl Feeder {
             response,
             given_w,
             held_w: self.past.range_w([age.saturating_sub(SLACK), age + SLACK + HOLD], &(each * obeying)),
-            is_sure: load.obeying > 0 && armed_since.is_some_and(|since| at >= since || self.has_adopted),
+            is_sure: load.obeying > 0
+                && armed_since.is_some_and(|since| at + JUST_STARTED * u32::from(self.has_adopted) >= since),
             is_armed,
             is_narrow,
             is_reported,
@@ -242,8 +247,15 @@ impl Feeder {
     pub fn on_power(&mut self, [at, now]: [Mono; 2], power: &FeederPower, context: Context<'_>) {
         let Context { typical, is_told, .. } = context;
         let is_first = !std::mem::replace(&mut self.has_reported, true);
+        let old = self.makeup.is_reported().then(|| self.each_for_limit(typical));
         if !self.makeup.on_power(at, power, self.enrolled as f32) {
             return;
+        }
+        let new = self.each_for_limit(typical);
+        if let Some(old) = old
+            && self.bounds.held(&old).is_some_and(|(side, _)| new.total()[side] > MORE * old.total()[side])
+        {
+            self.bounds.rebase(&old, &new);
         }
         let (offered, obeying) = (makeup::offered(power), makeup::holding(power).total());
         let delivered_w = power.classes.iter().map(|class| class.delivered_w as f32).sum::<f32>();
@@ -266,7 +278,20 @@ impl Feeder {
         // In the midst of a step, a link's delay would pass for a lag.
         let [earlier, later] = [age + SLACK, age.saturating_sub(SLACK)].map(|age| self.past.window(age).0[0]);
         let is_sharp = (0..2).all(|side| (later[side] - earlier[side]).abs() < MOST_BLUR);
-        if obeying.iter().sum::<f32>() < 0.9 * offered.total().iter().sum::<f32>() {
+        let holding = self.makeup.speeds.spread(makeup::holding(power));
+        let owed_w = response.watts(&holding).abs().max(FAINT * holding.size());
+        let all_obey = obeying.iter().sum::<f32>() >= 0.9 * offered.total().iter().sum::<f32>();
+        let lessons = (self.makeup.trust.surplus, self.makeup.speeds.lags());
+        if all_obey && let Some((surplus, lags)) = self.baseline.on_power(at, power, owed_w, lessons) {
+            if context.is_dispatching {
+                self.makeup.trust.surplus = surplus;
+            }
+            if self.makeup.speeds.go_back(lags) {
+                self.bounds.forget_demand();
+            }
+        }
+        let is_restless = self.baseline.is_restless(owed_w);
+        if !all_obey || is_restless && !is_limited {
             self.makeup.speeds.interrupt();
         } else if (is_sharp || is_limited) && self.makeup.speeds.on_power(power, responses, is_limited) {
             self.makeup.trust.doubt();
@@ -289,18 +314,26 @@ impl Feeder {
         let weight = promised_w.powi(2) / (promised_w.powi(2) + (FAINT * all_w).powi(2));
         let [least_w, most_w] = self.past.range_w([age.saturating_sub(AROUND), age + AROUND], &holding);
         let is_calm = (most_w - promised_w).max(promised_w - least_w) < CALM * promised_w.abs();
-        if context.is_dispatching && self.makeup.is_steady() && is_calm {
+        if context.is_dispatching && self.makeup.is_steady() && self.makeup.is_sample() && is_calm {
             let sign = promised_w.signum();
             let [one, other] =
                 range_w(&holding, self.makeup.speeds.longest_delay()).map(|watts| sign * watts);
             let owed_w = [one.min(other), promised_w.abs(), one.max(other)];
-            self.makeup.trust.on_delivery(sign * delivered_w, owed_w, weight);
+            let unrest_w = is_restless.then_some(self.baseline.unrest_w);
+            self.makeup.trust.on_delivery(sign * delivered_w, owed_w, weight, unrest_w);
         }
     }
 
-    pub fn learned(&self) -> Option<Learned> {
+    /// Whether loads of it have come, and no report yet.
+    pub fn awaits_report(&self) -> bool {
+        self.devices > 0.0 && self.makeup.latest.is_none()
+    }
+
+    /// `None` if it has learned nothing, unless that is news.
+    pub fn learned(&self, is_news: bool) -> Option<Learned> {
         let it = self.makeup.learned(self.id, self.past.now().0, self.bounds.acts());
-        (it.surplus != 0.0 || it.gain.is_some() || it.whole.is_some() || it.lags.is_some()).then_some(it)
+        (is_news || it.surplus != 0.0 || it.gain.is_some() || it.whole.is_some() || it.lags.is_some())
+            .then_some(it)
     }
 
     pub fn adopt(&mut self, now: Mono, learned: &Learned) {

@@ -11,7 +11,7 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::FULL_ACTIVATION;
 
-use super::makeup::SUBSCRIPTION;
+use super::makeup::{SAMPLE, SUBSCRIPTION};
 use super::overloads::{FORGIVING, Overloads, Relief};
 use super::response::{FULL, LONGEST_DELAY, OLDEST, Response, Swing};
 
@@ -29,8 +29,6 @@ const LEAST_STEP: u16 = 50;
 const LEAST_QUICK: f32 = 0.5;
 /// Devices that go unheard still draw power. Each one heard stands for at most so many that were never heard.
 const MOST_SCALE: f32 = 10.0;
-/// So many devices can stand for a feeder of any size.
-const SAMPLE: f32 = 30.0;
 /// Towards the limit on load, and towards that on injection.
 pub const SIGNS: [f32; 2] = [1.0, -1.0];
 
@@ -186,7 +184,8 @@ impl Bounds {
             new.load_w[side] -= (new.watts(each)[side] - most_w.max(load_w[side] + least_w)).max(0.0);
         }
         self.demand = Some(new);
-        self.of_all = self.of_all.filter(|_| are_few).or(Some(Demand { load_w, response }));
+        self.of_all =
+            self.of_all.filter(|_| are_few).or(measured.is_sure.then_some(Demand { load_w, response }));
     }
 
     /// The side whose bound gives relief, and the demand there.

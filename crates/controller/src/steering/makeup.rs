@@ -21,6 +21,8 @@ const WHOLE: f32 = 0.9;
 pub const FAILOVER: Duration = Duration::from_secs(10);
 /// Relays send commands for this long to a device of which nothing is heard.
 pub const SUBSCRIPTION: Duration = Duration::from_secs(100);
+/// So many devices can stand for a feeder of any size.
+pub const SAMPLE: f32 = 30.0;
 /// Devices that stop obeying are made up for after so many reports, which are 400 ms apart.
 const LAPSE: usize = 4;
 
@@ -106,6 +108,11 @@ impl Makeup {
         self.departed = (self.departed.0 + devices as f32, now + FAILOVER);
     }
 
+    /// How many of those the latest report still has.
+    pub fn heard_of_departed(&self, enrolled: u32) -> f32 {
+        (self.heard() - enrolled as f32).clamp(0.0, self.departed.0)
+    }
+
     /// `unheard_vote` says whether most of the region's unheard devices still vote.
     pub fn expire(&mut self, now: Mono, unheard_vote: bool) {
         self.departed.0 *= f32::from(now < self.departed.1);
@@ -175,6 +182,11 @@ impl Makeup {
         let shown = if self.is_reported() { self.speeds.longest_delay() } else { LONGEST_DELAY };
         // It may lie anywhere below the next one that was tried.
         (shown + shown.min(speeds::delays()[1])).min(LONGEST_DELAY)
+    }
+
+    /// Whether the latest report has enough devices to say how strong all are.
+    pub fn is_sample(&self) -> bool {
+        self.heard() >= SAMPLE.min(self.most / 2.0)
     }
 
     pub fn most_heard(&self) -> f32 {

@@ -3,6 +3,7 @@
 //! Both loops work from what each feeder was told and what it has reported, each with its time. The holder tells the
 //! standbys every order, so they know the same. `docs/control.md` and `docs/power.md` explain the rules.
 
+mod baseline;
 mod dispatch;
 mod doubts;
 mod feeder;
@@ -46,6 +47,8 @@ const MOST_TAKEN: f32 = 0.2;
 const SURE: f32 = 3.0;
 /// Those who have lost their vote are counted for at most this long.
 const FORMER_VOTERS: Duration = Duration::from_millis(1500);
+/// A controller that starts has a report of every feeder within this time.
+const FIRST_REPORTS: Duration = Duration::from_secs(5);
 /// How often the holder passes on what it has learned.
 const SHARING: Duration = Duration::from_millis(300);
 
@@ -80,7 +83,11 @@ pub struct Steering {
     armed_since: Option<Mono>,
     /// When the frequency last cancelled most of the offset. What is delivered then is mostly the baselines' error.
     cancelled: Option<Mono>,
+    /// Until then the holder's sum of the headroom stands, unless every feeder has reported.
+    inherits_until: Mono,
     shared: Mono,
+    /// Until then it shares every feeder, so that no standby keeps the trust of a dispatch that has ended.
+    shares_all_until: Mono,
     stepped: Mono,
     counted: Mono,
     /// The mean headroom of a device of each class.
@@ -160,6 +167,9 @@ impl Steering {
         let is_news = |at: &Mono| self.told.is_none_or(|last| *at >= last);
         let Some(at) = date(now, time, told.time).filter(is_news) else { return };
         self.step_to(at);
+        if self.told.is_none() {
+            self.inherits_until = now + FIRST_REPORTS;
+        }
         self.note_order(at, told, true);
         let own = self.dispatcher.state.swing.filter(|_| self.is_heard);
         self.dispatcher.state = Dispatching { swing: own.or(told.dispatching.swing), ..told.dispatching };
@@ -171,7 +181,7 @@ impl Steering {
             return Vec::new();
         }
         self.shared = now;
-        self.feeders.iter().filter_map(Feeder::learned).collect()
+        self.feeders.iter().filter_map(|it| it.learned(now < self.shares_all_until)).collect()
     }
 
     /// Takes what the holder has shared.
@@ -203,6 +213,7 @@ impl Steering {
         if std::mem::replace(&mut self.has_dispatch, asked_w != 0) && asked_w == 0 {
             // What was measured in one dispatch says little of the next.
             self.feeders.iter_mut().for_each(|feeder| feeder.makeup.trust = Default::default());
+            self.shares_all_until = self.stepped + HOLD;
         }
         if asked_w.abs_diff(self.settled_w) > asked_w.unsigned_abs() / 10 {
             self.settled_w = asked_w;
@@ -278,8 +289,10 @@ impl Steering {
         }
         let sum = |part: &dyn Fn(&Feeder) -> f32| self.feeders.iter().map(part).sum::<f32>();
         let (heard, enrolled) = (sum(&|it| it.makeup.heard()), sum(&|it| it.enrolled as f32));
+        let mut twice = 0.0;
         if let Some(meters) = meters {
             let alive = self.meters.note(now, meters, makeup::FAILOVER * 3 / 4);
+            twice = (heard - alive).max(0.0);
             // Where a sample votes, its error must not pass for devices that no gateway has ever heard.
             let known = sum(&|it| it.makeup.most_heard().min(it.enrolled as f32));
             self.alive = if alive < known + SURE * (known / self.voting - known).sqrt() {
@@ -291,17 +304,23 @@ impl Steering {
         self.unheard_alive = ((self.alive - heard) / (enrolled - heard).max(0.5)).clamp(0.0, 1.0);
         self.typical = makeup::typical(self.feeders.iter().flat_map(|it| &it.makeup.whole).map(|it| &it.1));
 
-        (self.is_ignored, self.is_heard) = (self.hardly_any_obey(), heard > 0.0);
+        let lacks_reports = now < self.inherits_until && self.feeders.iter().any(Feeder::awaits_report);
+        (self.is_ignored, self.is_heard) = (self.hardly_any_obey(), heard > 0.0 && !lacks_reports);
 
         let known = self.feeders.iter().filter_map(|it| Some((it.each(&self.typical)?, it.enrolled as f32)));
         let (sum, devices) =
             known.fold((Swing::default(), 0.0), |sum, it| (sum.0 + it.0 * it.1, sum.1 + it.1));
         let mean = if devices > 0.0 { sum * (1.0 / devices) } else { makeup::guess(1.0) };
+        // Devices that have moved are in their former feeder's last report, and may be in the new one's too.
+        let departed = self.feeders.iter().map(|it| it.makeup.heard_of_departed(it.enrolled)).sum::<f32>();
+        let twice = (twice / departed.max(1.0)).min(1.0);
         let mut all = Swing::default();
         for feeder in &mut self.feeders {
             let each = feeder.makeup.each(&self.typical).unwrap_or(mean);
             let swing =
                 feeder.makeup.obeying(feeder.enrolled as f32, self.unheard_alive, &self.typical, each);
+            let gone = twice * feeder.makeup.heard_of_departed(feeder.enrolled);
+            let swing = swing * (1.0 - gone / feeder.makeup.heard().max(1.0));
             (feeder.headroom_w, all) = (swing.total(), all + swing);
             feeder.update_bounds(now, &self.typical);
         }

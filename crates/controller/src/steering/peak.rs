@@ -14,6 +14,11 @@ pub struct Peak {
 }
 
 impl Peak {
+    /// Without this, it starts from 0.
+    pub fn starting(now: Mono, first: f32) -> Self {
+        Self { highest: [first; PARTS + 1], began: now }
+    }
+
     /// The highest value of the last `span`, or of up to a quarter more. It stands through a pause of the values.
     pub fn note(&mut self, now: Mono, value: f32, span: Duration) -> f32 {
         if now.since(self.began) >= span / PARTS as u32 {

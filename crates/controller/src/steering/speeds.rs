@@ -87,6 +87,16 @@ impl Speeds {
         Some(self.lags).filter(|lags| *lags != USUAL)
     }
 
+    pub fn lags(&self) -> Lags {
+        self.lags
+    }
+
+    /// The latest moves were not the devices'. Returns whether that changes any lag.
+    pub fn go_back(&mut self, lags: Lags) -> bool {
+        self.moves = Default::default();
+        self.adopt(Some(lags))
+    }
+
     /// The longest dead time that the moves so far leave possible.
     pub fn longest_delay(&self) -> Duration {
         self.longest_delay

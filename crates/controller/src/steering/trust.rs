@@ -16,6 +16,8 @@ const LATEST: usize = 3;
 const DRIFT: f32 = 0.06;
 /// The lags may not be known at first. So many reports are each taken alone, and in the end so many are left out.
 const EARLY: (usize, usize) = (12, 40);
+/// While baselines move, only the median of all counts, once there are so many, or more if they move by more than is owed.
+const ENOUGH: f32 = 40.0;
 
 #[derive(Default)]
 pub struct Trust {
@@ -25,13 +27,31 @@ pub struct Trust {
     /// What they gave over what they owed, the newest first, and how many such reports there have been.
     ratios: VecDeque<f32>,
     reports: usize,
+    /// The same, whatever was asked.
+    all: VecDeque<f32>,
 }
 
 impl Trust {
     /// They have given so much. By their word they owed the middle figure, or with a dead time anything between the
-    /// others. `weight` is 1 if the figures are sure.
-    pub fn on_delivery(&mut self, given_w: f32, [least_w, owed_w, most_w]: [f32; 3], weight: f32) {
-        let given_w = self.usual_ratio(given_w / owed_w.max(1.0)) * owed_w.max(1.0);
+    /// others. `weight` is 1 if the figures are sure. `unrest_w` is how far their baselines move, if that matters.
+    pub fn on_delivery(
+        &mut self,
+        given_w: f32,
+        [least_w, owed_w, most_w]: [f32; 3],
+        weight: f32,
+        unrest_w: Option<f32>,
+    ) {
+        let ratio = given_w / owed_w.max(1.0);
+        self.all.push_front(ratio);
+        self.all.truncate(KEPT);
+        let ratio = match unrest_w {
+            None => self.usual_ratio(ratio),
+            Some(unrest_w) if self.all.len() as f32 >= ENOUGH * (unrest_w / owed_w).max(1.0) => {
+                median(&self.all, KEPT)
+            }
+            Some(_) => return,
+        };
+        let given_w = ratio * owed_w.max(1.0);
         let surplus = |owed_w: f32| (given_w / owed_w.max(1.0) - 1.0).clamp(-MOST_SURPRISE, MOST_SURPRISE);
         let is_doubted = std::mem::take(&mut self.is_doubted);
         // It goes quickly only as far as every dead time demands.
@@ -60,11 +80,14 @@ impl Trust {
         self.ratios.push_front(ratio);
         let early = EARLY.0.midpoint(self.reports).clamp(EARLY.0, EARLY.1);
         self.ratios.truncate(self.reports.saturating_sub(early).clamp(1, KEPT));
-        let [latest, usual] = [LATEST, KEPT].map(|count| {
-            let mut ratios = Vec::from_iter(self.ratios.iter().copied().take(count));
-            let middle = ratios.len() / 2;
-            *ratios.select_nth_unstable_by(middle, f32::total_cmp).1
-        });
+        let [latest, usual] = [LATEST, KEPT].map(|count| median(&self.ratios, count));
         usual + (latest - usual) * (2.0 - (latest - usual).abs() / DRIFT).clamp(0.0, 1.0)
     }
+}
+
+/// Of the first so many.
+fn median(ratios: &VecDeque<f32>, count: usize) -> f32 {
+    let mut ratios = Vec::from_iter(ratios.iter().copied().take(count));
+    let middle = ratios.len() / 2;
+    *ratios.select_nth_unstable_by(middle, f32::total_cmp).1
 }

@@ -134,9 +134,10 @@ fn a_later_change_of_their_demand_does_not_pass_for_their_response() {
 
 #[test]
 fn devices_that_move_to_another_feeder_count_once() {
-    assert_eq!(offsets([500, 1500, 1000, 1000], |_| 4000.0).filter(|it| !(99..=102).contains(it)).count(), 0);
-    // The last report of a feeder that all have left can't be told from a late one at first.
-    assert!(offsets([0, 2000, 1000, 1000], |_| 4000.0).filter(|it| !(99..=102).contains(it)).count() <= 3);
+    for after in [[500, 1500, 1000, 1000], [0, 2000, 1000, 1000]] {
+        let offsets = Vec::from_iter(offsets(after, |_| 4000.0));
+        assert!(offsets.iter().all(|it| (99..=102).contains(it)), "{offsets:?}");
+    }
 }
 
 /// The offset for a tenth of the reserve after each report, if the feeders get these sizes meanwhile.
@@ -263,6 +264,19 @@ fn it_ramps_at_both_ends() {
         let share = trace.within(second..42.0).next().unwrap().given_w / region.dispatch_w;
         assert!((share - expected).abs() < 0.1, "{share} at {second} s");
     }
+}
+
+#[test]
+fn a_standby_that_learns_first_of_a_dispatchs_end_does_not_keep_its_trust() {
+    let (mut holder, now, time) = (region(&[BATTERIES]).steering(), Mono(9_000_000), ClusterTime(9_000_000));
+    let until = ClusterTime(u64::MAX / 2);
+    holder.offset(
+        Some(Dispatch { power_w: 9000, earlier_w: 0, from: time, until, ramp_s: 0, reserve_w: 1 }),
+        time,
+    );
+    holder.follow(now, None, |_| None);
+    holder.offset(None, time);
+    assert_eq!(Vec::from_iter(holder.share(now).iter().map(|it| it.surplus)), [0.0; 4]);
 }
 
 #[test]

@@ -129,6 +129,14 @@ fn headroom_that_returns_under_a_high_order_overshoots_once() {
 }
 
 #[test]
+fn headroom_whose_return_is_reported_is_no_demand() {
+    for (empty, watts) in [(1000, 3e3), (500, 3e3), (500, 24e3)] {
+        let region = overloaded(&split(Class::Battery, empty, watts), 1.25);
+        assert_held(&with(region, Mishap::Empty, [10.0..12.0, 25.0..27.0]), 30.0..45.0, 0.94, 1.0);
+    }
+}
+
+#[test]
 fn a_dispatch_that_nobody_can_give_does_not_wind_up() {
     let trace = with(dispatching(DEVICES), Mishap::Empty, Some(10.0..20.0)).run(60.0);
     assert!(trace.miss(20.5..60.0, 1.5e6) < 0.02);
@@ -153,6 +161,27 @@ fn stale_baselines_do_not_move_a_dispatch() {
     }
     for region in [clouds, creeping] {
         assert!(region.run(100.0).miss(5.0..100.0, 1.5e6) < 0.02);
+    }
+}
+
+#[test]
+fn nor_do_they_once_reported_if_they_move_as_it_starts_or_ramps() {
+    for (clouds_w, ramp_s, says, from_s) in [
+        (1e6, 0, 1.0, 7.0),
+        (1e5, 0, 1.0, 7.0),
+        (1e6, 30, 1.0, 33.0),
+        (1e5, 30, 1.0, 33.0),
+        (1e5, 0, 1.25, 25.0),
+    ] {
+        let mut region = Region { ramp_s, ..dispatching(DEVICES) };
+        for feeder in &mut region.feeders {
+            feeder.makes[0].says = Some(says);
+            feeder
+                .demand_w
+                .extend((0..25).map(|turn| (0.7 + 3.3 * f64::from(turn), clouds_w * f64::from(turn % 2))));
+        }
+        let miss = region.run(70.0).miss(from_s..70.0, 1.5e6);
+        assert!(miss < 0.03, "{miss} for {clouds_w} W and a ramp of {ramp_s} s");
     }
 }
 

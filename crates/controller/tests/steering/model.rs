@@ -480,6 +480,8 @@ impl Region {
             }
             (load.feeder, load.time, load.power_w) = (id, time_of(tick), power.load_w + noise_w as i64);
             (power.feeder, power.window) = (id, Window::of_ms(time_of(tick).ms() - 1));
+            // Those without a report have the noise, and so do the others.
+            power.load_w += 2 * noise_w as i64;
             power.unreported_w += noise_w as i64;
             power.classes[0].delivered_w -= noise_w as i64;
             for late in self.late_s.map(ticks) {

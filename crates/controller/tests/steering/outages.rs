@@ -4,10 +4,10 @@ use nordlicht_wire::Class;
 
 use crate::model::{DEVICES, Feeder, Make, Mishap, Outage, Region, USUAL, make};
 
-const FROM_S: f64 = 15.0;
+pub const FROM_S: f64 = 15.0;
 
 #[derive(Clone, Copy, Debug)]
-enum Cause {
+pub enum Cause {
     Servers(Outage),
     /// Another controller holds the region afterwards.
     Takeover(Outage),
@@ -21,7 +21,7 @@ enum Cause {
     Reboot,
 }
 
-fn causes() -> Vec<Cause> {
+pub fn causes() -> Vec<Cause> {
     let outages = [Outage::Idle, Outage::ControllersPaused, Outage::AllPaused, Outage::Dead];
     let of_servers = outages.into_iter().flat_map(|it| {
         [Cause::Servers(it), Cause::Takeover(it), Cause::SlowReturn(it, 0.4), Cause::SlowReturn(it, 1.5)]
@@ -31,7 +31,7 @@ fn causes() -> Vec<Cause> {
 }
 
 /// With the second from which commands arrive again.
-fn interrupted(mut region: Region, cause: Cause, for_s: f64) -> (Region, f64) {
+pub fn interrupted(mut region: Region, cause: Cause, for_s: f64) -> (Region, f64) {
     let (seconds, mut back_s) = (FROM_S..FROM_S + for_s, FROM_S + for_s);
     match cause {
         Cause::Servers(outage) | Cause::Takeover(outage) | Cause::SlowReturn(outage, _) => {

@@ -4,7 +4,8 @@ use nordlicht_wire::Class;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::model::{DEVICES, Feeder, Make, Moment, Region, make};
+use crate::model::{DEVICES, Feeder, Make, Moment, Outage, Region, make};
+use crate::outages::{FROM_S, causes, interrupted};
 
 const LIMIT_W: f64 = 4e6;
 const END_S: f64 = 70.0;
@@ -42,7 +43,7 @@ fn region(seed: u64, rng: &mut SmallRng) -> Region {
 }
 
 fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
-    let seeds = std::env::var("SEEDS").unwrap_or("200".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("1000".into());
     let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
     let failed =
         |seed| Some(format!("seed {seed}: {}", play(seed, &mut SmallRng::seed_from_u64(seed)).err()?));
@@ -71,6 +72,34 @@ fn a_feeder_that_can_be_held_is_held_without_oscillating() {
     });
 }
 
+#[test]
+fn an_outage_does_not_let_the_frequency_overload_a_feeder() {
+    for_seeds(|seed, rng| {
+        let (mut feeder, sign) = (Feeder::of(&makes(rng)), if rng.random() { 1.0 } else { -1.0 });
+        let dead_s = [0.0, 0.0, rng.random_range(0.0..1.0)][seed as usize % 3];
+        feeder.makes.iter_mut().for_each(|make| make.dead_s = dead_s);
+        let room_w = rng.random_range(0.1..0.7) * feeder.headroom_w(-sign);
+        feeder.demand_w = vec![(0.0, sign * (0.97 * LIMIT_W - room_w))];
+        let calm = Region {
+            seed,
+            late_s: [rng.random_range(0.0..0.5), rng.random_range(0.0..6.0)],
+            loss: rng.random_range(0.0..0.3),
+            response: vec![(rng.random_range(3.0..FROM_S + 3.0), -1000 * sign as i16)],
+            ..Region::of(vec![feeder])
+        };
+        let (cause, for_s) = (causes()[rng.random_range(0..causes().len())], rng.random_range(0.3..8.0));
+        let mut out = interrupted(calm.clone(), cause, for_s).0;
+        // A controller that starts afresh knows no limit until a feeder's first report has come.
+        out.loss *= f64::from(out.outage.0 != Outage::Dead);
+        let [usual, high] = [&calm, &out].map(|region| {
+            region.run(35.0).span(0.0..35.0, |it| (sign * it.loads[0] - 0.97) * LIMIT_W / room_w).1
+        });
+        let why =
+            format!("{cause:?} for {for_s:.1} s takes {high:.2} of its room on top, and not {usual:.2}");
+        (high < usual.max(0.0) + 0.25).then_some(()).ok_or(why)
+    });
+}
+
 fn dispatch(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     let (mut region, share) =
         (region(seed, rng), rng.random_range(0.05..0.5) * [1.0, -1.0][seed as usize % 2]);
@@ -85,7 +114,7 @@ fn dispatch(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     let miss = trace.miss(region.stop.end + 20.0..END_S, region.dispatch_w);
     let most = trace.span(0.0..END_S, |moment| moment.given_w / region.dispatch_w).1;
     let is_worst = |it: &&Moment| (it.given_w / region.dispatch_w - 1.0).abs() == miss;
-    let at_s = trace.0.iter().find(is_worst).unwrap().second;
+    let at_s = trace.0.iter().find(is_worst).expect("some moment is the worst").second;
     let why = format!(
         "missed by {miss:.3} at {at_s:.1} s, and at most {most:.2}, with restarts {:.1?}",
         region.restarts
@@ -101,7 +130,7 @@ fn a_dispatch_settles_within_five_percent() {
 #[test]
 #[ignore = "known issue"]
 fn known_loops_miss_rarely() {
-    for seed in [2452, 3805, 4404, 4784] {
+    for seed in [1317, 3805, 4404, 4784] {
         dispatch(seed, &mut SmallRng::seed_from_u64(seed))
             .unwrap_or_else(|why| panic!("known issue: seed {seed}: {why}"));
     }
