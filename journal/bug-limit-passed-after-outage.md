@@ -12,7 +12,7 @@ the feeder to 188% of its limit.
 | Servers pause for longer than the hold | 191% | A report from before the lapse passed for an unknown holder's order | Only a report from after it does, and only if devices hold a command |
 | The first commands afterwards are lost | 178% | Loads were asked who obeys only from 600 ms on | A load in which none obeys always voids the orders of its time, and no later ones |
 | Commands are lost for about as long as the hold | 214% | The devices hold an older order and say that they follow, or lapse for a moment | A push that the load doesn't show makes no room for that long |
-| Half of the devices are deaf, offline or off, and return | 190% | The others had been given their room | A push is sized for all that have had a link in 100 s |
+| Half of the devices are deaf, offline or off, and return | 190% | The others had been given their room | A push is sized for all that were heard in 100 s |
 | All controllers start afresh | 202% | They guessed the order from one report | Such a load counts as demand in full |
 | Chargers reboot, or batteries return beside heat pumps, in a dispatch | 139% of it | Their way back passed for another lag or strength | Nothing is learned for 6 s after a return, and delivery is held against the classes that obey |
 

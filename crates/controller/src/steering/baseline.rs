@@ -7,6 +7,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::power::{FeederPower, Lags};
 
+use super::makeup::delivered_w;
 use super::peak::Peak;
 
 /// Baselines that have moved within this time may be moving still.
@@ -24,7 +25,7 @@ pub struct Baseline {
     /// Of the mean device, and of its negative.
     peaks: Option<[Peak; 2]>,
     /// The span of the feeder's sum.
-    pub unrest_w: f32,
+    unrest_w: f32,
     /// What had been learned before each report, the oldest first.
     lessons: VecDeque<(Mono, Lessons)>,
 }
@@ -38,19 +39,19 @@ impl Baseline {
         owed_w: f32,
         lessons: Lessons,
     ) -> Option<Lessons> {
-        let delivered_w = power.classes.iter().map(|class| class.delivered_w as f32).sum::<f32>();
         let known = power.known_eighths.max(1) as f32;
-        let each_w = (delivered_w + power.load_w as f32 - power.unreported_w as f32) / known;
+        let each_w = (delivered_w(power) + power.load_w as f32 - power.unreported_w as f32) / known;
         let peaks = self.peaks.get_or_insert([each_w, -each_w].map(|first| Peak::starting(at, first)));
         let span_w = peaks[0].note(at, each_w, RESTLESS) + peaks[1].note(at, -each_w, RESTLESS);
-        let was_restless = self.is_restless(owed_w);
+        let was_calm = self.unrest_w(owed_w).is_none();
         self.unrest_w = span_w * power.known_eighths as f32;
         while self.lessons.pop_front_if(|(then, _)| *then + UNREPORTED < at).is_some() {}
         self.lessons.push_back((at, lessons));
-        (self.is_restless(owed_w) && !was_restless).then(|| self.lessons[0].1)
+        (was_calm && self.unrest_w(owed_w).is_some()).then(|| self.lessons[0].1)
     }
 
-    pub fn is_restless(&self, owed_w: f32) -> bool {
-        self.unrest_w > HARMLESS * owed_w
+    /// How far they move, if that matters beside what the devices owe.
+    pub fn unrest_w(&self, owed_w: f32) -> Option<f32> {
+        Some(self.unrest_w).filter(|watts| *watts > HARMLESS * owed_w)
     }
 }

@@ -202,6 +202,16 @@ impl Bounds {
         }
     }
 
+    /// A report shows more headroom. Loads have shown its relief already, so only the last can raise the demand.
+    pub fn on_more_headroom(&mut self, old: &Swing, new: &Swing) {
+        let Some(shown_w) = self.of_all.map(|it| it.watts(new)) else { return };
+        self.rebase(old, new);
+        if let Some(demand) = &mut self.demand {
+            let watts = demand.watts(new);
+            (0..2).for_each(|side| demand.load_w[side] += (shown_w[side] - watts[side]).max(0.0));
+        }
+    }
+
     /// Relief can count on the first so many `devices`. The room that it leaves must do for the second.
     pub fn update(
         &mut self,

@@ -34,6 +34,10 @@ pub fn offered(power: &FeederPower) -> Swing {
     Swing::of(power.classes.map(|class| class.offered))
 }
 
+pub fn delivered_w(power: &FeederPower) -> f32 {
+    power.classes.iter().map(|class| class.delivered_w as f32).sum()
+}
+
 /// Of the devices that hold a command. Those that overrule are like all that don't follow.
 pub fn holding(power: &FeederPower) -> Swing {
     let following = Swing::of(power.classes.map(|class| class.following));

@@ -137,6 +137,16 @@ fn headroom_whose_return_is_reported_is_no_demand() {
 }
 
 #[test]
+fn a_late_report_of_it_takes_no_relief_away() {
+    let mut region = with(overloaded(&split(Class::Battery, 500, 3e3), 1.25), Mishap::Empty, Some(0.0..10.0));
+    region.feeders[0].headroom_late_s = 5.0;
+    // The report may come while loads don't.
+    for seed in 0..30 {
+        assert_held(&Region { seed, loss: 0.6, ..region.clone() }, 10.0..30.0, 0.0, 1.0);
+    }
+}
+
+#[test]
 fn a_dispatch_that_nobody_can_give_does_not_wind_up() {
     let trace = with(dispatching(DEVICES), Mishap::Empty, Some(10.0..20.0)).run(60.0);
     assert!(trace.miss(20.5..60.0, 1.5e6) < 0.02);

@@ -78,6 +78,8 @@ pub struct Feeder {
     pub first_draws: Option<f64>,
     /// The time between two reports of a baseline.
     pub baseline_s: f64,
+    /// How long after a change of its headroom that is reported.
+    pub headroom_late_s: f64,
     /// Its own demand moves from each of these seconds to these watts, within `rise_s`.
     pub demand_w: Vec<(f64, f64)>,
     pub rise_s: f64,
@@ -99,6 +101,7 @@ impl Feeder {
             mishaps: Vec::new(),
             first_draws: None,
             baseline_s: 5.0,
+            headroom_late_s: 0.2,
             demand_w: vec![(0.0, 0.0)],
             rise_s: TICK_S,
             waves: 0.0,
@@ -523,7 +526,7 @@ fn window_of(feeder: &Feeder, states: &[State], heard: f64, second: f64) -> (Fee
             power.unreported_w += (obeying * mean(&load_w)) as i64;
             continue;
         };
-        let says = says * f64::from(!feeder.has(index, &[Mishap::Empty], second - 0.2));
+        let says = says * f64::from(!feeder.has(index, &[Mishap::Empty], second - feeder.headroom_late_s));
         let headroom = |share: f64| Headroom {
             up_w: (share * count * says * make.up_w) as i64,
             down_w: (share * count * says * make.down_w) as i64,

@@ -1,22 +1,23 @@
 //! One feeder: what it was told and what it has reported, each with its time.
 
+mod reports;
+
 use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
-use nordlicht_core::message::power::{ClassPower, FeederPower, Learned};
+use nordlicht_core::message::power::Learned;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Limit};
 
+pub use self::reports::Context;
 use super::baseline::Baseline;
 use super::doubts::{Absent, Returned};
-use super::gauge::Sample;
 use super::limit::{Bounds, Measured, SIGNS};
 use super::makeup::{self, Makeup, SUBSCRIPTION};
 use super::peak::Peak;
 use super::reach::Reach;
-use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, STEP, Swing, side_of, sides};
-use super::speeds;
+use super::response::{FULL, LAG_S, Past, STEP, Swing, side_of, sides};
 use super::voters::Voters;
 use super::{HOLD, LEAST_OBEYING};
 
@@ -24,36 +25,16 @@ use super::{HOLD, LEAST_OBEYING};
 const DOWN: Duration = Duration::from_millis(55);
 /// Devices may be this much earlier or later than that.
 const SLACK: Duration = Duration::from_millis(100);
-/// The share of their headroom by which that may change what batteries give, in a report that is to show lags.
-const MOST_BLUR: f32 = 0.04;
-/// Delivery says little of the devices' word while it changes by more than this share,
-const CALM: f32 = 0.15;
-/// in this time before and after,
+/// Delivery is held against the orders of this time before and after.
 const AROUND: Duration = Duration::from_millis(300);
-/// or while it is not well above this share of the headroom.
-const FAINT: f32 = 0.01;
 /// A limit under this share of the swing is passed by the least error, so overshoots say nothing of a dead time.
 const NARROW: f32 = 0.03;
 /// Under a smaller order, a fall of the load says nothing of the headroom.
 const LEAST_TOLD: f32 = 0.1;
 /// A controller that has known the orders for longer keeps its own account of what quick classes gave.
 const JUST_STARTED: Duration = Duration::from_secs(1);
-/// Headroom that is this many times what was last reported has come back.
-const MORE: f32 = 1.2;
 /// Chargers that start from rest are near their order after this long.
 const RECOVERY: Duration = Duration::from_secs(6);
-
-/// What a feeder's report needs of its region.
-#[derive(Clone, Copy)]
-pub struct Context<'a> {
-    /// The mean headroom of a device of each class.
-    pub typical: &'a Swing,
-    /// A known order may have held in the report's window.
-    pub is_told: bool,
-    /// Since when commands that name the classes have been given, and are not seen to fail nearly everywhere.
-    pub armed_since: Option<Mono>,
-    pub is_dispatching: bool,
-}
 
 #[derive(Default)]
 pub struct Feeder {
@@ -88,9 +69,9 @@ pub struct Feeder {
     /// batteries and of those that overrule.
     devices: f32,
     obeying: f32,
-    /// The most that have had a link of late. Any order may reach them all.
+    /// The most that have a link, or were heard of late. Any order may reach them all.
     most: f32,
-    linked: Peak,
+    heard: Peak,
     batteries: f32,
     overruling: f32,
 }
@@ -146,7 +127,7 @@ impl Feeder {
         let least = LEAST_OBEYING.min(self.needed_share(typical));
         // What is left of earlier orders is that of all.
         let (is_deaf, obeying) = (range[1] < least, self.devices * if is_idle { 1.0 } else { reached });
-        self.most = self.linked.note(at, self.devices, SUBSCRIPTION).min(devices);
+        self.most = self.heard.note(at, load.devices as f32, SUBSCRIPTION).max(self.devices).min(devices);
         // Devices that are just back may be on their way. And those of a deaf feeder must not find the full order.
         let is_rising = range[1] > reported.1;
         self.obeying = if is_rising || reached < least { self.devices } else { obeying };
@@ -173,7 +154,7 @@ impl Feeder {
             absent_w,
             response,
             given_w,
-            held_w: self.past.range_w([age.saturating_sub(SLACK), age + SLACK + HOLD], &(each * obeying)),
+            held_w: self.range_w(age, HOLD, &(each * obeying)),
             is_sure: load.obeying > 0
                 && armed_since.is_some_and(|since| at + JUST_STARTED * u32::from(self.has_adopted) >= since),
             is_armed,
@@ -211,8 +192,12 @@ impl Feeder {
     /// The least and the most that a swing gave in a load so old: with the feeder's own delay, and with the longest.
     fn given_w(&self, age: Duration, swing: &Swing) -> [[f32; 2]; 2] {
         let delay = self.bounds.overloads.delay;
-        [delay, delay.max(self.makeup.longest_delay())]
-            .map(|delay| self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], swing))
+        [delay, delay.max(self.makeup.longest_delay())].map(|delay| self.range_w(age, delay, swing))
+    }
+
+    /// The same, with any delay up to this one.
+    fn range_w(&self, age: Duration, delay: Duration, swing: &Swing) -> [f32; 2] {
+        self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], swing)
     }
 
     /// A load far below what the relief explains shows more headroom. It is that of this `share` of the devices.
@@ -243,87 +228,6 @@ impl Feeder {
         );
     }
 
-    /// `at` is the end of the window.
-    pub fn on_power(&mut self, [at, now]: [Mono; 2], power: &FeederPower, context: Context<'_>) {
-        let Context { typical, is_told, .. } = context;
-        let is_first = !std::mem::replace(&mut self.has_reported, true);
-        let old = self.makeup.is_reported().then(|| self.each_for_limit(typical));
-        if !self.makeup.on_power(at, power, self.enrolled as f32) {
-            return;
-        }
-        let new = self.each_for_limit(typical);
-        if let Some(old) = old
-            && self.bounds.held(&old).is_some_and(|(side, _)| new.total()[side] > MORE * old.total()[side])
-        {
-            self.bounds.rebase(&old, &new);
-        }
-        let (offered, obeying) = (makeup::offered(power), makeup::holding(power).total());
-        let delivered_w = power.classes.iter().map(|class| class.delivered_w as f32).sum::<f32>();
-        self.has_obeyed |= obeying != [0.0; 2];
-        if obeying == [0.0; 2] {
-            self.seen = 0.0;
-        } else if is_first || !is_told {
-            self.assume_reported(power, is_told);
-            self.seen = offered.order_for(delivered_w).clamp(-FULL, FULL) * f32::from(!is_told);
-        }
-        let is_commanded = context.armed_since.is_some_and(|since| at >= since + 2 * AROUND);
-        self.makeup.on_obedience(is_commanded.then_some(power), typical);
-        if !is_commanded || at < self.recovered {
-            self.makeup.speeds.interrupt();
-            return self.makeup.gauge.interrupt();
-        }
-        let (age, is_limited) =
-            (now.since(at) + DOWN, self.limited.is_some_and(|last| at < last + 6 * AROUND));
-        let responses @ [response, ..] = speeds::delays().map(|delay| self.past.window(age + delay));
-        // In the midst of a step, a link's delay would pass for a lag.
-        let [earlier, later] = [age + SLACK, age.saturating_sub(SLACK)].map(|age| self.past.window(age).0[0]);
-        let is_sharp = (0..2).all(|side| (later[side] - earlier[side]).abs() < MOST_BLUR);
-        let holding = self.makeup.speeds.spread(makeup::holding(power));
-        let owed_w = response.watts(&holding).abs().max(FAINT * holding.size());
-        let all_obey = obeying.iter().sum::<f32>() >= 0.9 * offered.total().iter().sum::<f32>();
-        let lessons = (self.makeup.trust.surplus, self.makeup.speeds.lags());
-        if all_obey && let Some((surplus, lags)) = self.baseline.on_power(at, power, owed_w, lessons) {
-            if context.is_dispatching {
-                self.makeup.trust.surplus = surplus;
-            }
-            if self.makeup.speeds.go_back(lags) {
-                self.bounds.forget_demand();
-            }
-        }
-        let is_restless = self.baseline.is_restless(owed_w);
-        if !all_obey || is_restless && !is_limited {
-            self.makeup.speeds.interrupt();
-        } else if (is_sharp || is_limited) && self.makeup.speeds.on_power(power, responses, is_limited) {
-            self.makeup.trust.doubt();
-            self.bounds.forget_demand();
-        }
-        let devices = makeup::unreported_obeying(power);
-        let assumed = self.makeup.assumed(devices, typical);
-        let range_w =
-            |swing, delay| self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], swing);
-        let ([least_w, most_w], told_w) = (range_w(&assumed, LONGEST_DELAY), response.watts(&assumed));
-        // A limit's orders never rest. It gains only from a higher gain, which is safe to believe too soon.
-        let told = if is_limited { [told_w; 3] } else { [least_w, told_w, most_w] }
-            .map(|it| it / assumed.size().max(1.0));
-        let sample = Sample { at, devices: devices.iter().sum(), power_w: power.unreported_w as f32, told };
-        self.makeup.gauge.on_sample(sample, assumed.size(), is_limited);
-
-        let holding = self.makeup.speeds.spread(makeup::holding(power));
-        let promised_w = response.watts(&holding);
-        let all_w = holding.total()[side_of(promised_w)];
-        let weight = promised_w.powi(2) / (promised_w.powi(2) + (FAINT * all_w).powi(2));
-        let [least_w, most_w] = self.past.range_w([age.saturating_sub(AROUND), age + AROUND], &holding);
-        let is_calm = (most_w - promised_w).max(promised_w - least_w) < CALM * promised_w.abs();
-        if context.is_dispatching && self.makeup.is_steady() && self.makeup.is_sample() && is_calm {
-            let sign = promised_w.signum();
-            let [one, other] =
-                range_w(&holding, self.makeup.speeds.longest_delay()).map(|watts| sign * watts);
-            let owed_w = [one.min(other), promised_w.abs(), one.max(other)];
-            let unrest_w = is_restless.then_some(self.baseline.unrest_w);
-            self.makeup.trust.on_delivery(sign * delivered_w, owed_w, weight, unrest_w);
-        }
-    }
-
     /// Whether loads of it have come, and no report yet.
     pub fn awaits_report(&self) -> bool {
         self.devices > 0.0 && self.makeup.latest.is_none()
@@ -350,14 +254,6 @@ impl Feeder {
         }
     }
 
-    /// What orders before this controller's time have left. Quick classes show a known order sooner than any report.
-    fn assume_reported(&mut self, power: &FeederPower, is_told: bool) {
-        for class in (0..4).filter(|class| !is_told || LAG_S[*class] > 1.0) {
-            self.past.assume(class, reported(&power.classes[class]));
-        }
-        self.bounds.forget_demand();
-    }
-
     /// Of one device, if a report or a load has told of any.
     pub fn each(&self, typical: &Swing) -> Option<Swing> {
         self.makeup.each(typical).or_else(|| (self.devices > 0.0).then(|| makeup::guess(self.batteries)))
@@ -366,12 +262,4 @@ impl Feeder {
     fn each_for_limit(&self, typical: &Swing) -> Swing {
         self.returned.added_to(self.each(typical).unwrap_or_default())
     }
-}
-
-/// The shares of its headroom that a class gives, by its baselines.
-fn reported(class: &ClassPower) -> [f32; 2] {
-    let delivered_w = class.delivered_w as f32;
-    sides(
-        (FULL * delivered_w / (class.offered.towards(delivered_w.into()) as f32).max(1.0)).clamp(-FULL, FULL),
-    )
 }
