@@ -2,8 +2,7 @@
 //!
 //! Every node's report says which revocations it knows of. An aggregator needs a recent report with none that it
 //! lacks from a majority of coordinators, a majority of all nodes, or all other aggregators. A revocation is called
-//! done once both majorities know it, and an aggregator that the others have in their maps, so
-//! each of the three then has a member that objects.
+//! done once each of the three has a member that objects, by any map that an aggregator may have.
 //! An aggregator forgets what it has ordered when it restarts, so its word counts only once a majority has agreed with it.
 //! Nor does that of any node count while it has an older map than before its start.
 
@@ -13,7 +12,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::member::Report;
-use nordlicht_core::vouching::{aggregators_can_vouch, may_vouch_for_each_other};
+use nordlicht_core::vouching::{Unaware, aggregators_can_vouch};
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 
 use crate::View;
@@ -117,24 +116,22 @@ impl View {
     pub fn spread_of(&self, revoked_token: u64) -> Spread {
         let revoked = &self.map.settings.revoked_tokens;
         let ours = (self.map.settings.version, self.map.settings.revoked_digest());
-        let knows = |node: &&NodeId| {
-            **node == self.me || self.report(**node).is_some_and(|report| has_all_of(report.settings(), ours))
+        let knows = |node: NodeId| {
+            node == self.me || self.report(node).is_some_and(|report| has_all_of(report.settings(), ours))
         };
-        let nodes = |role: Option<Role>| {
-            self.map.nodes.keys().filter(move |node| role.is_none_or(|it| it == node.role))
-        };
-        let most_know = |role| nodes(role).filter(knows).count() * 2 > nodes(role).count();
         let is_missed = |(_, overview): &(Mono, Arc<Overview>)| {
-            !may_vouch_for_each_other(&self.map, &overview.introduced, |node| !knows(&&node))
+            let (map, changes) = (&*self.map, &overview.node_changes);
+            let unaware = Unaware { map, changes, is_unaware: |node| !knows(node) };
+            overview.map_version >= map.version
+                && !unaware.may_be_most(Some(Role::Coordinator))
+                && !unaware.may_be_most(None)
+                && !unaware.may_be_all_aggregators()
         };
         if !revoked.contains(&revoked_token) {
             Spread::Few
-        } else if nodes(Some(Role::Aggregator)).all(|node| knows(&node)) {
+        } else if self.map.with_role(Role::Aggregator).all(|(node, _)| knows(node)) {
             Spread::Everywhere
-        } else if most_know(Some(Role::Coordinator))
-            && most_know(None)
-            && self.cluster.overviews.values().any(is_missed)
-        {
+        } else if self.cluster.overviews.values().any(is_missed) {
             Spread::Majorities
         } else {
             Spread::Few

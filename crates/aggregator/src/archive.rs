@@ -75,7 +75,8 @@ fn tend(
     }
     let recorded = round.is_recorded.then_some(SealedMessage::ArchiveRecorded(catalogue.version));
     let stock = round.stock.map(|stock| SealedMessage::ArchiveStock(stock, round.lists, round.undone));
-    for message in stock.into_iter().chain(recorded).map(Message::Sealed) {
+    let found = upkeep.found_settings().map(SealedMessage::ArchiveHad);
+    for message in found.into_iter().chain(stock).chain(recorded).map(Message::Sealed) {
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }
     round.troubles

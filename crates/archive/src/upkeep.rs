@@ -12,7 +12,7 @@ use nordlicht_wire::{WINDOW_MS, Window};
 
 use crate::audit::{Legacy, Listing, latecomers};
 use crate::lives::Lives;
-use crate::record::{Life, List};
+use crate::record::{Life, List, Manifest, Record};
 use crate::recorder::Recorder;
 use crate::scrub::Scrub;
 
@@ -52,6 +52,8 @@ pub struct Upkeep {
     known: (Option<ClusterTime>, bool),
     next_listing: Mono,
     listing_error: Option<String>,
+    /// The version of the newest settings that this life's manifests had at the first listing, or 0.
+    found_settings: Option<u64>,
     legacy: Option<Legacy>,
     /// Objects that the catalogue doesn't know, by the last listing.
     unlisted: usize,
@@ -76,6 +78,7 @@ impl Upkeep {
             known,
             next_listing,
             listing_error,
+            found_settings: None,
             legacy,
             unlisted,
             is_usurping,
@@ -90,6 +93,11 @@ impl Upkeep {
     /// A query has failed on this file's object.
     pub fn suspect(&mut self, file: FileId) {
         self.scrub.look_again([file]);
+    }
+
+    /// The archive doesn't go back with the servers' disks, so these may show that orders were undone.
+    pub fn found_settings(&self) -> Option<u64> {
+        self.found_settings
     }
 
     pub fn unlisted(&self) -> usize {
@@ -162,6 +170,9 @@ impl Upkeep {
 
     fn list(&mut self, &Cluster { now, at, catalogue, roster, .. }: &Cluster) -> io::Result<ArchiveStock> {
         let objects = self.archive.0.objects("")?;
+        let own = Life(Some(catalogue.founded));
+        let versions = objects.iter().filter_map(|(name, _)| Some(Manifest::numbers(own, name)?[1]));
+        self.found_settings.get_or_insert_with(|| versions.max().unwrap_or(0));
         let (listing, lives) = (Listing::new(&objects), Lives::load(&self.archive, &objects)?);
         if !catalogue.unaudited.is_empty() {
             self.legacy =
@@ -169,7 +180,7 @@ impl Upkeep {
             return Ok(ArchiveStock::default());
         }
         let founded = catalogue.founded;
-        let has_history = catalogue.inherited.is_some() || lives.0.contains_key(&Life(Some(founded)));
+        let has_history = catalogue.inherited.is_some() || lives.0.contains_key(&own);
         self.is_usurping = !has_history && listing.unlisted(catalogue).any(|id| id.attempt() < founded.ms());
         self.unlisted = listing.unlisted(catalogue).count();
         // Only age ever expires an archived file. So no mistake elsewhere can make this delete a younger one.

@@ -99,6 +99,7 @@ struct Life {
     upkeep: Upkeep,
     seats: u32,
     roster_version: u64,
+    settings_version: u64,
     restored_to: Option<ClusterTime>,
     now: Mono,
     at: ClusterTime,
@@ -114,6 +115,7 @@ impl Life {
             upkeep,
             seats: 7,
             roster_version: 0,
+            settings_version: 0,
             restored_to: None,
             now: Mono(0),
         }
@@ -141,7 +143,11 @@ impl Life {
         self.at.0 += seconds_later * 1_000_000;
         let version = self.roster_version + u64::from(self.seats);
         let roster = &Roster::new(version, Roster::numbered(&[self.seats], 1).feeders().to_vec());
-        let settings = &Settings { restored_to: self.restored_to, ..Settings::new(1, Droop::default()) };
+        let settings = &Settings {
+            version: self.settings_version,
+            restored_to: self.restored_to,
+            ..Settings::new(1, Droop::default())
+        };
         let cluster = Cluster { now: self.now, at: self.at, catalogue: &self.catalogue, roster, settings };
         let round = self.upkeep.tend(&cluster, || Ok(roster.clone()));
         if let Some(stock) = &round.stock {
@@ -626,4 +632,14 @@ fn a_rebuilt_cluster_knows_which_enrolments_a_restore_had_undone() {
         assert_eq!(life.catalogue.recalled.miscounts, std::slice::from_ref(&undone));
         assert_eq!(life.catalogue.undone(), std::slice::from_ref(&undone.windows));
     }
+}
+
+#[test]
+fn an_aggregator_tells_of_the_settings_that_it_found_and_not_of_those_that_it_wrote() {
+    let mut life = Life { settings_version: 7, ..Life::with(&[1]) };
+    life.settle();
+    let mut next = Life { settings_version: 9, ..Life::on(&life.store, life.catalogue.clone()) };
+    next.settle();
+    next.tend(7200);
+    assert_eq!([life, next].map(|it| it.upkeep.found_settings()), [Some(0), Some(7)]);
 }

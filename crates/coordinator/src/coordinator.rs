@@ -10,6 +10,7 @@ use nordlicht_core::message::admin::{AdminMessage, Overview};
 use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, MemberMessage, Place};
+use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_lease::{Grant, Grantor, Promised, Terms};
 use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
@@ -17,7 +18,7 @@ use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 use crate::background::{Background, Job, Worker};
 use crate::duties::{ProposalGate, Succession, agreed_changes};
 use crate::history::Thresholds;
-use crate::introductions::Introductions;
+use crate::node_changes::NodeChanges;
 use crate::notices::{self, Notices};
 use crate::partings::Partings;
 use crate::peers::{Gossip, PeerMessage, Peers};
@@ -96,7 +97,7 @@ pub struct Coordinator<B = Worker> {
     partings: Partings,
     notices: Notices,
     warnings: Warnings,
-    introductions: Introductions,
+    node_changes: NodeChanges,
     peers: Peers,
     requests: Requests,
     succession: Succession,
@@ -107,6 +108,7 @@ pub struct Coordinator<B = Worker> {
     enrolment_pace: ProposalGate,
     history_pace: ProposalGate,
     address_pace: ProposalGate,
+    known_pace: ProposalGate,
     next_gossip: Mono,
     next_complaint: Mono,
     /// The enrolment that it has told the others it can apply, and since when.
@@ -154,7 +156,7 @@ impl<B: Background> Coordinator<B> {
             partings: Partings::default(),
             notices: Notices::default(),
             warnings: Warnings::default(),
-            introductions: Introductions::default(),
+            node_changes: NodeChanges::default(),
             background,
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
@@ -166,6 +168,7 @@ impl<B: Background> Coordinator<B> {
             enrolment_pace: ProposalGate::default(),
             history_pace: ProposalGate::default(),
             address_pace: ProposalGate::default(),
+            known_pace: ProposalGate::default(),
             next_gossip: now,
             next_complaint: now,
             drafted: None,
@@ -180,7 +183,7 @@ impl<B: Background> Coordinator<B> {
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
         let old = std::mem::replace(&mut self.state, state.clone());
         self.shown.on_state(&state);
-        self.introductions.on_state(&state);
+        self.node_changes.on_state(&state);
         self.requests.on_state(&self.state);
         self.answer_requests(now, out);
         self.run(now, Job::KeepMap(state.clone()), out);
@@ -218,6 +221,9 @@ impl<B: Background> Coordinator<B> {
             _ if self.is_replaced() => {}
             Message::Lease(LeaseMessage::Request(request)) => self.on_lease_request(now, from, &request, out),
             Message::Member(message) => self.on_member(now, from, message, out),
+            Message::Sealed(SealedMessage::ArchiveHad(version)) if from.role == Role::Aggregator => {
+                self.shown.hear_of_archive(version, &self.state);
+            }
             Message::Sealed(message) if self.floor.is_some() => {
                 self.run(now, Job::Plan(Input::Sealed(from, Box::new(message))), out)
             }
@@ -400,7 +406,7 @@ impl<B: Background> Coordinator<B> {
                     self.propose(Command::Adopted(from), out);
                 }
                 self.shown.hear(now, from, beat.map_version, beat.saved_version, &state);
-                self.introductions.on_heartbeat(from, beat.map_version);
+                self.node_changes.on_heartbeat(from, beat.map_version);
                 if beat.wants_echo
                     || self.timekeeper.sure_time(now).is_none()
                     || beat.map_version < self.state.map_version()
@@ -599,6 +605,11 @@ impl<B: Background> Coordinator<B> {
         if let Some(step) = self.enrolment_step(now, time, cluster, voters, out) {
             self.proposals.push(step);
         }
+        if let Some(version) = self.node_changes.newly_known(&cluster.map)
+            && self.known_pace.take(now, version)
+        {
+            self.proposals.push(Command::NodesKnown { version });
+        }
         let changes = agreed_changes(now, self.me.index, &self.peers, voters);
         let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
         let round = Round { time, term: self.term, changes, unheard: unheard.copied().collect() };
@@ -617,9 +628,9 @@ impl<B: Background> Coordinator<B> {
         let (id, _) = self.state.next_enrolment().filter(|(_, is_drafted)| *is_drafted)?;
         let is_ready = |index| self.peers.recent(now, index).is_some_and(|it| it.drafted == Some(id));
         voters.majority(|voter| is_ready(voter).then_some(()))?;
-        let (state, introduced) = ((&*self.state, cluster), self.introductions.introduced(&cluster.map));
+        let (state, changes) = ((&*self.state, cluster), self.node_changes.open());
         let unheard = self.notices.give(now, id, state, out);
-        let misled = self.warnings.give(now, id, state, (is_ready, &introduced), out);
+        let misled = self.warnings.give(now, id, state, (is_ready, &changes), out);
         let (unheard, misled) = unheard.zip(misled).filter(|_| self.enrolment_pace.take(now, id))?;
         let at = self.timekeeper.past_readings(now).unwrap_or(time);
         Some(match self.timekeeper.may_have_later_readings(now, &cluster.map) {
@@ -652,7 +663,7 @@ impl<B: Background> Coordinator<B> {
             catalogue_version: cluster.catalogue.version,
             map_version: cluster.map.version,
             voters: self.state.epochs.voters.clone(),
-            introduced: self.introductions.introduced(&cluster.map),
+            node_changes: self.node_changes.open(),
             time: self.overview.1.time,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {

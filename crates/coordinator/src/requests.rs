@@ -11,7 +11,7 @@ use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
-use crate::state::{Command, State};
+use crate::state::{Command, State, check_machines};
 
 /// More are refused as unavailable, except for as many emergency stops again.
 const MAX_WAITING: usize = 1024;
@@ -152,7 +152,8 @@ impl Requests {
         context: Context,
     ) -> Result<Step, Refusal> {
         let Context { state, time: at, .. } = context;
-        let settings = &state.cluster.as_ref().ok_or(Refusal::Unavailable)?.map.settings;
+        let cluster = state.cluster.as_ref().ok_or(Refusal::Unavailable)?;
+        let settings = &cluster.map.settings;
         // A token that revokes itself still hears the answer to that.
         let revoked = |token| state.outcome(id).is_none() && settings.revoked_tokens.contains(&token);
         let token = Token::verify(token, &self.token_key, revoked)
@@ -194,6 +195,10 @@ impl Requests {
                 Err(Refusal::Conflict(format!("devices still use {node}; try again in half a minute")))
             }
             Request::Order(order) => {
+                // Logs have such drains that were accepted, so this is no rule of the state.
+                if let Order::DrainNode { node } = order {
+                    check_machines(cluster, node)?;
+                }
                 Ok(Step::Propose(Command::of_order(id, at, (token.id, token.name), order, precondition)))
             }
         }

@@ -28,6 +28,8 @@ pub struct Shown {
     pub seen: Seen,
     /// Each node's version that the state doesn't account for, and since when.
     unexplained: BTreeMap<NodeId, (u64, Mono)>,
+    /// One that the archive has, and the log has lost.
+    archived: Option<u64>,
     lost: Option<u64>,
     has_missed_a_history: bool,
 }
@@ -48,9 +50,18 @@ impl Shown {
         }
     }
 
+    /// One aggregator's word will do, since operators' tokens pass through it anyway. It repeats that.
+    pub fn hear_of_archive(&mut self, version: u64, state: &State) {
+        if state.history.has_lost(version) {
+            self.archived = Some(version);
+            self.on_state(state);
+        }
+    }
+
     pub fn on_state(&mut self, state: &State) {
+        self.archived.take_if(|version| !state.history.has_lost(*version));
         self.unexplained.retain(|_, (version, _)| is_unexplained(*version, state));
-        self.lost = self.credible(|version, _| state.history.has_lost(version));
+        self.lost = self.credible(|version, _| state.history.has_lost(version)).max(self.archived);
         self.has_missed_a_history =
             self.credible(|version, _| version > state.map_version() + LEAP).is_some();
     }

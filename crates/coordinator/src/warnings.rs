@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::member::{MemberMessage, Warning};
-use nordlicht_core::vouching::{is_most_of_cluster, may_vouch_for_each_other};
+use nordlicht_core::vouching::{Changes, Unaware};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 
 use crate::state::{Cluster, State};
@@ -49,7 +49,7 @@ impl Warnings {
         now: Mono,
         enrolment: u64,
         (state, cluster): (&State, &Cluster),
-        (is_ready, introduced): (impl Fn(u16) -> bool, &[u16]),
+        (is_ready, changes): (impl Fn(u16) -> bool, &Changes),
         out: &mut Outbox,
     ) -> Option<Vec<u16>> {
         let (map, put_off) = (&cluster.map, state.put_off_version());
@@ -76,8 +76,8 @@ impl Warnings {
             Role::Gateway => lacks(&node) && cluster.catalogue.disks.contains_key(&node.index),
             _ => lacks(&node),
         };
-        let may_be_assured =
-            is_most_of_cluster(map, is_unaware) || may_vouch_for_each_other(map, introduced, is_unaware);
+        let unaware = Unaware { map, changes, is_unaware };
+        let may_be_assured = unaware.may_be_most_of_cluster() || unaware.may_be_all_aggregators();
         let misled = map.with_role(Role::Aggregator).filter(|(node, _)| may_be_assured && is_unaware(*node));
         let misled = Vec::from_iter(misled.map(|(node, _)| node.index));
         (misled.is_empty() || now.since(given.since) >= PATIENCE).then_some(misled)

@@ -2,6 +2,10 @@
 //!
 //! Aggregators go by these rules, and orders wait until no part of the cluster that is unaware of them meets one.
 
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
 use crate::{ClusterMap, NodeId, Role};
 
 /// Whether `some` nodes are in more than one site, if there are several.
@@ -24,13 +28,59 @@ pub fn aggregators_can_vouch(map: &ClusterMap) -> bool {
     outlast_a_site(map, |node| node.role == Role::Aggregator)
 }
 
-/// Whether the aggregators that are `unaware` of an order may be all that one of them has in its map. Those that are
-/// `introduced` are in the map of each.
-pub fn may_vouch_for_each_other(
-    map: &ClusterMap,
-    introduced: &[u16],
-    unaware: impl Fn(NodeId) -> bool,
-) -> bool {
-    introduced.iter().all(|it| unaware(Role::Aggregator.node(*it)))
-        && outlast_a_site(map, |node| node.role == Role::Aggregator && unaware(node))
+/// The nodes that have been added and removed since the oldest map that an aggregator may have. It judges by that map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    pub added: BTreeSet<NodeId>,
+    /// They may still run, beyond a cut.
+    pub removed: BTreeSet<NodeId>,
+}
+
+/// The nodes that are `unaware` of an order, as an aggregator among them may see them.
+pub struct Unaware<'a, F> {
+    pub map: &'a ClusterMap,
+    pub changes: &'a Changes,
+    pub is_unaware: F,
+}
+
+impl<F: Fn(NodeId) -> bool> Unaware<'_, F> {
+    /// Whether they may be most nodes, or most of a role.
+    pub fn may_be_most(&self, role: Option<Role>) -> bool {
+        let (unaware, aware) = self.count(role);
+        unaware > aware
+    }
+
+    /// Whether [`is_most_of_cluster`] may hold of them.
+    pub fn may_be_most_of_cluster(&self) -> bool {
+        self.may_be_most(Some(Role::Gateway)) && self.may_outlast_a_site(None)
+    }
+
+    /// Whether they may be all aggregators, and those can vouch.
+    pub fn may_be_all_aggregators(&self) -> bool {
+        let (_, aware) = self.count(Some(Role::Aggregator));
+        aware == 0 && self.may_outlast_a_site(Some(Role::Aggregator))
+    }
+
+    /// The most that a map can have of them, and the fewest of the others.
+    fn count(&self, role: Option<Role>) -> (usize, usize) {
+        let nodes = || self.map.nodes.keys().filter(|node| has(role, **node));
+        let aware = nodes().filter(|node| !(self.is_unaware)(**node) && !self.changes.added.contains(node));
+        (nodes().filter(|node| (self.is_unaware)(**node)).count() + self.removed(role), aware.count())
+    }
+
+    fn removed(&self, role: Option<Role>) -> usize {
+        self.changes
+            .removed
+            .iter()
+            .filter(|node| has(role, **node) && !self.map.nodes.contains_key(node))
+            .count()
+    }
+
+    fn may_outlast_a_site(&self, role: Option<Role>) -> bool {
+        self.removed(role) > 0 || outlast_a_site(self.map, |node| has(role, node) && (self.is_unaware)(node))
+    }
+}
+
+fn has(role: Option<Role>, node: NodeId) -> bool {
+    role.is_none_or(|role| role == node.role)
 }

@@ -74,7 +74,8 @@ impl Node {
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
         let (space, place) = (SpaceGauge::start(&disk)?, config.place());
         let keeps_version = id.role != Role::Coordinator;
-        let last_version = keeps_version.then(|| LastVersion::start(&disk)).transpose()?;
+        let last_version = keeps_version.then(|| LastVersion::start(&disk, config)).transpose()?;
+        last_version.iter().for_each(|last| links.try_also(&last.coordinators()));
         let handle = Handle { id, boot, links, disk, space, last_version, drill, clients, place };
         Ok(Self { handle, receiver, _thread: thread })
     }
@@ -152,7 +153,7 @@ impl Handle {
     /// Costs nothing when the map's version is the one last given.
     pub fn set_peers(&self, map: &ClusterMap) {
         self.links.set_peers(map);
-        self.last_version.iter().for_each(|last| last.note(map.version));
+        self.last_version.iter().for_each(|last| last.note(map));
     }
 
     /// For a coordinator whose map may be out of date: the others are where they speak from, or else where the

@@ -6,6 +6,7 @@ use nordlicht_aggregator::Spread;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
 use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::vouching::Changes;
 use nordlicht_core::{Message, NodeId, Role};
 
 use crate::world::World;
@@ -138,7 +139,7 @@ fn a_map_alone_vouches_for_no_token() {
 }
 
 #[test]
-fn a_revocation_has_not_spread_while_only_an_aggregator_has_it_that_the_others_may_not_know() {
+fn a_revocation_has_not_spread_while_an_aggregator_may_find_a_majority_by_an_older_map() {
     let mut world = World::new(Retention::default());
     let map = std::sync::Arc::make_mut(&mut world.map);
     (map.version, map.settings.version, map.settings.revoked_tokens) = (5, 5, [1].into());
@@ -146,8 +147,17 @@ fn a_revocation_has_not_spread_while_only_an_aggregator_has_it_that_the_others_m
     let most = [coordinator, Role::Gateway.node(0), Role::Gateway.node(1), Role::Controller.node(0)];
     world.kill(1);
     honours_with(&mut world, &most, |world| report(world, (5, &[1])));
-    for (introduced, spread) in [(vec![1], Spread::Few), (vec![0, 1], Spread::Majorities)] {
-        let overview = Overview { introduced, ..Overview::default() };
+    let gone = [2, 3].map(|index| Role::Gateway.node(index));
+    for (added, removed, spread) in [
+        (&[][..], &[][..], Spread::Majorities),
+        (&[Role::Aggregator.node(0)], &[], Spread::Few),
+        (&most[1..], &[], Spread::Majorities),
+        (&most[1..], &gone[..1], Spread::Few),
+        (&most[1..3], &gone, Spread::Few),
+    ] {
+        let [added, removed] = [added, removed].map(|nodes| nodes.iter().copied().collect());
+        let overview =
+            Overview { node_changes: Changes { added, removed }, map_version: 5, ..Overview::default() };
         world.deliver(coordinator, 0, Message::Admin(AdminMessage::Overview(overview)));
         assert_eq!(world.view(0).spread_of(1), spread);
     }

@@ -83,7 +83,8 @@ impl<B: Background> Coordinator<B> {
 
     /// False until the state has the coordinators that a restore puts in the place of the backup's.
     pub(super) fn knows_voters(&self) -> bool {
-        let replaces = self.start.restore.as_ref().is_some_and(|restore| restore.coordinators.is_some());
+        let configured = self.start.restore.as_ref().and_then(|restore| restore.coordinators.as_ref());
+        let replaces = configured.is_some_and(|it| !it.keys().eq(&self.state.epochs.voters.current));
         self.state.cluster.is_some() && (self.floor.is_some() || !replaces)
     }
 

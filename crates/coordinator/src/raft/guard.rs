@@ -188,8 +188,9 @@ impl Guard {
         let all_answer = sets.iter().flatten().all(|voter| poll.known.contains_key(voter));
         let restore = match sets.iter().try_for_each(|voters| poll.suffices(voters, newest)) {
             Ok(()) => None,
-            // Some of the backup's voters have been replaced since.
-            Err(_) if sets != configured && !all_answer && poll.is_restored(&configured[0]) => {
+            // Some of the backup's voters have been replaced since. A coordinator that came first may have written that
+            // into its log already, where the state doesn't have it yet.
+            Err(_) if (sets == configured || !all_answer) && poll.is_restored(&configured[0]) => {
                 let info =
                     |peer| NodeInfo { peer, public: None, site: String::new(), state: NodeState::Down };
                 poll.restore(Some(

@@ -377,6 +377,7 @@ impl Task {
             );
             if let (Some(_), Some(last), Some(vote)) = (&restore.coordinators, own.last_log, bar.vote)
                 && own.last_log == bar.last_log
+                && own.voters != [self.coordinators.keys().copied().collect()]
             {
                 self.replace_voters(last, vote);
             }

@@ -26,6 +26,7 @@ use nordlicht_core::{
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
+pub use redundancy::check_machines;
 pub use restore::Restore;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
@@ -134,6 +135,10 @@ pub enum Command {
         id: u64,
         aggregators: Vec<u16>,
     },
+    /// Every aggregator has had a map of this version.
+    NodesKnown {
+        version: u64,
+    },
 }
 
 impl Command {
@@ -234,6 +239,9 @@ pub struct State {
     pub unadopted: BTreeSet<NodeId>,
     #[serde(default)]
     pub history: History,
+    /// Every aggregator knows of the nodes that were added and removed up to this version.
+    #[serde(skip)]
+    pub nodes_known: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -275,6 +283,7 @@ impl State {
             Command::Begin(ref beginning) => history::begin(self, position, beginning),
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
+            Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
             Command::SettleVoters { version } => self.epochs.settle_voters(version, self.settings_version()),
@@ -366,19 +375,24 @@ impl State {
         self.remember(id, outcome.map(|(reply, _)| reply));
     }
 
-    /// As a snapshot has it. What the catalogue has recalled follows the rest, and only if there is any.
+    /// As a snapshot has it. What the catalogue has recalled follows the rest, and then `nodes_known`, as far as they are set.
     pub fn encode<W: std::io::Write>(&self, out: W) -> W {
-        let out = postcard::to_io(self, out).expect("plain data always encodes");
-        match self.cluster.as_ref().map(|it| &it.catalogue.recalled).filter(|it| **it != Arc::default()) {
-            Some(recalled) => postcard::to_io(recalled, out).expect("plain data always encodes"),
-            None => out,
-        }
+        let recalled = self.cluster.as_ref().map(|it| it.catalogue.recalled.clone()).unwrap_or_default();
+        let encoded = match self.nodes_known {
+            0 if recalled == Arc::default() => postcard::to_io(self, out),
+            0 => postcard::to_io(&(self, recalled), out),
+            known => postcard::to_io(&(self, recalled, known), out),
+        };
+        encoded.expect("plain data always encodes")
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        let (mut state, mut rest) = postcard::take_from_bytes::<Self>(bytes)?;
         if let Some(cluster) = state.cluster.as_mut().filter(|_| !rest.is_empty()) {
-            Arc::make_mut(&mut cluster.catalogue).recalled = postcard::from_bytes(rest)?;
+            (Arc::make_mut(&mut cluster.catalogue).recalled, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.nodes_known = postcard::from_bytes(rest)?;
         }
         Ok(state)
     }

@@ -28,6 +28,21 @@ pub fn check_drain(cluster: &Cluster, node: NodeId) -> Result<(), Refusal> {
     )))
 }
 
+/// Gateways on one machine are never a pair while the map has another, so such a drain would never end.
+pub fn check_machines(cluster: &Cluster, node: NodeId) -> Result<(), Refusal> {
+    let gateways = || cluster.map.with_role(Role::Gateway);
+    let staying = gateways().filter(|(it, _)| *it != node && !cluster.draining.contains(it));
+    match Vec::from_iter(BTreeSet::from_iter(staying.map(|(_, info)| info.peer.ip())))[..] {
+        [only] if gateways().any(|(it, info)| it == node && info.peer.ip() != only) => {
+            Err(Refusal::Conflict(format!(
+                "without {node}, every gateway would be on {only}, and a reading needs two machines; add a gateway on \
+             another one first"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// A site without which too few of a role would be left, once the drains are over and `leaving` has gone too.
 fn vital_site(cluster: &Cluster, role: Role, leaving: Option<NodeId>) -> Option<&str> {
     let stays = |node: &NodeId| Some(*node) != leaving && !cluster.draining.contains(node);

@@ -20,7 +20,7 @@ const FORMER_KEPT: usize = 16;
 pub struct Restore {
     pub ends: ClusterTime,
     pub last_index: u64,
-    /// Those of the config, if they are not the backup's.
+    /// Those of the config, unless it names more than the backup's, which all answer.
     pub coordinators: Option<BTreeMap<u16, NodeInfo>>,
 }
 

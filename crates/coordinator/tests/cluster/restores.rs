@@ -313,3 +313,23 @@ fn a_coordinator_counts_as_down_for_as_long_as_its_disk_takes_no_writes() {
         cluster.wait_until(leader, NodeState::Up);
     }
 }
+
+#[test]
+fn a_node_that_restarts_finds_coordinators_that_have_all_moved_since_its_config() {
+    let mut cluster = Cluster::start();
+    let configs = MEMBERS.map(|id| cluster.dir.config_path(id)).map(|path| (fs::read(&path).unwrap(), path));
+    for index in 0..3 {
+        cluster.stop_coordinator(index);
+        cluster.wait_until(index, NodeState::Down);
+        let moved = cluster.describe(index);
+        cluster.order(Order::AddNode { node: moved.id, info: moved.info() });
+        cluster.start_coordinator(index);
+        cluster.wait_until(index, NodeState::Up);
+    }
+    let epoch = cluster.lease_above(0).epoch;
+    cluster.stop_members();
+    configs.iter().for_each(|(text, path)| fs::write(path, text).unwrap());
+    cluster.start_members();
+    cluster.order(limit(1));
+    cluster.lease_above(epoch);
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::Command;
+use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::{ClusterTime, Mono, NodeId, Placement, Role, Roster};
 use nordlicht_wire::Seat;
@@ -260,6 +260,26 @@ fn an_aggregator_that_was_added_unknown_to_the_others_is_not_enough_for_an_enrol
         world.boot(node);
         world.run(1000);
         old.into_iter().for_each(|node| world.kill(node));
+        // New coordinators have never heard those two.
+        world.state = Arc::new(State::decode(&world.state.encode(Vec::new())).unwrap());
+        for index in 0..3 {
+            world.boot(Role::Coordinator.node(index));
+            world.run(1000);
+        }
         assert_eq!(enrol(&mut world, &NEW_DEVICE).is_ok(), is_introduced);
     }
+}
+
+#[test]
+fn gateways_that_an_absent_aggregator_may_not_know_make_no_majority_against_it() {
+    let mut world = with_two_aggregators();
+    [Role::Aggregator.node(1), Role::Gateway.node(0), Role::Gateway.node(1)]
+        .into_iter()
+        .for_each(|it| world.kill(it));
+    for node in [3, 4].map(|index| Role::Gateway.node(index)) {
+        world.order(Order::AddNode { node, info: info(90 + node.index, 2) }).unwrap();
+        world.boot(node);
+    }
+    world.run(3000);
+    assert!(matches!(enrol(&mut world, &NEW_DEVICE), Err(Refusal::Unheard(_))));
 }

@@ -115,16 +115,9 @@ fn no_node_gets_the_map_of_a_backup_whose_coordinators_have_been_replaced() {
 
 #[test]
 fn an_order_is_confirmed_only_once_most_coordinators_have_it_in_their_audit_logs() {
-    let (mut world, mut out) = (World::start(founding(2, 2, 4, 1)), Outbox::default());
-    let token =
-        Token { id: 1, name: "Ingrid".into(), role: TokenRole::Admin, expires_ms: None, errand: None };
-    let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
-    let request = Request::Order(Order::AddNode { node: Role::Gateway.node(2), info: info(99, 2) });
-    let message =
-        AdminMessage::Request { id: 1 << 40, token, request, precondition: Precondition::default() };
-    out.send(Role::Coordinator.node(0), Message::Admin(message));
+    let mut world = World::start(founding(2, 2, 4, 1));
     world.lagging = [1, 2].into();
-    world.send(Role::Aggregator.node(0), out);
+    request(&mut world, Order::AddNode { node: Role::Gateway.node(2), info: info(99, 2) });
     world.run(1000);
     assert_eq!((world.state.audit.len(), world.replies.len()), (1, 0));
 
@@ -132,4 +125,37 @@ fn an_order_is_confirmed_only_once_most_coordinators_have_it_in_their_audit_logs
     world.commit(&Command::SettleVoters { version: 0 });
     world.run(20);
     assert!(matches!(world.replies[..], [Ok(Reply::Done { .. })]));
+}
+
+/// As an aggregator passes it on.
+fn request(world: &mut World, order: Order) {
+    let token =
+        Token { id: 1, name: "Ingrid".into(), role: TokenRole::Admin, expires_ms: None, errand: None };
+    let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
+    let (id, precondition) = (world.now << 8, Precondition { force: true, ..Precondition::default() });
+    let (message, mut out) = (
+        AdminMessage::Request { id, token, request: Request::Order(order), precondition },
+        Outbox::default(),
+    );
+    out.send(Role::Coordinator.node(0), Message::Admin(message));
+    world.send(Role::Aggregator.node(0), out);
+}
+
+#[test]
+fn a_drain_that_would_leave_every_gateway_on_one_machine_is_refused_with_its_cause() {
+    let mut founding = founding(3, 2, 4, 1);
+    std::sync::Arc::make_mut(&mut founding)
+        .nodes
+        .get_mut(&Role::Gateway.node(2))
+        .unwrap()
+        .peer
+        .set_ip([127, 0, 0, 9].into());
+    let mut world = World::start(founding);
+    for index in [2, 1] {
+        request(&mut world, Order::DrainNode { node: Role::Gateway.node(index) });
+        world.run(1000);
+    }
+    assert!(
+        matches!(&world.replies[..], [Err(Refusal::Conflict(why)), Ok(_)] if why.contains("two machines"))
+    );
 }

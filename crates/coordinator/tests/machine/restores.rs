@@ -8,7 +8,8 @@ use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::{Beginning, Command, Founding, Restore, State};
 use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, Edit, Loss, Miscount};
 use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
-use nordlicht_core::{ClusterTime, NodeId, Role};
+use nordlicht_core::message::sealed::SealedMessage;
+use nordlicht_core::{ClusterTime, Message, NodeId, Outbox, Role};
 use nordlicht_wire::Window;
 
 use crate::enrolment::{enrol, stage};
@@ -374,4 +375,30 @@ fn a_leader_without_the_file_of_a_rebuild_founds_nothing_while_another_has_had_i
     world.boot(Role::Coordinator.node(0));
     world.run(3000);
     assert!(world.map().settings.emergency_stop);
+}
+
+#[test]
+fn the_archive_shows_a_rollback_of_every_server_and_no_power_cut() {
+    for is_rolled_back in [true, false] {
+        let mut world = world(3, Limits::default());
+        let snapshot = world.state.clone();
+        world.order(Order::Arm { region: None, armed: false }).unwrap();
+        let (archived, nodes) =
+            (world.map().settings.version, Vec::from_iter(world.map().nodes.keys().copied()));
+        (world.members, world.coordinators) = Default::default();
+        world.state = if is_rolled_back { snapshot } else { world.state.clone() };
+        world.run(2000);
+        nodes.into_iter().for_each(|node| world.boot(node));
+        world.run(5000);
+        assert!(!world.map().settings.emergency_stop);
+        // An aggregator goes on saying it after the operator has resumed.
+        for is_stopped in [is_rolled_back, false] {
+            let mut out = Outbox::default();
+            out.send(Role::Coordinator.node(1), Message::Sealed(SealedMessage::ArchiveHad(archived)));
+            world.send(Role::Aggregator.node(0), out);
+            world.run(1000);
+            assert_eq!(world.map().settings.restored_to.is_some(), is_stopped);
+            world.order(Order::EmergencyStop { stop: false }).unwrap();
+        }
+    }
 }

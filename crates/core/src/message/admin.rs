@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::lease::Voters;
 use crate::settings::Droop;
 use crate::token::TokenRole;
+use crate::vouching::Changes;
 use crate::{ClusterTime, NodeId, NodeInfo};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -301,8 +302,7 @@ pub struct Overview {
     pub catalogue_version: u64,
     pub map_version: u64,
     pub voters: Voters,
-    /// The aggregators that every other one is known to have in its map.
-    pub introduced: Vec<u16>,
+    pub node_changes: Changes,
     /// When it was sent. It may have waited for long in a queue.
     pub time: ClusterTime,
 }

@@ -53,6 +53,8 @@ pub enum SealedMessage {
     ArchiveStock(ArchiveStock, ListNews, Option<Undone>),
     /// The archive has a roster, and a manifest that lists every archived file of this version of the catalogue.
     ArchiveRecorded(u64),
+    /// The archive had a manifest with this version of the settings before the sender wrote any.
+    ArchiveHad(u64),
     Catalogue(Box<Update>),
 }
 

@@ -93,12 +93,14 @@ struct Peer {
     queue: Option<Arc<Queue>>,
     /// Its address in the last map.
     mapped: Option<SocketAddr>,
+    /// Where it was before this node's start. Datagrams go there too, until it is heard or a map has come.
+    remembered: Option<SocketAddr>,
     is_heard: bool,
 }
 
 impl Peer {
     fn new(address: SocketAddr, listed: bool) -> Self {
-        Self { address, listed, queue: None, mapped: None, is_heard: false }
+        Self { address, listed, queue: None, mapped: None, remembered: None, is_heard: false }
     }
 }
 
@@ -163,7 +165,7 @@ impl Links {
         let mut peers = lock(&self.peers);
         self.map_version.store(map.version, Ordering::Relaxed);
         for (id, peer) in peers.iter_mut() {
-            peer.listed = *id == self.me;
+            (peer.listed, peer.remembered) = (*id == self.me, None);
         }
         for (&id, info) in map.nodes.iter().filter(|(id, _)| **id != self.me) {
             let is_known = peers.contains_key(&id);
@@ -174,6 +176,16 @@ impl Links {
                 peer.address = info.peer;
             }
             peer.listed = true;
+        }
+    }
+
+    /// The config's coordinators may have moved to these addresses since it was written.
+    pub fn try_also(&self, addresses: &[(NodeId, SocketAddr)]) {
+        let mut peers = lock(&self.peers);
+        for &(id, address) in addresses {
+            peers
+                .entry(id)
+                .and_modify(|peer| peer.remembered = Some(address).filter(|it| *it != peer.address));
         }
     }
 
@@ -275,9 +287,10 @@ impl Links {
         if !self.fits(to, encoded, Lane::URGENT_BYTES) {
             return;
         }
-        match self.address_of(to) {
-            Some(address) => datagrams.push(address, lock(&self.sealer).seal(to, encoded, can_wait)),
-            None => self.counters.dropped_no_address.add(1),
+        let known = lock(&self.peers).get(&to).map(|peer| (peer.address, peer.remembered));
+        let Some((address, remembered)) = known else { return self.counters.dropped_no_address.add(1) };
+        for address in std::iter::once(address).chain(remembered) {
+            datagrams.push(address, lock(&self.sealer).seal(to, encoded, can_wait));
         }
     }
 
@@ -318,7 +331,7 @@ impl Links {
         let mut peers = lock(&self.peers);
         let peer = peers.entry(id).or_insert(Peer::new(address, false));
         peer.is_heard = true;
-        if !peer.listed || self.is_sought(id) {
+        if peer.remembered.take() == Some(address) || !peer.listed || self.is_sought(id) {
             peer.address = address;
         }
     }

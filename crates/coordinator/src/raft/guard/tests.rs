@@ -137,7 +137,8 @@ fn a_backup_whose_voters_were_replaced_gets_those_of_the_config() {
     };
     assert_eq!(voters(&[2, 7, 8], 2), Some(vec![0, 1, 2]));
     assert_eq!(voters(&[0, 1, 8], 2), Some(vec![0, 1, 2]));
-    assert_eq!(voters(&[0, 1, 2], 2), None);
+    // Another coordinator may have put these into the backup's log a moment ago.
+    assert_eq!([2, 3].map(|answering| voters(&[0, 1, 2], answering)), [(); 2].map(|()| Some(vec![0, 1, 2])));
     // The config may still name one that has been removed.
     assert_eq!(voters(&[0, 1], 2), None);
 }
