@@ -17,7 +17,7 @@ Coordinators that don't vote no longer count towards the half whose word an aggr
 
 **Cost:** no enrolment while most gateways and an aggregator are away, until one is back or the aggregator is removed. If most coordinators die between a warning and its outcome, new windows are `stale` until they are back.
 
-**Left:** the operator's word counts. An aggregator that is removed while it is only cut off is not waited for, and gateways that are added or removed during the cut change what "most" is.
+**Left:** removing an aggregator is the operator's word that it is off, so it is not waited for.
 
 **Failed:** taking only the word of coordinators and aggregators. With all coordinators and one aggregator down, every window was then `stale`. Asking for `--force` while nodes were seen to be away missed the first second of a cut.
 It also made an aggregator that had just reconnected take its own cut for the others', and refuse an enrolment for good under its key. The outside check found that (`reconnected-aggregator-refuses-enrolment`).

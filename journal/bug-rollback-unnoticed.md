@@ -16,6 +16,20 @@ fleet before they get a map (`shown.rs`).
 **Cost:** one small fsync on each node for each map. The keys of any two nodes can stop the fleet. One older test expected one log of
 three to go on armed, and now restores.
 
-**Left:** snapshots of every server's whole disk. If the devices have lost power too, no fix exists: every disk then has just what a power cut at the moment of the snapshots would have left,
-and after a power cut control must return unasked. A device that stayed on knows a later map, but no frame of the protocol carries that, so it would take new firmware. That was not built.
-If the nodes that kept their disks start last, the old orders hold until two of them have.
+**Fix for snapshots of every server:** the archive doesn't go back with them. Aggregators tell the coordinators the newest settings that its manifests had at their start, and a version that the log
+has leapt over stops the fleet in the same way. It needs nothing of the devices. The tests are `the_archive_shows_a_rollback_of_every_server_and_no_power_cut` and
+`an_aggregator_tells_of_the_settings_that_it_found_and_not_of_those_that_it_wrote`. Whoever can write to the archive can so make the fleet stop after a restart.
+
+**Left:** such snapshots without an archive, or if the order had not reached a manifest, which takes about 2 s. The old orders also hold until an aggregator has listed the archive: leases can't wait for a store that may be down.
+If the nodes that kept their disks start last, they hold until two of them have.
+
+**Why the devices can't close that:**
+
+| Devices | What they show |
+|---|---|
+| They have lost power too | Nothing. Every disk and device has just what a power cut at the moment of the snapshots would have left, and after a power cut control must return unasked |
+| They stayed on, with the firmware of 0.3 | They send seats, sample times, boot counts, counters, a round trip and the number of the key list. None follows from a map, an epoch or an order. The one trace is a gap between a log's last reading and a device's oldest unacked one. After 10 minutes a power cut leaves the same gap, and so do a lost pair of gateways and a device that didn't sample. Stopping for it would stop fleets after plain power cuts |
+| They stayed on, with a new frame for the last map version | A device learns that version only every 20 s, so the last orders would still go unnoticed. Versions are not signed, so 25 stolen keys could stop the fleet. It would help only fleets that have been flashed anew, and was weighed and not built |
+
+Probing old firmware was worked through too: a device ignores a route or a command that is older than its last. But silence is also what loss looks like, the probe would need an epoch that may have been issued, and
+control would wait for it after every power cut.

@@ -19,7 +19,6 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - A full disk takes no memo, so the leader sends it with every round of jobs. Read. See coordinator/src/history/mod.rs.
 - An aggregator or gateway that ran on through a restore on new machines never found the new coordinators by itself. Seen. See runtime/src/link/mod.rs, `set_peers`.
 - No acks for 60 s after an orderly stop of all nodes and devices, with wall clocks 8 minutes on. Seen in 2 of 8 runs, at a load near 200, without logs. It may be the harness.
-- With two gateways on one machine, `node remove --force` of the third was still draining after 50 s, with no reason given. Seen once alive and once dead. See coordinator/src/history/gateways.rs.
 
 Not tried: torn writes or cuts between sites during a restore, memos of thousands of feeders, and rotations of link and command keys.
 
