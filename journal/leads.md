@@ -15,9 +15,6 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 
 ## Restores and the operator's tools, at d131652 and 24fbadd
 
-- A gateway that is checked before a rollback is noticed may stay `unchecked`. Read. See core/src/catalogue/untracked.rs, `undo`.
-- A full disk takes no memo, so the leader sends it with every round of jobs. Read. See coordinator/src/history/mod.rs.
-- An aggregator or gateway that ran on through a restore on new machines never found the new coordinators by itself. Seen. See runtime/src/link/mod.rs, `set_peers`.
 - No acks for 60 s after an orderly stop of all nodes and devices, with wall clocks 8 minutes on. Seen in 2 of 8 runs, at a load near 200, without logs. It may be the harness.
 
 Not tried: torn writes or cuts between sites during a restore, memos of thousands of feeders, and rotations of link and command keys.
@@ -31,7 +28,6 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 ## The operator's tools, at 46b6a1d
 
 - Other entries of format 2 may replay differently. A forced removal or a wiped pair could widen a loss, since former tenures stay open. Read. Six random histories of 516b27e upgraded without a difference. See core/src/catalogue/edit.rs:316; coordinator/src/state/orders.rs:47.
-- A period that a restore under 516b27e orphaned is not taken over at the upgrade. The first new manifest lacks it, and archive.md then allows deleting the old manifests. Read. See archive/src/upkeep.rs, `list`.
 
 Not tried: the systemd units, real concentrators under load, the master keys, `readings_bytes` and `history_bytes`, deletion of windows by age, and five coordinators.
 
@@ -53,4 +49,3 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 ## The latest fixes, at 8787526
 
-- Coordinators restored 8 s before the rest, and no device heard: every feeder has `no_copy` though all gateways run, and region windows give 503. It ends when a device is heard. `no_copy` twice, 503 once. See coordinator/src/history/gateways.rs, perhaps.

@@ -100,8 +100,8 @@ fn no_node_gets_the_map_of_a_backup_whose_coordinators_have_been_replaced() {
     let (nodes, ends) = (world.map().nodes.clone(), ClusterTime(WALL_US + world.now));
     nodes.keys().for_each(|node| world.kill(*node));
     nodes.keys().for_each(|node| world.boot(*node));
-    let coordinators =
-        Some((0..3).map(|index| (index, nodes[&Role::Coordinator.node(index)].clone())).collect());
+    let kept = (0..3).map(|index| (index, nodes[&Role::Coordinator.node(index)].clone()));
+    let coordinators = Some(kept.chain([(3, info(99, 0))]).collect());
     let restore = Restore { ends, last_index: u64::MAX, coordinators };
     world.coordinators.values_mut().for_each(|it| it.start.restore = Some(restore.clone()));
     for _ in 0..200 {

@@ -12,6 +12,7 @@ mod report;
 mod reseating;
 mod sealed;
 mod tenures;
+mod trouble;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use nordlicht_wire::{FeederId, MasterKey};
 
 use self::catching_up::CatchingUp;
 use self::disk_health::DiskHealth;
+use self::trouble::Trouble;
 use crate::counters::Counters;
 use crate::credit::Credit;
 use crate::doubt::Doubt;
@@ -105,6 +107,7 @@ pub struct Gateway {
     unique: u128,
     commits: u64,
     ticks: u64,
+    trouble: Option<Trouble>,
     ticked: Mono,
     reported: Mono,
     idle: Duration,
@@ -165,6 +168,7 @@ impl Gateway {
             unique: random,
             commits: 0,
             ticks: 0,
+            trouble: None,
             ticked: Mono(0),
             reported: Mono(0),
             idle: Duration::ZERO,
@@ -361,14 +365,12 @@ impl Gateway {
     fn watch_disk(&mut self, now: Mono, time: ClusterTime) {
         self.reads.extend(self.disk.beat(now));
         // Its files would have the cluster seal, and so drop, time that is yet to come.
-        let is_ahead = self.log.is_ahead(time);
-        let unreadable = self.disk.is_unreadable() || self.log.state.unreadable || is_ahead;
-        match (std::mem::replace(&mut self.files.stamp.unreadable, unreadable), unreadable) {
-            (false, true) if is_ahead => tracing::error!(
-                "the log was trimmed by a clock that was ahead, and would drop new readings; start on an empty folder"
-            ),
-            (false, true) => tracing::error!("can't read the disk, so its copies don't count"),
-            (true, false) => tracing::info!("the disk is of use again"),
+        let unreadable = self.disk.is_unreadable() || self.log.state.unreadable;
+        let trouble = Trouble::of(unreadable, self.log.is_ahead(time), self.member.time_is_sure());
+        self.files.stamp.unreadable = trouble.is_some();
+        match (std::mem::replace(&mut self.trouble, trouble), trouble) {
+            (old, Some(new)) if old != trouble => tracing::error!("{}", new.advice()),
+            (Some(_), None) => tracing::info!("the disk is of use again"),
             _ => {}
         }
     }
