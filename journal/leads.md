@@ -46,6 +46,3 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 ## Fixes of coordinators, at 1e77906
 
 Not tried: whole-disk snapshots, partitions, and nodes that run on through a restore.
-
-## The latest fixes, at 8787526
-
