@@ -1,6 +1,6 @@
 # revoked-device-obeys-beside-dead-relay
 
-**Found by** a tester of devices and clients, by reading. A test then showed it.
+**Found by** a tester of devices and clients, by reading. Another showed it behind a concentrator. There it now stops within 5 s.
 
 **Showed:** with one of its two relays dead, a revoked device obeyed for up to 100 s, until its bounds on the servers' clocks had grown too loose.
 

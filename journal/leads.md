@@ -4,10 +4,12 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 
 ## Control, at d131652 and 24fbadd
 
-- Moving 15 devices onto a limited feeder left it at 150% for 3 to 4 s. Seen twice, with a reboot or a backlog. See relay/src/detours.rs.
-- `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. See controller/src/lib.rs.
+- Moving 15 devices onto a limited feeder left it at 150% for 3 to 4 s. Seen twice, with a reboot or a backlog. Their readings go to the former feeder until the backlog has drained, so they probably count as unheard. See relay/src/detours.rs.
+- `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. Meters that never change their value would explain it. See controller/src/estimator/record.rs.
+- A relay that hears devices and can't send to them is never replaced, and counts in `relays_survive`. Read. See core/src/deaf_relays.rs.
+- 34 reversions among 40 devices when one of four relays was killed for 2 s. Seen once, at a load of 400, where devices also reverted without a fault.
 
-Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and over 128 limited feeders.
+Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and a takeover with over 128 limited feeders.
 
 ## Answers, at d131652 to b3c6a76
 
