@@ -1,6 +1,6 @@
 # Gateways with many feeders stayed overloaded after a pause
 
-**Found by** CI: three of the console's tests with 2,400 feeders timed out after pauses of gateways. **Partly fixed:** the gateways recover, but sometimes slowly.
+**Found by** CI: three of the console's tests with 2,400 feeders timed out after pauses of gateways.
 
 **How it showed.** Two of three gateways paused for 40 s in a cluster that was 150 s old. 200 s later coverage was still 0%, and all feeders went from one gateway to the next every 10 to 40 s.
 A shortage of CPU started the same without any pause.
@@ -20,8 +20,10 @@ A copy owes answers for about 64,000 marks at most. Offers have a thread of thei
 **Tests.** `store/tests/searches.rs`, and those in the gateway's `searches.rs`, `agreement.rs`, `fetcher.rs` and `driver.rs`. They use the new interfaces, so they were not run on the old code.
 The console's tests at full size failed in all three runs without the fix. `drills/small-feeders.toml` is the case above, and passed in its one run on an idle machine.
 
-**Left.** At full size the console's tests still wait long after a pause, and timed out at 60 s in 1 of 4 runs on eight free cores, and in 1 of 2 on a crowded machine. That has not been traced.
-CI plays them as expected to fail, and demands them with 240 feeders.
+**The last cause was the simulator's.** The console's tests still timed out in 2 of 6 runs. Coverage stayed near 0 for over a minute while the gateways were 20% busy.
+`up` gave 12,000 devices one thread, though a feeder of five sends nearly a datagram for each reading. That thread was late from the start, and fell further behind after the pause.
+Five devices of each feeder now count as direct. The same pause was then over in 9 s, and the console's tests passed in 4 of 4 runs.
+The test is `feeders_too_small_to_bundle_much_get_nearly_the_threads_of_direct_devices` in `rig/simulator/src/layout.rs`.
 
 **Cost.** Comparing many feeders takes longer: that drill is on one copy for 66 s, 40 of them in the pause. Blocks that a gateway partly has are fetched more slowly.
 

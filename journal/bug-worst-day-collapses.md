@@ -30,3 +30,7 @@ A device ignores a welcome that takes so long, so those runs could tell nothing.
 and was live and on time once. In both collapses the simulator was over a second late. The full fleet was not run.
 
 **With [cheaper searches](bug-storm-feeds-itself.md),** one of three such runs was live and on time. Two collapsed, again with the simulator a second late, on a busier host. All three were void and safe.
+
+**With [messages before commits](bug-storm-feeds-itself.md),** 2.4 million devices on 1,440 feeders were live and on time in all four runs in which the host kept under 12 CPU-seconds from the machine.
+In two where it kept 160 and 180, one never became steady, and one collapsed. There the simulator had 22 cores of its own, filled them, and was 1.1 s late, which its devices take for a silent gateway.
+On 2,400 feeders all three runs collapsed, with the simulator 1 s late. The gateways, which a drill ranks below it, got an eighth of the CPU time. No run has shown a collapse with the simulator on time.

@@ -96,6 +96,6 @@ A second reader found these looser without a sound reason.
 
 ## The console
 
-Its tests with 2,400 feeders don't gate CI: [pause-overloads-gateways](bug-pause-overloads-gateways.md). The same tests with 240 feeders, their size on two cores, do. The run at full size ends after 900 s, and any failure in it counts as expected. That is **not as strict**, and is to be undone with the rest of that fix.
+Its tests gate CI with 2,400 feeders again, unchanged. They were expected to fail while [pause-overloads-gateways](bug-pause-overloads-gateways.md) was open.
 
 The tests of red alarms measure a line again if the banner was redrawn under them. Their assertion is the same. A second reader found them as strict: only a missing box is tried again, a line that has gone times out, and ten misses fail the test.

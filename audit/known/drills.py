@@ -79,5 +79,4 @@ CASES = [
     drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", no_lease(7, 16)),
     drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),
     drill("worst-day-collapses", "audit/known/drills/worst-day-eighth.toml", unacked, cores=4),
-    drill("storm-feeds-itself", "audit/known/drills/storm-quarter.toml", unacked, cores=3),
 ]

@@ -22,6 +22,7 @@ use crate::pool::MOST_WORKERS;
 use crate::sealed::{Task, Worker, upload};
 use crate::storage::{Done, Read, Write, Writer};
 use crate::stored::Stored;
+use crate::turns::{self, Step};
 use crate::{Gateway, Ledgers, Replies};
 
 /// A wake-up costs as much as 200 readings. So while they flow, the gateway sleeps and takes them in batches:
@@ -32,9 +33,6 @@ const IDLE_WAIT: Duration = Duration::from_millis(10);
 /// The socket and deferred work take turns of about this length. If the socket's turn runs over, as in a flood,
 /// deferred work gets as long.
 const SLICE: Duration = Duration::from_micros(500);
-/// Messages that have queued get this long before the next commit. They finish the commits that have left, and a
-/// gateway that began new ones first would save readings and never ack them.
-const MESSAGES_TURN: Duration = Duration::from_millis(10);
 /// For how long datagrams may queue before the gateway takes only new readings.
 const HURRIED_AFTER: Duration = Duration::from_millis(15);
 const SOCKETS: usize = 8;
@@ -126,7 +124,7 @@ fn serve(
     let (mut received, mut replies) = (RecvBatch::new(RECEIVE_SLOTS), SendBatch::default());
     let (mut out, mut map_version, mut leave_by, mut dropped_reads) = (Outbox::default(), 0, None, 0);
     let (mut arrived, mut nap, mut emptied) = (0, SHORTEST_NAP, node.now());
-    let mut ran = thread_time();
+    let (mut ran, handle) = (thread_time(), node.handle());
     while !gateway.has_lost_its_log() {
         gateway.take_power_jobs().into_iter().for_each(|job| drop(power.try_send(job)));
         let before = std::mem::replace(&mut ran, thread_time());
@@ -153,28 +151,23 @@ fn serve(
         gateway.tick(now, add_counters, &mut out);
         node.flush(&mut out);
 
-        let (slice, start) = (now.since(start).max(SLICE), now);
-        loop {
-            let mut worked = gateway.work(now, &mut replies, &mut out);
-            socket.send(&mut replies);
-            while let Some((from, message)) = node.try_recv() {
-                gateway.on_message(now, from, message, &mut out);
-                (now, worked) = (node.now(), true);
-                if now.since(start) >= slice.max(MESSAGES_TURN) {
-                    break;
-                }
+        let slice = now.since(start).max(SLICE);
+        let step = |step, now| match step {
+            Step::Work => {
+                let worked = gateway.work(now, &mut replies, &mut out);
+                socket.send(&mut replies);
+                worked
             }
-            // All of them: a look at the disk that waited behind others would make the disk seem to hang.
-            for done in disk.done.try_iter() {
-                gateway.on_done(now, done, &mut out);
-                worked = true;
+            Step::Message => node
+                .try_recv()
+                .map(|(from, message)| gateway.on_message(now, from, message, &mut out))
+                .is_some(),
+            Step::DiskResults => {
+                disk.done.try_iter().map(|done| gateway.on_done(now, done, &mut out)).count() > 0
             }
-            now = node.now();
-            if !worked || now.since(start) >= slice {
-                more |= worked;
-                break;
-            }
-        }
+        };
+        more |= turns::take(slice, || handle.now(), step);
+        now = node.now();
         if let Some(map) = gateway.map().filter(|map| map.version != map_version) {
             map_version = map.version;
             node.set_peers(map);

@@ -34,6 +34,7 @@ mod searches;
 pub mod storage;
 pub mod stored;
 mod strays;
+mod turns;
 mod unshared;
 mod vetting;
 mod vouching;
