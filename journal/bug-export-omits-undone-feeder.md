@@ -6,6 +6,10 @@
 
 **Cause:** the export checks the windows of the roster's feeders, and the roster had lost this one.
 
-**Fix:** `/v1/placement` names the regions of such feeders for a time, from the gateways' memos. An export or report of those regions, or of all, fails without `--allow-missing`.
+**Fix:** `/v1/placement` names the regions in which an enrolment of a time was undone, from the gateways' memos. An export or report of those regions, or of all, fails without `--allow-missing`.
+
+At first it named them only while the roster lacked the feeder's number. A review of the fix (`reused-feeder-number-hides-undone-feeder`) gave that number to another region.
+
+**Cost:** an export of those regions' commands of that time needs `--allow-missing` too.
 
 **Test:** `no_export_passes_for_whole_without_a_feeder_that_a_restore_has_undone`, and the tester's case.

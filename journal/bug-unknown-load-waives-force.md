@@ -8,4 +8,8 @@
 
 **Fix:** devices that no fresh window speaks for count as up to 11 kW each. A limit that would need force at that load gets 503, so it can be tried again or forced. Higher limits pass, as they must during a fault.
 
-**Test:** `a_low_limit_waits_while_the_load_is_unknown_and_a_usual_one_does_not`, and the tester's case.
+A review of the fix (`failover-still-waives-force`) got the limit through a second later, when the new gateway published a window that was fresh and had no device yet. A partial feeder is now judged by its window of 10 s before, if that has more devices.
+
+**Tests:** those of `aggregator/src/http/plausible.rs`, and both cases.
+
+**Left:** a feeder that has been silent for over 10 s has no load, so only the 40 W a device guard it.

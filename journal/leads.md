@@ -11,9 +11,13 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 
 Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and a takeover with over 128 limited feeders.
 
-## Answers, at d131652 to b3c6a76
+## Answers, at d6a1ee5
 
-
+- Fast devices with over half of their readings shed or late would raise `not_following`. Read. See aggregator/src/response.rs, `is_not_following`.
+- The console's activation of the whole fleet is the mean of the regions whose commands it has. Read. See aggregator/console/timeline.js, `series`.
+- A dispatch in the second after `resume` or `arm` meets a window with no reserve, and gets 409. Read. See aggregator/src/http/dispatch.rs, `reserve_w`.
+- A relay that hears devices and can't send to them is never replaced, and counts in `relays_survive`. Read. See core/src/deaf_relays.rs.
+- Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
 
 ## Restores and the operator's tools, at d131652 and 24fbadd
 
@@ -23,7 +27,7 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 
 ## The outside check and the known issues
 
-- A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read.
+- A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read. One way, from reading: a former owner acks readings of a window that differs on its copy, which is the new owner and too slow to publish. Only the present owner's `withheld` marks a window (aggregator/src/finality.rs). The simulation demands that a reading is counted or its window `stale` 2.5 s after its ack, and 400 seeds and 400 directed moves didn't show it.
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.
 

@@ -175,9 +175,7 @@ impl View {
             all.filter(|it| windows.as_ref().is_some_and(|asked| copies.lacks(*it, asked))).collect();
         let miscounts =
             windows.iter().zip(copies.catalogue()).flat_map(|(asked, it)| it.recalled.miscounts(asked));
-        let undone =
-            miscounts.filter(|it| it.feeders.iter().any(|feeder| self.roster.roll(*feeder).is_none()));
-        let undone_regions = Vec::from_iter(BTreeSet::from_iter(undone.flat_map(|it| it.regions.clone())));
+        let undone_regions = Vec::from_iter(BTreeSet::from_iter(miscounts.flat_map(|it| it.regions.clone())));
         let within = windows.zip(copies.catalogue()).map(|(windows, it)| Holdings::new(it, &windows));
         let (holdings, one_copy) = (within.as_ref().or(copies.holdings()), copies.one_copy());
         let mut said = vec![FeederReport::default(); self.map.placements.len()];

@@ -8,7 +8,7 @@ use nordlicht_api::reply;
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscount, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
-use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::cut::moved_from;
@@ -223,10 +223,18 @@ impl Copies {
         self.catalogue().is_some_and(|catalogue| catalogue.recalled.miscounts(windows).any(concerns))
     }
 
-    /// Whether a log that no tenure names may have readings of `windows` that a feeder's `owner` has yet to take.
-    fn has_yet_to_gather(&self, catalogue: &Catalogue, owner: u16, windows: &Range<Window>) -> bool {
-        let gathered = || self.report(owner).into_iter().flat_map(|report| &report.gathered);
-        let mut others = catalogue.untracked_logs(windows).filter(|it| *it != owner && self.is_present(*it));
+    /// Whether a log that no tenure names may have readings of `windows` that a feeder's owner has yet to take.
+    fn has_yet_to_gather(
+        &self,
+        catalogue: &Catalogue,
+        (feeder, placement): (FeederId, &Placement),
+        windows: &Range<Window>,
+    ) -> bool {
+        // A copy that has found itself equal may have nothing to offer.
+        let is_level = |it: u16| it == placement.owner || it == placement.copy && self.is_agreed(feeder);
+        let gathered = || self.report(placement.owner).into_iter().flat_map(|report| &report.gathered);
+        let mut others =
+            catalogue.untracked_logs(windows).filter(|it| !is_level(*it) && self.is_present(*it));
         self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
             || others.any(|other| gathered().all(|it| it.gateway != other))
     }
@@ -272,6 +280,6 @@ impl Copies {
         let mut losses = catalogue.losses.iter().filter(|loss| !loss.contested);
         losses.any(|loss| loss.at.window() >= started && loss.touches(feeder, windows))
             || catalogue.holders(feeder, windows).any(is_apart)
-            || self.has_yet_to_gather(catalogue, placement.owner, windows)
+            || self.has_yet_to_gather(catalogue, (feeder, placement), windows)
     }
 }

@@ -133,7 +133,7 @@ impl Question {
                 let before =
                     before.filter(|(old, _, until)| (Some(old.time), *until) == (wanted.told_at, told));
                 let from = last.minus(LIVE_WINDOWS).max(if before.is_some() { Window(0) } else { first });
-                part.windows.windows = view.news(&groups, from..last.plus(1), before);
+                part.windows.windows = view.news(&groups, (from..last.plus(1), first), before);
                 part.windows.windows.extend(view.lifted(&groups, &marked));
                 let mut all = lock(&subscriptions.0);
                 if all.len() < MAX_SUBSCRIPTIONS {

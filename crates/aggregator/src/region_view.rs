@@ -184,10 +184,11 @@ impl RegionView {
     }
 
     /// What a subscriber doesn't know of `windows`, if an earlier view has told it of those up to some window.
+    /// It began with window `first`.
     pub fn news(
         &self,
         groups: &[Group],
-        windows: Range<Window>,
+        (windows, first): (Range<Window>, Window),
         before: Option<(&Self, &[Group], Window)>,
     ) -> Vec<Aggregate> {
         let same_completeness = before.is_some_and(|(old, ..)| old.marks_by() == self.marks_by());
@@ -197,7 +198,7 @@ impl RegionView {
             let same = |old: &Self| {
                 same_completeness && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
             };
-            if old.is_some_and(|(old, ..)| same(old) || window < old.known_from) {
+            if old.is_some_and(|(old, ..)| if window < old.known_from { window < first } else { same(old) }) {
                 continue;
             }
             let told = old.and_then(|(old, groups, _)| old.window(groups, window).ok()).unwrap_or_default();

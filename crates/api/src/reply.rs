@@ -385,7 +385,8 @@ pub struct Placements {
     /// The feeders of which some acked readings of the time asked for may be lost, or on no running gateway.
     /// Empty if no time was given.
     pub lacking: Vec<u16>,
-    /// The regions that may have had feeders then which a restore has taken out of the roster. Empty if no time was given.
+    /// The regions in which a restore has undone an enrolment of that time, so that they may have had other feeders.
+    /// Empty if no time was given.
     #[serde(default)]
     pub undone_regions: Vec<u16>,
 }

@@ -51,11 +51,12 @@ struct Sampled {
     row: Row,
     copies: Copies,
     acked: bool,
+    acked_at: Micros,
 }
 
 impl Sampled {
     fn new(row: Row) -> Self {
-        Self { row, copies: Copies::default(), acked: false }
+        Self { row, copies: Copies::default(), acked: false, acked_at: Micros::MAX }
     }
 }
 
@@ -152,6 +153,12 @@ impl Oracle {
             .find(|it| it.row == row)
     }
 
+    /// How many of a window's slots had been acked by then.
+    pub fn acked_by(&self, at: Micros, feeder: FeederId, window: Window) -> u64 {
+        let all = self.readings.range((feeder, window, 0, 0)..(feeder, window.plus(1), 0, 0));
+        all.filter(|(_, sampled)| sampled.acked_at < at).count() as u64
+    }
+
     pub fn is_contested(&self, feeder: FeederId, window: Window) -> bool {
         self.contested.range((feeder, window, 0, 0)..(feeder, window.plus(1), 0, 0)).next().is_some()
     }
@@ -208,7 +215,7 @@ impl Oracle {
                         format!("{reading:?} was acked, but its slot has {saved:?}")
                     });
                 };
-                sampled.acked = true;
+                (sampled.acked, sampled.acked_at) = (true, sampled.acked_at.min(now));
                 let copies = sampled.copies;
                 self.require(
                     (copies.doubled || self.contested.contains(&identity)) && copies.exist(),

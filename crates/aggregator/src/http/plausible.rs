@@ -1,12 +1,15 @@
 //! Orders that are valid, and yet most likely a slip of the unit. They need force.
 
+use std::collections::BTreeMap;
+
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Aggregate;
 use nordlicht_core::message::admin::{Order, Refusal};
 
-use super::Failure;
 use super::auth::Caller;
 use super::present::Present;
+use super::{Failure, owners};
+use crate::query::Question;
 
 /// A limit is far below a load that is this many times as high.
 const FAR: f64 = 10.0;
@@ -14,6 +17,8 @@ const FAR: f64 = 10.0;
 const LEAST_W_PER_DEVICE: u64 = 40;
 /// What a device is taken to draw at most while its load is unknown: a charger on three phases.
 const UNKNOWN_W_PER_DEVICE: f64 = 11_000.0;
+/// Longer ago than a failover takes.
+const EARLIER_WINDOWS: u64 = 50;
 const MOST_W_PER_DEVICE: u32 = 1_000_000;
 /// With a steeper droop, the meters' noise alone swings the fleet from end to end.
 const LEAST_SPAN_MHZ: u16 = 10;
@@ -62,7 +67,25 @@ async fn too_low<const ROLE: usize>(
     let rolls = (0..=u16::MAX).zip(view.roster.feeders()).filter(|(feeder, _)| concerns(*feeder));
     let devices: u64 = rolls.map(|(_, roll)| u64::from(roll.open())).sum();
     let loads = present.iter().flat_map(|it| &it.windows).filter(|window| concerns(window.id));
-    judge(limit_w(devices), devices, loads)
+    let earlier = match loads.clone().any(|window| window.partial) {
+        true => earlier(caller, &ids).await,
+        false => BTreeMap::new(),
+    };
+    judge(limit_w(devices), devices, loads.map(|window| best_heard(window, earlier.get(&window.id))))
+}
+
+/// The feeders' windows of a few seconds ago, as far as they can be had.
+async fn earlier<const ROLE: usize>(caller: &Caller<ROLE>, ids: &[u16]) -> BTreeMap<u16, Aggregate> {
+    let (view, question) = (&caller.view, Question::Window(caller.view.current.minus(EARLIER_WINDOWS)));
+    let Ok(selection) = view.select(Scope::Feeders, ids) else { return BTreeMap::new() };
+    let answers = owners::ask(&caller.api, view, &selection, question, &BTreeMap::new()).await;
+    let windows = answers.into_values().flat_map(|it| it.part).flat_map(|part| part.windows.windows);
+    windows.map(|window| (window.id, window)).collect()
+}
+
+/// While its devices move to another gateway, a feeder's windows are partial and not stale.
+fn best_heard<'a>(now: &'a Aggregate, earlier: Option<&'a Aggregate>) -> &'a Aggregate {
+    earlier.filter(|earlier| now.partial && earlier.devices > now.devices).unwrap_or(now)
 }
 
 /// The devices that no fresh window speaks for may draw anything that is usual.
@@ -92,6 +115,25 @@ fn judge<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_feeder_whose_devices_are_between_gateways_has_the_load_that_it_had() {
+        let window = |devices: u64, power_w| Aggregate {
+            devices,
+            enrolled: 10,
+            partial: devices < 9,
+            power_w,
+            ..Aggregate::default()
+        };
+        let needs_force = |now, earlier| {
+            judge(500, 10, [best_heard(&now, Some(&earlier))].into_iter()).ok().flatten().is_some()
+        };
+        assert!(needs_force(window(0, 0.0), window(10, 20_000.0)));
+        assert!(
+            !needs_force(window(9, 900.0), window(10, 20_000.0))
+                && !needs_force(window(0, 0.0), window(0, 0.0))
+        );
+    }
 
     #[test]
     fn a_low_limit_waits_while_the_load_is_unknown_and_a_usual_one_does_not() {

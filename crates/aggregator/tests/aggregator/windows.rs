@@ -298,3 +298,26 @@ fn a_stream_lifts_the_marks_of_windows_that_have_left_its_last_ten_seconds() {
         assert_eq!(stale.iter().find(|(_, words)| words.last() == Some(&true)), None);
     }
 }
+
+#[test]
+fn a_stream_gets_the_revisions_that_an_owner_could_not_give_just_after_its_start() {
+    let mut world = World::after(20.0);
+    let first = world.view(0).current;
+    world.run_s(1.0);
+    world.kill(0);
+    world.compared = false;
+    world.start(0);
+    world.run_s(2.0);
+    let (mut told, mut revisions) = ((first.plus(1), None), Vec::new());
+    for _ in 0..10 {
+        let last = world.view(0).current;
+        let question = Question::News { stream: 1, first, told: told.0, last, marked: Vec::new() };
+        let part = world.ask(0, (Scope::Feeders, &[0]), &question, told.1).unwrap().remove(0);
+        assert!(part.windows.windows.iter().all(|it| it.window() >= first));
+        revisions.extend(part.windows.windows.iter().filter(|it| it.window() == first).map(|it| it.revision));
+        (told, world.compared) = ((last, Some(part.time)), true);
+        world.publish(0, first, 10);
+        world.run_s(0.2);
+    }
+    assert_eq!(revisions, [10]);
+}

@@ -140,6 +140,11 @@ fn no_export_passes_for_whole_without_a_feeder_that_a_restore_has_undone() {
     eventually("the memo", || {
         cluster.client().placement_of(&range).ok().filter(|it| it.undone_regions == [2])
     });
+    // Its number goes to a feeder of another region.
+    cluster.run(cluster.enrol("1000001,4,0,"));
+    eventually("the feeder", || {
+        cluster.client().roster_without_seats().ok().filter(|it| it.feeders().len() == 5)
+    });
     for what in ["readings", "windows --by region"] {
         let export =
             format!("export {what} --from {} --to {} --out all.csv", window.start_ms(), window.end_ms());

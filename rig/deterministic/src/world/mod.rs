@@ -143,6 +143,7 @@ impl World {
                     .for_each(|it| self.oracle.on_shown(now, it));
             }
             self.demand_caught_up();
+            self.demand_acked_counted();
             if let Some(struck) = self.plan.lone.filter(|_| now < obeying) {
                 self.demand_timeliness(struck);
             }

@@ -20,6 +20,10 @@ const LOOK_EVERY: Micros = 40 * MS;
 const LOOK_BACK_WINDOWS: u64 = 12;
 /// What a gateway publishes later than this after a window's end is a revision, which may still be on its way.
 const ON_TIME_MS: u64 = 500;
+/// A reading that was acked this long ago is counted, or its window is marked.
+const COUNTED_WITHIN: Micros = 2500 * MS;
+const COUNT_EVERY: Micros = 400 * MS;
+const COUNT_BACK_WINDOWS: u64 = 60;
 
 #[derive(Default)]
 pub struct Told {
@@ -111,6 +115,23 @@ impl World {
                 });
                 self.oracle.require(lost.is_none(), now, || {
                     format!("{} lacks command {lost:?}, and names no gap", server.id)
+                });
+            }
+        }
+    }
+
+    pub fn demand_acked_counted(&mut self) {
+        let now = self.network.now;
+        for server in self.servers.iter().filter(|it| now.is_multiple_of(COUNT_EVERY) && it.is_running()) {
+            let Some(Machine::Aggregator(aggregator)) = &server.machine else { continue };
+            let Some(view) = aggregator.view(server.now(now)) else { continue };
+            for shown in
+                shown(&view, |current| current.minus(COUNT_BACK_WINDOWS)).into_iter().flat_map(|it| it.1)
+            {
+                let acked =
+                    self.oracle.acked_by(now.saturating_sub(COUNTED_WITHIN), shown.id, shown.window());
+                self.oracle.require(shown.stale || shown.revision >= acked, now, || {
+                    format!("{acked} readings were acked long ago, but {} shows {shown:?}", server.id)
                 });
             }
         }
