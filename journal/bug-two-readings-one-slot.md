@@ -29,14 +29,14 @@ every former holder, since one may have a reading that was never acked.
 Marks have the sums of their values. Offers have the sum of their blocks' checksums, and a span that differs is fetched and compared row by row (`store/src/contest.rs`), as is a supplement. A sealer tells its finds
 in the message that has its seals, so no log is trimmed first. Every owner passes the rival seats on, with their age, and remembers former holders until they have handed over.
 
-**What was weighed.** Values in the fingerprints would change the block format, and marks would never agree again without a log that can replace a reading. Keeping both would count one device twice.
+**What was weighed.** Values in the fingerprints would change the block format. Keeping both would count one device twice.
 
 **Tests.** `rig/deterministic/tests/twins.rs`, `store/tests/contests.rs`, and `the_contested_slots_of_one_twin_make_one_loss` in `core/tests/catalogue.rs`. The simulation draws twins and misdated readings with any number of gateways away.
 It allows a slot two readings only with two gateways away, for a twin that has not been refused since the last blackout, or if a misdated reading meets one that was never acked and is on one disk. Then a loss must name it, and no other feeder.
 
 **Cost.** An index has 4 more bytes for each block. A span that two gateways cut into other blocks, as in a failover, is fetched once more. The loss is named even if the reading that is dropped was never acked.
 
-**Left.** One of the two readings is still dropped. Between an owner and its copy, rivals with the same power and frequency are found only at sealing.
+**Left.** One of the two readings is still dropped. Between an owner and its copy, rivals whose power and frequency add up the same are found only at sealing, unless a commit brings one. A retry of such a reading can be acked from one disk.
 
 ## After a restart
 
@@ -50,14 +50,29 @@ It allows a slot two readings only with two gateways away, for a twin that has n
 
 **Cost.** A round trip at each start. Feeders whose copy is away shed readings for 500 ms, which could not have been acked.
 
+## An acked reading against one that never was
+
+**How it showed.** An owner and its copy write at the same time, so a failover can leave a reading on one disk, unacked. The successor then acks a twin's reading for that slot. Sealing kept either.
+A stricter oracle also showed that the acked one could be on one disk alone, if the former owner had become the copy.
+
+**Cause.** A log kept whichever reading it had first, marks agreed without their sums, and of two sealers the lower number prevailed.
+
+**Fix.** A copy replaces its reading with its owner's, and marks agree only with equal sums. Replacements are a file beside the segments, which every read applies (`store/src/log/replacements.rs`), so no index or block changes.
+A former holder that doesn't become the copy is outvoted at sealing: a reading that two other gateways have replaces the sealer's (`gateway/src/sealed/votes.rs`).
+
+**What failed.** Votes alone. They are forgotten in a restart, and two gateways make no majority. Having the owner write only what its copy has confirmed would put two fsyncs before every ack, and not help after a blackout.
+
+**Tests.** `an_acked_reading_is_sealed_in_place_of_one_that_was_never_acked` in `rig/deterministic/tests/twins.rs`, and `an_overruled_reading_stays_replaced_for_every_reader_until_it_is_trimmed` in `store/tests/contests.rs`.
+The simulation now demands two disks for every ack, contested or not. With at most one gateway away it demands the acked reading in sealed files, and on owner and copy.
+
+**Cost.** Retries of a contested window wait for one fetch. Its loss is still named, since no disk says that the other reading was never acked. Earlier releases ignore the file, and read the replaced reading.
+
 ## Why the rest stays
 
 **Two acked readings: no fix exists.** Let a pair ack reading X for a slot, and then be cut off or lose power. Take a second run that differs only in that X never reached the pair. The other gateways get the same messages in both.
 When Y comes for that slot, they must do the same in both. If they take it, the first run has two acked readings. If they wait, then in the second run an honest device's backlog is not saved while the pair is away, and expires after 10 minutes.
 A lease for gateways would only bound the windows in question, and would stop all saving without a majority of coordinators. A device could say that it has no twin only if it knew.
 
-**One acked reading, and one that never was.** An owner and its copy write at the same time, so a reading can be on the owner's disk alone when that fails. Its successor faces the same choice for the retries of the last second, and takes them.
-This part has a remedy, which was worked out and not built: the owner writes only what its copy has confirmed. Every ack would then wait for two fsyncs in turn, and the ledger would have to hold, resend and take back unconfirmed readings.
-It would help only a twin that is not yet known, and not after a blackout, where the reading can be on the copy alone. Doing so only for seats with known rivals adds nothing, since those [wait](bug-twin-waits-for-absent-holder.md).
+With two gateways away, the sealers may also not see two logs with the acked reading, and keep one that never was.
 
-So the simulation's three allowances stay. Each demands that a loss names the slot.
+So the simulation still lets a slot get two readings in those three cases, and demands that a loss names it.

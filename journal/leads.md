@@ -37,10 +37,6 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 
 Not tried: the systemd units, real concentrators under load, the master keys, `readings_bytes` and `history_bytes`, deletion of windows by age, and five coordinators.
 
-## Clients, at 46b6a1d
-
-- A direct device and a bundled twin were both acked for five slots around a gateway's pause. Probably `twins-acked-not-saved-after-gateway-pause`. Seen once. See `gateway/src/gateway/copy.rs:82`.
-
 ## Fixes of answers, at 1c4a909
 
 Not tried: history files of 516b27e under the new format, TLS, the console in a browser, and a full list of revocations.

@@ -103,6 +103,20 @@ impl Planes {
         }
     }
 
+    /// One reading has taken the place of another. The spread can't take a reading back, and stays.
+    pub fn replace(&mut self, old: Totals, new: Totals) {
+        let Totals { watt_eighths, frequency_sum_mhz, breakdown, .. } = &mut self.sums;
+        *watt_eighths += new.watt_eighths - old.watt_eighths;
+        *frequency_sum_mhz =
+            (*frequency_sum_mhz + new.frequency_sum_mhz).saturating_sub(old.frequency_sum_mhz);
+        let (old, new) = (old.breakdown, new.breakdown);
+        for index in 0..3 {
+            breakdown.watt_eighths[index] += new.watt_eighths[index] - old.watt_eighths[index];
+            let eighths = &mut breakdown.mode_eighths[index];
+            *eighths = (*eighths + new.mode_eighths[index]).saturating_sub(old.mode_eighths[index]);
+        }
+    }
+
     /// They count each reading as a device.
     pub fn sums(&self) -> &Totals {
         &self.sums

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Mark;
-use nordlicht_core::totals::Planes;
+use nordlicht_core::totals::{Counter, Planes};
 use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Plane, Reader, Row, Span};
@@ -264,6 +264,14 @@ impl Ledger {
     pub fn add_own(&mut self, block: &Block) {
         for plane in block.planes() {
             self.entry(plane.window).add(&plane);
+        }
+    }
+
+    /// The log has got another reading for a slot.
+    pub fn replace(&mut self, old: &Row, new: &Row) {
+        if self.get(old.window).is_some() {
+            let [old_totals, new_totals] = [old, new].map(|row| Counter::one(row.interval, &row.values));
+            self.entry(old.window).planes.replace(old_totals, new_totals);
         }
     }
 

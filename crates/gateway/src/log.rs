@@ -9,7 +9,7 @@ use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_store::Block;
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
-use crate::storage::{FoundLog, LogState, Ticket, Write};
+use crate::storage::{FoundLog, LogState, Origin, Ticket, Write};
 
 /// With more than this waiting for the disk, the gateway takes no more readings or copies.
 const MOST_UNSAVED_BYTES: usize = 128 << 20;
@@ -41,7 +41,7 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(FoundLog { state, runs, was_torn, open_from }: FoundLog) -> Self {
+    pub fn new(FoundLog { state, runs, was_torn, open_from, .. }: FoundLog) -> Self {
         let (writes, open, pending, unsaved_bytes, last_commit_ms) = Default::default();
         Self {
             writes,
@@ -93,12 +93,12 @@ impl Log {
         self.writes.push(Write::Append(block));
     }
 
-    pub fn unite(&mut self, block: Block) {
+    pub fn unite(&mut self, origin: Origin, block: Block) {
         self.count(&block);
         *self.to_unite.entry(self.next).or_default() += block.bytes().len();
         match self.writes.last_mut() {
-            Some(Write::Unite(blocks)) => blocks.push(block),
-            _ => self.writes.push(Write::Unite(vec![block])),
+            Some(Write::Unite(last, blocks)) if *last == origin => blocks.push(block),
+            _ => self.writes.push(Write::Unite(origin, vec![block])),
         }
     }
 

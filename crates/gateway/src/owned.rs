@@ -112,6 +112,11 @@ impl Owned {
         self.intake.suspects = others;
     }
 
+    /// Another owner has overruled a reading, which must be neither acked nor passed on from here.
+    pub fn forget_recent(&mut self) {
+        self.recent.clear();
+    }
+
     /// Turns the intake's readings into blocks, one for each span.
     pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
         let (mut rows, mut blocks) = (&mut self.intake.rows[..], Vec::new());
@@ -152,7 +157,7 @@ impl Owned {
             epoch: self.placement.epoch,
             ended: self.ended,
             rivals: Vec::new(),
-            blocks: self.for_the_copy(blocks),
+            blocks: self.for_the_copy(blocks, floor),
             marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
             complete_from: compares_all.then_some(floor),
         };
@@ -163,7 +168,9 @@ impl Owned {
         (batch, PendingAcks { feeder: self.feeder, receipts, totals, fresh, number, bulk_marks })
     }
 
-    fn for_the_copy(&mut self, blocks: &[Block]) -> Vec<Bytes> {
+    fn for_the_copy(&mut self, blocks: &[Block], floor: Window) -> Vec<Bytes> {
+        // Those of a feeder that has fallen silent grow old, and a copy rejects a message with a block that it has trimmed.
+        self.recent.iter_mut().for_each(|old| old.retain(|block| block.span().windows().start >= floor));
         let first = if std::mem::take(&mut self.copy_is_new) { 0 } else { self.recent.len() };
         self.recent.extend((!blocks.is_empty()).then(|| blocks.to_vec()));
         let sent = self.recent.range(first..).flatten().map(|block| block.bytes().clone()).collect();
@@ -190,6 +197,19 @@ pub fn jobs<'a, T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_copy_is_sent_no_block_that_it_may_have_trimmed() {
+        let placement = |copy| Placement { epoch: 1, owner: 0, copy, relays: [0, 1] };
+        let mut owned = Owned::new(0, placement(1), Window(0), 0);
+        let row = nordlicht_store::Row { window: Window(70), ..Default::default() };
+        owned.for_the_copy(&[Encoder::default().encode(0, &[row])], Window(0));
+        let sent = [(2, 50), (3, 100)].map(|(copy, floor)| {
+            owned.place(placement(copy));
+            owned.for_the_copy(&[], Window(floor)).len()
+        });
+        assert_eq!(sent, [1, 0]);
+    }
 
     #[test]
     fn a_feeder_that_is_handed_over_uncompared_takes_no_slot_from_before_the_start() {

@@ -1,5 +1,6 @@
 //! What a gateway asks of its disk, and how that is done. These calls block, so a driver gives them threads.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
@@ -9,7 +10,7 @@ use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Role};
-use nordlicht_store::{Block, Contested, RawPage, Reader, Span, Store};
+use nordlicht_store::{Block, Contested, Contests, RawPage, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::recount::recount;
@@ -25,11 +26,20 @@ const MOST_PIECE_BYTES: u32 = 4 << 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
+/// Where blocks have come from, which decides if the log has another reading for one of their slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// The feeder's owner, to its copy. It acks the readings that it has, so they take the place of the copy's.
+    Owner,
+    /// Any other gateway. The log keeps its own.
+    Other(u16),
+}
+
 pub enum Write {
     /// Readings that the log doesn't hold.
     Append(Block),
     /// Readings of which the log may hold some.
-    Unite(Vec<Block>),
+    Unite(Origin, Vec<Block>),
     Commit(Ticket),
     Maintain(Window),
     /// Everything before this window is sealed.
@@ -82,7 +92,7 @@ pub enum Read {
 }
 
 pub enum Done {
-    Written(LogState, Contested),
+    Written(LogState, Vec<(Origin, Contests)>),
     Looked { works: bool },
     Send(NodeId, Message),
     Files(Outcome),
@@ -116,14 +126,16 @@ pub struct FoundLog {
     pub was_torn: bool,
     /// The oldest window that it was taking readings of at its end.
     pub open_from: Option<Window>,
+    /// The coordinators may not have heard of these contests, and no comparison would find them again.
+    pub overruled: Contested,
 }
 
 /// The one writer of a gateway's log.
 pub struct Writer {
     store: Store,
     /// Blocks that could not be united yet, because the log could not be read.
-    to_unite: Vec<Block>,
-    contested: Contested,
+    to_unite: VecDeque<(Origin, Vec<Block>)>,
+    contests: Vec<(Origin, Contests)>,
     wanted: Ticket,
     committed: Ticket,
     failed: bool,
@@ -134,8 +146,8 @@ impl Writer {
     pub fn new(store: Store) -> Self {
         Self {
             store,
-            to_unite: Vec::new(),
-            contested: Contested::default(),
+            to_unite: VecDeque::new(),
+            contests: Vec::new(),
             wanted: Ticket(0),
             committed: Ticket(0),
             failed: false,
@@ -146,7 +158,13 @@ impl Writer {
     /// Call it before any write.
     pub fn found(&self) -> FoundLog {
         let open_from = self.store.reader().open_from().unwrap_or(Some(self.store.oldest()));
-        FoundLog { state: self.state(), runs: self.store.runs(), was_torn: self.store.was_torn(), open_from }
+        FoundLog {
+            state: self.state(),
+            runs: self.store.runs(),
+            was_torn: self.store.was_torn(),
+            open_from,
+            overruled: self.store.overruled(),
+        }
     }
 
     fn state(&self) -> LogState {
@@ -170,7 +188,10 @@ impl Writer {
         for write in writes {
             match write {
                 Write::Append(block) => self.store.append(block),
-                Write::Unite(blocks) => self.to_unite.extend(blocks),
+                Write::Unite(origin, blocks) => match self.to_unite.back_mut() {
+                    Some((last, earlier)) if *last == origin => earlier.extend(blocks),
+                    _ => self.to_unite.push_back((origin, blocks)),
+                },
                 Write::Commit(ticket) => self.wanted = ticket,
                 Write::Maintain(now) => maintain = Some(now),
                 Write::Trim(before) => trim = Some(before),
@@ -196,13 +217,15 @@ impl Writer {
             }
             self.unmaintained = outcome.is_err();
         }
-        Done::Written(self.state(), std::mem::take(&mut self.contested))
+        Done::Written(self.state(), std::mem::take(&mut self.contests))
     }
 
     fn commit(&mut self) -> io::Result<()> {
-        if !self.to_unite.is_empty() {
-            self.contested.merge(self.store.unite(&self.to_unite)?);
-            self.to_unite.clear();
+        // In the order in which the ledgers have taken them, so that both keep the same reading of a slot.
+        while let Some((origin, blocks)) = self.to_unite.front() {
+            let unite = if *origin == Origin::Owner { Store::overrule } else { Store::unite };
+            self.contests.push((*origin, unite(&mut self.store, blocks)?));
+            self.to_unite.pop_front();
         }
         self.store.commit()?;
         self.committed = self.wanted;

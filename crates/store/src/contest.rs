@@ -13,6 +13,21 @@ use crate::{Block, Row};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contested(pub BTreeMap<FeederId, Range<Window>>);
 
+/// Two different readings for one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contest {
+    pub feeder: FeederId,
+    pub held: Row,
+    pub offered: Row,
+}
+
+/// What uniting has come across. Overlapping slots of two intervals are only among the `windows`.
+#[derive(Debug, Default)]
+pub struct Contests {
+    pub windows: Contested,
+    pub slots: Vec<Contest>,
+}
+
 impl Contested {
     pub fn note(&mut self, feeder: FeederId, windows: Range<Window>) {
         self.0.entry(feeder).and_modify(|known| *known = hull(known, &windows)).or_insert(windows);
@@ -37,21 +52,30 @@ impl Contested {
         }
     }
 
-    /// Notes the slots for which one of the `kept` blocks has another reading than any of the `dropped`. All are of one feeder.
-    pub(crate) fn compare(&mut self, kept: &[Block], dropped: &[&Block]) {
+    /// Notes and returns the slots for which one of the `kept` blocks has another reading than any of the `offered`.
+    /// All are of one feeder.
+    pub(crate) fn compare(&mut self, kept: &[Block], offered: &[&Block]) -> Vec<Contest> {
         let mut rows =
-            Vec::from_iter(dropped.iter().filter(|it| !kept.contains(it)).flat_map(|it| rows_of(it)));
+            Vec::from_iter(offered.iter().filter(|it| !kept.contains(it)).flat_map(|it| rows_of(it)));
         rows.sort_by_key(Row::identity);
+        let mut contests = Vec::new();
         for block in kept.iter().filter(|_| !rows.is_empty()) {
+            let mut own = None;
             for (index, _) in block.compare(&rows, |row| row).into_iter().filter(|(_, same)| !same) {
-                self.note(block.feeder(), rows[index].window..rows[index].window.plus(1));
+                let (feeder, offered) = (block.feeder(), rows[index]);
+                self.note(feeder, offered.window..offered.window.plus(1));
+                let own = own.get_or_insert_with(|| rows_of(block));
+                let place = own.binary_search_by_key(&offered.identity(), Row::identity);
+                contests.extend(place.map(|place| Contest { feeder, held: own[place], offered }));
             }
         }
+        contests.dedup_by_key(|it| it.held);
+        contests
     }
 }
 
 /// None if it doesn't decode, which whoever stores it finds out.
-fn rows_of(block: &Block) -> Vec<Row> {
+pub(crate) fn rows_of(block: &Block) -> Vec<Row> {
     let mut rows = Vec::new();
     block.rows(&mut rows).map(|()| rows).unwrap_or_default()
 }

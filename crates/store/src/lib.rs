@@ -13,7 +13,7 @@ mod sealed;
 mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
-pub use contest::Contested;
+pub use contest::{Contest, Contested, Contests};
 pub use log::{Location, Page, Reader, Sought, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span, fingerprint};
 pub use sealed::{

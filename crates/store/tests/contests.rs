@@ -44,11 +44,11 @@ fn log_of(disk: &MemoryDisk, blocks: Vec<Block>) -> Store {
 fn uniting_names_the_slots_that_have_another_reading_however_the_blocks_are_cut() {
     for size in [1, 7, 8, 40] {
         let mut log = log_of(&MemoryDisk::new(), blocks(&rows()[..30], 8));
-        assert_eq!(log.unite(&blocks(&rows(), size)).unwrap(), Contested::default());
-        assert_eq!(log.unite(&blocks(&with_a_rival(), size)).unwrap(), named());
+        assert_eq!(log.unite(&blocks(&rows(), size)).unwrap().windows, Contested::default());
+        assert_eq!(log.unite(&blocks(&with_a_rival(), size)).unwrap().windows, named());
 
         let both = [blocks(&rows(), 8), blocks(&with_a_rival(), size)].concat();
-        assert_eq!(open(&MemoryDisk::new()).unite(&both).unwrap(), named());
+        assert_eq!(open(&MemoryDisk::new()).unite(&both).unwrap().windows, named());
     }
 }
 
@@ -93,9 +93,41 @@ fn uniting_names_a_window_in_which_a_seat_has_two_intervals() {
     let slow = Row { window: Window(15), ..Row::default() };
     let fast = Row { interval: nordlicht_wire::Interval::Ms100, offset_ms: 100, ..slow };
     for (kept, offered) in [(slow, fast), (fast, slow)] {
-        let unite =
-            |offered| log_of(&MemoryDisk::new(), blocks(&[kept], 1)).unite(&blocks(&[offered], 1)).unwrap();
+        let unite = |offered| {
+            log_of(&MemoryDisk::new(), blocks(&[kept], 1)).unite(&blocks(&[offered], 1)).unwrap().windows
+        };
         assert_eq!(unite(offered), named());
         assert_eq!(unite(Row { seat: 1, ..offered }), Contested::default());
+    }
+}
+
+#[test]
+fn an_overruled_reading_stays_replaced_for_every_reader_until_it_is_trimmed() {
+    let read = |log: &Store| {
+        let (mut all, mut part) = (Vec::new(), Vec::new());
+        for block in log.reader().scan(&[], Window(0)..Window(50), 0, usize::MAX).unwrap().blocks {
+            block.rows(&mut part).unwrap();
+            all.append(&mut part);
+        }
+        all
+    };
+    for is_committed in [true, false] {
+        let disk = MemoryDisk::new();
+        let mut log = open(&disk);
+        blocks(&rows(), 8).into_iter().for_each(|block| log.append(block));
+        is_committed.then(|| log.commit().unwrap());
+        // A second offer of it is no contest any more.
+        let offers = [7, 40].map(|size| log.overrule(&blocks(&with_a_rival(), size)).unwrap().slots.len());
+        assert_eq!(offers, [1, 0]);
+        log.commit().unwrap();
+        disk.power_cut();
+        let mut log = open(&disk);
+        assert_eq!((read(&log), log.overruled()), (with_a_rival(), named()));
+        log.overrule(&blocks(&rows(), 40)).unwrap();
+        log.commit().unwrap();
+        disk.power_cut();
+        assert_eq!(read(&open(&disk)), rows());
+        open(&disk).trim(Window(50)).unwrap();
+        assert_eq!(open(&disk).overruled(), Contested::default());
     }
 }

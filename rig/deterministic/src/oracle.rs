@@ -35,6 +35,8 @@ pub struct Tally {
     pub rivals: u64,
     /// Slots that got two readings.
     pub contested: u64,
+    /// The copies of those slots that had to be of one of the two.
+    pub decided: u64,
     /// Totals that were published when their windows were old enough to be final, and those that no word had foretold.
     pub late_totals: u64,
     pub unforetold_totals: u64,
@@ -217,11 +219,9 @@ impl Oracle {
                 };
                 (sampled.acked, sampled.acked_at) = (true, sampled.acked_at.min(now));
                 let copies = sampled.copies;
-                self.require(
-                    (copies.doubled || self.contested.contains(&identity)) && copies.exist(),
-                    now,
-                    || format!("acked with {copies:?}: {reading:?}"),
-                );
+                self.require(copies.doubled && copies.exist(), now, || {
+                    format!("acked with {copies:?}: {reading:?}")
+                });
             }
             Event::Refused(reading, Refusal::Invalid) if self.misdates || has_twin => {
                 self.tally.rivals += 1;
@@ -343,6 +343,31 @@ impl Oracle {
             format!("more was published than is stored: {retracted:?}")
         });
         totals
+    }
+
+    /// What is kept of a slot is its acked reading, if no rival was acked or on two disks, unless two gateways are away.
+    /// Before sealing, that is what the feeder's owner and copy have.
+    pub fn on_kept(
+        &mut self,
+        now: Micros,
+        logs: &[Vec<Block>],
+        is_kept: impl Fn(usize, FeederId, Window) -> bool,
+    ) {
+        for (gateway, blocks) in logs.iter().enumerate() {
+            let rows = blocks.iter().flat_map(rows_of).filter(|(it, _)| self.contested.contains(it));
+            for (identity, row) in Vec::from_iter(rows.filter(|(it, _)| is_kept(gateway, it.0, it.1))) {
+                let all = self.rivals[&identity].iter().chain([&self.readings[&identity]]);
+                if let [only] = Vec::from_iter(all.filter(|it| it.acked || it.copies.doubled).copied())[..]
+                    && only.acked
+                    && !self.may_contest
+                {
+                    self.tally.decided += 1;
+                    self.require(row == only.row, now, || {
+                        format!("gateway {gateway} keeps {row:?} for {only:?}")
+                    });
+                }
+            }
+        }
     }
 
     /// A loss must name each slot of which readers may be given another reading than was acked, or either of two.

@@ -18,6 +18,7 @@ use crate::{MS, Micros, SECOND};
 pub const FIRST_TWIN: DeviceId = 1000;
 const STARTS_AT: Micros = 2 * SECOND;
 const RESEND: Micros = 1200 * MS;
+const KEEPS_MS: u64 = 540_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct TwinPlan {
@@ -54,9 +55,15 @@ impl Twin {
     /// The first device has sampled.
     pub fn sample(&mut self, now: Micros, first: Reading, oracle: &mut Oracle) {
         if now >= STARTS_AT {
-            let reading =
-                Reading { values: Values { power_w: first.values.power_w + 5000, ..first.values }, ..first };
+            // Marks have only sums, in which equal differences of two twins would cancel.
+            let more_w = 5000 + (self.plan.home.pow(3) % 4001) as i32;
+            let reading = Reading {
+                values: Values { power_w: first.values.power_w + more_w, ..first.values },
+                ..first
+            };
             self.note(now, Event::Sampled(reading), oracle);
+            // One that its concentrator bars is never answered.
+            self.held = self.held.split_off(&reading.head.time_ms.saturating_sub(KEEPS_MS));
             self.held.insert(reading.head.time_ms, (reading, now + self.plan.lag));
         }
     }

@@ -1,7 +1,7 @@
 //! Two readings for one slot: from two devices with one id, or from one whose time has resumed too soon.
 
 use nordlicht_core::Role;
-use nordlicht_deterministic::{Damage, Fault, Plan, TwinPlan, play, run};
+use nordlicht_deterministic::{Damage, Fault, Party, Plan, TwinPlan, play, run};
 use rayon::prelude::*;
 
 /// How many slots get two readings if twins first send while two gateways are away, and `meanwhile` strikes.
@@ -26,13 +26,42 @@ fn a_slot_with_two_acked_readings_is_named_as_a_loss() {
     }
 }
 
+/// An owner saves readings that no copy confirms, and its successor acks those of twins. After a leap both are sealed.
+#[test]
+fn an_acked_reading_is_sealed_in_place_of_one_that_was_never_acked() {
+    let decided = |seed: u64| {
+        let owner = Role::Gateway.node(seed as u16 % 2);
+        let drawn = Plan::draw(seed * 1000);
+        let away = match seed / 2 % 2 {
+            0 => Fault::PowerCut(owner, Damage::Intact),
+            _ => Fault::Pause(owner),
+        };
+        let cut = Fault::Cut { from: Some(Party::Node(owner)), to: None, delay: None };
+        let dark = 10_000_000..11_000_000;
+        let mut faults = vec![
+            (1_900_000..3_000_000, cut),
+            (2_900_000..6_000_000, away),
+            (dark.clone(), Fault::Blackout),
+            (dark.start + 10_000..dark.end, Fault::Leap(3600)),
+        ];
+        faults.extend((0..6).map(|feeder| (dark.clone(), Fault::DevicesOff(feeder))));
+        let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
+        let (thresholds, lone, loses_time, misdates) = (None, None, true, true);
+        let plan = Plan { faults, twins, thresholds, lone, loses_time, misdates, ..drawn };
+        play(plan, seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}")).decided
+    };
+    assert!((0..16).into_par_iter().map(decided).sum::<u64>() > 0);
+}
+
 #[test]
 fn an_owner_that_was_paused_gives_no_slot_a_second_reading() {
-    (0..24).into_par_iter().for_each(|seed| {
+    (0..36).into_par_iter().for_each(|seed| {
         let pause = |from| (from..from + 3_000_000, Fault::Pause(Role::Gateway.node(0)));
         let faults = vec![pause(4_000_000 + seed * 17_000), pause(9_500_000)];
         let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
-        let plan = Plan { faults, twins, lone: None, bundled: Vec::new(), ..Plan::draw(seed * 1000) };
+        // In the last runs, each device is behind a concentrator and its twin is not.
+        let bundled = Vec::from_iter((0..6).filter(|_| seed >= 24));
+        let plan = Plan { faults, twins, lone: None, bundled, ..Plan::draw(seed * 1000) };
         let tally = play(plan, seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
         assert_eq!(tally.contested, 0, "seed {seed}");
     });

@@ -40,10 +40,19 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
             return;
         }
         let gateways: Vec<u16> = holders.filter(|it| has_all_of(it)).filter(has_parted).collect();
-        for tenure in former.iter().filter(|it| it.is_gathered(from, &gateways)) {
+        let ended = || former.iter().filter(|it| it.is_gathered(from, &gateways));
+        // A holder that runs has some seconds to hand over. After that it is awaited like one that is away.
+        let is_unheard = |it: &u16| !current.holders.contains(it) && !has_all_of(it);
+        let is_due = |it: &u16| states.present(*it).is_some() && is_unheard(it);
+        if ended().any(|it| at.window() < it.windows.end && it.holders.iter().any(is_due)) {
+            return;
+        }
+        for tenure in ended() {
             let windows =
                 from.max(tenure.windows.end.minus(HORIZON_WINDOWS + 2 * SPAN_WINDOWS))..tenure.windows.end;
-            for &gateway in tenure.holders.iter().filter(|it| states.present(**it).is_none()) {
+            for &gateway in
+                tenure.holders.iter().filter(|it| states.present(**it).is_none() || is_unheard(it))
+            {
                 awaited.entry(gateway).and_modify(|it| *it = hull(it, &windows)).or_insert(windows.clone());
             }
         }

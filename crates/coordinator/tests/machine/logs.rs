@@ -361,3 +361,23 @@ fn a_loss_is_named_again_if_the_log_that_withdrew_it_goes_before_its_supplement(
     world.run(5000);
     assert!(is_lost(&world));
 }
+
+#[test]
+fn a_former_holder_that_runs_is_awaited_only_if_it_does_not_hand_over() {
+    for is_cut_off in [true, false] {
+        let mut world = start(3, &[]);
+        let (moved, mut was_awaited) = (now(&world), false);
+        world.ailment = Box::new(move |gateway, _, report| {
+            report.disk_failed = gateway == 0;
+            report.gathered.retain(|it| it.gateway != 0 || !is_cut_off);
+        });
+        for _ in 0..300 {
+            world.run(100);
+            was_awaited |= catalogue(&world).awaits(&(moved..moved.plus(1)));
+        }
+        assert_eq!(was_awaited, is_cut_off);
+        world.ailment = Box::new(|_, _, _| {});
+        world.run(3000);
+        assert!(!catalogue(&world).awaits(&(moved..moved.plus(1))));
+    }
+}

@@ -118,7 +118,7 @@ pub struct Mark {
     pub window: Window,
     pub readings: u32,
     pub fingerprint: u64,
-    /// Of their power and frequency, folded. If only this differs, some slot has two readings, which no fetching changes.
+    /// Of their power and frequency, folded. If only this differs, some slot has two readings, and the copy takes the owner's.
     pub sums: u32,
 }
 

@@ -7,13 +7,13 @@ use nordlicht_core::message::member::Gathered;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::windows::Copied;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
-use nordlicht_store::{Block, Span};
+use nordlicht_store::{Block, Contest, Contests, Span};
 use nordlicht_wire::FeederId;
 
 use super::Gateway;
 use crate::ledger::News;
 use crate::offers::Scope;
-use crate::storage::Read;
+use crate::storage::{Origin, Read};
 
 /// How far the clock of the coordinator that orders a sealing may be ahead of this one.
 const AHEAD_WINDOWS: u64 = 10;
@@ -103,17 +103,12 @@ impl Gateway {
             let ledger = self.ledgers.of(feeder);
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
-                if !ours.has_same_slots(theirs) {
+                if ours != *theirs {
                     differing.push((feeder, ours));
                     if ours.readings <= theirs.readings {
                         self.fetcher.want_window(owner, feeder, theirs.window);
                     }
-                    continue;
-                }
-                if ours.sums != theirs.sums {
-                    self.files.contested.note(feeder, ours.window..ours.window.plus(1));
-                }
-                if newest_owner {
+                } else if newest_owner {
                     self.unshared.agreed(feeder, ours.window);
                 }
             }
@@ -162,9 +157,28 @@ impl Gateway {
                 continue;
             }
             self.commit_intake(feeder, time);
-            self.log.unite(block);
+            let pair = self.map().and_then(|map| map.placement(feeder)).map(|it| [it.owner, it.copy]);
+            let is_owner = !fetched || in_ledger && pair == Some([sender, self.me.index]);
+            self.log.unite(if is_owner { Origin::Owner } else { Origin::Other(sender) }, block);
         }
         Some(saved)
+    }
+
+    pub(super) fn on_contests(&mut self, origin: Origin, Contests { windows, slots }: Contests) {
+        self.files.contested.merge(windows);
+        for Contest { feeder, held, offered } in slots {
+            match origin {
+                Origin::Owner => {
+                    self.ledgers.of(feeder).replace(&held, &offered);
+                    self.owned
+                        .get_mut(usize::from(feeder))
+                        .into_iter()
+                        .flatten()
+                        .for_each(|it| it.forget_recent());
+                }
+                Origin::Other(gateway) => self.files.votes.note(gateway, feeder, offered),
+            }
+        }
     }
 
     /// A block from a third gateway has to reach both holders.

@@ -128,7 +128,7 @@ impl Gateway {
         ledgers: Ledgers,
         log: FoundLog,
     ) -> Self {
-        let (boot, log) = ((random >> 64) as u64, Log::new(log));
+        let (boot, overruled, log) = ((random >> 64) as u64, log.overruled.clone(), Log::new(log));
         let saved_until = ledgers.end().max(log.trimmed_at());
         Self {
             me,
@@ -150,7 +150,7 @@ impl Gateway {
             fetcher: Fetcher::new(boot),
             copy_boots: BTreeMap::new(),
             gathered: Vec::new(),
-            files: Files::new(boot),
+            files: Files::new(boot, overruled),
             offers: Offers::new(boot),
             unshared: Unshared::default(),
             fence: Fence::default(),
@@ -220,8 +220,8 @@ impl Gateway {
     /// Takes the result of a write or read.
     pub fn on_done(&mut self, now: Mono, done: Done, out: &mut Outbox) {
         match done {
-            Done::Written(state, contested) => {
-                self.files.contested.merge(contested);
+            Done::Written(state, contests) => {
+                contests.into_iter().for_each(|(origin, it)| self.on_contests(origin, it));
                 if state.damaged > self.log.state.damaged {
                     tracing::error!("found damaged blocks in the log; fetching them from their other copies");
                     self.fetcher.forget();
@@ -308,7 +308,7 @@ impl Gateway {
     pub fn take_disk_work(&mut self) -> (Vec<Write>, Vec<Read>, Vec<Task>) {
         // The writer has nothing to do before a commit, so it isn't woken for less.
         let ready =
-            self.log.writes.iter().rposition(|write| !matches!(write, Write::Append(_) | Write::Unite(_)));
+            self.log.writes.iter().rposition(|write| !matches!(write, Write::Append(_) | Write::Unite(..)));
         let writes = self.log.writes.drain(..ready.map_or(0, |last| last + 1)).collect();
         (writes, std::mem::take(&mut self.reads), std::mem::take(&mut self.files.tasks))
     }

@@ -7,6 +7,7 @@ mod memos;
 mod sealing;
 mod uploading;
 mod verifying;
+mod votes;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub use sealing::Sealing;
 use uploading::Uploading;
 pub use uploading::upload;
 use verifying::Verifying;
+use votes::Votes;
 use worker::Listing;
 pub use worker::{Damaged, Outcome, Task, Tidy, Worker};
 
@@ -73,6 +75,7 @@ pub struct Files {
     pub contested: Contested,
     /// The newest catalogue that a deletion has rested on.
     pub deleted_by: u64,
+    pub votes: Votes,
     copying: Copying,
     memos: Memos,
     uploading: Uploading,
@@ -103,8 +106,8 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(boot: u64) -> Self {
-        Self { stamp: DiskStamp { boot, ..DiskStamp::default() }, ..Self::default() }
+    pub fn new(boot: u64, contested: Contested) -> Self {
+        Self { stamp: DiskStamp { boot, ..DiskStamp::default() }, contested, ..Self::default() }
     }
 
     /// Whether the catalogue knows which files it has.
@@ -182,6 +185,7 @@ impl Files {
             log.writes.push(Write::Trim(trimmable));
         }
         self.contested.0.retain(|_, windows| windows.end > log.state.trimmed);
+        self.votes.forget_before(log.state.trimmed);
         let progress = Progress {
             stamp: self.stamp,
             spare_bytes: if is_stuck { 0 } else { self.spare_bytes(log) },
@@ -310,7 +314,7 @@ impl Files {
         self.bad_object.take_if(|(_, found)| now.since(*found) > 2 * RETRY);
         self.verifying.tick(now, &mut self.tasks);
         self.uploading.tick(now, &mut self.tasks);
-        self.sealing.tick(now, log, &mut self.tasks, out);
+        self.sealing.tick(now, (log, &self.votes), &mut self.tasks, out);
         self.copying.ask(now, &mut self.tasks, out);
     }
 }

@@ -12,9 +12,10 @@ use nordlicht_core::catalogue::{File, FileId, Holes, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{ArchiveJob, FileJob, Memo, MemoId, SalvageJob, Survey};
 use nordlicht_store::{
-    Archive, Check, Contested, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
+    Archive, Check, Contested, Incoming, Reader, Row, Scrub, Sealed, SealedFile, Sealer, Span, Verifier,
+    is_damage,
 };
-use nordlicht_wire::Window;
+use nordlicht_wire::{FeederId, Window};
 
 use super::memos;
 
@@ -31,7 +32,8 @@ pub enum Task {
     Salvage(SalvageJob),
     /// This and the next are done in steps, between other tasks.
     Verify(FileId),
-    Seal(FileJob),
+    /// With the readings that take the place of the log's.
+    Seal(FileJob, Vec<(FeederId, Row)>),
     StopSealing,
     Receive {
         file: FileId,
@@ -109,6 +111,7 @@ pub enum Written {
 }
 
 enum Stage {
+    Due(Vec<(FeederId, Row)>),
     Writing(Box<Sealer>),
     Checking(Box<Verifier>),
 }
@@ -119,7 +122,7 @@ pub struct Worker {
     log: Reader,
     archive: Option<Archive>,
     scrub: Scrub,
-    sealing: Option<(FileJob, Option<Stage>)>,
+    sealing: Option<(FileJob, Stage)>,
     verifying: Option<(FileId, Option<Box<Verifier>>)>,
     bad_object: Option<FileId>,
     /// What sealing has found, until it ends.
@@ -178,8 +181,8 @@ impl Worker {
                 Outcome::Written { file, bytes: bytes.len() as u64, result }
             }
             Task::Upload(file) => super::upload(None, &self.sealed, file),
-            Task::Seal(job) => return self.set_sealing(Some(job)),
-            Task::StopSealing => return self.set_sealing(None),
+            Task::Seal(job, winners) => return self.sealing.replace((job, Stage::Due(winners))).and(None),
+            Task::StopSealing => return self.sealing.take().and(None),
             Task::StopReceiving(file) => return self.incoming.remove(&file).and(None),
         })
     }
@@ -205,11 +208,6 @@ impl Worker {
         })
     }
 
-    fn set_sealing(&mut self, job: Option<FileJob>) -> Option<Outcome> {
-        self.sealing = job.map(|job| (job, None));
-        None
-    }
-
     /// Whether [`Self::step`] has work.
     pub fn is_busy(&self) -> bool {
         self.sealing.is_some() || self.verifying.is_some() || self.bad_object.is_some()
@@ -227,7 +225,7 @@ impl Worker {
         }
         match logged("seal", outcome) {
             Some(Err(stage)) => {
-                self.sealing = Some((job, Some(stage)));
+                self.sealing = Some((job, stage));
                 None
             }
             done => {
@@ -260,15 +258,15 @@ impl Worker {
     }
 
     /// The seal, or else the stage to go on with.
-    fn advance(&mut self, job: &FileJob, stage: Option<Stage>) -> io::Result<Result<Option<Seal>, Stage>> {
+    fn advance(&mut self, job: &FileJob, stage: Stage) -> io::Result<Result<Option<Seal>, Stage>> {
         Ok(match stage {
-            None => {
+            Stage::Due(winners) => {
                 let without =
                     job.without.iter().map(|(id, seal)| self.open(*id, seal)).collect::<io::Result<_>>()?;
                 let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?;
-                Err(Stage::Writing(sealer.without(without).into()))
+                Err(Stage::Writing(sealer.without(without).preferring(&winners).into()))
             }
-            Some(Stage::Writing(mut sealer)) => match sealer.step()? {
+            Stage::Writing(mut sealer) => match sealer.step()? {
                 true => {
                     self.contested.merge(std::mem::take(&mut sealer.contested));
                     Err(Stage::Writing(sealer))
@@ -280,7 +278,7 @@ impl Worker {
                     seal => Ok(seal),
                 },
             },
-            Some(Stage::Checking(mut verifier)) => {
+            Stage::Checking(mut verifier) => {
                 self.sealed.watch(job.id, verifier.step())?.map(Some).ok_or(Stage::Checking(verifier))
             }
         })

@@ -12,6 +12,7 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::index::{self, Entry};
 use super::names::Name;
+use super::replacements::Replacements;
 use super::running::Committed;
 use super::segment::Source;
 use super::{SegmentId, overlap, unless_missing};
@@ -88,6 +89,7 @@ pub struct Catalog {
     placed: Vec<(FeederId, Range<Window>)>,
     /// Blocks of earlier spans are no part of the log, though a segment may still have some.
     pub trimmed: Span,
+    pub replacements: Arc<Replacements>,
     /// The others that are in memory, with their counts of entries, the least recently used first.
     cached: VecDeque<(SegmentId, usize)>,
 }
@@ -268,11 +270,13 @@ impl Shared {
     }
 
     /// Passes on the blocks of `wanted`. Those that are damaged leave the index instead.
-    pub fn read(&self, id: SegmentId, wanted: &[Entry], found: impl FnMut(Block)) -> io::Result<()> {
+    pub fn read(&self, id: SegmentId, wanted: &[Entry], mut found: impl FnMut(Block)) -> io::Result<()> {
         if wanted.is_empty() {
             return Ok(());
         }
-        let damaged = Source::open(&*self.disk, &Name::Segment(id))?.blocks(wanted, found)?;
+        let (source, replacements) =
+            (Source::open(&*self.disk, &Name::Segment(id))?, self.lock().replacements.clone());
+        let damaged = source.blocks(wanted, |block| found(replacements.apply(block)))?;
         if damaged.is_empty() { Ok(()) } else { self.forget(id, &damaged) }
     }
 

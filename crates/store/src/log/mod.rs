@@ -7,6 +7,7 @@ mod lineage;
 mod names;
 mod open;
 mod reader;
+mod replacements;
 mod running;
 mod segment;
 mod sought;

@@ -50,10 +50,7 @@ pub struct Committed(Vec<Entry>);
 impl Committed {
     /// It is empty if the index contradicts the blocks that were `found`, as one of another log would.
     pub fn load(disk: &dyn Disk, segment: SegmentId, found: &[Entry]) -> io::Result<Self> {
-        let source = match disk.open(NAME) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
-            file => Source::of(file?)?,
-        };
+        let source = Source::named(disk, NAME)?;
         let (bytes, mut listed) = (source.read(0, source.size)?, Vec::<Entry>::new());
         let mut rest = &bytes[..];
         while let Some((len, body)) = rest.split_first_chunk() {

@@ -26,7 +26,11 @@ pub struct Source {
 
 impl Source {
     pub fn open(disk: &dyn Disk, name: &Name) -> io::Result<Self> {
-        match disk.open(&name.to_string()) {
+        Self::named(disk, &name.to_string())
+    }
+
+    pub fn named(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+        match disk.open(name) {
             Ok(file) => Self::of(file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self { file: None, size: 0 }),
             Err(error) => Err(error),

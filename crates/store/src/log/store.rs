@@ -13,12 +13,13 @@ use super::index::Entry;
 use super::lineage::Lineage;
 use super::names::Name;
 use super::open::{Recovered, recover};
+use super::replacements::Replacements;
 use super::running::RunningIndex;
 use super::segment::{MAX_UNSYNCED, Source};
 use super::tear::Tear;
 use super::trim::{Runs, Trimmer};
 use super::{Reader, SegmentId, Sought};
-use crate::{Block, Contested, Span, Union};
+use crate::{Block, Contested, Contests, Span, Union};
 
 const SEGMENT_BYTES: u64 = 128 << 20;
 /// Two minutes. Trimming frees only whole segments.
@@ -32,6 +33,8 @@ pub struct Store {
     shared: Arc<Shared>,
     buffer: Vec<Block>,
     buffered_bytes: usize,
+    /// Those that wait for a commit. Readers have them already.
+    replacements: Replacements,
     /// Room for the buffer end to end. Fresh pages for each commit would cost more than the copy.
     joined: Vec<u8>,
     /// The segment that takes new blocks. Each run starts its own, so nothing is written near a torn end.
@@ -66,8 +69,12 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let Recovered { shared, end, is_torn, lineage, trimmer, gaps, doubtful } = recover(disk)?;
         let tear = Tear::load(&*shared.disk, is_torn)?;
+        // If only the process died, they may not be on the disk. So the first commit saves them again.
+        let replacements = Replacements::load(&*shared.disk)?;
+        shared.lock().replacements = Arc::new(replacements.clone());
         Ok(Self {
             shared: Arc::new(shared),
+            replacements,
             buffer: Vec::new(),
             buffered_bytes: 0,
             joined: Vec::new(),
@@ -110,11 +117,11 @@ impl Store {
     }
 
     /// Buffers those readings of `blocks` that are neither stored intact nor buffered; on an error, none.
-    /// A block that doesn't decode is dropped, and counts as damaged. Returns where a reading was left out for another.
-    pub fn unite(&mut self, blocks: &[Block]) -> io::Result<Contested> {
+    /// A block that doesn't decode is dropped, and counts as damaged.
+    pub fn unite(&mut self, blocks: &[Block]) -> io::Result<Contests> {
         let mut offered: Vec<_> = blocks.iter().filter(|block| block.readings() > 0).collect();
         offered.sort_by_key(|block| (block.feeder(), block.span()));
-        let (mut new, mut contested, mut held) = (Vec::new(), Contested::default(), self.held(&offered)?);
+        let (mut new, mut contests, mut held) = (Vec::new(), Contests::default(), self.held(&offered)?);
         for group in offered.chunk_by(|a, b| (a.feeder(), a.span()) == (b.feeder(), b.span())) {
             let mut kept = held.remove(&(group[0].feeder(), group[0].span())).unwrap_or_default();
             if group.iter().all(|block| kept.contains(block)) {
@@ -129,14 +136,29 @@ impl Store {
                     Err(_) => self.shared.lock().damaged += 1,
                 }
             }
-            contested.compare(&kept, group);
+            contests.slots.extend(contests.windows.compare(&kept, group));
             if kept.len() > held.max(1) {
-                contested.compare_intervals(kept.iter());
+                contests.windows.compare_intervals(kept.iter());
             }
             new.extend(kept.drain(held..));
         }
         new.into_iter().for_each(|block| self.append(block));
-        Ok(contested)
+        Ok(contests)
+    }
+
+    /// As [`Self::unite`], but where the log has another reading for a slot, the offered one takes its place.
+    pub fn overrule(&mut self, blocks: &[Block]) -> io::Result<Contests> {
+        let (contests, mut catalog) = (self.unite(blocks)?, self.shared.lock());
+        for contest in &contests.slots {
+            Arc::make_mut(&mut catalog.replacements).add(contest.feeder, contest.offered);
+            self.replacements.add(contest.feeder, contest.offered);
+        }
+        Ok(contests)
+    }
+
+    /// Where readings have been overruled. It may name trimmed time too.
+    pub fn overruled(&self) -> Contested {
+        self.shared.lock().replacements.windows()
     }
 
     /// It reads the blocks themselves, so that a damaged one can't stand in the way of its own repair.
@@ -145,7 +167,9 @@ impl Store {
         offered.iter().for_each(|block| sought.add(block.feeder(), block.windows()));
         let mut keep = |block: Block| held.entry((block.feeder(), block.span())).or_default().push(block);
         self.reader().find(&sought, &mut keep)?;
-        self.buffer.iter().filter(|it| sought.touches(it.feeder(), &it.windows())).cloned().for_each(keep);
+        let replacements = self.shared.lock().replacements.clone();
+        let buffered = self.buffer.iter().filter(|it| sought.touches(it.feeder(), &it.windows()));
+        buffered.for_each(|block| keep(replacements.apply(block.clone())));
         Ok(held)
     }
 
@@ -155,6 +179,10 @@ impl Store {
         // Before the write too, which would hide that the file had been cut short.
         self.look_for(self.open.as_ref().map(|open| (open.id, open.committed)))?;
         self.settle()?;
+        if !self.replacements.is_empty() {
+            self.replacements.save(&*self.shared.disk)?;
+            self.replacements = Replacements::default();
+        }
         if self.buffer.is_empty() {
             return Ok(());
         }
@@ -229,7 +257,13 @@ impl Store {
     /// Their segments are deleted a few at a time, here and in [`Store::maintain`].
     pub fn trim(&mut self, before: Window) -> io::Result<()> {
         let open = self.open_id();
-        self.trimmer.trim(&self.shared, open, before)
+        self.trimmer.trim(&self.shared, open, before)?;
+        let (trimmed, replacements) = (Span::of(self.oldest()), self.shared.lock().replacements.clone());
+        if replacements.end_before(trimmed) {
+            Replacements::delete(&*self.shared.disk)?;
+            (self.shared.lock().replacements, self.replacements) = Default::default();
+        }
+        Ok(())
     }
 
     /// A segment's file was deleted or cut short from outside. Every commit fails from then on: open the log again.

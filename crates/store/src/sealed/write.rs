@@ -10,7 +10,7 @@ use super::draft::Draft;
 use super::index::{Entry, Index};
 use super::{Sealed, SealedFile};
 use crate::block::packed::Packer;
-use crate::{Block, Contested, Reader, Span, Union};
+use crate::{Block, Contested, Encoder, Reader, Row, Span, Union};
 
 /// About 6 MB of blocks, and 20 ms.
 const READINGS_IN_A_STEP: u64 = 2_000_000;
@@ -79,6 +79,7 @@ pub struct Sealer {
     left: Vec<(FeederId, u64)>,
     folder: Sealed,
     without: Vec<SealedFile>,
+    preferred: BTreeMap<(Span, FeederId), Vec<Row>>,
     /// Where a reading was left out for another in those files.
     pub contested: Contested,
 }
@@ -92,6 +93,7 @@ impl Sealer {
             left: Vec::new(),
             folder,
             without: Vec::new(),
+            preferred: BTreeMap::new(),
             contested: Contested::default(),
         }
     }
@@ -99,6 +101,14 @@ impl Sealer {
     /// Leaves out the readings of these files.
     pub fn without(self, without: Vec<SealedFile>) -> Self {
         Self { without, ..self }
+    }
+
+    /// Seals these readings in place of those that the log has in their slots. No two may have the same.
+    pub fn preferring(mut self, rows: &[(FeederId, Row)]) -> Self {
+        for (feeder, row) in rows {
+            self.preferred.entry((Span::of(row.window), *feeder)).or_default().push(*row);
+        }
+        self
     }
 
     /// Does some milliseconds of work, and says whether any is left. Blocks that are damaged leave the log.
@@ -118,7 +128,12 @@ impl Sealer {
             readings += count;
         }
         if !chosen.is_empty() {
-            let blocks = self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks;
+            let preferred = |feeder: &FeederId| {
+                Some(Encoder::default().encode(*feeder, self.preferred.get(&(self.span, *feeder))?))
+            };
+            // Of two readings for a slot, the writer keeps the first.
+            let mut blocks = Vec::from_iter(chosen.iter().filter_map(preferred));
+            blocks.extend(self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks);
             let blocks = if self.without.is_empty() { blocks } else { self.subtract(&chosen, blocks)? };
             self.writer.push(blocks)?.iter().try_for_each(|block| self.log.discard(block))?;
         }

@@ -330,6 +330,10 @@ impl World {
         let stored = self.oracle.on_stored(now, &logs);
         let catalogue = &self.log.cluster().catalogue;
         self.oracle.on_losses(now, &logs, catalogue);
+        self.oracle.on_kept(now, &logs, |gateway, feeder, window| {
+            let placed = &self.log.cluster().map.placements[usize::from(feeder)];
+            window < catalogue.sealed_until || [placed.owner, placed.copy].contains(&(gateway as u16))
+        });
         let is_whole = |all: &[Aggregate]| all.len() == 201 * FEEDER_SIZES.len() / usize::from(REGIONS);
         let owners = |region| shown.iter().filter(|(of, _)| *of == region).count();
         let whole =
