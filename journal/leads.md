@@ -48,3 +48,8 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 ## Fixes of coordinators, at 1e77906
 
 Not tried: whole-disk snapshots, partitions, and nodes that run on through a restore.
+
+## Placement and coordinators, at d6a1ee5
+
+- One device of four that hears no acks swaps its feeder's owner every 11 s, without end. Each swap shows `one_copy` for up to 2 s, and nothing was lost in 13 minutes. Seen once. A back-off would also delay the move after a true cut. See coordinator/src/watch/feeders.rs, `on_strays`.
+- A draining relay may be replaced by one in its partner's site while its neighbour restarts. The pair is parted again after its rest of 25 s. Read. See coordinator/src/placement/relays.rs, `better`.

@@ -171,20 +171,23 @@ impl Header {
         named
     }
 
-    /// Whether a line of a quoted text would have a device if it were a row. The first line has the fields before it too.
+    /// Whether a line of a quoted text would have a device, and a feeder or none, if it were a row. The first line has
+    /// the fields before it too.
     fn has_swallowed_a_row(&self, record: &ByteRecord) -> bool {
-        let place = self.places[0].unwrap_or(0);
-        let has_device = |line: &[u8], place: usize| {
-            let device = line.split(|byte| *byte == self.delimiter).nth(place).unwrap_or_default();
-            let device = String::from_utf8_lossy(device);
+        let is_row = |line: &[u8], first_column: usize| {
+            let [device, feeder] = [self.places[0].or(Some(0)), self.places[1]].map(|place| {
+                let field =
+                    line.split(|byte| *byte == self.delimiter).nth(place?.checked_sub(first_column)?)?;
+                Some(number("", String::from_utf8_lossy(field).trim().trim_matches('"'), u32::MAX))
+            });
             line.contains(&self.delimiter)
-                && matches!(number("", device.trim().trim_matches('"'), u32::MAX), Ok(Some(_)))
+                && matches!(device, Some(Ok(Some(_))))
+                && !matches!(feeder, Some(Err(_)))
         };
         let is_break = |byte: &u8| b"\r\n".contains(byte);
         record.iter().enumerate().filter(|(_, field)| field.iter().any(is_break)).any(|(column, field)| {
             let mut lines = field.split(is_break);
-            lines.next().zip(place.checked_sub(column)).is_some_and(|(line, place)| has_device(line, place))
-                || lines.any(|line| has_device(line, place))
+            lines.next().is_some_and(|line| is_row(line, column)) || lines.any(|line| is_row(line, 0))
         })
     }
 
@@ -318,6 +321,12 @@ mod tests {
     fn an_open_quotation_mark_hides_no_rows() {
         let bad = parse(b"device,feeder,note\n1,2,\"north\n3,4,\n5,6,south\"\n7,8,\n").unwrap_err();
         assert_eq!(bad.lines, ["line 2: a quotation mark is left open, and takes in the rows below"]);
+    }
+
+    #[test]
+    fn an_address_of_several_lines_is_no_row() {
+        let file = b"device,feeder,address\n1,2,\"Meier\n12, High Street\"\n3,4,\n";
+        assert_eq!(parse(file).unwrap().lines, [2, 4]);
     }
 
     #[test]

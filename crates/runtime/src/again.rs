@@ -1,6 +1,7 @@
 //! Replaces the process by a new start of itself, which needs no supervisor.
 
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -19,7 +20,24 @@ pub fn start_again_if_asked() -> Result<()> {
     }
     crate::finish_logging("");
     let mut words = std::env::args_os();
-    let (program, name) = (std::env::current_exe()?, words.next().unwrap_or_default());
+    let (program, name) = (program(std::env::current_exe()?), words.next().unwrap_or_default());
     Err(Command::new(&program).arg0(name).args(words).exec())
         .with_context(|| format!("cannot start {} again", program.display()))
+}
+
+/// Once the file has been replaced, as before an upgrade, only the kernel has this release. The path is better
+/// otherwise, since the process is named after it.
+fn program(path: PathBuf) -> PathBuf {
+    if path.exists() { path } else { "/proc/self/exe".into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_whose_file_was_replaced_can_still_be_started() {
+        let mut command = Command::new(program("/usr/bin/nordlicht (deleted)".into()));
+        assert!(command.arg("--list").output().unwrap().status.success());
+    }
 }
