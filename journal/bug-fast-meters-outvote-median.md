@@ -12,4 +12,4 @@
 
 **Cost:** 20 bytes more for each feeder and window in a gateway's memory. A fast device whose first reading of a window is missing has no say in it.
 
-**Left:** within one feeder, windows that earlier releases have stored keep their median.
+**Left:** within one feeder, windows that earlier releases have stored keep their median. A region's is merged when it is read, so the upgrade corrects it in old windows too, even `final` ones.

@@ -20,16 +20,20 @@ That left them null or partial if no owner heard a gateway before it restarted, 
 
 **Fix.**
 - A gateway writes its windows of power to a file for each 10 s, on a thread of its own, and keeps a day of them (`live/power_files.rs`).
-- An aggregator also asks for each chunk that it has counted again, and at its start for those that have readings and no megawatts. It asks a gateway that was down once that is back.
+- An aggregator also asks for each chunk that it has counted again, and at its start for those whose megawatts cover under 98% of their readings. It asks a gateway that was down once that is back.
 - What memory can't complete goes to history, which adds the commands that it has on disk (`history/megawatts.rs`). So a rebuilt balance no longer outranks a stored one for its devices and then lacks its commands.
 - A window of power says whether its region was stopped. Without the commands, a stopped region showed its full reserve.
 
-**Tests.** `megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_the_aggregators` on real processes, whose steps were the known issue's case. The aggregator's `power::they_come_from_the_gateways_long_after…` and `power::a_gateway_that_was_down…`, and those of `power_files.rs`.
+A review of this fix found two holes. A start asked only for chunks with no megawatts at all, so it forgot what a gateway that was down still owed (`restart-forgets-owed-megawatts`). And with 100 regions the answers overran
+history's queue, and were dropped with other jobs (`many-regions-drop-remade-megawatts`). They now have a queue of their own, and no old chunk is asked for while that is full.
 
-**Cost.** A new kind of file. By arithmetic 15 to 40 MB a day for each feeder, at most a tenth of the free space, and two more syncs every 10 s. A fleet without headroom reports has a day of chunks asked for at each start of an aggregator, five a second, with empty answers.
+**Tests.** `power::a_start_asks_again…` and `power::while_history_lags…` for those two. `megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_the_aggregators` on real processes, whose steps were the known issue's case. The aggregator's `power::they_come_from_the_gateways_long_after…` and `power::a_gateway_that_was_down…`, and those of `power_files.rs`.
+
+**Cost.** A new kind of file. By arithmetic 15 to 40 MB a day for each feeder, at most a tenth of the free space, and two more syncs every 10 s. A region of which over 2% of the readings have no headroom, or come from fast devices, has a day of chunks asked for at each start of an owner, five a second.
 
 **Left.**
 - If both owners lose their disks, the megawatts from before the last day are lost, and the commands and `asked_w` from before the last 10 minutes. The same holds for a time in which no aggregator ran, once it is that long ago.
+- A start forgets what an absent gateway owes of under 2% of a region.
 - Where `windows_age_s` is shorter than the absence, retention can take the 200 ms windows before their megawatts come.
 - Headers written by 0.3 keep their old summary until the file is rewritten, so zeros from before the upgrade are not fetched from the other owner.
 

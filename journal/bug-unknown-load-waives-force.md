@@ -8,7 +8,7 @@
 
 **Fix:** devices that no fresh window speaks for count as up to 11 kW each. A limit that would need force at that load gets 503, so it can be tried again or forced. Higher limits pass, as they must during a fault.
 
-A review of the fix (`failover-still-waives-force`) got the limit through a second later, when the new gateway published a window that was fresh and had no device yet. A partial feeder is now judged by its window of 10 s before, if that has more devices.
+A review of the fix (`failover-still-waives-force`) got the limit through a second later, when the new gateway published a window that was fresh and had no device yet. A partial feeder is now judged by the fullest of its windows of 2, 5 and 10 s before.
 
 **Tests:** those of `aggregator/src/http/plausible.rs`, and both cases.
 

@@ -1,6 +1,6 @@
 //! The aggregator's state machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,11 @@ use crate::view::View;
 const CHORES_EVERY: Duration = Duration::from_millis(180);
 /// A third of the time after which a gateway takes an aggregator for unreachable.
 const SEEN_EVERY: Duration = Duration::from_millis(500);
+
+/// While so many repeated chunks wait for history, only recent ones are asked for. Beyond the second number, those are
+/// asked for again later.
+const FEW_REPEATED: usize = 32;
+const MOST_REPEATED: usize = 2048;
 
 #[derive(Default)]
 struct Counters {
@@ -75,7 +80,7 @@ pub struct Aggregator {
     made_final: Window,
     signers: Signers,
     due: Vec<(RegionId, Chunk)>,
-    repeated: Vec<Repeated>,
+    repeated: VecDeque<Repeated>,
     counters: Counters,
 }
 
@@ -98,7 +103,7 @@ impl Aggregator {
             made_final: Window(0),
             signers: Signers::default(),
             due: Vec::new(),
-            repeated: Vec::new(),
+            repeated: VecDeque::new(),
             counters: Counters::default(),
         }
     }
@@ -181,8 +186,13 @@ impl Aggregator {
                 .into_iter()
                 .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
             region.feeds.map_current_at = current_at;
+            region.balancer.missed.is_held_up = self.repeated.len() >= FEW_REPEATED;
             let sums = region.balance((now, time), map, &fleet.roster, out);
-            self.repeated.extend((!sums.is_empty()).then_some(Repeated(id, sums)));
+            if self.repeated.len() < MOST_REPEATED {
+                self.repeated.extend((!sums.is_empty()).then_some(Repeated(id, sums)));
+            } else {
+                sums.iter().for_each(|(window, _)| region.balancer.missed.add(*window..window.plus(1)));
+            }
             region.advance(now, time, &fleet.roster);
             if makes_final {
                 region.make_final(now, window, self.headcount.completeness(window));
@@ -231,9 +241,9 @@ impl Aggregator {
         }
     }
 
-    /// What history should make megawatts of. Take it after each tick, and after the logs.
-    pub fn take_repeated(&mut self) -> Vec<Repeated> {
-        std::mem::take(&mut self.repeated)
+    /// What history should make megawatts of. Take it after the logs, and no faster than history can write.
+    pub fn take_repeated(&mut self, most: usize) -> Vec<Repeated> {
+        self.repeated.drain(..most.min(self.repeated.len())).collect()
     }
 
     /// The window that live views show.

@@ -84,9 +84,10 @@ impl Balance {
         self.knowledge() > other.unwrap_or_default().knowledge()
     }
 
-    /// Whether a chunk with this summary may have the megawatts of any device.
-    pub fn may_be_in(summary: ChunkSummary) -> bool {
-        summary.commands >= Self { eighths: 1, ..Self::default() }.knowledge()
+    /// Whether a chunk with this summary may lack the megawatts of more readings than come too late for them.
+    pub fn falls_short_in(summary: ChunkSummary) -> bool {
+        summary.commands
+            < Self { eighths: (8 * summary.readings * 98).div_ceil(100), ..Self::default() }.knowledge()
     }
 
     pub fn total(&self) -> Watts {

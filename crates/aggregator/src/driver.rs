@@ -1,16 +1,16 @@
 //! Runs an aggregator: one thread for the state machine, one for history, and the HTTP threads.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError::Disconnected, Sender, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nordlicht_core::catalogue::ARCHIVE;
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
 use nordlicht_runtime::{Handle, Node, NodeConfig};
 use nordlicht_store::Archive;
 use nordlicht_wire::RegionId;
@@ -34,11 +34,12 @@ const SAVE_LOG_EVERY: Duration = Duration::from_millis(180);
 const HISTORY_TICK: Duration = Duration::from_millis(250);
 /// Jobs that wait for a slow disk. Beyond it they are dropped, and repaired from other aggregators.
 const MAX_JOBS: usize = 256;
+/// Chunks of megawatts that wait beside those. None is dropped: the aggregator keeps the rest, and asks for fewer.
+const MAX_REPEATED: usize = 128;
 
 enum Job {
     Save(Vec<(RegionId, Chunk)>),
     SaveLogs(Vec<(RegionId, Chunk)>),
-    MakeUp(Repeated),
     Message(NodeId, HistoryMessage),
 }
 
@@ -68,10 +69,12 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         std::thread::Builder::new().name("archive-count".into()).spawn(count)?;
         writer.use_archive();
     }
-    let (wants, unbalanced) = mpsc::channel();
+    let ((wants, unbalanced), repeated) = (mpsc::channel(), Arc::<Mutex<VecDeque<Repeated>>>::default());
+    let to_make_up = repeated.clone();
     let history = std::thread::Builder::new().name("history".into());
-    let history =
-        history.spawn(move || write_history(writer, &waiting, (&questions, &wants), watched, &handle))?;
+    let history = history.spawn(move || {
+        write_history(writer, &waiting, &questions, (&wants, &to_make_up), watched, &handle)
+    })?;
 
     let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
     let mut out = Outbox::default();
@@ -129,7 +132,9 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             if now >= next_log {
                 next_log = now + SAVE_LOG_EVERY;
                 queue(&jobs, Job::SaveLogs(aggregator.take_logs()), &store);
-                aggregator.take_repeated().into_iter().for_each(|it| queue(&jobs, Job::MakeUp(it), &store));
+                let mut waiting = lock(&repeated);
+                let room = MAX_REPEATED - waiting.len();
+                waiting.extend(aggregator.take_repeated(room));
             }
             if aggregator.member().report_due(now) {
                 aggregator.report(now, report(&node, &store, &api), &mut out);
@@ -158,7 +163,7 @@ fn queue(jobs: &SyncSender<Job>, job: Job, store: &HistoryStore) {
     let chunks = match &job {
         Job::Save(chunks) | Job::SaveLogs(chunks) if chunks.is_empty() => return,
         Job::Save(chunks) | Job::SaveLogs(chunks) => chunks.len() as u64,
-        Job::MakeUp(_) | Job::Message(..) => 0,
+        Job::Message(..) => 0,
     };
     if jobs.try_send(job).is_err() {
         store.counters.dropped.fetch_add(chunks, Relaxed);
@@ -189,7 +194,8 @@ fn count_archived(
 fn write_history(
     mut writer: HistoryWriter,
     jobs: &Receiver<Job>,
-    (archive, wants): (&SyncSender<Message>, &Sender<(RegionId, ChunkKey)>),
+    archive: &SyncSender<Message>,
+    (wants, repeated): (&Sender<(RegionId, ChunkKey)>, &Mutex<VecDeque<Repeated>>),
     mut views: Views,
     handle: &Handle,
 ) {
@@ -199,7 +205,8 @@ fn write_history(
         if matches!(first, Err(Disconnected)) {
             return writer.finish(handle.now());
         }
-        // Before the jobs, which then include all that were made before it.
+        // Before the jobs, which then include all that were made before these.
+        let to_make_up = lock(repeated).pop_front();
         let view =
             views.has_changed().is_ok_and(|it| it).then(|| views.borrow_and_update().clone()).flatten();
         // Jobs that waited for a slow disk merge into one write.
@@ -207,14 +214,14 @@ fn write_history(
             match job {
                 Job::Save(chunks) => chunks.into_iter().for_each(|(region, it)| writer.save(region, it)),
                 Job::SaveLogs(logs) => logs.into_iter().for_each(|(region, it)| writer.save_log(region, it)),
-                Job::MakeUp(repeated) => writer.make_up(handle.now(), repeated),
                 Job::Message(from, message) => writer.on_message(handle.now(), from, message, &mut out),
             }
         }
         if let Some(view) = view {
             writer.follow(view.assignment());
         }
-        busy = writer.tick(handle.now(), &mut out);
+        busy = to_make_up.map(|it| writer.make_up(handle.now(), it)).is_some();
+        busy |= writer.tick(handle.now(), &mut out);
         writer.take_unbalanced().into_iter().for_each(|chunk| _ = wants.send(chunk));
         for (_, question) in out.0.extract_if(.., |(to, _)| *to == Role::Gateway.node(ARCHIVE)) {
             _ = archive.try_send(question);

@@ -56,6 +56,12 @@ impl Spread {
         self.counts.iter().copied().map(u64::from).sum()
     }
 
+    /// The same, with each outer group wholly at its median.
+    pub fn with_none_beyond(self) -> Self {
+        let [low, median, high] = self.mhz;
+        Self { mhz: [low & !1, median, high & !1], ..self }
+    }
+
     /// The same in proportion, for so many readings. The middle group keeps at least one.
     pub fn scaled_to(self, readings: u64) -> Self {
         let all = self.readings();

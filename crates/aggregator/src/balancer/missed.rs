@@ -41,6 +41,8 @@ pub struct Missed {
     owed: BTreeMap<NodeId, BTreeSet<ChunkKey>>,
     /// For the chunks within the horizon, and for the older ones.
     lanes: [Lane; 2],
+    /// History has yet to take what has come, so no older chunk is asked for.
+    pub is_held_up: bool,
 }
 
 /// The gateways keep only so many.
@@ -84,7 +86,8 @@ impl Missed {
             add_newest(&mut self.wanted, keys);
         }
         let key = |ago| ChunkKey::containing(Step::Window, window.minus(ago));
-        let ages = [key(HORIZON_WINDOWS)..key(OPEN_WINDOWS), key(window.0)..key(HORIZON_WINDOWS)];
+        let oldest = key(if self.is_held_up { HORIZON_WINDOWS } else { window.0 });
+        let ages = [key(HORIZON_WINDOWS)..key(OPEN_WINDOWS), oldest..key(HORIZON_WINDOWS)];
         let mut come = Powers::new();
         for ((lane, keys), rest) in self.lanes.iter_mut().zip(ages).zip([Duration::ZERO, OLD_EVERY]) {
             if let Some(mut asked) = lane.asked.take_if(|it| it.awaited.is_empty() || now >= it.until) {

@@ -3,7 +3,8 @@
 //! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
 //! postcard, then the `logged` bits. Each cell is stored as its difference from the row before, which makes
 //! its varints short. Version 1 has all regions in one file, no breakdowns, no balances, and a shorter form of commands.
-//! Version 2 lacks each row's sound feeders, and version 3 the evidence of its balance.
+//! Version 2 lacks each row's sound feeders, and version 3 the evidence of its balance. Up to version 4, the
+//! lowest bit of an outer median is a digit like any other.
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
 
 const MAGIC: &[u8; 6] = b"NLHIST";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 pub const HEADER: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -238,6 +239,10 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
         let (grade, row, rest) = take_row(header[6], &before, body).map_err(|_| FormatError::Damaged)?;
         before = Arc::new(row);
         (*place, body) = ((grade, before.clone()), rest);
+        if header[6] < 5 {
+            let cells = Arc::make_mut(&mut place.1).cells.iter_mut();
+            cells.for_each(|cell| cell.breakdown.spread = cell.breakdown.spread.with_none_beyond());
+        }
     }
     chunk.logged = u64::from_le_bytes(body.try_into().map_err(|_| FormatError::Damaged)?);
     Ok(chunk)
@@ -279,6 +284,25 @@ mod tests {
             rows,
             logged: number >> 14,
         })
+    }
+
+    #[test]
+    fn an_odd_outer_median_of_version_4_says_nothing_of_readings_beyond_it() {
+        let cell = |counts, mhz| {
+            let breakdown = Breakdown { spread: Spread { counts, mhz }, ..Breakdown::default() };
+            Totals { readings: 21, devices: 21, breakdown, ..Totals::default() }
+        };
+        let cells = vec![cell([0, 11, 10], [0, 45_000, 49_901]), cell([1, 20, 0], [45_000, 50_200, 0])];
+        let mut chunk = Chunk::empty(ChunkKey::new(Step::Window, 7));
+        chunk.rows.fill((Grade::Final, Arc::new(Row { cells, ..Row::default() })));
+        let median = |version| {
+            let mut bytes = encode(&chunk);
+            bytes[6] = version;
+            let checksum = crc32c::crc32c(&bytes[..HEADER - 4]);
+            bytes[HEADER - 4..HEADER].copy_from_slice(&checksum.to_le_bytes());
+            Totals::median_mhz(decode(&bytes).unwrap().rows[49].1.cells.iter())
+        };
+        assert_eq!([4, 5].map(median), [Some(49_900), Some(50_200)]);
     }
 
     proptest! {

@@ -57,8 +57,9 @@ impl RegionHistory {
                     Arc::make_mut(&mut made.rows[key.row_of(*window)].1).balance = Some(new);
                 }
             }
-            if made != Chunk::empty(key) {
-                self.save(made);
+            // It is asked for again rather than held, so that it pushes out nothing that the disk has yet to take.
+            if made != Chunk::empty(key) && (now < self.retry || self.write(now, made).is_err()) {
+                self.want_megawatts(key);
             }
         }
     }

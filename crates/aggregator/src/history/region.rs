@@ -309,8 +309,8 @@ impl RegionHistory {
                 Err(_) => {}
             }
             self.unindexed.pop();
-            // An earlier life may have counted it, and ended before it had asked for them.
-            if self.files.summary(key).is_some_and(|it| it.readings > 0 && !Balance::may_be_in(it)) {
+            // An earlier life may have counted it, and ended before every gateway had given them.
+            if self.files.summary(key).is_some_and(Balance::falls_short_in) {
                 self.want_megawatts(key);
             }
             // Coarser chunks sort later, so they are indexed first.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::future::join_all;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Aggregate;
 use nordlicht_core::message::admin::{Order, Refusal};
@@ -17,8 +18,8 @@ const FAR: f64 = 10.0;
 const LEAST_W_PER_DEVICE: u64 = 40;
 /// What a device is taken to draw at most while its load is unknown: a charger on three phases.
 const UNKNOWN_W_PER_DEVICE: f64 = 11_000.0;
-/// Longer ago than a failover takes.
-const EARLIER_WINDOWS: u64 = 50;
+/// From before a failover, however long that has taken.
+const EARLIER_WINDOWS: [u64; 3] = [10, 25, 50];
 const MOST_W_PER_DEVICE: u32 = 1_000_000;
 /// With a steeper droop, the meters' noise alone swings the fleet from end to end.
 const LEAST_SPAN_MHZ: u16 = 10;
@@ -74,13 +75,16 @@ async fn too_low<const ROLE: usize>(
     judge(limit_w(devices), devices, loads.map(|window| best_heard(window, earlier.get(&window.id))))
 }
 
-/// The feeders' windows of a few seconds ago, as far as they can be had.
+/// Each feeder's fullest window of some in the last seconds, as far as they can be had.
 async fn earlier<const ROLE: usize>(caller: &Caller<ROLE>, ids: &[u16]) -> BTreeMap<u16, Aggregate> {
-    let (view, question) = (&caller.view, Question::Window(caller.view.current.minus(EARLIER_WINDOWS)));
+    let (view, untold) = (&caller.view, BTreeMap::new());
     let Ok(selection) = view.select(Scope::Feeders, ids) else { return BTreeMap::new() };
-    let answers = owners::ask(&caller.api, view, &selection, question, &BTreeMap::new()).await;
-    let windows = answers.into_values().flat_map(|it| it.part).flat_map(|part| part.windows.windows);
-    windows.map(|window| (window.id, window)).collect()
+    let ask =
+        |ago| owners::ask(&caller.api, view, &selection, Question::Window(view.current.minus(ago)), &untold);
+    let answers = join_all(EARLIER_WINDOWS.map(ask)).await.into_iter().flat_map(BTreeMap::into_values);
+    let mut windows = Vec::from_iter(answers.flat_map(|it| it.part).flat_map(|part| part.windows.windows));
+    windows.sort_by_key(|window| window.devices);
+    windows.into_iter().map(|window| (window.id, window)).collect()
 }
 
 /// While its devices move to another gateway, a feeder's windows are partial and not stale.

@@ -228,3 +228,34 @@ fn a_gateway_that_was_down_is_asked_once_it_is_back_and_the_commands_come_from_t
         assert_known(&world, 0, (60, 120));
     }
 }
+
+#[test]
+fn a_start_asks_again_for_the_chunks_that_lack_a_part_of_theirs() {
+    let mut world = World::after(2.0);
+    (0..2).for_each(|index| world.kill(index));
+    run_keeping(&mut world, 900, true);
+    let all = world.powers.clone();
+    world.powers.iter_mut().for_each(|power| power.known_eighths /= 2);
+    world.start(0);
+    world.run_s(60.0);
+    assert!(read(&world, 0, Step::Minute, (60, 120))[0].headroom_coverage.is_some_and(|it| it < 0.25));
+    world.kill(0);
+    world.powers = all;
+    world.start(0);
+    world.run_s(60.0);
+    assert_rebuilt(&world, (60, 120), 8e5);
+}
+
+#[test]
+fn while_history_lags_no_old_chunk_is_asked_for_or_dropped() {
+    let mut world = World::after(2.0);
+    (0..2).for_each(|index| world.kill(index));
+    run_keeping(&mut world, 2400, true);
+    (world.makes_up, world.repeats) = (0, 0);
+    world.start(0);
+    world.run_s(90.0);
+    assert!(world.repeats < 120, "{} of 240 chunks, 60 of them recent", world.repeats);
+    world.makes_up = 1;
+    world.run_s(90.0);
+    assert_rebuilt(&world, (60, 1680), 8e5);
+}

@@ -84,6 +84,10 @@ pub struct World {
     pub withholds_seals: bool,
     /// The windows of power that gateway 1 would repeat.
     pub powers: Vec<FeederPower>,
+    /// How many chunks of them history takes with each tick.
+    pub makes_up: usize,
+    /// How often gateway 1 has been asked for some.
+    pub repeats: usize,
     pub controllers: [Option<Controller>; 2],
     /// The controller that signs a command with each tick, while it runs.
     pub holder: Option<usize>,
@@ -146,6 +150,8 @@ impl World {
             withholds_counts: false,
             withholds_seals: false,
             powers: Vec::new(),
+            makes_up: usize::MAX,
+            repeats: 0,
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
             activation: 500,
@@ -459,7 +465,10 @@ impl World {
         aggregator.tick(now, &mut out);
         aggregator.take_chunks().into_iter().for_each(|(region, chunk)| writer.save(region, chunk));
         aggregator.take_logs().into_iter().for_each(|(region, chunk)| writer.save_log(region, chunk));
-        aggregator.take_repeated().into_iter().for_each(|repeated| writer.make_up(now, repeated));
+        aggregator
+            .take_repeated(self.makes_up)
+            .into_iter()
+            .for_each(|repeated| writer.make_up(now, repeated));
         aggregator.view(now).into_iter().for_each(|view| writer.follow(view.assignment()));
         while writer.tick(now, &mut out) {}
         aggregator.want_megawatts(writer.take_unbalanced());
@@ -524,6 +533,7 @@ impl World {
                 Message::Power(PowerMessage::Repeat { region, windows })
                     if !self.cuts.contains(&(to.index, index)) =>
                 {
+                    self.repeats += usize::from((to.index, region) == (1, 1));
                     let is_asked = |it: &&FeederPower| {
                         it.feeder == 2 * to.index + region && windows.contains(&it.window)
                     };
