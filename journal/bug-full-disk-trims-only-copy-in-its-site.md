@@ -6,8 +6,12 @@
 
 **Cause:** every source of a sealing trimmed, wherever the files were.
 
-**Fix:** a source whose log is the only copy in a second site is awaited instead (`history/sealing.rs`, `keepers`). It trims after its supplement, for which it fetches the files.
+**Fix:** such a sealing waits for `repair_after_s` (`history/sealing.rs`), as repair does for a gateway that is away.
 
-**Test:** `a_full_gateway_that_is_alone_in_its_site_trims_no_reading_that_is_sealed_only_in_the_other`.
+**What failed:** keeping that log until the gateway could supplement. It then [never got room](bug-full-gateway-never-gets-room.md).
 
-**Cost:** such a disk gets no room from trimming. The operator or retention has to free some, and those windows are not `final` until then.
+**Test:** `sealing_waits_for_a_full_gateway_that_is_alone_in_its_site_but_not_for_ever`.
+
+**Cost:** all logs grow meanwhile.
+
+**Left:** a disk that is still full after that trims, and those files are in one site until it has room for them. `site_losses` shows it.

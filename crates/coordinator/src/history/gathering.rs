@@ -33,9 +33,8 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
         let recent = former.iter().filter(|tenure| tenure.windows.end > from);
         let holders = recent.flat_map(|it| &it.holders).copied();
         // Without its tenure, a gateway that drains could be removed with the only copy in a second site.
-        let is_vital = |it: u16| {
-            states.present(it).is_some() && !states.stays(it) && states.adds_a_site(it, &current.holders)
-        };
+        let is_vital =
+            |it: u16| !states.is_lost(it) && !states.stays(it) && states.adds_a_site(it, &current.holders);
         if holders.clone().any(is_vital) {
             return;
         }

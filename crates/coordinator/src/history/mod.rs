@@ -175,7 +175,7 @@ impl History {
         if self.sealing.is_busy()
             || !self.supplements.plan(at, period_windows, catalogue, &states, &mut changes)
         {
-            self.sealing.plan(at, period_windows, cluster, &states, &mut changes);
+            self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
         }
         let of_sealing = changes.len();
         self.repair.plan(now, cluster, &states, &mut changes);

@@ -14,6 +14,7 @@ use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterTime, Role};
 use nordlicht_wire::{FeederId, Window};
 
+use super::Thresholds;
 use super::gateways::States;
 use crate::state::Cluster;
 
@@ -29,8 +30,8 @@ struct Attempt {
     files: Vec<File>,
     /// With their boots. Any that goes away is left out from then on.
     sources: BTreeMap<u16, u64>,
-    /// Those that can't seal, and whose logs are the only copy in a second site. They trim only after a supplement.
-    keepers: BTreeSet<u16>,
+    /// A source that can't seal would trim the only copy in a second site.
+    gives_up_a_site: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +43,9 @@ pub struct Sealing {
     late: BTreeMap<u16, ClusterTime>,
     /// Those that have held up an attempt. They are done without where others will do, until sealing has caught up.
     ailing: BTreeSet<u16>,
+    /// Since when an attempt has waited because it would give up a site. Only trimming may give a full disk room
+    /// again, so after `repair_after` none waits until sealing has caught up.
+    put_off_since: Option<ClusterTime>,
 }
 
 impl Sealing {
@@ -56,7 +60,7 @@ impl Sealing {
     pub fn plan(
         &mut self,
         at: ClusterTime,
-        period_windows: u64,
+        Thresholds { period_windows, repair_after, .. }: Thresholds,
         cluster: &Cluster,
         states: &States,
         changes: &mut Vec<Change>,
@@ -78,11 +82,19 @@ impl Sealing {
             && let Some(surveys) = self.surveys(at, catalogue, states)
         {
             match next_step(at, period_windows, &surveys, cluster, states) {
-                None => self.ailing.clear(),
+                None => (self.ailing, self.put_off_since) = Default::default(),
                 Some(Step::Known(periods)) => changes.extend(periods),
                 Some(Step::Seal(windows)) if self.due.start == windows.start && !self.due.is_empty() => {
-                    self.attempt =
-                        Attempt::new(at, self.due.clone(), &surveys, &self.ailing, cluster, states);
+                    let attempt = Attempt::new(at, self.due.clone(), &surveys, &self.ailing, cluster, states);
+                    let patience_us = repair_after.as_micros() as u64;
+                    if attempt.as_ref().is_some_and(|it| it.gives_up_a_site)
+                        && at.0 < self.put_off_since.get_or_insert(at).0.saturating_add(patience_us)
+                    {
+                        // A gateway that has ailed gets another try.
+                        self.ailing.clear();
+                    } else {
+                        self.attempt = attempt;
+                    }
                 }
                 Some(Step::Seal(windows)) => self.due = windows,
             }
@@ -94,8 +106,7 @@ impl Sealing {
         match attempt.outcome(states) {
             Outcome::Open => {}
             Outcome::Agreed(files, rivals) => {
-                let sources =
-                    attempt.sources.keys().copied().filter(|it| !attempt.keepers.contains(it)).collect();
+                let sources = attempt.sources.keys().copied().collect();
                 changes.push(Change::Sealed { until: attempt.windows.end, files, sources });
                 changes.extend(rivals);
             }
@@ -197,8 +208,8 @@ fn next_step(
     // Time that no one gateway has all of can be counted only from a file.
     let is_due = |all: &Vec<Tenure>| {
         let is_split = |it: &Tenure| {
-            let mut others = all.iter().filter(|other| overlap(&other.windows, &it.windows));
-            others.any(|other| other.holders.iter().all(|holder| !it.holders.contains(holder)))
+            let others = || all.iter().filter(|other| overlap(&other.windows, &it.windows));
+            !it.holders.iter().any(|holder| others().all(|other| other.holders.contains(holder)))
         };
         all.iter().any(|it| it.windows.end <= settled && (first == settled || is_short(it) || is_split(it)))
     };
@@ -298,13 +309,13 @@ impl Attempt {
             let pair = sealers(catalogue.tenures(feeder), is_holder, &windows, (&sources, ailing), states)?;
             groups.entry(pair).or_default().push(feeder);
         }
-        let is_keeper = |gateway: &u16| {
+        let is_vital = |gateway: &u16| {
             let is_logged = |feeder| surveys[gateway].due.1.binary_search(feeder).is_ok();
             groups
                 .iter()
                 .any(|(pair, feeders)| states.adds_a_site(*gateway, pair) && feeders.iter().any(is_logged))
         };
-        let keepers = sources.iter().copied().filter(is_keeper).collect();
+        let gives_up_a_site = sources.iter().any(is_vital);
         let files = (0..).zip(groups).map(|(number, (holders, feeders))| File {
             id: FileId::new(windows.clone(), at.ms(), number),
             feeders: Arc::new(feeders),
@@ -312,7 +323,7 @@ impl Attempt {
             ..File::default()
         });
         let sources = sources.iter().filter_map(|it| Some((*it, states.present(*it)?.stamp.boot))).collect();
-        Some(Self { began: at, files: files.collect(), windows, sources, keepers })
+        Some(Self { began: at, files: files.collect(), windows, sources, gives_up_a_site })
     }
 
     fn id(&self) -> u64 {

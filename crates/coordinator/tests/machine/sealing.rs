@@ -548,6 +548,10 @@ fn a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away() {
             world.run(10_000);
             world.order_with(Order::RemoveNode { node: gateway(1) }, Default::default()).is_ok()
         };
+        world.run(20_000);
+        world.kill(gateway(1));
+        world.run(3000);
+        world.boot(gateway(1));
         for _ in 0..30 {
             assert!(!remove(&mut world), "after {minutes} minutes");
             let mut files = catalogue(&world).files_in(&acked).filter(|it| it.has_feeder(feeder));
@@ -560,18 +564,41 @@ fn a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away() {
 }
 
 #[test]
-fn a_full_gateway_that_is_alone_in_its_site_trims_no_reading_that_is_sealed_only_in_the_other() {
-    let mut world = in_two_sites(3);
-    world.run(13 * MINUTE_MS);
-    let from = catalogue(&world).sealed_until;
-    world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1);
-    world.run(3 * MINUTE_MS);
-    assert!(catalogue(&world).sealed_until > from);
-    assert_eq!(catalogue(&world).trimmable(1), from);
+fn sealing_waits_for_a_full_gateway_that_is_alone_in_its_site_but_not_for_ever() {
+    for is_mended in [true, false] {
+        let mut world = in_two_sites(3);
+        world.run(13 * MINUTE_MS);
+        let from = catalogue(&world).sealed_until;
+        world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1);
+        world.run(9 * MINUTE_MS);
+        assert_eq!(catalogue(&world).trimmable(1), from);
+        world.ailment = Box::new(move |index, _, report| report.disk_failed = index == 1 && !is_mended);
+        world.run(3 * MINUTE_MS);
+        assert!(catalogue(&world).trimmable(1) > from.plus(3000), "only trimming gives it room");
+        assert_eq!(catalogue(&world).files().all(|it| it.holders.contains(&1)), is_mended);
+    }
+}
+
+#[test]
+fn time_that_three_pairs_of_three_gateways_have_held_is_sealed_at_once() {
+    let mut world = World::start(founding(3, 2, 12, 3));
+    world.run(21 * MINUTE_MS);
+    for failed in [0, 1, 2, 0, 1, 3] {
+        world.ailment = Box::new(move |index, _, report| {
+            report.disk_failed = index == failed;
+            report.owned.iter_mut().for_each(|it| it.agreed = false);
+        });
+        world.run(15_000);
+    }
     world.ailment = Box::new(|_, _, _| {});
-    world.run(MINUTE_MS);
-    assert_eq!(catalogue(&world).trimmable(1), catalogue(&world).sealed_until);
-    assert!(catalogue(&world).files().all(|it| it.holders.contains(&1)));
+    world.run(30_000);
+    let (catalogue, settled) = (catalogue(&world), settled_before(ClusterTime(WALL_US + world.now).window()));
+    for (feeder, window) in
+        (0..12).flat_map(|it| (catalogue.sealed_until.0..settled.0).map(move |at| (it, Window(at))))
+    {
+        let windows = window..window.plus(1);
+        assert!((0..3).any(|it| catalogue.holders(feeder, &windows).all(|holders| holders.contains(&it))));
+    }
 }
 
 #[test]
