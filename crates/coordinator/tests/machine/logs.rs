@@ -381,3 +381,19 @@ fn a_former_holder_that_runs_is_awaited_only_if_it_does_not_hand_over() {
         assert!(!catalogue(&world).awaits(&(moved..moved.plus(1))));
     }
 }
+
+#[test]
+fn many_holes_in_both_logs_make_one_loss() {
+    let mut world = start(2, &[]);
+    let dark = now(&world);
+    blackout(&mut world, &[]);
+    let blocks = Vec::from_iter((1..10).map(|it| (3, dark.minus(20 * it)..dark.minus(20 * it - 2))));
+    for index in 0..2 {
+        world.boot(gateway(index));
+        let disk = world.disks.get_mut(&index).unwrap();
+        (disk.stamp.lost_blocks, disk.holes) = (9, Holes::around(&blocks));
+    }
+    world.run(5000);
+    let named = Vec::from_iter(catalogue(&world).losses.iter().map(|it| it.windows.clone()));
+    assert!(named.iter().eq([&(dark.minus(180)..dark.minus(18))]), "{named:?}");
+}

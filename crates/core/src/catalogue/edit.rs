@@ -206,14 +206,19 @@ impl Catalogue {
                 if !log_is_whole || is_riddled {
                     let former =
                         |it: &Restart| Some(FormerLog { gateway, end: it.before?, open_from: it.open_from });
-                    self.lose_log(at, gateway, restart.and_then(former).filter(|_| !log_is_whole), None);
+                    self.lose_log(at, gateway, restart.and_then(former).filter(|_| !log_is_whole));
                 } else if let Some(restart) = restart {
                     self.doubt_log(at, gateway, restart);
                 }
                 if let Some(restart) = restart.filter(|_| !is_riddled) {
                     self.regain_log(at, gateway, restart);
                 }
-                holes.into_iter().for_each(|holes| self.lose_log(at, gateway, None, Some(holes)));
+                // As one loss, since the list of them is short.
+                let lost = holes
+                    .into_iter()
+                    .flat_map(|it| self.leave_tenures(at, gateway, None, Some(it)))
+                    .collect();
+                self.lose_tenures(at, lost);
                 if self.is_unchecked(gateway) {
                     self.note_checked(gateway);
                     self.rely_on_untracked(|_, witness| witness == gateway);
@@ -418,7 +423,7 @@ impl Catalogue {
         self.take_stock(at, gateway, |_| false);
         let former =
             |it: &CheckedDisk| FormerLog { gateway, end: it.log_mark(), open_from: it.log_open_from };
-        self.lose_log(at, gateway, self.disks.get(&gateway).map(former), None);
+        self.lose_log(at, gateway, self.disks.get(&gateway).map(former));
         self.note_checked(gateway);
         self.disks.remove(&gateway);
         self.awaited.remove(&gateway);
@@ -500,9 +505,20 @@ impl Catalogue {
         self.record_loss(at, true, lost);
     }
 
-    /// A log that has come through the end of `former` would make up for it. If it has lost no more than `holes`, it
-    /// goes on holding all around them.
-    fn lose_log(&mut self, at: ClusterTime, gateway: u16, former: Option<FormerLog>, holes: Option<&Holes>) {
+    /// A log that has come through the end of `former` would make up for it.
+    fn lose_log(&mut self, at: ClusterTime, gateway: u16, former: Option<FormerLog>) {
+        let lost = self.leave_tenures(at, gateway, former, None);
+        self.lose_tenures(at, lost);
+    }
+
+    /// If the log has lost no more than `holes`, it goes on holding all around them. Returns what nobody holds.
+    fn leave_tenures(
+        &mut self,
+        at: ClusterTime,
+        gateway: u16,
+        former: Option<FormerLog>,
+        holes: Option<&Holes>,
+    ) -> Vec<(FeederId, Tenure)> {
         let former = former.filter(|it| it.end.position > 0);
         let mut lost = self.lose_witness(gateway, former, holes.is_some());
         let has_handed_on = self.has_handed_on(gateway);
@@ -549,7 +565,7 @@ impl Catalogue {
         if let Some(holes) = holes {
             lost.iter_mut().for_each(|(feeder, it)| it.windows = common(&it.windows, &holes.of(*feeder)));
         }
-        self.lose_tenures(at, lost);
+        lost
     }
 }
 
