@@ -460,7 +460,7 @@ impl<B: Background> Coordinator<B> {
             {
                 out.send(from, Message::Member(MemberMessage::Outlived { map_version: held.version }));
             }
-            (MemberMessage::FetchMap { held }, Some(_)) => {
+            (MemberMessage::FetchMap { held }, Some(_)) if !self.lags_behind(now, from) => {
                 self.run(now, Job::SendMap { to: from, held }, out)
             }
             (MemberMessage::AskRoster { id, version, question }, Some(Cluster { roster, .. }))
@@ -510,8 +510,15 @@ impl<B: Background> Coordinator<B> {
         (is_ready || needs_time) && self.shown.lost().is_none()
     }
 
+    /// A node that has restarted would take this map, and lose orders and enrolments that it had. If most
+    /// coordinators have no later one, their logs have gone back, and [`Shown`] deals with that.
+    fn lags_behind(&self, now: Mono, node: NodeId) -> bool {
+        self.shown.is_ahead(node) && !self.is_current(now)
+    }
+
     fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {
-        let map_version = if self.serves_maps(now) { self.state.map_version() } else { 0 };
+        let map_version =
+            if self.serves_maps(now) && !self.lags_behind(now, to) { self.state.map_version() } else { 0 };
         if let Some(time) = self.time(now).filter(|_| to.role == Role::Gateway && self.floor.is_some()) {
             notices::unchanged(&self.state, time).into_iter().for_each(|message| out.send(to, message));
         }

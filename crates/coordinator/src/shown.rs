@@ -71,6 +71,11 @@ impl Shown {
         self.has_missed_a_history
     }
 
+    /// Whether the node has had a map that the state doesn't account for.
+    pub fn is_ahead(&self, node: NodeId) -> bool {
+        self.unexplained.contains_key(&node)
+    }
+
     /// A version that proves that the log has lost entries.
     pub fn lost(&self) -> Option<u64> {
         self.lost

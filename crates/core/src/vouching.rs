@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, NodeId, Role};
 
+fn has_several_sites(map: &ClusterMap, some: impl Fn(NodeId) -> bool) -> bool {
+    let mut sites = map.nodes.iter().filter(|(node, _)| some(**node)).map(|(_, info)| &info.site);
+    sites.next().is_some_and(|first| sites.any(|other| other != first))
+}
+
 /// Whether `some` nodes are in more than one site, if there are several.
 fn outlast_a_site(map: &ClusterMap, some: impl Fn(NodeId) -> bool) -> bool {
-    let has_several_sites = |of: &dyn Fn(NodeId) -> bool| {
-        let mut sites = map.nodes.iter().filter(|(node, _)| of(**node)).map(|(_, info)| &info.site);
-        sites.next().is_some_and(|first| sites.any(|other| other != first))
-    };
-    has_several_sites(&some) == has_several_sites(&|_| true)
+    has_several_sites(map, some) || !has_several_sites(map, |_| true)
 }
 
 /// Whether `some` nodes are most gateways, and more than one site if there are several.
@@ -32,7 +33,7 @@ pub fn aggregators_can_vouch(map: &ClusterMap) -> bool {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
     pub added: BTreeSet<NodeId>,
-    /// They may still run, beyond a cut.
+    /// With those that may have been added anew on another machine. They may still run, beyond a cut.
     pub removed: BTreeSet<NodeId>,
 }
 
@@ -63,21 +64,21 @@ impl<F: Fn(NodeId) -> bool> Unaware<'_, F> {
 
     /// The most that a map can have of them, and the fewest of the others.
     fn count(&self, role: Option<Role>) -> (usize, usize) {
-        let nodes = || self.map.nodes.keys().filter(|node| has(role, **node));
-        let aware = nodes().filter(|node| !(self.is_unaware)(**node) && !self.changes.added.contains(node));
-        (nodes().filter(|node| (self.is_unaware)(**node)).count() + self.removed(role), aware.count())
+        let Changes { added, removed } = self.changes;
+        let nodes = self.map.nodes.keys().filter(|node| has(role, **node) && !removed.contains(node));
+        let aware = nodes.clone().filter(|node| !(self.is_unaware)(**node) && !added.contains(node));
+        (nodes.filter(|node| (self.is_unaware)(**node)).count() + self.removed(role), aware.count())
     }
 
     fn removed(&self, role: Option<Role>) -> usize {
-        self.changes
-            .removed
-            .iter()
-            .filter(|node| has(role, **node) && !self.map.nodes.contains_key(node))
-            .count()
+        self.changes.removed.iter().filter(|node| has(role, **node)).count()
     }
 
+    /// Any nodes do if their map may have had only one site.
     fn may_outlast_a_site(&self, role: Option<Role>) -> bool {
-        self.removed(role) > 0 || outlast_a_site(self.map, |node| has(role, node) && (self.is_unaware)(node))
+        self.removed(role) > 0
+            || !has_several_sites(self.map, |node| !self.changes.added.contains(&node))
+            || has_several_sites(self.map, |node| has(role, node) && (self.is_unaware)(node))
     }
 }
 

@@ -31,9 +31,11 @@ pub fn check_drain(cluster: &Cluster, node: NodeId) -> Result<(), Refusal> {
 /// Gateways on one machine are never a pair while the map has another, so such a drain would never end.
 pub fn check_machines(cluster: &Cluster, node: NodeId) -> Result<(), Refusal> {
     let gateways = || cluster.map.with_role(Role::Gateway);
+    let has_work = cluster.stocked.contains(&node.index)
+        || cluster.map.placements.iter().any(|it| [it.owner, it.copy].contains(&node.index));
     let staying = gateways().filter(|(it, _)| *it != node && !cluster.draining.contains(it));
     match Vec::from_iter(BTreeSet::from_iter(staying.map(|(_, info)| info.peer.ip())))[..] {
-        [only] if gateways().any(|(it, info)| it == node && info.peer.ip() != only) => {
+        [only] if has_work && gateways().any(|(it, info)| it == node && info.peer.ip() != only) => {
             Err(Refusal::Conflict(format!(
                 "without {node}, every gateway would be on {only}, and a reading needs two machines; add a gateway on \
              another one first"

@@ -283,3 +283,39 @@ fn gateways_that_an_absent_aggregator_may_not_know_make_no_majority_against_it()
     world.run(3000);
     assert!(matches!(enrol(&mut world, &NEW_DEVICE), Err(Refusal::Unheard(_))));
 }
+
+#[test]
+fn nodes_that_got_another_machine_or_the_first_in_a_second_site_leave_the_old_majority_standing() {
+    let (cut_off, new) =
+        ([Role::Aggregator.node(1), Role::Gateway.node(0), Role::Gateway.node(1)], Role::Relay.node(2));
+    for (is_one_site, added) in [(false, &cut_off[1..]), (true, &[new])] {
+        let mut founding = founding(3, 2, 3, 2);
+        let nodes = &mut Arc::make_mut(&mut founding).nodes;
+        nodes.insert(cut_off[0], info(99, 1));
+        nodes.values_mut().filter(|_| is_one_site).for_each(|it| it.site = "site-0".into());
+        let mut world = World::start(founding);
+        cut_off.into_iter().for_each(|node| world.kill(node));
+        world.run(1000);
+        for &node in added {
+            world.order(Order::AddNode { node, info: info(90 + node.index, 2) }).unwrap();
+            world.boot(node);
+        }
+        world.run(3000);
+        assert!(matches!(enrol(&mut world, &NEW_DEVICE), Err(Refusal::Unheard(_))), "{added:?}");
+    }
+}
+
+#[test]
+fn a_node_that_restarts_gets_no_older_map_from_a_coordinator_that_lags() {
+    let (mut world, [ahead, level]) = (with_two_aggregators(), [0, 1].map(|it| Role::Gateway.node(it)));
+    world.saved_versions.insert(level, world.map().version);
+    world.kill(level);
+    world.lagging = [2].into();
+    enrol(&mut world, &NEW_DEVICE).unwrap();
+    world.saved_versions.insert(ahead, world.map().version);
+    world.coordinators.retain(|index, _| *index == 2);
+    world.elect(None);
+    [ahead, level].into_iter().for_each(|node| world.boot(node));
+    world.run(3000);
+    assert_eq!([ahead, level].map(|node| world.members[&node].map().is_some()), [false, true]);
+}

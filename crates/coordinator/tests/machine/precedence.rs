@@ -159,3 +159,15 @@ fn a_drain_that_would_leave_every_gateway_on_one_machine_is_refused_with_its_cau
         matches!(&world.replies[..], [Err(Refusal::Conflict(why)), Ok(_)] if why.contains("two machines"))
     );
 }
+
+#[test]
+fn a_gateway_that_was_added_by_mistake_on_another_machine_can_go_again() {
+    let (mut world, node, mut info) =
+        (World::start(founding(2, 2, 4, 1)), Role::Gateway.node(2), info(99, 2));
+    info.peer.set_ip([127, 0, 0, 9].into());
+    for order in [Order::AddNode { node, info }, Order::DrainNode { node }, Order::RemoveNode { node }] {
+        request(&mut world, order);
+        world.run(1000);
+    }
+    assert!(matches!(world.replies[..], [Ok(_), Ok(_), Ok(_)]), "{:?}", world.replies);
+}

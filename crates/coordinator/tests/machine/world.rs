@@ -9,7 +9,9 @@ use nordlicht_coordinator::timekeeper::TimeMark;
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::member::{ClockReport, Member};
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply};
-use nordlicht_core::message::member::{FeederReport, GatewayReport, Gathered, Report, Waiting};
+use nordlicht_core::message::member::{
+    FeederReport, GatewayReport, Gathered, MemberMessage, Report, Waiting,
+};
 use nordlicht_core::message::roster::EnrolmentMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::settings::Droop;
@@ -81,6 +83,8 @@ pub struct World {
     pub lagging: BTreeSet<u16>,
     /// All that aggregators have been told of requests.
     pub replies: Vec<Result<Reply, Refusal>>,
+    /// The map versions that nodes say they had before their start.
+    pub saved_versions: BTreeMap<NodeId, u64>,
     pub wall_steps_s: [i64; 3],
     pub devices: Devices,
     /// The moment of the last reading that gateways have saved.
@@ -120,6 +124,7 @@ impl World {
             cut_off: BTreeSet::new(),
             lagging: BTreeSet::new(),
             replies: Vec::new(),
+            saved_versions: BTreeMap::new(),
             wall_steps_s: [0; 3],
             devices: Devices::Few,
             saved_until: 0,
@@ -320,7 +325,10 @@ impl World {
     }
 
     pub fn send(&mut self, from: NodeId, out: Outbox) {
-        for (to, message) in out.0 {
+        for (to, mut message) in out.0 {
+            if let Message::Member(MemberMessage::Heartbeat(beat)) = &mut message {
+                beat.saved_version = self.saved_versions.get(&from).copied().unwrap_or(0);
+            }
             let (now, mut replies) = (Mono(self.now), Outbox::default());
             match (self.members.get_mut(&to), self.coordinators.get_mut(&to.index), message) {
                 (Some(member), _, Message::Member(message)) => {
