@@ -25,14 +25,25 @@ An honest power cut that tears the unfinished commits of both holders is named a
 
 **Tests:** `a_backlog_that_only_the_end_of_a_log_tells_of_is_doubted_too` in `coordinator/tests/machine/logs.rs`, and `the_end_of_a_log_tells_of_a_backlog_that_was_still_going_on` in `store/tests/lineage.rs`.
 
-## What no fix can tell
+## A segment that ends early at a block
 
-**Both logs drop their last commits.** Compare a run in which the power fails just before a commit with one in which the commit is fsynced and acked, the power fails, and both disks drop it. Every disk of the cluster then holds the same bytes,
+A disk may drop a segment's last commits and keep their entries in the [running index](bug-false-loss.md#in-the-newest-segment). Such a log now counts as torn.
+The test is `a_segment_that_has_lost_whole_commits_is_torn_if_the_running_index_has_them` in `store/tests/lineage.rs`.
+
+## What stays open
+
+**Both logs drop their last commits,** with their entries in the running indexes. No fix exists. Compare a run in which the power fails just before a commit with one in which the commit is fsynced and acked, the power fails, and both disks drop it. Every disk of the cluster then holds the same bytes,
 unless a third one was written before the ack, and devices have forgotten what was acked. So a loss is named after both runs or after neither. Naming it would make every honest blackout a loss.
 A third fsync before each ack only moves the limit to three disks that lie, and saving would then need a third machine.
 
 **A backlog that lies wholly in the dropped end of one log.** By the same comparison nothing shows it while the other holder is away, unless the coordinators had recorded it. They do so within a few hundred milliseconds of its start.
-Closing that gap means acking no backlog without a majority of coordinators, or marking ten minutes `stale` after each such restart. The readings are not lost, and show when the other holder returns.
+The readings are not lost, and show when the other holder returns. This half has remedies, and none was built:
+
+| Remedy | Its price |
+|---|---|
+| Mark ten minutes `stale` whenever a restarted log's witness is away | Every honest blackout that one holder outlasts spoils ten minutes, where seconds are promised |
+| Ack no backlog until the coordinators have recorded it | No backlog is saved without a majority of them |
+| Hold such acks only while there is a majority | It leaves the gap without one. Acks of live readings share those frames, and would wait at the start of every reconnect storm |
 
 **Whose blocks were torn off.** A loss names all feeders of the two gateways. The drills' judge demanded the very feeders, and now allows that for two gateways that were damaged together.
 An honest power cut that tears the unfinished commits of both leaves the same bytes as two disks that drop acked ones, so it is named too.

@@ -53,3 +53,15 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 - One device of four that hears no acks swaps its feeder's owner every 11 s, without end. Each swap shows `one_copy` for up to 2 s, and nothing was lost in 13 minutes. Seen once. A back-off would also delay the move after a true cut. See coordinator/src/watch/feeders.rs, `on_strays`.
 - A draining relay may be replaced by one in its partner's site while its neighbour restarts. The pair is parted again after its rest of 25 s. Read. See coordinator/src/placement/relays.rs, `better`.
+
+## Fixes of gateways, at b1cf1bc
+
+All are from reading.
+
+- A gateway whose disk fills while its neighbour is down loses its tenures before any drain. A removal may then take the only copy in a second site. See coordinator/src/history/gathering.rs.
+- Power files are pruned only when one is begun, so a gateway without feeders keeps them all. See gateway/src/live/power_files.rs, `begin`.
+- An error in reading `readings.running` holds up the start, though the log needs none of it. See store/src/log/running.rs.
+- Each start appends all replacements to their file again, and it goes only once all are trimmed. See store/src/log/store.rs.
+- If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
+- A second case of damage in one boot tells the mended holes again, which are named as lost if the other holder has gone since. See store/src/log/catalog.rs, `placed`.
+- Seed 7100857 of the simulation ends with one copy of some readings. After a leap and an emptied disk, its periods of 10 s are sealed at 1.5 s each, and the run ends first. Seen, also at d6a1ee5.

@@ -131,3 +131,15 @@ fn an_overruled_reading_stays_replaced_for_every_reader_until_it_is_trimmed() {
         assert_eq!(open(&disk).overruled(), Contested::default());
     }
 }
+
+#[test]
+fn overruled_readings_of_trimmed_time_are_not_told_with_later_ones() {
+    let mut log = open(&MemoryDisk::new());
+    for window in [Window(10), Window(60)] {
+        log.append(blocks(&[Row { window, ..Row::default() }], 1).remove(0));
+        log.overrule(&blocks(&[Row { window, offset_ms: 1, ..Row::default() }], 1)).unwrap();
+    }
+    log.commit().unwrap();
+    log.trim(Window(50)).unwrap();
+    assert_eq!(log.overruled(), Contested([(FEEDER, Window(60)..Window(61))].into()));
+}

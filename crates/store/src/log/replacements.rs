@@ -45,9 +45,9 @@ impl Replacements {
         if rows == stored { block } else { Encoder::default().encode(block.feeder(), &rows) }
     }
 
-    pub fn windows(&self) -> Contested {
+    pub fn windows(&self, from: Span) -> Contested {
         let mut all = Contested::default();
-        for ((_, feeder), rows) in &self.0 {
+        for ((_, feeder), rows) in self.0.range((from, 0)..) {
             rows.values().for_each(|row| all.note(*feeder, row.window..row.window.plus(1)));
         }
         all

@@ -156,9 +156,10 @@ impl Store {
         Ok(contests)
     }
 
-    /// Where readings have been overruled. It may name trimmed time too.
+    /// Where readings have been overruled.
     pub fn overruled(&self) -> Contested {
-        self.shared.lock().replacements.windows()
+        let catalog = self.shared.lock();
+        catalog.replacements.windows(catalog.trimmed)
     }
 
     /// It reads the blocks themselves, so that a damaged one can't stand in the way of its own repair.
