@@ -33,4 +33,6 @@ and was live and on time once. In both collapses the simulator was over a second
 
 **With [messages before commits](bug-storm-feeds-itself.md),** 2.4 million devices on 1,440 feeders were live and on time in all four runs in which the host kept under 12 CPU-seconds from the machine.
 In two where it kept 160 and 180, one never became steady, and one collapsed. There the simulator had 22 cores of its own, filled them, and was 1.1 s late, which its devices take for a silent gateway.
-On 2,400 feeders all three runs collapsed, with the simulator 1 s late. The gateways, which a drill ranks below it, got an eighth of the CPU time. No run has shown a collapse with the simulator on time.
+On 2,400 feeders 7 of 9 runs collapsed, with the simulator 1 s late. The gateways, which a drill ranks below it, got an eighth of the CPU time. No run has shown a collapse with the simulator on time.
+
+**One of those seven collapses was judged not safe.** Its record was not kept, so the violation is unknown. Four further collapses at 55b8a10, played to find it, were safe.
