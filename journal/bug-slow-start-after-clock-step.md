@@ -14,4 +14,4 @@ and after a power cut that seems long, relays listen for 1 s more for one that h
 disks. Granting without it would leave only one of the [two bounds on epochs](../docs/safety.md#the-lease). Reserving ahead by the wall clocks would stop all leases for as long as those are wrong.
 These were worked through, and not built. A restarted coordinator needs [a majority of working disks](../docs/coordinators.md).
 
-**Test:** `audit/known/drills/seal-not-saved.toml`. The disks fill 0.6 s after the devices are back, and the case asks for any lease before they have room. With 1 s, and the audit's `commands_keep_coming`, it had passed in 4 runs of 4 on a crowded machine.
+**Test:** `audit/known/drills/seal-not-saved.toml`. The disks fill 0.6 s after the devices are back, and the case asks for an applied command in each region before they have room. With 1 s, and the audit's `commands_keep_coming`, it had passed in 4 runs of 4 on a crowded machine.

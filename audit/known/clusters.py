@@ -48,10 +48,31 @@ def false_loss(binary: Path, folder: Path) -> str | None:
     cluster.start()
     fleet.collect(75)
     losses = cluster.wait_until_healthy()["losses"]
-    page = wait_for("a page", lambda: cluster.get(f"/v1/devices/0/readings?from={min(acked)}&to={max(acked) + 1}"))
-    if set(acked) - {reading["time"] for reading in page["readings"]}:
+    if cluster.missing(acked):
         raise NoVerdict("readings are really missing")
     return f"all {len(acked)} acked readings are there, and a loss is named: {losses[0]}" if losses else None
+
+
+def loss_names_sound_time(binary: Path, folder: Path) -> str | None:
+    """The same two blocks, about 15 s apart, are damaged in both logs."""
+    cluster, fleet = started(binary, folder, [2])
+    acked = fleet.collect(150)[0]
+    cluster.stop()
+    logs = {it: bytearray(it.read_bytes()) for it in cluster.dir.glob("nodes/gateway-*/data/readings-*.seg")}
+    blocks, rest = [], bytes(max(logs.values(), key=len))
+    while length := int.from_bytes(rest[8:12], "little"):
+        blocks.append(rest[:length])
+        rest = rest[length:]
+    for segment, content in logs.items():
+        for block in (blocks[len(blocks) // 4], blocks[len(blocks) * 3 // 4]):
+            if (at := content.find(block)) >= 0:
+                content[at + len(block) // 2] ^= 1
+        segment.write_bytes(content)
+    cluster.start()
+    fleet.collect(75)
+    losses = wait_for("a loss", lambda: cluster.status()["losses"])
+    sound = sum(any(it["from"] <= at < it["until"] for it in losses) for at in {*acked} - cluster.missing(acked))
+    return f"a loss of two blocks names {sound} readings of a device that are there" if sound > 10 else None
 
 
 def undone_stop(fleet: Fleet) -> str | None:
@@ -133,6 +154,7 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
 CASES = [
     named(torn_tail_unnoticed),
     named(false_loss),
+    named(loss_names_sound_time),
     named(rollback_unnoticed),
     named(stale_nodes_vouch),
     named(megawatts_lost),

@@ -3,6 +3,7 @@
 import csv
 import gzip
 import json
+import math
 import os
 import re
 import subprocess
@@ -50,15 +51,22 @@ def breaks(promise: str) -> Sign:
     return sign
 
 
-def no_lease(from_s: int, until_s: int) -> Sign:
+def no_commands(from_s: int, until_s: int) -> Sign:
+    """Some region's devices apply none in that time."""
+
     def sign(_report: Json, out: Path) -> str | None:
-        hosts = json.loads((out / "record/run.json").read_text())["hosts"]
-        with gzip.open(out / "record/grants.csv.gz", "rt") as file:
-            times_s = [(int(row["at_us"]) - hosts[row["host"]]["zero_us"]) / 1e6 for row in csv.DictReader(file)]
-        first_s = min((at_s for at_s in times_s if at_s > from_s), default=None)
-        if first_s is None:
-            raise NoVerdict("control never came back")
-        return f"no lease was granted from {from_s} s to {first_s:.1f} s" if first_s > until_s else None
+        run = json.loads((out / "record/run.json").read_text())
+        first_s = dict.fromkeys(range(run["regions"]), math.inf)
+        for part in (out / "record/devices" / name for name in run["parts"]):
+            zero_us = run["hosts"][json.loads((part / "part.json").read_text())["host"]]["zero_us"]
+            with gzip.open(part / "commands.csv.gz", "rt") as file:
+                for row in csv.DictReader(file):
+                    region, at_s = int(row["region"]), (int(row["first_applied_us"]) - zero_us) / 1e6
+                    if at_s > from_s:
+                        first_s[region] = min(first_s[region], at_s)
+        region, at_s = max(first_s.items(), key=lambda it: it[1])
+        end = "the end" if at_s == math.inf else f"{at_s:.1f} s"
+        return f"no device of region {region} applied a command from {from_s} s to {end}" if at_s > until_s else None
 
     return sign
 
@@ -76,7 +84,7 @@ def late(report: Json, _out: Path) -> str | None:
 CASES = [
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
-    drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", no_lease(7, 16)),
+    drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", no_commands(7, 16)),
     drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),
     drill("worst-day-collapses", "audit/known/drills/worst-day-eighth.toml", unacked, cores=4),
 ]

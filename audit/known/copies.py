@@ -1,0 +1,114 @@
+"""The cases in which a drain or sealing moves the copies of readings, on a real cluster with Python devices."""
+
+import subprocess
+import time
+import urllib.error
+from pathlib import Path
+from signal import SIGKILL
+
+from device import Battery
+from testbed import wait_for
+
+from .case import named
+from .harness import SITES, Cluster, Fleet, started
+
+HOUR_US = 3_600_000_000
+
+
+def lose_first_site(cluster: Cluster, fleet: Fleet, acked: list[int], *returning: str) -> str | None:
+    lost = ("gateway:0", "gateway:2")
+    cluster.end_nodes(SIGKILL, *lost)
+    for name in lost:
+        cluster.wipe(name)
+    cluster.start_nodes(*lost, *returning)
+    fleet.collect(50)
+    count = len(cluster.missing(acked))
+    return f"the loss of one site cost {count} of {len(acked)} readings that were acked in two" if count else None
+
+
+def restart_an_hour_on(cluster: Cluster, fleet: Fleet) -> None:
+    """The devices stay off. Once one is heard, all that was saved is due to be sealed."""
+    fleet.offline.update(device.id for device in fleet.links.values())
+    cluster.stop()
+    for name in cluster.nodes:
+        cluster.set_faults(name, wall_step_us=HOUR_US)
+    cluster.start()
+
+
+def wait_for_sealing(cluster: Cluster) -> None:
+    def holders() -> set[Path]:
+        return {file.parent for file in cluster.dir.glob("nodes/gateway-*/data/*.sealed")}
+
+    wait_for("sealed files", lambda: len(holders()) >= 2)
+    time.sleep(10)
+
+
+def restarted_drainer_leaves_copies_in_one_site(binary: Path, folder: Path) -> str | None:
+    """Both gateways of a site are away. One is drained, comes back and is removed. Then the other site is lost."""
+    cluster, fleet = started(binary, folder, [2], sites=SITES | {"gateway": [0, 1, 0, 1]})
+    acked = fleet.collect(20)[0]
+    (placed,) = cluster.get("/v1/placement")["feeders"]
+    (holder,) = {f"gateway:{placed[it]}" for it in ("owner", "copy") if placed[it] % 2}
+    (neighbour,) = {"gateway:1", "gateway:3"} - {holder}
+    cluster.end_nodes(SIGKILL, holder, neighbour)
+    fleet.collect(75)
+    drain = subprocess.Popen([binary, "node", "drain", holder, "--dir", cluster.dir], stdout=subprocess.DEVNULL)
+    time.sleep(3)
+    cluster.start_nodes(holder)
+    fleet.collect(40)
+    drain.kill()
+    remove = [str(binary), "node", "remove", holder, "--dir", str(cluster.dir)]
+    try:
+        subprocess.run(remove, check=True, capture_output=True, timeout=40)
+    except subprocess.TimeoutExpired:
+        return None
+    cluster.end_nodes(SIGKILL, holder)
+    return lose_first_site(cluster, fleet, acked, neighbour)
+
+
+def full_disk_trims_only_copy_in_its_site(binary: Path, folder: Path) -> str | None:
+    """A gateway that is alone in its site stays full for over `repair_after_s`. Then the other site is lost."""
+    cluster, fleet = started(binary, folder, [2], drill=True, sites=SITES | {"gateway": [0, 1, 0]})
+    acked = fleet.collect(20)[0]
+    cluster.head = "repair_after_s = 5\n" + cluster.head
+    cluster.init()
+    restart_an_hour_on(cluster, fleet)
+    time.sleep(5)
+    cluster.set_faults("gateway:1", wall_step_us=HOUR_US, disk_full=True)
+    time.sleep(3)
+    fleet = Fleet(cluster, {0: Battery(), 1: Battery()}, boot=2)
+    wait_for_sealing(cluster)
+    cluster.end_nodes(SIGKILL, "gateway:1")
+    cluster.set_faults("gateway:1", wall_step_us=HOUR_US)
+    return lose_first_site(cluster, fleet, acked, "gateway:1")
+
+
+def page_by_old_catalogue(binary: Path, folder: Path) -> str | None:
+    """An aggregator is cut off from the coordinators while a drain moves a sealed file."""
+    cluster, fleet = started(binary, folder, [2], drill=True)
+    acked = fleet.collect(20)[0]
+    restart_an_hour_on(cluster, fleet)
+    Fleet(cluster, {0: Battery(), 1: Battery()}, boot=2)
+    wait_for_sealing(cluster)
+    path = f"/v1/placement?from={min(acked)}&to={max(acked)}"
+    apart = f"http://{cluster.nodes['aggregator:1']['public']}"
+    holder = wait_for("the placement", lambda: cluster.get(path, apart))["feeders"][0]["read_from"][0]
+    cuts = [{"with": [{"node": name} for name in cluster.named("coordinator")], "direction": "both"}]
+    cluster.set_faults("aggregator:1", wall_step_us=HOUR_US, cuts=cuts)
+    time.sleep(2)
+    cluster.order("node", "drain", f"gateway:{holder}")
+    wait_for("the file's move", lambda: holder not in cluster.get(path)["feeders"][0]["read_from"])
+    time.sleep(10)
+    try:
+        answer = cluster.get(path, apart)
+    except urllib.error.HTTPError:
+        return None
+    is_wrong = holder in answer["feeders"][0]["read_from"] and not answer["lacking"]
+    return f"read_from names gateway:{holder}, which has given up the file, and nothing is marked" if is_wrong else None
+
+
+CASES = [
+    named(restarted_drainer_leaves_copies_in_one_site),
+    named(full_disk_trims_only_copy_in_its_site),
+    named(page_by_old_catalogue),
+]
