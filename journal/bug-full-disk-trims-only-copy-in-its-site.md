@@ -14,4 +14,4 @@
 
 **Cost:** all logs grow meanwhile.
 
-**Left:** a disk that is still full after that trims, and those files are in one site until it has room for them. `site_losses` shows it.
+**Open:** a disk that is still full after that trims, and those files are in one site until it has room for them. `site_losses` shows it. The case is in `audit/known/copies.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** While most coordinators are down, pages of sealed time are `stale`.
 
-**Left.** Such an aggregator's `/v1/placement` names the old holders. An export notices, since it counts readings against windows.
+**Open.** Such an aggregator's `/v1/placement` names the old holders. An export notices, since it counts readings against windows. No fix was tried. The case is in `audit/known/copies.py`.

@@ -10,4 +10,5 @@
 
 **Test:** `a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away` now restarts it.
 
-**Left:** a gateway whose tenures were cut back before its drain began, since it and its neighbour were both away, holds nothing by the catalogue and can be removed. `site_losses` shows that the readings are in one site.
+**Open:** a gateway whose tenures were cut back before its drain began, since it and its neighbour were both away, holds nothing by the catalogue and can be removed. `site_losses` shows that the readings are in one site.
+No fix was tried. The case is in `audit/known/copies.py`.

@@ -51,9 +51,14 @@ A `contested` loss must then name the slot, just those windows must be `stale`, 
 | `zeros_in_what_was_saved_shorten_the_log` | A tear is still told at the next start | It is now told until it has been heard | After `forget_tear` the old demand holds, and a new test covers the time before |
 | `a_node_added_later_needs_no_change_to_the_others` | The initial nodes may include a later one | It asserted [init-again-keeps-first-addresses](bug-init-again-keeps-first-addresses.md) | Secrets and links are checked as before |
 | `archive/tests/upkeep.rs`, the two former expected failures after a restore | They have a gateway's evidence | The fixes rest on it | Without any gateway's disk, [restore-from-before-rebuild](bug-restore-from-before-rebuild.md) is still a named loss |
-| The judge's `restored` (no second reader) | Reversions, late edges and overloads after a restore | It starts stopped: [judges-false-alarms](bug-judges-false-alarms.md) | Every later command must disarm, and each region must get one every 2 s. A stop without a restore still fails |
-| `orders` of `audit/outsider` (no second reader) | A command that some device had before an order doesn't count as obeying it | A late copy of an earlier stop made the `resume` between two stops look like a relapse | Commands that don't obey are judged as before |
-| `short` of `audit/outsider` (no second reader) | A live event may lack what was acked while it lay unread in the reader's socket | A false alarm: [late-reader-blames-stream](bug-late-reader-blames-stream.md) | It must have what was acked 3 s before its `window_end`, and 3 s before the reader last waited for it |
+| The judge's `restored` | Reversions, late edges and overloads after a restore | It starts stopped: [judges-false-alarms](bug-judges-false-alarms.md) | Every later command must disarm, and each region must get one every 2 s. A stop without a restore still fails |
+| `orders` of `audit/outsider` | A command that some device had before an order doesn't count as obeying it | A late copy of an earlier stop made the `resume` between two stops look like a relapse | Commands that don't obey are judged as before |
+| `short` of `audit/outsider` | A live event may lack what was acked while it lay unread in the reader's socket | A false alarm: [late-reader-blames-stream](bug-late-reader-blames-stream.md) | It must have what was acked 3 s before its `window_end`, and 3 s before the reader last waited for it |
+| The simulator's threads (`rig/simulator/src/layout.rs`) | A fleet of small feeders gets more threads, so its devices run late less often | One thread couldn't send their datagrams: [pause-overloads-gateways](bug-pause-overloads-gateways.md) | Devices, rates, faults and the rule for a void run are the same. The console's pass at full size rests on it |
+| The simulation's `copies.rs` | A reading in `readings.replacements` counts as a copy | Every read applies that file | Only its fsynced bytes count |
+| `store/tests/{log,sealed,lineage}.rs` | `readings.running` is not litter. The test of zeros cuts the power first | The running index is new, and places zeros that it covers | `damage_in_the_open_segment_costs_only_its_own_blocks` has that case |
+| `no_node_gets_the_map_of_a_backup_whose_coordinators_have_been_replaced` | Its config names a fourth coordinator | With the backup's own three it is an ordinary restore | The assertions are the same |
+| `a_draining_gateway_keeps_the_only_copy_in_its_site…` | The last removal may be forced | `--force` must now wait too, so each try is made both ways | The test after it demands a removal without force |
 
 The simulation leaves out the archive's upkeep, so its records count as written. `crates/archive/tests/upkeep.rs` and the plan `archive` cover it.
 
@@ -81,10 +86,18 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `coordinator/tests/machine/testdata/{late,repair,restart}.txt` | Other holders keep a few files, and there are two more fetches in `late`. Losses and refusals are the same, and every file that had two holders has two |
 | `controller/tests/steering/{dispatch,limits}.rs`, `relay/tests/overload.rs` | One has the same bounds through a helper, one allows less overshoot, and the model charges for shed direct hellos too |
 | `audit/known/clusters.py` | Fixed cases became tests that gate. `rollback_unnoticed` rolls back every server, and its former case gates |
-| The judge's `takeover_ms` (no second reader) | [A halted holder can't carry on](bug-judge-misses-slow-takeover.md) |
-| `timely` and `takeover` of `audit/outsider` (no second reader) | They are `untried` if its devices ran late throughout, where they failed for a missed doctored record. Their counter-examples are the same |
-| `no-revert` of `audit/outsider` (no second reader) | It is `untried` only if every hold met a lag of over 150 ms or an outage. Its doctored record drops a renewal that was owed |
+| The judge's `takeover_ms` | [A halted holder can't carry on](bug-judge-misses-slow-takeover.md) |
+| `timely` and `takeover` of `audit/outsider` | They are `untried` if its devices ran late throughout, where they failed for a missed doctored record. Their counter-examples are the same |
+| `no-revert` of `audit/outsider` | It is `untried` only if every hold met a lag of over 150 ms or an outage. Its doctored record drops a renewal that was owed |
 | `planted/` | `ack-with-one-copy` plants its bug at the copy, since an owner that ignores its copy never becomes steady. `replay.toml` replays at every phase of a renewal |
+| The simulation's oracle | A contested slot no longer excuses an ack from one disk, the acked reading must be kept, and a reading is counted or its window `stale` 2.5 s after its ack |
+| The judge's `check_restored`, and `restart` in its tests | A restored cluster that is silent is not live. So the helper plants its 200 reversions, where it made a silence |
+| `export.rs`, `aggregator/src/cut.rs`, `aggregator/src/http/readings.rs`, `raft/guard/tests.rs` | Each asserted a bug: a missing row, two missing marks, and [gone coordinators](bug-restore-keeps-gone-coordinators.md). Each demands the opposite now. The row may be missing only if the minute ended before the enrolment |
+| `controller/tests/steering` | 1,000 seeds gate where 200 did, a report's load has noise, and moved devices get no allowance |
+| `coordinator/tests/machine/{logs,restores}.rs`, `store/tests/contests.rs`, `aggregator/src/{currency,headcount}.rs` | They follow new types, with the same assertions and more cases |
+| `torn_tail_unnoticed`, `false_loss`, `megawatts_lost` in `audit/known` | Each shows what its fix has left. The former cases pass, and tests that gate cover them |
+| Five more cases of `audit/known` | They went with their fixes, whose entries name the tests that gate. Those run in virtual time, so no real cluster plays these five in CI |
+| `no_commands` in `audit/known/drills.py` (no second reader) | It demands an applied command in each region, where one coordinator's grant would do. Control that never returns counts as the bug |
 
 ## Objections that stand
 
@@ -92,7 +105,10 @@ A second reader found these looser without a sound reason.
 
 | Test | Objection |
 |---|---|
-| `no_lease` in `audit/known/drills.py` | It takes one coordinator's grant for a lease, and gives no verdict if control never returns. It should demand an applied command in each region |
+| The simulation's `twin.rs`, its watts | Each twin differs by its own number of watts, so that the stricter oracle doesn't meet an open part of [two-readings-one-slot](bug-two-readings-one-slot.md): rivals whose sums cancel are acked from one disk. No test plays the former 5,000 W for all |
+| The same, its memory | A twin forgets a reading after 9 minutes, since one that its concentrator bars is never answered, which failed seed 7200499. A device keeps it for 10, and the reason doesn't cover direct twins |
+| `audit/known/drills/storm-quarter.toml` | It was deleted with the fix of [storm-feeds-itself](bug-storm-feeds-itself.md), and no run of it after the fix is on record. Two unit tests gate, and no test plays a storm on few cores |
+| `known_loops_miss_rarely` | Seed 2452 passes now and gave way to 1317. It is in no test |
 
 ## The console
 

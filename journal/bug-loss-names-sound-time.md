@@ -1,0 +1,12 @@
+# loss-names-sound-time
+
+**Open. Found by** reviews of the fixes of [one-bit-in-each-copy](bug-one-bit-in-each-copy.md), [made-up-loss-stays](bug-made-up-loss-stays.md) and [one-damage-fills-list-of-losses](bug-one-damage-fills-list-of-losses.md).
+
+**Shows:** the same two blocks, 15 s apart, are damaged in both logs. The loss also names the 80 readings of each device between them, which are there. Their pages are `stale`, and their export needs `--allow-missing`.
+
+**Cause:** a loss is one range of time, and the catalogue keeps 16. Beyond that the oldest two of a kind are merged, with all the time between them. A loss is withdrawn only by files whose fingerprints add up to it,
+so not by a supplement that has other readings too.
+
+**Tried:** a loss for each hole. One case of damage then filled the list, and the merged losses named far more.
+
+**Test:** `loss_names_sound_time` in `audit/known/clusters.py`, for the two blocks only.
