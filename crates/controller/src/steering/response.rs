@@ -149,8 +149,24 @@ impl Mul<f32> for Response {
     }
 }
 
-/// A feeder's responses of the last seconds, one for each step and the newest first, each with the order of its step.
-pub struct Past(VecDeque<(Response, [f32; 2])>);
+/// What a feeder's devices held in one step.
+#[derive(Clone, Copy, Default)]
+pub struct Held {
+    /// The order of those that follow, and of those that overrule.
+    pub orders: [f32; 2],
+    /// The share of the second.
+    pub overruling: f32,
+}
+
+impl Held {
+    fn sides(self) -> [f32; 2] {
+        let [follow, overrule] = self.orders.map(sides);
+        [0, 1].map(|side| follow[side] + self.overruling * (overrule[side] - follow[side]))
+    }
+}
+
+/// A feeder's responses of the last seconds, one for each step and the newest first.
+pub struct Past(VecDeque<(Response, Held)>);
 
 impl Default for Past {
     fn default() -> Self {
@@ -165,11 +181,11 @@ impl Past {
         self.0[0].0
     }
 
-    pub fn step(&mut self, ordered: [f32; 2]) {
+    pub fn step(&mut self, held: Held) {
         let mut next = self.now();
-        next.step(ordered);
+        next.step(held.sides());
         self.0.pop_back();
-        self.0.push_front((next, ordered));
+        self.0.push_front((next, held));
     }
 
     /// The mean over a window that ended so long ago.
@@ -191,10 +207,22 @@ impl Past {
     pub fn void(&mut self, age: Duration) {
         let first = (age.div_duration_f32(STEP) as usize).min(KEPT_STEPS - WINDOW_STEPS - 1);
         let mut response = self.0[first + WINDOW_STEPS].0;
-        for (index, (given, ordered)) in self.0.range_mut(..first + WINDOW_STEPS).enumerate().rev() {
-            *ordered = if index < first { *ordered } else { [0.0; 2] };
-            response.step(*ordered);
+        for (index, (given, held)) in self.0.range_mut(..first + WINDOW_STEPS).enumerate().rev() {
+            held.orders = if index < first { held.orders } else { [0.0; 2] };
+            response.step(held.sides());
             *given = response;
+        }
+    }
+
+    /// Takes this share of the devices to have overruled since so long ago. It adds only the difference, so what
+    /// [`Self::assume`] has set stands.
+    pub fn overrule(&mut self, age: Duration, share: f32) {
+        let mut more = Response::default();
+        for (given, held) in self.0.iter_mut().take(age.div_duration_f32(STEP) as usize).rev() {
+            let old = held.sides();
+            held.overruling = share;
+            more.step([0, 1].map(|side| held.sides()[side] - old[side]));
+            given.0 = combine(given.0, more.0, Add::add);
         }
     }
 

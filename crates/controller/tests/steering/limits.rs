@@ -220,6 +220,18 @@ fn devices_that_overrule_keep_their_relief() {
 }
 
 #[test]
+fn and_get_no_more_for_the_moment_in_which_they_followed_a_step() {
+    for (step_s, sample_s) in [20.0, 20.03, 20.06, 20.09].into_iter().flat_map(|it| [(it, 0.08), (it, 0.24)])
+    {
+        let makes = [Make { lag_s: 0.05, ..make(Class::Battery, DEVICES, 8600.0, 8600.0) }];
+        let mut region = Region { response: vec![(step_s, 777)], ..overloaded(&makes, 1.43) };
+        region.feeders[0].overrules = step_s + sample_s..99.0;
+        assert_held(&region, step_s + 0.5..26.0, 0.3, 1.0);
+        assert_held(&region, step_s + 1.3..26.0, 0.85, 1.0);
+    }
+}
+
+#[test]
 fn a_change_of_holder_keeps_the_relief_even_if_the_successor_has_just_started_or_hears_no_loads() {
     for (started, cut) in [(5.0, 0.0..0.0), (7.7, 0.0..0.0), (7.0, 0.0..99.0), (0.0, 3.0..99.0)] {
         for (makes, share) in [(&[BATTERIES][..], 1.4), (&USUAL, 1.1)] {

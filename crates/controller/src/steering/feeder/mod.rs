@@ -17,7 +17,7 @@ use super::limit::{Bounds, Measured, SIGNS};
 use super::makeup::{self, Makeup, SUBSCRIPTION};
 use super::peak::Peak;
 use super::reach::Reach;
-use super::response::{FULL, LAG_S, Past, STEP, Swing, side_of, sides};
+use super::response::{FULL, Held, LAG_S, Past, STEP, Swing, side_of};
 use super::voters::Voters;
 use super::{HOLD, LEAST_OBEYING};
 
@@ -93,22 +93,23 @@ impl Feeder {
 
     /// Lets a step pass, in which its last order held, or none is known.
     pub fn step(&mut self, holds: bool) {
-        let [follow, overrule] = self.told.map(|order| sides(if holds { order.into() } else { self.seen }));
+        let orders = self.told.map(|order| if holds { order.into() } else { self.seen });
         self.seen *= f32::from(!holds);
         self.followed += STEP * u32::from(holds);
-        self.past.step([0, 1].map(|side| follow[side] + self.overruling * (overrule[side] - follow[side])));
+        self.past.step(Held { orders, overruling: self.overruling });
     }
 
     /// `at` is when the load was measured.
     pub fn on_load(&mut self, [at, now]: [Mono; 2], load: &Load, typical: &Swing, armed_since: Option<Mono>) {
         let Some(devices) = self.bounds.admit(at, load, self.enrolled as f32) else { return };
         let share = |count: u32| (count as f32 / load.devices as f32).min(1.0);
-        (self.devices, self.batteries, self.overruling) = (
-            self.voters.obeying(load.devices as f32, devices),
-            share(load.batteries),
-            share(load.overruling),
-        );
+        (self.devices, self.batteries) =
+            (self.voters.obeying(load.devices as f32, devices), share(load.batteries));
         let age = now.since(at) + DOWN;
+        // The sample that makes a device overrule still has the power from before.
+        if std::mem::replace(&mut self.overruling, share(load.overruling)) != self.overruling {
+            self.past.overrule(age, self.overruling);
+        }
         // Commands give no relief where they don't arrive, however long they are given.
         self.has_obeyed |= load.obeying > 0;
         let is_commanded = self.has_obeyed && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
