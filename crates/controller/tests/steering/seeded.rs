@@ -128,6 +128,11 @@ fn a_dispatch_settles_within_five_percent() {
 }
 
 #[test]
+fn it_does_so_beside_a_feeder_of_which_hardly_any_are_heard() {
+    dispatch(2452, &mut SmallRng::seed_from_u64(2452)).unwrap();
+}
+
+#[test]
 #[ignore = "known issue"]
 fn known_loops_miss_rarely() {
     for seed in [1317, 3805, 4404, 4784] {
