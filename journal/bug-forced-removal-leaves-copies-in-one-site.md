@@ -8,4 +8,4 @@
 
 **Fix:** it holds with force too. Such a removal has its own entry in the log, `ForcedRemoval`, so that earlier ones replay as they ran.
 
-**Test:** `a_draining_gateway_keeps_the_only_copy_in_its_site_while_its_neighbour_is_away`.
+**Test:** `force_removes_no_running_gateway_that_has_the_only_copy_in_its_site`.

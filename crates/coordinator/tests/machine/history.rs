@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
-use nordlicht_core::catalogue::{Catalogue, FileId};
-use nordlicht_core::message::admin::{Order, Precondition};
+use nordlicht_core::catalogue::{Catalogue, Change, Edit, FileId};
+use nordlicht_core::message::admin::{Order, Precondition, Refusal};
 use nordlicht_core::{NodeId, Role};
 
 use crate::placement::gateway;
@@ -180,4 +180,22 @@ fn force_removes_no_running_gateway_before_its_files_have_two_other_copies() {
     [0, 1].into_iter().for_each(|index| world.disks.get_mut(&index).unwrap().is_full = false);
     world.run(30_000);
     world.order(Order::RemoveNode { node: gateway(2) }).unwrap();
+}
+
+#[test]
+fn force_removes_no_running_gateway_that_has_the_only_copy_in_its_site() {
+    let mut world = crate::sealing::in_two_sites(4);
+    world.run(13 * 60_000);
+    world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+    // All that it had has been copied to both gateways of the other site.
+    let cluster = std::sync::Arc::make_mut(&mut world.state).cluster.as_mut().unwrap();
+    let map = std::sync::Arc::make_mut(&mut cluster.map);
+    map.placements.iter_mut().for_each(|it| (it.owner, it.copy) = (0, 2));
+    let catalogue = std::sync::Arc::make_mut(&mut cluster.catalogue);
+    catalogue.tenures = Default::default();
+    let files = Vec::from_iter(catalogue.files().map(|file| file.id));
+    let changes = [0, 2].map(|gateway| Change::Copied { gateway, files: files.clone() }).into();
+    catalogue.apply(catalogue.version, &Edit { basis: catalogue.version, at: Default::default(), changes });
+    let refusal = world.order(Order::RemoveNode { node: gateway(1) });
+    assert!(matches!(&refusal, Err(Refusal::Conflict(why)) if why.contains("in one site")), "{refusal:?}");
 }

@@ -526,7 +526,7 @@ fn a_draining_gateway_keeps_the_only_copy_in_its_site_while_its_neighbour_is_awa
 }
 
 /// Even gateways are in one site, and odd ones in the other. Periods are a minute long.
-fn in_two_sites(gateways: u16) -> World {
+pub fn in_two_sites(gateways: u16) -> World {
     let mut founding = Founding::clone(&founding(gateways, 2, 12, 3));
     (0..gateways)
         .for_each(|it| founding.nodes.get_mut(&gateway(it)).unwrap().site = format!("site-{}", it % 2));
