@@ -60,6 +60,8 @@ pub struct Plan {
     /// If set, the cluster starts with a past, and seals and repairs it by these.
     pub thresholds: Option<Thresholds>,
     pub twins: Vec<TwinPlan>,
+    /// All twins differ from their devices by the same watts, so that two contests can cancel in a window's sums.
+    pub twins_differ_alike: bool,
 }
 
 impl Plan {
@@ -372,6 +374,7 @@ impl Plan {
             hides_uptime: false,
             thresholds: None,
             twins: Vec::new(),
+            twins_differ_alike: false,
         }
     }
 

@@ -34,6 +34,7 @@ pub struct Twin {
     pub plan: TwinPlan,
     feeder: FeederId,
     key: Key,
+    more_w: i32,
     /// The version of the last route, and its owner.
     gateway: (u64, SocketAddr),
     /// By sample time, each with when it is sent next.
@@ -42,10 +43,11 @@ pub struct Twin {
 }
 
 impl Twin {
-    pub fn new(plan: TwinPlan, feeder: FeederId) -> Self {
+    pub fn new(plan: TwinPlan, feeder: FeederId, differs_alike: bool) -> Self {
+        let more_w = 5000 + if differs_alike { 0 } else { (plan.home.pow(3) % 4001) as i32 };
         let (key, gateway) =
             (TELEMETRY.device_key(factory_id(plan.home)), End::Node(Role::Gateway.node(0)).address());
-        Self { plan, feeder, key, gateway: (0, gateway), held: BTreeMap::new(), answered_at: 0 }
+        Self { plan, feeder, key, more_w, gateway: (0, gateway), held: BTreeMap::new(), answered_at: 0 }
     }
 
     fn note(&self, now: Micros, event: Event, oracle: &mut Oracle) {
@@ -55,10 +57,8 @@ impl Twin {
     /// The first device has sampled.
     pub fn sample(&mut self, now: Micros, first: Reading, oracle: &mut Oracle) {
         if now >= STARTS_AT {
-            // Marks have only sums, in which equal differences of two twins would cancel.
-            let more_w = 5000 + (self.plan.home.pow(3) % 4001) as i32;
             let reading = Reading {
-                values: Values { power_w: first.values.power_w + more_w, ..first.values },
+                values: Values { power_w: first.values.power_w + self.more_w, ..first.values },
                 ..first
             };
             self.note(now, Event::Sampled(reading), oracle);

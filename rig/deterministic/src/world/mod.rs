@@ -80,7 +80,11 @@ impl World {
         oracle.twinned = plan.twins.iter().map(|twin| (twin.home, Vec::new())).collect();
         let twin = |it: &TwinPlan| {
             let feeder = feeders.clone().nth(it.home as usize).expect("a twin has a home");
-            Twin::new(TwinPlan { bundled: it.bundled && plan.bundled.contains(&feeder), ..*it }, feeder)
+            Twin::new(
+                TwinPlan { bundled: it.bundled && plan.bundled.contains(&feeder), ..*it },
+                feeder,
+                plan.twins_differ_alike,
+            )
         };
         Self {
             twins: plan.twins.iter().map(twin).collect(),
