@@ -1,6 +1,8 @@
 # stream-keeps-stale
 
-**Showed:** a tester of this round's fixes. After 1.5 s of slow links, a live stream marked whole windows `stale` and never sent them again.
+**Found by** a tester of other fixes.
+
+**Showed:** after 1.5 s of slow links, a live stream marked whole windows `stale` and never sent them again.
 
 **Cause:** it skipped a window whose row and gateways were as before. The marks also follow the doubt about the roster, the roster, the map and the catalogue.
 

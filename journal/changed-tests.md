@@ -13,6 +13,7 @@ Two accept slower control: the estimator's bounds, and the time to meet a dispat
 | `enrolled` and `copies` of `audit/outsider` | An ack could name any feeder that its device ever had. That suited a fix of [moved-device-refused](bug-moved-device-refused.md) which was then dropped | An ack must name the feeder of the reading's time again, and a doctored record shows that the check sees it |
 | `readings_that_only_a_late_holder_has_join_the_history` | Its coordinators lost power 2.2 s before the rest, so the plain blackout was no longer played | It plays both. It draws no twins, as in 0.3.0: a twin keeps its backlog through the leap of an hour, and is rightly refused it |
 | The simulation's `may_contest` | Any slot could get two readings in a seed with twins and a blackout. The three seeds of [two-readings-one-slot](bug-two-readings-one-slot.md) were in no test | The allowance is cut down to those below, and `tests/twins.rs` keeps the seeds |
+| `known_loops_miss_rarely` | Seed 2452 passed, gave way to 1317, and was in no test | It gates |
 
 ## Looser, for a fault that stays
 
@@ -26,6 +27,9 @@ A `contested` loss must then name the slot, just those windows must be `stale`, 
 | A misdated reading meets one that is on one disk and was never acked | A failure. Seed 1044121 passes only by this allowance |
 
 `a_log_that_is_trimmed_into_the_future_confirms_nothing` draws no twins. Its gateway never counts again, and a twin's seat waits for that holder.
+
+Twins no longer all differ by 5,000 W. Two such contests cancel in a window's sums, and a reading is then acked from one disk, which the oracle used to excuse.
+`tests/equal_sums.rs` keeps that workload, and is expected to fail.
 
 ## Looser, for a reason
 
@@ -105,10 +109,8 @@ A second reader found these looser without a sound reason.
 
 | Test | Objection |
 |---|---|
-| The simulation's `twin.rs`, its watts | Each twin differs by its own number of watts, so that the stricter oracle doesn't meet an open part of [two-readings-one-slot](bug-two-readings-one-slot.md): rivals whose sums cancel are acked from one disk. No test plays the former 5,000 W for all |
-| The same, its memory | A twin forgets a reading after 9 minutes, since one that its concentrator bars is never answered, which failed seed 7200499. A device keeps it for 10, and the reason doesn't cover direct twins |
-| `audit/known/drills/storm-quarter.toml` | It was deleted with the fix of [storm-feeds-itself](bug-storm-feeds-itself.md), and no run of it after the fix is on record. Two unit tests gate, and no test plays a storm on few cores |
-| `known_loops_miss_rarely` | Seed 2452 passes now and gave way to 1317. It is in no test |
+| The simulation's `twin.rs` | A twin forgets a reading after 9 minutes, since one that its concentrator bars is never answered, which failed seed 7200499. A device keeps it for 10, and the reason doesn't cover direct twins |
+| `audit/known/drills/storm-quarter.toml` | It was deleted with the fix of [storm-feeds-itself](bug-storm-feeds-itself.md), without a run after the fix. Its author says that it never gave a verdict before, and reran the storm that showed the bug, which recovered in 6 of 6 runs. Two unit tests gate, and no test plays a storm on few cores |
 
 ## The console
 

@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-Testers noted these, and had no time to show or rule them out. None has been repeated with a control. Later fixes may have ended some. Paths are under `crates/`, or under the crate that the heading suggests.
+Testers noted these, and had no time to show or rule them out. Few have been repeated with a control. Later fixes may have ended some. Paths are under `crates/`, or under the crate that the heading suggests.
 
 ## Control, at d131652 and 24fbadd
 
@@ -8,6 +8,8 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. Meters that never change their value would explain it. See controller/src/estimator/record.rs.
 - A relay that hears devices and can't send to them is never replaced, and counts in `relays_survive`. Read. See core/src/deaf_relays.rs.
 - 34 reversions among 40 devices when one of four relays was killed for 2 s. Seen once, at a load of 400, where devices also reverted without a fault.
+- A feeder of mixed devices drew 106% of its limit for 1 s after all servers had restarted. Seen once at 2eb905f, in a void drill. Three later runs stayed within 101%. See controller/src/steering/limit.rs, `on_load`.
+- A deaf relay that has mended stays unused for 10 minutes, even if another dies. Read. See core/src/deaf_relays.rs.
 
 Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and a takeover with over 128 limited feeders.
 
@@ -16,8 +18,24 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - Fast devices with over half of their readings shed or late would raise `not_following`. Read. See aggregator/src/response.rs, `is_not_following`.
 - The console's activation of the whole fleet is the mean of the regions whose commands it has. Read. See aggregator/console/timeline.js, `series`.
 - A dispatch in the second after `resume` or `arm` meets a window with no reserve, and gets 409. Read. See aggregator/src/http/dispatch.rs, `reserve_w`.
-- A relay that hears devices and can't send to them is never replaced, and counts in `relays_survive`. Read. See core/src/deaf_relays.rs.
 - Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
+- 1.5 s after it was cut off with a gateway, just as an earlier cut had healed, an aggregator gave 18 old windows without `stale` that lacked a backlog acked up to 1.7 s before. Seen once. See aggregator/src/cut.rs, which has changed since.
+- Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, or [stream-skips-revisions-after-start](bug-stream-skips-revisions-after-start.md).
+- Windows that a rebuilt cluster counts again for a time that a restore undid may have the wrong `enrolled`, unmarked. Read, before [rebuild-forgets-undone-move](bug-rebuild-forgets-undone-move.md) was fixed. See archive/src/recorder.rs.
+- Cells of history go by a feeder's place in its region. A feeder that is enrolled over a day after a restore may get those of an undone one, unmarked. Read. See aggregator/src/region_view.rs.
+- Across the upgrade from 0.3, `asked_w` of two `final` seconds went from -2,880 to -576. Seen once.
+
+## Megawatts from the gateways, and medians, at 2eb905f
+
+All are from reading.
+
+- Each request reads a whole span file, of all regions. With many feeders, answers may take over 2 s and be asked for again. They share a queue with the saves of the present, which are dropped uncounted. See gateway/src/live/power_files.rs, `read`.
+- A passing read error is answered like an empty span, so the aggregator doesn't ask again. See the same file, `perform`.
+- Chunks from the other owner are not checked for megawatts. A region that changes both owners meanwhile may keep its holes until a restart. See aggregator/src/history/region.rs.
+- A balance with more devices and no commands outranks the other owner's, so `asked_w` may stay null. See aggregator/src/history/megawatts.rs, `make_up`.
+- In hours without an agreeing majority, under a quarter of wrong meters may give the median their value, if an outer group's median has become 0 or 65,534 in a merge. See core/src/frequency.rs.
+
+Not tried: thousands of feeders.
 
 ## Restores and the operator's tools, at d131652 and 24fbadd
 
@@ -27,6 +45,7 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 
 ## The outside check and the known issues
 
+- One of 7 collapses of `drills/worst-day.toml` on 2,400 feeders was judged not safe. Its record was not kept, so the violation is unknown. Four more were safe. See [worst-day-collapses](bug-worst-day-collapses.md).
 - A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read. One way, from reading: a former owner acks readings of a window that differs on its copy, which is the new owner and too slow to publish. Only the present owner's `withheld` marks a window (aggregator/src/finality.rs). The simulation demands that a reading is counted or its window `stale` 2.5 s after its ack, and 400 seeds and 400 directed moves didn't show it.
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.
@@ -53,13 +72,23 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 - One device of four that hears no acks swaps its feeder's owner every 11 s, without end. Each swap shows `one_copy` for up to 2 s, and nothing was lost in 13 minutes. Seen once. A back-off would also delay the move after a true cut. See coordinator/src/watch/feeders.rs, `on_strays`.
 - A draining relay may be replaced by one in its partner's site while its neighbour restarts. The pair is parted again after its rest of 25 s. Read. See coordinator/src/placement/relays.rs, `better`.
+- A coordinator had exited by the end of a run of pauses and cuts that never killed it. Seen in 1 of 7 runs, without its log or exit code.
+- A `node add` that times out at the API goes to the coordinators under a new id, and ignores `Superseded`. It may act twice, or undo a drain that was given meanwhile. Read. See operator/src/direct.rs.
+- `node add` right after an orderly stop is refused for up to a second, though deployment.md has no wait. Seen. The message says to try again.
+
+## Fixes of coordinators, at 95beb33
+
+- Three coordinators grow to five, and the first three keep their old `node.toml`, against the guide. A restore on all five then drops the two new ones, though they run. Seen in 3 of 3 runs, and not with the new files. By reading, a cut during that restore may give both sides a majority. See coordinator/src/raft/guard.rs.
+- A restart forgets the warning of an enrolment. Read. See core/src/member.rs, `warning`.
+- A restore that is rehearsed with write access to the real archive leaves a manifest that stops the real fleet at its next full restart. Read. See archive/src/upkeep.rs, and coordinator/src/shown.rs.
+- After a restore at the config's addresses, a node that restarts may follow moved coordinators that outlived it, if it hears those first. Read. See runtime/src/link/mod.rs.
 
 ## Fixes of gateways, at b1cf1bc
 
 All are from reading.
 
 - A gateway whose disk fills while its neighbour is down loses its tenures before any drain. A removal may then take the only copy in a second site. See coordinator/src/history/gathering.rs.
-- Power files are pruned only when one is begun, so a gateway without feeders keeps them all. See gateway/src/live/power_files.rs, `begin`.
+- Power files are pruned only when one is begun, so a gateway without feeders keeps them all, even on a full disk or beyond `readings_age_s`. That was also seen. See gateway/src/live/power_files.rs, `begin`.
 - An error in reading `readings.running` holds up the start, though the log needs none of it. See store/src/log/running.rs.
 - Each start appends all replacements to their file again, and it goes only once all are trimmed. See store/src/log/store.rs.
 - If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
