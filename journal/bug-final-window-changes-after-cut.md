@@ -20,4 +20,4 @@ Coordinators that don't vote no longer count towards the half whose word an aggr
 **Left:** removing an aggregator is the operator's word that it is off, so it is not waited for.
 
 **Failed:** taking only the word of coordinators and aggregators. With all coordinators and one aggregator down, every window was then `stale`. Asking for `--force` while nodes were seen to be away missed the first second of a cut.
-It also made an aggregator that had just reconnected take its own cut for the others', and refuse an enrolment for good under its key. The outside check found that (`reconnected-aggregator-refuses-enrolment`).
+It also made an aggregator that had just reconnected take its own cut for the others', and refuse an enrolment for good under its key. A tester of the core found that (`reconnected-aggregator-refuses-enrolment`).

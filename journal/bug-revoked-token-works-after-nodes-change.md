@@ -1,6 +1,6 @@
 # revoked-token-works-after-nodes-change
 
-**Found by** a tester of the answers.
+**Found by** a tester of the operator's tools.
 
 **Showed:** a site with most nodes was cut off, and its gateways were removed, or others added. A revocation then succeeded, and the cut-off aggregator went on honouring the token.
 
