@@ -184,6 +184,16 @@ fn empty_batteries_get_the_full_order_promptly() {
 }
 
 #[test]
+fn devices_that_never_say_that_they_follow_are_limited_by_their_load_and_not_by_the_guess() {
+    let mute = Make { obeys: false, says: None, ..BATTERIES };
+    for response in [1000, -1000] {
+        let trace =
+            Region { response: vec![(0.0, response)], ..Region::of(vec![Feeder::of(&[mute])]) }.run(30.0);
+        assert!(trace.within(25.0..30.0).all(|moment| moment.orders[0] == response));
+    }
+}
+
+#[test]
 fn a_dip_of_the_load_does_not_take_the_full_order_back() {
     let mut region = overloaded(&batteries(3000.0, Some(1.0)), 1.2);
     region.feeders[0].waves = 0.035;

@@ -33,6 +33,8 @@ const NARROW: f32 = 0.03;
 const LEAST_TOLD: f32 = 0.1;
 /// A controller that has known the orders for longer keeps its own account of what quick classes gave.
 const JUST_STARTED: Duration = Duration::from_secs(1);
+/// Devices of which none has said that it holds a command in this time are taken for firmware that never does.
+const MUTE: Duration = Duration::from_secs(10);
 /// Chargers that start from rest are near their order after this long.
 const RECOVERY: Duration = Duration::from_secs(6);
 
@@ -156,7 +158,7 @@ impl Feeder {
             response,
             given_w,
             held_w: self.range_w(age, HOLD, &(each * obeying)),
-            is_sure: load.obeying > 0
+            is_sure: (load.obeying > 0 || !self.has_obeyed && self.followed > MUTE)
                 && armed_since.is_some_and(|since| at + JUST_STARTED * u32::from(self.has_adopted) >= since),
             is_armed,
             is_narrow,
