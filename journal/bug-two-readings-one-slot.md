@@ -73,6 +73,6 @@ The simulation now demands two disks for every ack, contested or not. With at mo
 When Y comes for that slot, they must do the same in both. If they take it, the first run has two acked readings. If they wait, then in the second run an honest device's backlog is not saved while the pair is away, and expires after 10 minutes.
 A lease for gateways would only bound the windows in question, and would stop all saving without a majority of coordinators. A device could say that it has no twin only if it knew.
 
-With two gateways away, the sealers may also not see two logs with the acked reading, and keep one that never was.
+After a second fault an acked reading can also still [lose to one that never was](bug-unacked-rival-still-replaces-acked-reading.md).
 
 So the simulation still lets a slot get two readings in those three cases, and demands that a loss names it.

@@ -27,7 +27,7 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 
 ## Megawatts from the gateways, and medians, at 2eb905f
 
-All are from reading.
+Those that don't say otherwise are from reading.
 
 - Each request reads a whole span file, of all regions. With many feeders, answers may take over 2 s and be asked for again. They share a queue with the saves of the present, which are dropped uncounted. See gateway/src/live/power_files.rs, `read`.
 - A passing read error is answered like an empty span, so the aggregator doesn't ask again. See the same file, `perform`.
@@ -39,7 +39,7 @@ Not tried: thousands of feeders.
 
 ## Restores and the operator's tools, at d131652 and 24fbadd
 
-- No acks for 60 s after an orderly stop of all nodes and devices, with wall clocks 8 minutes on. Seen in 2 of 8 runs, at a load near 200, without logs. It may be the harness.
+- No acks for 60 s after an orderly stop of all nodes and devices, with wall clocks 8 minutes on. Seen in 2 of 8 runs, at a load near 200, without logs. It may be the harness. At b1cf1bc, 240 stops with a step of 8 minutes passed, each cluster on one crowded core.
 
 Not tried: torn writes or cuts between sites during a restore, memos of thousands of feeders, and rotations of link and command keys.
 
@@ -62,7 +62,7 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 
 ## Fixes of gateways, at 1c4a909
 
-- No acks for 60 s after a plain blackout, at a load average of over 120. Seen once, without logs. 135 further blackouts passed. It may be the harness.
+- No acks for 60 s after a plain blackout, at a load average of over 120. Seen once, without logs. 135 further blackouts passed. It may be the harness. At b1cf1bc, 240 stops with a step of 8 minutes passed, each cluster on one crowded core.
 
 ## Fixes of coordinators, at 1e77906
 
@@ -85,7 +85,7 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 ## Fixes of gateways, at b1cf1bc
 
-All are from reading.
+Those that don't say otherwise are from reading.
 
 - A gateway whose disk fills while its neighbour is down loses its tenures before any drain. A removal may then take the only copy in a second site. See coordinator/src/history/gathering.rs.
 - Power files are pruned only when one is begun, so a gateway without feeders keeps them all, even on a full disk or beyond `readings_age_s`. That was also seen. See gateway/src/live/power_files.rs, `begin`.
@@ -94,3 +94,4 @@ All are from reading.
 - If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
 - A second case of damage in one boot tells the mended holes again, which are named as lost if the other holder has gone since. See store/src/log/catalog.rs, `placed`.
 - Seed 7100857 of the simulation ends with one copy of some readings. After a leap and an emptied disk, its periods of 10 s are sealed at 1.5 s each, and the run ends first. Seen, also at d6a1ee5.
+- Seed 7312213 at 95beb33: after a blackout and a late step of cluster time, all earlier windows of one gateway's feeders stayed `stale` on both aggregators, though catalogue and gateways had nothing open. Seen. It passes at ae5a997, as do 250 other schedules of its faults, and no fix is known. See aggregator/src/feed.rs.

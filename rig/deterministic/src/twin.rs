@@ -63,7 +63,9 @@ impl Twin {
             };
             self.note(now, Event::Sampled(reading), oracle);
             // One that its concentrator bars is never answered.
-            self.held = self.held.split_off(&reading.head.time_ms.saturating_sub(KEEPS_MS));
+            if self.plan.bundled {
+                self.held = self.held.split_off(&reading.head.time_ms.saturating_sub(KEEPS_MS));
+            }
             self.held.insert(reading.head.time_ms, (reading, now + self.plan.lag));
         }
     }

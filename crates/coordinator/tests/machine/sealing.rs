@@ -623,36 +623,3 @@ fn time_that_no_one_gateway_has_all_of_is_sealed_at_once() {
         "{tenures:?}"
     );
 }
-
-#[test]
-#[ignore = "known issue"]
-fn known_full_disk_trims_only_copy_in_its_site() {
-    let mut world = in_two_sites(3);
-    world.run(13 * MINUTE_MS);
-    world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1);
-    world.run(12 * MINUTE_MS);
-    let is_trimmed = |file: &&File| file.id.until <= catalogue(&world).trimmable(1);
-    let in_one_site =
-        catalogue(&world).files().filter(is_trimmed).filter(|it| !it.holders.contains(&1)).count();
-    assert!(
-        in_one_site == 0,
-        "known issue: it has trimmed the time of {in_one_site} files that are in one site"
-    );
-}
-
-#[test]
-#[ignore = "known issue"]
-fn known_restarted_drainer_leaves_copies_in_one_site() {
-    let mut world = in_two_sites(4);
-    world.run(MINUTE_MS);
-    [1, 3].into_iter().for_each(|index| world.kill(gateway(index)));
-    world.run(20_000);
-    world.order(Order::DrainNode { node: gateway(1) }).unwrap();
-    world.boot(gateway(1));
-    world.run(30_000);
-    let removal = world.order_with(Order::RemoveNode { node: gateway(1) }, Default::default());
-    assert!(
-        removal.is_err(),
-        "known issue: it was removed with its site's only running copy of the last minute"
-    );
-}
