@@ -62,9 +62,10 @@ impl Twin {
                 ..first
             };
             self.note(now, Event::Sampled(reading), oracle);
-            // One that its concentrator bars is never answered.
-            if self.plan.bundled {
-                self.held = self.held.split_off(&reading.head.time_ms.saturating_sub(KEEPS_MS));
+            // One that its concentrator bars is never answered. After a leap of time, nothing that it holds can count.
+            let from = reading.head.time_ms.saturating_sub(KEEPS_MS);
+            if self.plan.bundled || self.held.last_key_value().is_some_and(|(newest, _)| *newest < from) {
+                self.held = self.held.split_off(&from);
             }
             self.held.insert(reading.head.time_ms, (reading, now + self.plan.lag));
         }
