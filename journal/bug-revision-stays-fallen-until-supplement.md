@@ -7,6 +7,6 @@ They were `stale`, and whole in the end. api.md allows a fallen revision only wh
 
 **Cause,** from reading: sealing had begun without the copy, so its readings come only by a supplement. Meanwhile a recount asks only the files' holders (`aggregator/src/history/recount.rs`, `plan`). Why the supplement took 12 s was not traced.
 
-**Tried:** nothing.
+**Tried:** no fix.
 
-**Test:** none. It is a race that showed in one of three runs of that plan, each of which waits out the 10 minutes.
+**Test:** none. It is a race that showed in one of three runs of that plan, each of which waits out the 10 minutes. A case that stepped the clocks instead saw no sealing within 90 s while the copy was away.

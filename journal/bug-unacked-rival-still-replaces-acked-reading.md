@@ -13,4 +13,4 @@
 
 **Tried:** nothing. It could take the owner's reading when it hands over, as a copy does.
 
-**Test:** none of its own.
+**Test:** the case in `audit/known/copies.py` plays the empty disk.

@@ -1,4 +1,4 @@
-"""The cases in which a drain or sealing moves the copies of readings, on a real cluster with Python devices."""
+"""The cases in which a drain, a failover or sealing moves the copies of readings, on a real cluster."""
 
 import subprocess
 import time
@@ -13,6 +13,7 @@ from .case import named
 from .harness import SITES, Cluster, Fleet, started
 
 HOUR_US = 3_600_000_000
+TWIN_W = 7777
 
 
 def lose_first_site(cluster: Cluster, fleet: Fleet, acked: list[int], *returning: str) -> str | None:
@@ -107,7 +108,47 @@ def page_by_old_catalogue(binary: Path, folder: Path) -> str | None:
     return f"read_from names gateway:{holder}, which has given up the file, and nothing is marked" if is_wrong else None
 
 
+class Twin(Battery):
+    def power_w(self, order: int) -> int:
+        return TWIN_W
+
+
+def unacked_rival_still_replaces_acked_reading(binary: Path, folder: Path) -> str | None:
+    """An owner dies with unacked readings, and its successor acks a twin's. It returns, and the successor is wiped."""
+    cluster, first = started(binary, folder, [1], drill=True)
+    ports = {name: int(cluster.nodes[name]["public"].split(":")[1]) for name in cluster.named("gateway")}
+    twin = Fleet(cluster, {0: Twin()}, boot=1000, barred=ports.values())
+    first.collect(20)
+    owner = f"gateway:{cluster.get('/v1/placement')['feeders'][0]['owner']}"
+    first.barred = {port for name, port in ports.items() if name != owner}
+    cluster.cut([owner], set(ports) - {owner})
+    time.sleep(1.3)
+    cluster.end_nodes(SIGKILL, owner)
+    first.offline.add(0)
+    time.sleep(3)
+    with twin.lock:
+        (device,) = twin.links.values()
+        for window in [it for it in device.unacked if it <= max(first.saved[0]) // 200 + 1]:
+            del device.unacked[window]
+        twin.barred.clear()
+    twin.collect(50)
+    successor = f"gateway:{cluster.get('/v1/placement')['feeders'][0]['owner']}"
+    cluster.set_faults(owner)
+    cluster.start_nodes(owner)
+    time.sleep(7)
+    cluster.end_nodes(SIGKILL, successor)
+    cluster.wipe(successor)
+    cluster.start_nodes(successor)
+    twin.collect(60)
+    acked = {it // 200 for it in twin.saved[0]}
+    path = f"/v1/devices/0/readings?from={min(acked) * 200}&to={max(acked) * 200}"
+    readings = wait_for("a page", lambda: cluster.get(path))["readings"]
+    count = sum(it["time"] // 200 in acked and it["power_w"] != TWIN_W for it in readings)
+    return f"{count} acked readings have given way to ones that were never acked" if count else None
+
+
 CASES = [
+    named(unacked_rival_still_replaces_acked_reading),
     named(restarted_drainer_leaves_copies_in_one_site),
     named(full_disk_trims_only_copy_in_its_site),
     named(page_by_old_catalogue),
