@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::vouching::Changes;
-use nordlicht_core::{ClusterMap, NodeId, Role};
+use nordlicht_core::{ClusterMap, NodeId, NodeInfo, Role};
 
 use crate::state::State;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     New,
+    /// Added where it was, which ends a drain.
+    Kept,
     /// Added, and not known to have been new. The audit log doesn't say.
     Replaced,
     Removed,
@@ -37,15 +39,8 @@ impl NodeChanges {
         }
         for entry in state.audit.range(state.audit.partition_point(|it| it.version <= self.read)..) {
             self.read = entry.version;
-            let is_new = |node| {
-                self.map
-                    .as_ref()
-                    .is_some_and(|map| map.version < entry.version && !map.nodes.contains_key(&node))
-                    && self.open.values().all(|it| it.0 != node)
-            };
             let change = match entry.order {
-                Order::AddNode { node, .. } if is_new(node) => (node, Kind::New),
-                Order::AddNode { node, .. } => (node, Kind::Replaced),
+                Order::AddNode { node, ref info } => (node, self.addition(entry.version, node, info)),
                 Order::RemoveNode { node } => (node, Kind::Removed),
                 _ => continue,
             };
@@ -57,6 +52,16 @@ impl NodeChanges {
         self.open.retain(|version, _| *version > state.nodes_known);
     }
 
+    fn addition(&self, version: u64, node: NodeId, info: &NodeInfo) -> Kind {
+        let is_unchanged = self.open.values().all(|it| it.0 != node || it.1 == Kind::Kept);
+        let before = self.map.as_ref().filter(|map| map.version < version && is_unchanged);
+        match before.map(|map| map.nodes.get(&node)) {
+            Some(None) => Kind::New,
+            Some(Some(old)) if (old.peer, &old.site) == (info.peer, &info.site) => Kind::Kept,
+            _ => Kind::Replaced,
+        }
+    }
+
     pub fn on_heartbeat(&mut self, from: NodeId, map_version: u64) {
         if from.role == Role::Aggregator {
             self.shown.insert(from, map_version);
@@ -64,8 +69,10 @@ impl NodeChanges {
     }
 
     pub fn open(&self) -> Changes {
-        let all_but = |kind| self.open.values().filter(|it| it.1 != kind).map(|it| it.0).collect();
-        Changes { added: all_but(Kind::Removed), removed: all_but(Kind::New) }
+        let with = |kind| {
+            self.open.values().filter(|it| it.1 == kind || it.1 == Kind::Replaced).map(|it| it.0).collect()
+        };
+        Changes { added: with(Kind::New), removed: with(Kind::Removed) }
     }
 
     /// The version of the last open one that every aggregator has shown.

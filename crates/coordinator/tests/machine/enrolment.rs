@@ -306,6 +306,19 @@ fn nodes_that_got_another_machine_or_the_first_in_a_second_site_leave_the_old_ma
 }
 
 #[test]
+fn drains_that_end_while_an_aggregator_is_away_hold_up_no_enrolment() {
+    let mut world = with_two_aggregators();
+    world.kill(Role::Aggregator.node(1));
+    world.run(1000);
+    for node in [0, 1, 0].map(|index| Role::Gateway.node(index)) {
+        world.order(Order::DrainNode { node }).unwrap();
+        world.order(Order::AddNode { node, info: world.map().nodes[&node].clone() }).unwrap();
+        world.run(1000);
+    }
+    enrol(&mut world, &NEW_DEVICE).unwrap();
+}
+
+#[test]
 fn a_node_that_restarts_gets_no_older_map_from_a_coordinator_that_lags() {
     let (mut world, [ahead, level]) = (with_two_aggregators(), [0, 1].map(|it| Role::Gateway.node(it)));
     world.saved_versions.insert(level, world.map().version);
