@@ -21,7 +21,7 @@ the feeder to 188% of its limit.
 **Cost:** while some of a feeder's devices don't obey, their part of its room goes unused, and other feeders make up for it. After all controllers have restarted within 2 s, a limited feeder's push
 starts from none and is back in some seconds, and a dispatch of chargers overshoots by a quarter.
 
-**Failed:** doubting for good a push on devices that never say that they follow kept them at the bound of the guess. A controller now does that only in its first 10 s of orders. So commands that are
-lost for all of that time can still find too much room.
+**Failed:** doubting for good a push on devices that never say that they follow kept them at the bound of the guess. If none of them reports headroom, a controller now does that only in its first 10 s of orders. So commands that are
+lost for longer can still [find the full order](bug-restarted-controller-triples-deaf-feeders-load.md).
 
 **Left:** a feeder of which no running controller has had a load is not limited, and until its first report the devices' strength is a guess. Any push could overload it, so the only safe order is none, and the answer to the frequency would wait for telemetry.

@@ -181,6 +181,11 @@ impl Makeup {
         self.whole.is_some_and(|(_, it)| devices(it.known_eighths) >= WHOLE * devices(it.heard_eighths))
     }
 
+    /// Whether a report has shown that none of them does.
+    pub fn is_all_guessed(&self) -> bool {
+        self.whole.is_some_and(|(_, it)| it.known_eighths == 0)
+    }
+
     /// The longest dead time that its devices may have. Only those that report can show a shorter one.
     pub fn longest_delay(&self) -> Duration {
         let shown = if self.is_reported() { self.speeds.longest_delay() } else { LONGEST_DELAY };

@@ -135,3 +135,34 @@ fn a_dispatch_is_met_afterwards() {
             .ok_or(format!("up to {most:.2}, and then off by {miss:.2}"))
     });
 }
+
+/// The most that a pushed feeder is loaded when commands return, if all controllers started afresh while none arrived.
+fn peak_after_deaf_restart(makes: &[Make], response: i16) -> f64 {
+    let region = Region {
+        limit_w: 1.5e6,
+        response: vec![(3.0, response)],
+        outage: (Outage::Dead, 19.0..20.0),
+        ..Region::of(vec![Feeder { deaf: FROM_S..50.0, ..Feeder::of(makes) }])
+    };
+    region.run(60.0).span(FROM_S..60.0, |it| it.loads[0].abs()).1
+}
+
+#[test]
+fn new_controllers_make_no_room_for_deaf_devices_of_which_any_report_headroom() {
+    let batteries = |count, says| Make { says, ..make(Class::Battery, count, 5000.0, 5000.0) };
+    for reporting in [DEVICES - 1, DEVICES / 2, 1] {
+        for response in [1000, -1000] {
+            let makes = [batteries(reporting, Some(1.0)), batteries(DEVICES - reporting, None)];
+            let peak = peak_after_deaf_restart(&makes, response);
+            assert!(peak < 1.03, "{reporting} report, and {response} takes the load to {peak:.2}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_restarted_controller_triples_deaf_feeders_load() {
+    let silent = Make { says: None, ..make(Class::Battery, DEVICES, 5000.0, 5000.0) };
+    let peak = peak_after_deaf_restart(&[silent], -1000);
+    assert!(peak < 1.03, "known issue: deaf batteries without a report return to {peak:.2} times the limit");
+}

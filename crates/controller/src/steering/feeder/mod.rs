@@ -33,7 +33,7 @@ const NARROW: f32 = 0.03;
 const LEAST_TOLD: f32 = 0.1;
 /// A controller that has known the orders for longer keeps its own account of what quick classes gave.
 const JUST_STARTED: Duration = Duration::from_secs(1);
-/// Devices of which none has said that it holds a command in this time are taken for firmware that never does.
+/// Devices that get commands say so within this time, if their firmware ever does.
 const MUTE: Duration = Duration::from_secs(10);
 /// Chargers that start from rest are near their order after this long.
 const RECOVERY: Duration = Duration::from_secs(6);
@@ -63,6 +63,8 @@ pub struct Feeder {
     followed: Duration,
     /// Its devices have said that they hold a command. Some firmware never does.
     has_obeyed: bool,
+    /// The last load before they did.
+    unconfirmed: Option<Mono>,
     reach: Reach,
     /// Until then, devices that have come back may be on their way from anywhere.
     recovered: Mono,
@@ -114,6 +116,12 @@ impl Feeder {
         }
         // Commands give no relief where they don't arrive, however long they are given.
         self.has_obeyed |= load.obeying > 0;
+        if !self.has_obeyed {
+            self.unconfirmed = Some(at);
+        } else if let Some(then) = self.unconfirmed.take() {
+            // The firmware does say so, so none held a command then.
+            self.past.void(now.since(then) + DOWN);
+        }
         let is_commanded = self.has_obeyed && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
         let linked_w = load.power_w as f32 * self.devices / load.devices as f32;
         let reported = self.makeup.obeying_share(typical).unwrap_or((at, share(load.obeying)));
@@ -158,7 +166,7 @@ impl Feeder {
             response,
             given_w,
             held_w: self.range_w(age, HOLD, &(each * obeying)),
-            is_sure: (load.obeying > 0 || !self.has_obeyed && self.followed > MUTE)
+            is_sure: (load.obeying > 0 || self.is_mute())
                 && armed_since.is_some_and(|since| at + JUST_STARTED * u32::from(self.has_adopted) >= since),
             is_armed,
             is_narrow,
@@ -166,6 +174,12 @@ impl Feeder {
         };
         self.bounds.on_load(now, &measured, &each, self.limit_w);
         self.update_bounds(now, typical);
+    }
+
+    /// Whether its firmware is taken never to say that it holds a command. Firmware that reports headroom does say so,
+    /// so one such device shows that commands are being lost.
+    fn is_mute(&self) -> bool {
+        !self.has_obeyed && self.followed > MUTE && self.makeup.is_all_guessed()
     }
 
     /// The share of its headroom that ends its overload, or all if it has none.
