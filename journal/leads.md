@@ -27,8 +27,9 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 
 ## Megawatts from the gateways, and medians, at 2eb905f
 
-All are from reading.
+All but the first are from reading.
 
+- With 100 regions, an aggregator that made megawatts again still dropped 100 chunks of history after 8e675c1. They were repaired later. Seen, and not traced. d6a1ee5 dropped none in one run.
 - Each request reads a whole span file, of all regions. With many feeders, answers may take over 2 s and be asked for again. They share a queue with the saves of the present, which are dropped uncounted. See gateway/src/live/power_files.rs, `read`.
 - A passing read error is answered like an empty span, so the aggregator doesn't ask again. See the same file, `perform`.
 - Chunks from the other owner are not checked for megawatts. A region that changes both owners meanwhile may keep its holes until a restart. See aggregator/src/history/region.rs.
