@@ -62,6 +62,8 @@ pub struct Plan {
     pub twins: Vec<TwinPlan>,
     /// All twins differ from their devices by the same watts, so that two contests can cancel in a window's sums.
     pub twins_differ_alike: bool,
+    /// Direct twins keep their readings through a leap of time.
+    pub twins_remember: bool,
 }
 
 impl Plan {
@@ -375,6 +377,7 @@ impl Plan {
             thresholds: None,
             twins: Vec::new(),
             twins_differ_alike: false,
+            twins_remember: false,
         }
     }
 

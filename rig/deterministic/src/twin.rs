@@ -35,6 +35,7 @@ pub struct Twin {
     feeder: FeederId,
     key: Key,
     more_w: i32,
+    remembers: bool,
     /// The version of the last route, and its owner.
     gateway: (u64, SocketAddr),
     /// By sample time, each with when it is sent next.
@@ -43,11 +44,20 @@ pub struct Twin {
 }
 
 impl Twin {
-    pub fn new(plan: TwinPlan, feeder: FeederId, differs_alike: bool) -> Self {
+    pub fn new(plan: TwinPlan, feeder: FeederId, differs_alike: bool, remembers: bool) -> Self {
         let more_w = 5000 + if differs_alike { 0 } else { (plan.home.pow(3) % 4001) as i32 };
         let (key, gateway) =
             (TELEMETRY.device_key(factory_id(plan.home)), End::Node(Role::Gateway.node(0)).address());
-        Self { plan, feeder, key, more_w, gateway: (0, gateway), held: BTreeMap::new(), answered_at: 0 }
+        Self {
+            plan,
+            feeder,
+            key,
+            more_w,
+            remembers,
+            gateway: (0, gateway),
+            held: BTreeMap::new(),
+            answered_at: 0,
+        }
     }
 
     fn note(&self, now: Micros, event: Event, oracle: &mut Oracle) {
@@ -64,7 +74,8 @@ impl Twin {
             self.note(now, Event::Sampled(reading), oracle);
             // One that its concentrator bars is never answered. After a leap of time, nothing that it holds can count.
             let from = reading.head.time_ms.saturating_sub(KEEPS_MS);
-            if self.plan.bundled || self.held.last_key_value().is_some_and(|(newest, _)| *newest < from) {
+            let has_leapt = self.held.last_key_value().is_some_and(|(newest, _)| *newest < from);
+            if self.plan.bundled || has_leapt && !self.remembers {
                 self.held = self.held.split_off(&from);
             }
             self.held.insert(reading.head.time_ms, (reading, now + self.plan.lag));

@@ -27,34 +27,50 @@ fn a_slot_with_two_acked_readings_is_named_as_a_loss() {
 }
 
 /// An owner saves readings that no copy confirms, and its successor acks those of twins. After a leap both are sealed.
+fn sealed_after_a_leap(seed: u64) -> Plan {
+    let owner = Role::Gateway.node(seed as u16 % 2);
+    let drawn = Plan::draw(seed * 1000);
+    // It is back too late to become the copy, and has to seal in place of a gateway whose disk is full.
+    let is_outvoted = seed >= 12 && drawn.nodes.contains(&Role::Gateway.node(2));
+    let away = match seed / 2 % 2 {
+        0 => Fault::PowerCut(owner, Damage::Intact),
+        _ => Fault::Pause(owner),
+    };
+    let cut = Fault::Cut { from: Some(Party::Node(owner)), to: None, delay: None };
+    let dark = 10_000_000..11_000_000;
+    let mut faults = vec![
+        (1_900_000..3_000_000, cut),
+        (2_900_000..if is_outvoted { dark.end } else { 6_000_000 }, away),
+        (dark.clone(), Fault::Blackout),
+        (dark.start + 10_000..dark.end, Fault::Leap(3600)),
+    ];
+    faults.extend((0..6).map(|feeder| (dark.clone(), Fault::DevicesOff(feeder))));
+    faults.extend(is_outvoted.then_some((dark.start..15_000_000, Fault::FullDisk(2))));
+    let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
+    let (thresholds, lone, loses_time, misdates) = (None, None, true, true);
+    Plan { faults, twins, thresholds, lone, loses_time, misdates, healed: 15_000_000, ..drawn }
+}
+
 #[test]
 fn an_acked_reading_is_sealed_in_place_of_one_that_was_never_acked() {
-    let decided = |seed: u64| {
-        let owner = Role::Gateway.node(seed as u16 % 2);
-        let drawn = Plan::draw(seed * 1000);
-        // It is back too late to become the copy, and has to seal in place of a gateway whose disk is full.
-        let is_outvoted = seed >= 12 && drawn.nodes.contains(&Role::Gateway.node(2));
-        let away = match seed / 2 % 2 {
-            0 => Fault::PowerCut(owner, Damage::Intact),
-            _ => Fault::Pause(owner),
-        };
-        let cut = Fault::Cut { from: Some(Party::Node(owner)), to: None, delay: None };
-        let dark = 10_000_000..11_000_000;
-        let mut faults = vec![
-            (1_900_000..3_000_000, cut),
-            (2_900_000..if is_outvoted { dark.end } else { 6_000_000 }, away),
-            (dark.clone(), Fault::Blackout),
-            (dark.start + 10_000..dark.end, Fault::Leap(3600)),
-        ];
-        faults.extend((0..6).map(|feeder| (dark.clone(), Fault::DevicesOff(feeder))));
-        faults.extend(is_outvoted.then_some((dark.start..15_000_000, Fault::FullDisk(2))));
-        let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
-        let (thresholds, lone, loses_time, misdates) = (None, None, true, true);
-        let plan =
-            Plan { faults, twins, thresholds, lone, loses_time, misdates, healed: 15_000_000, ..drawn };
-        play(plan, seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}")).decided
+    let decided = |seed| {
+        play(sealed_after_a_leap(seed), seed)
+            .unwrap_or_else(|failure| panic!("seed {seed}: {failure}"))
+            .decided
     };
     assert!((0..24).into_par_iter().map(decided).sum::<u64>() > 0);
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_full_disk_gives_twin_second_reading() {
+    let failure = |seed| {
+        play(Plan { twins_remember: true, ..sealed_after_a_leap(seed) }, seed)
+            .err()
+            .map(|it| format!("seed {seed}: {it}"))
+    };
+    let found = (0..24).into_par_iter().find_map_first(failure);
+    assert!(found.is_none(), "known issue: {found:?}");
 }
 
 #[test]

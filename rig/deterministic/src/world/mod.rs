@@ -84,6 +84,7 @@ impl World {
                 TwinPlan { bundled: it.bundled && plan.bundled.contains(&feeder), ..*it },
                 feeder,
                 plan.twins_differ_alike,
+                plan.twins_remember,
             )
         };
         Self {
