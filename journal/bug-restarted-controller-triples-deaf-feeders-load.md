@@ -16,6 +16,7 @@ which a device holds a command also voids the orders of the last load without on
 **Cost:** firmware that reports headroom, but never says that it follows, gets only the push for which its measured load leaves room by its own word. After a fall of the demand, some room can stay unused.
 
 **Left:** if no device of the feeder reports headroom, and no running controller has seen one hold a command, commands that are lost for over 10 s still end in an overload: 316% in the model.
+A tester saw 235 to 300% on a real cluster, and over 120% for 2.8 s. 0.3.0 reached 272%.
 `known_restarted_controller_triples_deaf_feeders_load` shows it.
 
 **Why no rule tells those apart:** devices that get every command, never say that they follow, and have nothing to give send the same loads, reports and votes as deaf ones. Neither's load moves, so

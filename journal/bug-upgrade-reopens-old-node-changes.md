@@ -9,3 +9,5 @@
 **Weighed, not built:** closing them in the entry of the upgrade. Replicas that replay that entry would then differ from those whose snapshot already lies after it.
 
 **Way out:** start every aggregator at the upgrade, or remove one that is off for good. The refusal is safe, and a revocation is saved all the same.
+
+**Test:** `known_upgrade_reopens_old_node_changes` in `coordinator/tests/machine/enrolment.rs` plays the other way into it, a [restart after ended drains](bug-ended-drains-block-enrolment.md).

@@ -105,13 +105,10 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | Five more cases of `audit/known` | They went with their fixes, whose entries name the tests that gate. Three passed once more, and in two the order is now refused. Those run in virtual time, so no real cluster plays these five in CI |
 | `no_commands` in `audit/known/drills.py` (no second reader) | It demands an applied command in each region, where one coordinator's grant would do. Control that never returns counts as the bug |
 
-## Objections that stand
+## Twins at a leap
 
-A second reader found these looser without a sound reason.
-
-| Test | Objection |
-|---|---|
-| The simulation's `twin.rs` | A direct twin forgets its readings after a leap of time, where it kept them. If it keeps them, three seeds of `an_acked_reading_is_sealed_in_place_of_one_that_was_never_acked` fail on a fault that is not fixed, and is among the [leads](leads.md). No test plays that |
+A direct twin of the simulation forgets its readings after a leap of time, where it kept them. A second reader objected that this avoids [a fault that is not fixed](bug-full-disk-gives-twin-second-reading.md).
+The same seeds with twins that keep them are now a test that is expected to fail. That reader found it sound.
 
 ## The console
 

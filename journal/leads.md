@@ -95,4 +95,3 @@ Those that don't say otherwise are from reading.
 - If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
 - A second case of damage in one boot tells the mended holes again, which are named as lost if the other holder has gone since. See store/src/log/catalog.rs, `placed`.
 - Seed 7100857 of the simulation ends with one copy of some readings. After a leap and an emptied disk, its periods of 10 s are sealed at 1.5 s each, and the run ends first. Seen, also at d6a1ee5.
-- A known twin's slot can get a second, unacked reading from a former owner whose disk was full, once that can write again. Its early offer probably lacks what waits for the disk. Seen in seeds 17, 18 and 21 of `an_acked_reading_is_sealed_in_place_of_one_that_was_never_acked` at e02d3d0, whose twins kept their readings through the leap. See gateway/src/offers.rs, `early`.

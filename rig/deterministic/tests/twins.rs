@@ -70,6 +70,7 @@ fn known_full_disk_gives_twin_second_reading() {
             .map(|it| format!("seed {seed}: {it}"))
     };
     let found = (0..24).into_par_iter().find_map_first(failure);
+    assert!(found.iter().all(|it| it.contains("in the slot of")), "another fault: {found:?}");
     assert!(found.is_none(), "known issue: {found:?}");
 }
 

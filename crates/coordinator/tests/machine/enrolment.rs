@@ -305,8 +305,7 @@ fn nodes_that_got_another_machine_or_the_first_in_a_second_site_leave_the_old_ma
     }
 }
 
-#[test]
-fn drains_that_end_while_an_aggregator_is_away_hold_up_no_enrolment() {
+fn after_drains_that_ended_while_an_aggregator_was_away() -> World {
     let mut world = with_two_aggregators();
     world.kill(Role::Aggregator.node(1));
     world.run(1000);
@@ -315,7 +314,24 @@ fn drains_that_end_while_an_aggregator_is_away_hold_up_no_enrolment() {
         world.order(Order::AddNode { node, info: world.map().nodes[&node].clone() }).unwrap();
         world.run(1000);
     }
-    enrol(&mut world, &NEW_DEVICE).unwrap();
+    world
+}
+
+#[test]
+fn drains_that_end_while_an_aggregator_is_away_hold_up_no_enrolment() {
+    enrol(&mut after_drains_that_ended_while_an_aggregator_was_away(), &NEW_DEVICE).unwrap();
+}
+
+/// Coordinators that restart know as little of earlier changes as those that have been upgraded.
+#[test]
+#[ignore = "known issue"]
+fn known_upgrade_reopens_old_node_changes() {
+    let mut world = after_drains_that_ended_while_an_aggregator_was_away();
+    (0..3).for_each(|index| world.boot(Role::Coordinator.node(index)));
+    world.run(10_000);
+    let enrolled = enrol(&mut world, &NEW_DEVICE);
+    assert!(!matches!(enrolled, Err(Refusal::Unheard(_))), "known issue: {enrolled:?}");
+    enrolled.unwrap();
 }
 
 #[test]
