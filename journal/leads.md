@@ -95,3 +95,13 @@ Those that don't say otherwise are from reading.
 - If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
 - A second case of damage in one boot tells the mended holes again, which are named as lost if the other holder has gone since. See store/src/log/catalog.rs, `placed`.
 - Seed 7100857 of the simulation ends with one copy of some readings. After a leap and an emptied disk, its periods of 10 s are sealed at 1.5 s each, and the run ends first. Seen, also at d6a1ee5.
+
+## The last fixes, at 3f94e7c
+
+All are from reading.
+
+- While sealing waits for a full gateway, it waits for all feeders. So old unsealed readings may lack a second copy for `repair_after_s`, and a new leader begins the wait anew. See coordinator/src/history/sealing.rs.
+- A machine that is replaced at the same address and site counts as no change, though the old one may still vouch beyond a cut. See coordinator/src/node_changes.rs, `addition`.
+- Each start asks again for the megawatts of every chunk with over 2% of late readings, for up to a day. See aggregator/src/balance.rs.
+- A row with a mistyped feeder is passed over in silence, if it lies between two stray quotation marks. See enrolment/src/lib.rs, `has_swallowed_a_row`.
+- A damaged block on the owner may bring back an unacked rival, as an empty disk does. See gateway/src/gateway/copy.rs.
