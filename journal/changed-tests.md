@@ -103,7 +103,10 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `coordinator/tests/machine/{logs,restores}.rs`, `store/tests/contests.rs`, `aggregator/src/{currency,headcount}.rs` | They follow new types, with the same assertions and more cases |
 | `torn_tail_unnoticed`, `false_loss`, `megawatts_lost` in `audit/known` | Each shows what its fix has left. The former cases pass, and tests that gate cover them |
 | Five more cases of `audit/known` | They went with their fixes, whose entries name the tests that gate. Three passed once more, and in two the order is now refused. Those run in virtual time, so no real cluster plays these five in CI |
-| `no_commands` in `audit/known/drills.py` (no second reader) | It demands an applied command in each region, where one coordinator's grant would do. Control that never returns counts as the bug |
+| `no_commands` in `audit/known/drills.py` | It demands an applied command in each region, where one coordinator's grant would do. Control that never returns counts as the bug. No command is applied without a grant, so it fails wherever `no_lease` did |
+| `drains_that_end_while_an_aggregator_is_away_hold_up_no_enrolment` | Its steps moved into a helper. They and the assertion are the same |
+| `known_full_disk_gives_twin_second_reading` | Only a second reading in a slot counts as the known issue. Any other fault of the first seed that fails is now `BROKEN` |
+| `audit/upgrade` (no second reader) | It demanded that old firmware apply no command, which was the step from 0.2. Firmware of 0.3 works as it is, so it must now obey, before and after flashing. It also runs `init`, and forces the enrolment that makes a region, as 0.3 demands |
 
 ## Twins at a leap
 

@@ -22,7 +22,7 @@ cluster = { gateways = 4, aggregators = 5, controllers = 2, relays = 2, coordina
 fleet = { devices = 600, feeders = 12, regions = 4 }
 """
 FEEDER, MANUAL, DISARMED, SETPOINT = 12, 4, 1, -250
-"""The Python devices have the region MANUAL to themselves, since old firmware doesn't vote."""
+"""The Python devices have the region MANUAL to themselves."""
 SPEAKING = [3_000_000_019, 77_777, 1_234_567_891]
 SILENT = [1_000 + n * 2_654_435_761 % 2**31 for n in range(1, 20_001)]
 SUMS = ("id", "window_start", "revision", "devices", "enrolled", "watt_eighths", "frequency_sum_mhz", "partial")
@@ -74,7 +74,7 @@ class Upgrade:
     def enrol(self, ids: list[int], feeder: int, action: str) -> None:
         rows, region = self.cluster.folder / "enrol.csv", MANUAL if feeder == FEEDER else 0
         rows.write_text("device,feeder,region,action\n" + "".join(f"{d},{feeder},{region},{action}\n" for d in ids))
-        self.cluster.cli("enrol", str(rows))
+        self.cluster.cli("enrol", str(rows), "--force")  # MANUAL is a new region.
 
     def age(self, minutes: float) -> None:
         """Feeders move and epochs rise meanwhile, so the history is in many hands."""
@@ -149,6 +149,11 @@ class Upgrade:
             if wrong := sorted(t for t in acked if stored[t, sampled[t]] != 1):
                 yield f"device {device.id}: {len(wrong)} acked readings are not stored once, from {wrong[0]}"
 
+    def obeys(self, firmware: str, since: int, last_epoch: int) -> Iterator[str]:
+        applied = wait_for(f"{firmware} firmware's command", lambda: self.devices[0].events("applied", since=since))[0]
+        if applied["order"] != SETPOINT or applied["epoch"] <= last_epoch:
+            yield f"after the epoch {last_epoch} and the setpoint {SETPOINT}, the {firmware} firmware applied {applied}"
+
     def token_is_refused(self) -> bool:
         token, self.cluster.token = self.cluster.token, self.revoked
         try:
@@ -191,20 +196,20 @@ def upgrade(old: Path, old_firmware: Path, new: Path, out: Path, minutes: float)
         cluster.start()
         yield from (f"at the first start: {finding}" for finding in run.differences(before, start, end))
         cluster.wait_until_healthy()
+        cluster.cli("init", str(cluster.dir / "cluster.toml"))
 
         for device, times in waiting.items():
             wait_for("the backlog", lambda d=device, t=times: t <= {e["time"] for e in d.events("acked")})  # type: ignore[misc]
             if refused := [e for e in device.events("acked") if e["verdict"] != "saved"]:
                 yield f"device {device.id}: {len(refused)} readings were refused, such as {refused[0]}"
-        if witness.events("applied", since=stopped):
-            yield "old firmware applied a command of the new release"
+        yield from run.obeys("old", stopped, last_epoch)
         for device in run.devices:
             device.stop()
+        flashed = len(witness.events())
+        for device in run.devices:
             device.firmware = None
             device.start()
-        applied = wait_for("a command after flashing", lambda: witness.events("applied", since=stopped))[0]
-        if applied["order"] != SETPOINT or applied["epoch"] <= last_epoch:
-            yield f"after the epoch {last_epoch} and the setpoint {SETPOINT}, the new firmware applied {applied}"
+        yield from run.obeys("new", flashed, last_epoch)
         if not run.token_is_refused():
             yield "a revoked token is not refused"
 
