@@ -42,4 +42,5 @@ mod withheld;
 
 pub use gateway::Gateway;
 pub use ledger::Ledgers;
+pub use live::{PowerFiles, PowerJob};
 pub use receipts::Replies;
