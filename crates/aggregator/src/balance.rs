@@ -86,8 +86,8 @@ impl Balance {
 
     /// Whether a chunk with this summary may lack the megawatts of more readings than come too late for them.
     pub fn falls_short_in(summary: ChunkSummary) -> bool {
-        summary.commands
-            < Self { eighths: (8 * summary.readings * 98).div_ceil(100), ..Self::default() }.knowledge()
+        let eighths = summary.readings.saturating_mul(8 * 98).div_ceil(100);
+        summary.commands < Self { eighths, ..Self::default() }.knowledge()
     }
 
     pub fn total(&self) -> Watts {
@@ -122,6 +122,13 @@ mod tests {
             minute.mean(Watts { asked: 75 * 4000, ..Watts::default() }).unwrap().asked_w,
             Some(1000.0)
         );
+    }
+
+    #[test]
+    fn a_chunk_without_megawatts_falls_short_whatever_count_its_header_has() {
+        for readings in [1, 1 << 60, u64::MAX] {
+            assert!(Balance::falls_short_in(ChunkSummary { readings, ..ChunkSummary::default() }));
+        }
     }
 
     #[test]
