@@ -138,10 +138,11 @@ impl Feed {
         word.is_some_and(|word| word.map_version < epoch || word.parting.binary_search(&feeder).is_ok())
     }
 
-    /// If `next` begins another stream, the first window that this one may have left incomplete.
-    pub fn broken_off_by(&self, next: Head, now: Mono, window: Window) -> Option<Window> {
-        let Some((boot, _)) = self.newest else { return Some(settled_before(window)) };
-        (boot != next.boot).then(|| self.lacks_from(now, window).min(self.unsettled(now, window)))
+    /// The first window that may be incomplete if the stream breaks off here. What is lost may be a backlog of any
+    /// window, or the word that one is withheld.
+    pub fn lacks_if_broken(&self, now: Mono, window: Window) -> Window {
+        let lacking = self.newest.map_or(Window::NEVER, |_| self.lacks_from(now, window));
+        lacking.min(settled_before(window))
     }
 
     /// The first window that may be incomplete. A backlog that was missed may have passed the horizon since.

@@ -187,23 +187,37 @@ impl Feeds {
         };
         let strays: Vec<_> = watermark.copied.iter().copied().filter(is_stray).collect();
         let feed = self.streams.entry(gateway).or_insert_with(|| Feed::new(self.first_refill));
-        let (broken_off, was_heard) = (feed.broken_off_by(head, now, window), feed.pause(now).is_some());
+        let (has_restarted, was_heard) = (feed.boot() != Some(head.boot), feed.pause(now).is_some());
+        let lacked_from = feed.lacks_if_broken(now, window);
         let gap = feed.on_publish(window, head);
         if !all_kept {
             feed.lose(window);
         }
-        feed.hear(now, time, self.map.version, watermark);
+        feed.hear(now, time, self.map.version, watermark.clone());
         self.unheard.on_word(now, gateway, feed, was_heard, &strays);
         // A former owner that isn't heard may still be publishing. Only its copy can tell.
         strays.iter().for_each(|it| self.open_gap_from(it.feeder, it.newest, it.sender, gateway));
         returning.iter().for_each(|it| self.open_gap_from(it.feeder, window, it.owner, it.copy));
-        if let Some(from) = broken_off {
-            self.on_restart(gateway, from, window);
+        if has_restarted {
+            self.on_restart(gateway, lacked_from, window);
+        }
+        for missing in self.gaps.values_mut().filter(|it| gap && it.formers.contains(&gateway)) {
+            missing.from = missing.from.min(lacked_from);
         }
         self.end_partings(window, Some(gateway), |feeder, placed, former, feed| {
             former == gateway || feed.is_none_or(|it| !it.is_parting(feeder, placed.epoch, now))
         });
+        watermark.withheld.iter().for_each(|(feeder, windows)| self.on_withheld(gateway, *feeder, windows));
         gap
+    }
+
+    /// A former owner can't know what its successor has published. Only a gap that has closed proves that to be all.
+    fn on_withheld(&mut self, gateway: u16, feeder: FeederId, windows: &Range<Window>) {
+        if self.map.placement(feeder).is_some_and(|it| it.owner == gateway) {
+            self.finality.withhold(feeder, windows.clone());
+        } else if let Some(missing) = self.gaps.get_mut(&feeder) {
+            (missing.from, missing.until) = (missing.from.min(windows.start), missing.until.max(windows.end));
+        }
     }
 
     /// The window from which every feeder has been published again since this aggregator's start.
@@ -343,9 +357,6 @@ impl Feeds {
     /// A gateway that has restarted doesn't remember what it had published.
     fn on_restart(&mut self, gateway: u16, lacks_from: Window, window: Window) {
         self.end_partings(window, None, |_, _, former, _| former == gateway);
-        for missing in self.gaps.values_mut().filter(|missing| missing.formers.contains(&gateway)) {
-            missing.from = missing.from.min(lacks_from);
-        }
         let (map, feeders) = (self.map.clone(), self.feeders.clone());
         let placed = feeders.iter().filter_map(|it| Some((*it, map.placement(*it)?)));
         for (feeder, it) in placed.filter(|(_, it)| it.owner == gateway) {
@@ -423,6 +434,7 @@ mod tests {
         feeds: Feeds,
         now: Mono,
         heads: [Head; 3],
+        said: [Watermark; 3],
         /// From the coordinators, whenever it hears only one gateway.
         is_cut_off: bool,
     }
@@ -444,7 +456,7 @@ mod tests {
         fn new() -> Self {
             let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
             let feeds = Feeds::new(1, [0].into(), map(1, 0), START.window());
-            Self { feeds, now: Mono(0), heads, is_cut_off: false }
+            Self { feeds, now: Mono(0), heads, said: Default::default(), is_cut_off: false }
         }
 
         fn window(&self) -> Window {
@@ -461,7 +473,7 @@ mod tests {
                     let (head, time) =
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
                     let map_version = if gateway == 0 { 1 } else { self.feeds.map.version };
-                    let watermark = Watermark { time, map_version, ..Watermark::default() };
+                    let watermark = Watermark { time, map_version, ..self.said[usize::from(gateway)].clone() };
                     head.seq += 1;
                     self.feeds.on_publish(self.now, time, gateway, *head, watermark.into(), true);
                     let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };
@@ -509,6 +521,60 @@ mod tests {
         assert!(bench.is_stale(long_ago));
         (0..2).for_each(|_| bench.run_for_a_second(&[1, 2]));
         assert!(!bench.is_stale(long_ago));
+    }
+
+    #[test]
+    fn what_a_former_owner_withholds_is_stale_until_its_successor_has_compared() {
+        for is_heard in [true, false] {
+            let mut bench = Bench::new();
+            (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+            let long_ago = START.window().plus(5);
+            let mut moved = map(2, 2);
+            Arc::make_mut(&mut moved).placements[0].copy = 1;
+            bench.feeds.follow([0].into(), &moved, bench.window());
+            bench.said[2].uncompared = vec![0];
+            bench.run_for_a_second(&[0, 1, 2]);
+            assert!(!bench.is_stale(long_ago));
+
+            if is_heard {
+                bench.said[0].withheld = vec![(0, long_ago..long_ago.plus(1))];
+            } else {
+                bench.heads[0].seq += 20;
+            }
+            bench.run_for_a_second(&[0, 1, 2]);
+            let withheld = std::mem::take(&mut bench.said[0].withheld);
+            bench.run_for_a_second(&[0, 1, 2]);
+            assert!(bench.is_stale(long_ago));
+
+            (bench.said[0].withheld, bench.said[2].uncompared) = (withheld, Vec::new());
+            bench.run_for_a_second(&[0, 1, 2]);
+            assert!(!bench.is_stale(long_ago));
+        }
+    }
+
+    #[test]
+    fn what_an_owner_with_an_old_map_withholds_is_stale() {
+        let mut bench = Bench::new();
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let (long_ago, mut newer) = (START.window().plus(5), map(1, 0));
+        Arc::make_mut(&mut newer).version = 2;
+        bench.feeds.follow([0].into(), &newer, bench.window());
+        bench.said[0].withheld = vec![(0, long_ago..long_ago.plus(1))];
+        bench.run_for_a_second(&[0, 1, 2]);
+        assert_eq!([long_ago, long_ago.plus(1)].map(|it| bench.is_stale(it)), [true, false]);
+    }
+
+    #[test]
+    fn an_owner_that_restarts_at_once_leaves_its_last_backlog_in_doubt_until_it_has_compared() {
+        let mut bench = Bench::new();
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        bench.heads[0].boot = 2;
+        let stale = [vec![0], vec![]].map(|uncompared| {
+            bench.said[0].uncompared = uncompared;
+            bench.run_for_a_second(&[0, 1, 2]);
+            bench.is_stale(START.window().plus(5))
+        });
+        assert_eq!(stale, [true, false]);
     }
 
     #[test]

@@ -61,6 +61,11 @@ impl Finality {
         self.awaited = awaited.iter().filter(is_new).map(|(gateway, it)| (*gateway, it.clone())).collect();
     }
 
+    /// The feeder's owner has acked readings of these windows, and can't publish them yet.
+    pub fn withhold(&mut self, feeder: FeederId, windows: Range<Window>) {
+        self.feeders.entry(feeder).and_modify(|it| add(&mut it.withheld, windows));
+    }
+
     /// Takes a gateway's word, sent by the present map. `is_cleared` tells whether nothing else is owed of a feeder.
     pub fn on_word(
         &mut self,
@@ -83,9 +88,8 @@ impl Finality {
         }
         let floor = republished_from(window);
         for (&id, feeder) in self.feeders.iter_mut().filter(|(id, _)| owns(**id)) {
-            if let Ok(index) = word.withheld.binary_search_by_key(&id, |(id, _)| *id) {
-                add(&mut feeder.withheld, word.withheld[index].1.clone());
-            } else if is_compared(id) && word.time >= feeder.not_before {
+            let is_named = word.withheld.binary_search_by_key(&id, |(id, _)| *id).is_ok();
+            if !is_named && is_compared(id) && word.time >= feeder.not_before {
                 feeder
                     .withheld
                     .take()

@@ -23,9 +23,7 @@ impl Gateway {
         let copied = self.unshared.copied(now, |feeder| uncompared.binary_search(&feeder).is_ok());
         let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
         let (floor, owned) = (self.ledgers.floor(), &self.owned);
-        self.withheld.retain(|feeder, window| {
-            window >= floor && matches!(owned.get(usize::from(feeder)), Some(Some(_)))
-        });
+        self.withheld.age(now, floor, |feeder| matches!(owned.get(usize::from(feeder)), Some(Some(_))));
         let (parting, withheld) = (self.handed_over().collect(), self.withheld.named(now));
         Watermark { time, map_version, uncompared, parting, copied, withheld }
     }
