@@ -10,4 +10,5 @@
 
 **Cost.** While most coordinators are down, pages of sealed time are `stale`.
 
-**Open.** Such an aggregator's `/v1/placement` names the old holders. An export notices, since it counts readings against windows. No fix was tried. The case is in `audit/known/copies.py`.
+**The placement.** Such an aggregator's `/v1/placement` still named the old holders, unmarked. Each gateway reports the catalogue by which it has last deleted a file. If that is newer than the aggregator's, `lacking` now names every feeder for sealed time.
+Nothing is deleted while most coordinators are down, so exports still work then. The test is `the_placement_marks_sealed_time_once_a_gateway_has_deleted_by_a_newer_catalogue`.

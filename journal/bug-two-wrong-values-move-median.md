@@ -14,4 +14,4 @@
 
 **Failed, on paper:** an outer group at its furthest reading lets one wrong meter in each feeder carry the window of a step. Always taking the outer half for infinitely far loses that window to whole feeders alone.
 
-**Stored data:** in what earlier releases have written, that bit is a digit. A review of the fix (`upgrade-changes-final-medians`) saw `final` medians move by up to 150 mHz at the upgrade. History files now have version 5, and the bit is cleared in older ones, which moves an outer median by 1 mHz. Where no majority agrees, a window's median [can still move further](bug-upgrade-still-moves-final-medians.md). The test is `an_odd_outer_median_of_version_4_says_nothing_of_readings_beyond_it`.
+**Stored data:** in what earlier releases have written, that bit is a digit. A review of the fix (`upgrade-changes-final-medians`) saw `final` medians move by up to 150 mHz at the upgrade. History files now have version 5, and older ones are [merged as they were](bug-upgrade-still-moves-final-medians.md).

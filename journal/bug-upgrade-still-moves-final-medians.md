@@ -1,16 +1,14 @@
 # upgrade-still-moves-final-medians
 
-**Open. Found by** a tester of the latest fixes, in that of [two-wrong-values-move-median](bug-two-wrong-values-move-median.md).
+**Found by** a tester of the latest fixes, in that of [two-wrong-values-move-median](bug-two-wrong-values-move-median.md).
 
-**Showed:** the frequency swung by 300 mHz, and 9 of 42 meters were stuck. After the upgrade, some `final` windows had another `median_hz`. Nothing else changed, and only where no majority of meters agreed.
+**Showed:** the frequency swung by 300 mHz, and 9 of 42 meters were stuck. After the upgrade from 0.3, half of the `final` minutes had another `median_hz`, by up to 5 mHz. One second moved by 62 mHz.
 
-| Written by | Change |
-|---|---|
-| 0.3.0 | Half of the minutes, by up to 5 mHz. One second by 62 mHz, in 1 of 5 runs |
-| d6a1ee5, which was not released | Most minutes, by up to 156 mHz |
+**Cause:** a region's median, and a minute that isn't stored yet, are merged when they are read, and merging had changed. Clearing the new bit in old files also moved an outer median by 1 mHz, which can cross the bound of agreement.
 
-**Cause,** from reading: minutes that are not stored yet are merged when they are read, and merging has changed (`core/src/frequency.rs`). An outer median that moves by 1 mHz can also cross the bound of agreement.
+**Fix:** a spread from an old history file is marked, and is merged as 0.3 did (`core/src/frequency.rs`, `is_old`). Sums of such spreads keep the mark, and so do rewritten files, in a bit that version 5 had free.
+Another count of the same readings no longer replaces a cell that is old or final (`aggregator/src/chunk.rs`).
 
-**Tried:** clearing the new bit in older files, which left this. Nothing more.
+**Tests:** three in `aggregator/src/history/format.rs`, and the tester's case.
 
-**Test:** none. It needs windows that an earlier build writes from such meters.
+**Cost:** windows of 0.3 keep its medians, also where [fast meters](bug-fast-meters-outvote-median.md) or several wrong values had moved them.

@@ -47,7 +47,6 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 ## The outside check and the known issues
 
 - One of 7 collapses of `drills/worst-day.toml` on 2,400 feeders was judged not safe. Its record was not kept, so the violation is unknown. Four more were safe. See [worst-day-collapses](bug-worst-day-collapses.md).
-- A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Those windows were not `stale`, or the judge would not have counted them. The record is gone. Four starved runs at d131652 with 100,000 or 200,000 devices had none, though in the two that collapsed nearly every window was `stale`. Not tried: a collapse whose gateways recover before the windows are read. One way, from reading: a former owner acks readings of a window that differs on its copy, which is the new owner and too slow to publish. Only the present owner's `withheld` marks a window (aggregator/src/finality.rs). The simulation demands that a reading is counted or its window `stale` 2.5 s after its ack, and 400 seeds and 400 directed moves didn't show it.
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.
 

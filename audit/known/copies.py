@@ -2,7 +2,6 @@
 
 import subprocess
 import time
-import urllib.error
 from pathlib import Path
 from signal import SIGKILL
 
@@ -84,30 +83,6 @@ def full_disk_trims_only_copy_in_its_site(binary: Path, folder: Path) -> str | N
     return lose_first_site(cluster, fleet, acked, "gateway:1")
 
 
-def page_by_old_catalogue(binary: Path, folder: Path) -> str | None:
-    """An aggregator is cut off from the coordinators while a drain moves a sealed file."""
-    cluster, fleet = started(binary, folder, [2], drill=True)
-    acked = fleet.collect(20)[0]
-    restart_an_hour_on(cluster, fleet)
-    Fleet(cluster, {0: Battery(), 1: Battery()}, boot=2)
-    wait_for_sealing(cluster)
-    path = f"/v1/placement?from={min(acked)}&to={max(acked)}"
-    apart = f"http://{cluster.nodes['aggregator:1']['public']}"
-    holder = wait_for("the placement", lambda: cluster.get(path, apart))["feeders"][0]["read_from"][0]
-    cuts = [{"with": [{"node": name} for name in cluster.named("coordinator")], "direction": "both"}]
-    cluster.set_faults("aggregator:1", wall_step_us=HOUR_US, cuts=cuts)
-    time.sleep(2)
-    cluster.order("node", "drain", f"gateway:{holder}")
-    wait_for("the file's move", lambda: holder not in cluster.get(path)["feeders"][0]["read_from"])
-    time.sleep(10)
-    try:
-        answer = cluster.get(path, apart)
-    except urllib.error.HTTPError:
-        return None
-    is_wrong = holder in answer["feeders"][0]["read_from"] and not answer["lacking"]
-    return f"read_from names gateway:{holder}, which has given up the file, and nothing is marked" if is_wrong else None
-
-
 class Twin(Battery):
     def power_w(self, order: int) -> int:
         return TWIN_W
@@ -151,5 +126,4 @@ CASES = [
     named(unacked_rival_still_replaces_acked_reading),
     named(restarted_drainer_leaves_copies_in_one_site),
     named(full_disk_trims_only_copy_in_its_site),
-    named(page_by_old_catalogue),
 ]

@@ -152,11 +152,13 @@ impl Row {
         Self { cells: cells.collect(), balance, ..Self::default() }
     }
 
-    /// Takes whatever another copy of the same window knows better.
-    pub fn merge(&mut self, other: &Self) {
+    /// Takes whatever another copy of the same window knows better. Two counts of the same readings can differ in their
+    /// medians, so one stands that may have been shown as final.
+    pub fn merge(&mut self, (grade, other): (Grade, &Self)) {
         self.widen(other.cells.len());
         for (mine, theirs) in self.cells.iter_mut().zip(&other.cells) {
-            if theirs.readings > mine.readings {
+            let stands = grade == Grade::Final || theirs.breakdown.spread.is_old;
+            if theirs.readings > mine.readings || theirs.readings == mine.readings && stands {
                 *mine = *theirs;
             }
         }
@@ -290,7 +292,7 @@ impl Chunk {
         for ((grade, row), (their_grade, theirs)) in self.rows.iter_mut().zip(&other.rows) {
             *grade = (*grade).max(*their_grade);
             if row != theirs && **theirs != Row::default() {
-                Arc::make_mut(row).merge(theirs);
+                Arc::make_mut(row).merge((*their_grade, theirs));
             }
         }
     }

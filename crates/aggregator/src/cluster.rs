@@ -171,8 +171,9 @@ impl View {
     /// `read_from` is for `windows`, or else for all time.
     pub fn placements(&self, copies: &Copies, windows: Option<Range<Window>>) -> Placements {
         let all = (0..=FeederId::MAX).take(self.map.placements.len());
-        let lacking =
-            all.filter(|it| windows.as_ref().is_some_and(|asked| copies.lacks(*it, asked))).collect();
+        let may_have_left = windows.as_ref().is_some_and(|asked| copies.may_have_left(asked));
+        let lacks = |it: &FeederId| windows.as_ref().is_some_and(|asked| copies.lacks(*it, asked));
+        let lacking = all.filter(|it| may_have_left || lacks(it)).collect();
         let miscounts =
             windows.iter().zip(copies.catalogue()).flat_map(|(asked, it)| it.recalled.miscounts(asked));
         let undone_regions = Vec::from_iter(BTreeSet::from_iter(miscounts.flat_map(|it| it.regions.clone())));

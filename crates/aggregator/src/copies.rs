@@ -51,9 +51,22 @@ impl Copies {
     /// or have trimmed or deleted by a catalogue that has yet to arrive here.
     fn is_behind(&self, catalogue: &Catalogue) -> bool {
         catalogue.has_unlisted()
-            || self.present().filter_map(|it| self.report(it)).any(|report| {
-                report.log_from > catalogue.sealed_until || report.deleted_by > catalogue.version
-            })
+            || self.reports().any(|report| report.log_from > catalogue.sealed_until)
+            || self.has_missed_a_deletion(catalogue)
+    }
+
+    fn has_missed_a_deletion(&self, catalogue: &Catalogue) -> bool {
+        self.reports().any(|report| report.deleted_by > catalogue.version)
+    }
+
+    fn reports(&self) -> impl Iterator<Item = &GatewayReport> {
+        self.present().filter_map(|it| self.report(it))
+    }
+
+    /// Whether files of `windows` may have gone to a gateway that isn't heard, to the archive, or for good.
+    pub fn may_have_left(&self, windows: &Range<Window>) -> bool {
+        self.catalogue()
+            .is_some_and(|it| self.has_missed_a_deletion(it) && it.files_in(windows).next().is_some())
     }
 
     pub fn catalogue(&self) -> Option<&Catalogue> {

@@ -473,7 +473,8 @@ mod tests {
                     let (head, time) =
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
                     let map_version = if gateway == 0 { 1 } else { self.feeds.map.version };
-                    let watermark = Watermark { time, map_version, ..self.said[usize::from(gateway)].clone() };
+                    let watermark =
+                        Watermark { time, map_version, ..self.said[usize::from(gateway)].clone() };
                     head.seq += 1;
                     self.feeds.on_publish(self.now, time, gateway, *head, watermark.into(), true);
                     let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };

@@ -18,6 +18,10 @@ pub struct Spread {
     pub counts: [u32; 3],
     /// The median of each group, or 0 if it is empty. That of an outer group is odd if some lie far beyond it.
     pub mhz: [u16; 3],
+    /// It is from the history of release 0.3, whose final medians must not change. So it is merged as it was then:
+    /// an outer group lies wholly at its exact median. No message carries such a one.
+    #[serde(skip)]
+    pub is_old: bool,
 }
 
 impl Spread {
@@ -37,29 +41,24 @@ impl Spread {
             }
             low
         };
-        Self::split(mhz.len() as u32, (least, most), ranked, |bound| count_up_to(mhz, bound))
+        Self::split(mhz.len() as u32, (least, most), ranked, |bound| count_up_to(mhz, bound), false)
     }
 
     /// The same for the readings of several spreads, each taken to lie at its group's median or beyond all.
     pub fn merged(parts: impl IntoIterator<Item = Self>) -> Self {
-        let groups = Groups::of(parts);
+        let mut is_old = true;
+        let groups = Groups::of(parts.into_iter().inspect(|it| is_old &= it.is_old || it.readings() == 0));
         let (Some(&(least, _)), Some(&(most, all))) = (groups.0.first(), groups.0.last()) else {
             return Self::default();
         };
         let narrow = |count: u64| u32::try_from(count).unwrap_or(u32::MAX);
         let up_to =
             |bound| narrow(groups.0.iter().take_while(|it| it.0 <= bound).last().map_or(0, |it| it.1));
-        Self::split(narrow(all), (least, most), |rank| groups.ranked(rank.into()), up_to)
+        Self::split(narrow(all), (least, most), |rank| groups.ranked(rank.into()), up_to, is_old)
     }
 
     pub fn readings(&self) -> u64 {
         self.counts.iter().copied().map(u64::from).sum()
-    }
-
-    /// The same, with each outer group wholly at its median.
-    pub fn with_none_beyond(self) -> Self {
-        let [low, median, high] = self.mhz;
-        Self { mhz: [low & !1, median, high & !1], ..self }
     }
 
     /// The same in proportion, for so many readings. The middle group keeps at least one.
@@ -86,6 +85,7 @@ impl Spread {
         (least, most): (u16, u16),
         ranked: impl Fn(u32) -> u16,
         up_to: impl Fn(u16) -> u32,
+        is_old: bool,
     ) -> Self {
         let median = ranked((all - 1) / 2);
         let below = if median - least > AGREE_MHZ { up_to(median - AGREE_MHZ - 1) } else { 0 };
@@ -95,19 +95,20 @@ impl Spread {
         let median = if below == above { median } else { middle_of(below, near) };
         let outer = |first: u32, count: u32, furthest: u16| {
             let mhz = middle_of(first, count);
-            mhz & !1 | u16::from(count > 0 && mhz.abs_diff(furthest) > AGREE_MHZ)
+            if is_old { mhz } else { mhz & !1 | u16::from(count > 0 && mhz.abs_diff(furthest) > AGREE_MHZ) }
         };
         Self {
             counts: [below, near, above],
             mhz: [outer(0, below, least), median, outer(all - above, above, most)],
+            is_old,
         }
     }
 
     /// Frequencies, each with the readings that are taken to lie there.
     fn places(self) -> [(u16, u32); 5] {
         let ([below, near, above], [low, median, high]) = (self.counts, self.mhz);
-        let (lowest, highest) =
-            (u32::from(low & 1) * (below.saturating_sub(1) / 2), u32::from(high & 1) * (above / 2));
+        let beyond = |mhz: u16, half: u32| if mhz & 1 == 1 && !self.is_old { half } else { 0 };
+        let (lowest, highest) = (beyond(low, below.saturating_sub(1) / 2), beyond(high, above / 2));
         [(0, lowest), (low, below - lowest), (median, near), (high, above - highest), (u16::MAX, highest)]
     }
 }
@@ -160,7 +161,7 @@ mod tests {
     #[test]
     fn one_part_is_exact() {
         let spread = Spread::of(&[50_002, 45_000, 50_000, 60_000, 49_900, 45_010, 50_100, 45_020, 50_001]);
-        assert_eq!(spread, Spread { counts: [3, 5, 1], mhz: [45_010, 50_001, 60_000] });
+        assert_eq!(spread, Spread { counts: [3, 5, 1], mhz: [45_010, 50_001, 60_000], is_old: false });
         assert_eq!(Spread::merged([spread, Spread::default()]), spread);
         assert_eq!(Spread::of(&[0, u16::MAX, u16::MAX]).counts, [1, 2, 0]);
         assert_eq!(Spread::of(&vec![50_000; 70_000]).counts, [0, 70_000, 0]);

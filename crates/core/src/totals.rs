@@ -58,10 +58,10 @@ impl Totals {
         Spread::merged(parts.map(Self::meters)).median_mhz()
     }
 
-    /// Its spread with each device counted once, however often it has reported.
+    /// Its spread with each device counted once, however often it has reported. An old one counts every reading.
     fn meters(&self) -> Spread {
         let spread = self.breakdown.spread;
-        spread.scaled_to(spread.readings().min(self.devices.into()))
+        if spread.is_old { spread } else { spread.scaled_to(spread.readings().min(self.devices.into())) }
     }
 
     fn add_sums(&mut self, other: &Self) {

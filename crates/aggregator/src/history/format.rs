@@ -3,8 +3,8 @@
 //! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
 //! postcard, then the `logged` bits. Each cell is stored as its difference from the row before, which makes
 //! its varints short. Version 1 has all regions in one file, no breakdowns, no balances, and a shorter form of commands.
-//! Version 2 lacks each row's sound feeders, and version 3 the evidence of its balance. Up to version 4, the
-//! lowest bit of an outer median is a digit like any other.
+//! Version 2 lacks each row's sound feeders, and version 3 the evidence of its balance. Up to version 4,
+//! every spread is [old](Spread::is_old). Later ones say so with a bit above those of the low median.
 
 use std::sync::Arc;
 
@@ -21,6 +21,7 @@ use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
 const MAGIC: &[u8; 6] = b"NLHIST";
 const VERSION: u8 = 5;
 pub const HEADER: usize = 48;
+const OLD_SPREAD: i64 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
@@ -90,7 +91,7 @@ fn words(cell: Totals) -> [i64; 12] {
         below,
         near - all,
         above,
-        low,
+        if spread.is_old { low | OLD_SPREAD } else { low },
         high,
     ]
 }
@@ -113,6 +114,7 @@ fn restore_breakdown(before: Totals, readings: u32, (first, rest): BreakdownDiff
         spread: Spread {
             counts: [below, near.wrapping_add(all), above].map(|count| count as u32),
             mhz: [low, median, high].map(|mhz| mhz as u16),
+            is_old: low & OLD_SPREAD != 0,
         },
     }
 }
@@ -240,8 +242,8 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
         before = Arc::new(row);
         (*place, body) = ((grade, before.clone()), rest);
         if header[6] < 5 {
-            let cells = Arc::make_mut(&mut place.1).cells.iter_mut();
-            cells.for_each(|cell| cell.breakdown.spread = cell.breakdown.spread.with_none_beyond());
+            let spreads = Arc::make_mut(&mut place.1).cells.iter_mut().map(|cell| &mut cell.breakdown.spread);
+            spreads.for_each(|spread| spread.is_old = spread.readings() > 0);
         }
     }
     chunk.logged = u64::from_le_bytes(body.try_into().map_err(|_| FormatError::Damaged)?);
@@ -257,11 +259,11 @@ mod tests {
     use super::*;
 
     fn chunks() -> impl Strategy<Value = Chunk> {
-        let breakdown = any::<([i64; 3], [u32; 3], [u32; 3], [u16; 3])>().prop_map(
-            |(watt_eighths, mode_eighths, counts, mhz)| Breakdown {
+        let breakdown = any::<([i64; 3], [u32; 3], [u32; 3], [u16; 3], bool)>().prop_map(
+            |(watt_eighths, mode_eighths, counts, mhz, is_old)| Breakdown {
                 watt_eighths,
                 mode_eighths,
-                spread: Spread { counts, mhz },
+                spread: Spread { counts, mhz, is_old },
             },
         );
         let cell = (any::<(u32, u32, i64, u64)>(), prop_oneof![Just(Breakdown::default()), breakdown])
@@ -286,23 +288,61 @@ mod tests {
         })
     }
 
-    #[test]
-    fn an_odd_outer_median_of_version_4_says_nothing_of_readings_beyond_it() {
-        let cell = |counts, mhz| {
-            let breakdown = Breakdown { spread: Spread { counts, mhz }, ..Breakdown::default() };
-            Totals { readings: 21, devices: 21, breakdown, ..Totals::default() }
-        };
-        let cells = vec![cell([0, 11, 10], [0, 45_000, 49_901]), cell([1, 20, 0], [45_000, 50_200, 0])];
+    fn cell(counts: [u32; 3], mhz: [u16; 3], devices: u32) -> Totals {
+        let breakdown = Breakdown { spread: Spread { counts, mhz, is_old: false }, ..Breakdown::default() };
+        Totals { readings: counts.iter().sum(), devices, breakdown, ..Totals::default() }
+    }
+
+    fn filled(grade: Grade, cells: &[Totals]) -> Chunk {
         let mut chunk = Chunk::empty(ChunkKey::new(Step::Window, 7));
-        chunk.rows.fill((Grade::Final, Arc::new(Row { cells, ..Row::default() })));
-        let median = |version| {
-            let mut bytes = encode(&chunk);
-            bytes[6] = version;
-            let checksum = crc32c::crc32c(&bytes[..HEADER - 4]);
-            bytes[HEADER - 4..HEADER].copy_from_slice(&checksum.to_le_bytes());
-            Totals::median_mhz(decode(&bytes).unwrap().rows[49].1.cells.iter())
-        };
-        assert_eq!([4, 5].map(median), [Some(49_900), Some(50_200)]);
+        chunk.rows.fill((grade, Arc::new(Row { cells: cells.to_vec(), ..Row::default() })));
+        chunk
+    }
+
+    /// As it is read from a file of that version, and from the file that replaces that.
+    fn stored_as(version: u8, chunk: &Chunk) -> Chunk {
+        let mut bytes = encode(chunk);
+        bytes[6] = version;
+        let checksum = crc32c::crc32c(&bytes[..HEADER - 4]);
+        bytes[HEADER - 4..HEADER].copy_from_slice(&checksum.to_le_bytes());
+        decode(&encode(&decode(&bytes).unwrap())).unwrap()
+    }
+
+    fn median(chunk: &Chunk) -> u16 {
+        Totals::median_mhz(chunk.rows[49].1.cells.iter()).unwrap()
+    }
+
+    #[test]
+    fn old_files_keep_their_medians() {
+        let medians =
+            |cells: &[Totals]| [4, 5].map(|it| median(&stored_as(it, &filled(Grade::Final, cells))));
+        let odd = [cell([0, 11, 10], [0, 45_000, 49_901], 21), cell([1, 20, 0], [45_000, 50_200, 0], 21)];
+        assert_eq!(medians(&odd), [49_901, 50_200]);
+        let fast = [cell([0, 80, 0], [0, 45_000, 0], 10), cell([0, 20, 0], [0, 50_000, 0], 20)];
+        assert_eq!(medians(&fast), [45_000, 50_000]);
+    }
+
+    #[test]
+    fn so_do_longer_windows_that_are_added_up_from_them() {
+        let parts = [cell([0, 11, 5], [0, 45_000, 49_901], 16), cell([0, 11, 4], [0, 45_000, 50_300], 15)];
+        let medians = [4, 5].map(|version| {
+            let stored = stored_as(version, &filled(Grade::Final, &parts));
+            let sum = Totals::sum(stored.rows[0].1.cells.iter().copied().chain([Totals::default()]));
+            let other = stored_as(version, &filled(Grade::Final, &[cell([0, 29, 0], [0, 50_200, 0], 29)]));
+            median(&stored_as(5, &filled(Grade::Final, &[sum, other.rows[0].1.cells[0]])))
+        });
+        assert_eq!(medians, [49_901, 50_200]);
+    }
+
+    #[test]
+    fn another_count_of_the_same_readings_moves_no_median_that_may_have_been_final() {
+        let medians = [(4, Grade::Open), (5, Grade::Final), (5, Grade::Open)].map(|(version, grade)| {
+            let [mut new, old] =
+                [50_002, 50_000].map(|mhz| filled(grade, &[cell([0, 9, 0], [0, mhz, 0], 9)]));
+            new.merge(&stored_as(version, &old));
+            median(&new)
+        });
+        assert_eq!(medians, [50_000, 50_000, 50_002]);
     }
 
     proptest! {

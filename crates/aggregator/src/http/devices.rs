@@ -1,9 +1,11 @@
 //! Why a device is silent.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Path;
+use futures_util::future::join_all;
 use nordlicht_core::message::query::{Cause, Contact, QueryMessage};
 use nordlicht_core::{Message, Role};
 use nordlicht_wire::{DeviceId, Seat};
@@ -18,12 +20,14 @@ use super::{Api, Failure, Routes};
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(3);
 /// A device reports five times a second, and repeats what is lost.
 const SILENT_MS: u64 = 5000;
+/// A device that has missed its moves goes on sending under a former seat, so its newest seats are all asked about.
+const MOST_SEATS: usize = 16;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(device))
 }
 
-/// A device's newest enrolment, and what its feeder's gateway knows of it.
+/// A device's newest enrolment, and what the gateways of its seats know of it.
 #[derive(Serialize, ToSchema)]
 struct Device {
     id: DeviceId,
@@ -34,7 +38,7 @@ struct Device {
     /// Null unless it has been revoked.
     enrolled_until: Option<u64>,
     gateway: u16,
-    /// Since when that gateway has owned the feeder. A null below says nothing of earlier times.
+    /// Since when the gateways of its seats have all owned their feeders. A null below says nothing of earlier times.
     watched_since: u64,
     /// When a reading of it was last accepted, to the second.
     last_heard: Option<u64>,
@@ -67,16 +71,25 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
     let Viewer { api, view, .. } = caller;
     api.admission.enter(QUERIES)?;
     super::roster::require_current(&view)?;
-    let newest = api.seats_of(&view, id).await?.into_iter().max_by_key(|(_, term)| (term.until, term.from));
-    let (seat @ Seat { feeder, .. }, term) = newest.expect("it has had a seat");
+    let mut seats = api.seats_of(&view, id).await?;
+    seats.sort_by_key(|(_, term)| Reverse((term.until, term.from)));
+    let (Seat { feeder, .. }, term) = seats[0];
     let placed = view.map.placements.get(usize::from(feeder)).zip(view.roster.roll(feeder));
     let (placement, roll) =
         placed.ok_or_else(|| Failure::unavailable(format!("feeder {feeder} has no gateway yet")))?;
-    let Contact { since_ms, heard_ms, refused } = ask(&api, placement.owner, seat).await?;
+    let ask_owner = |&(seat, _): &(Seat, _)| Some(ask(&api, view.map.placement(seat.feeder)?.owner, seat));
+    let mut answers = join_all(seats.iter().take(MOST_SEATS).filter_map(ask_owner)).await;
+    let is_reporting = |it: &Contact| it.heard_ms.is_some_and(|heard| heard + SILENT_MS > view.time.ms());
+    // Whatever the gateways of its former seats may know, that is its state.
+    if answers[0].as_ref().is_ok_and(is_reporting) {
+        answers.retain(Result::is_ok);
+    }
+    let contact = answers.into_iter().reduce(|a, b| Ok(latest(a?, b?))).expect("it has had a seat")?;
+    let Contact { since_ms, heard_ms, refused } = contact;
     let enrolled_until = (!term.is_open()).then(|| term.until.start_ms());
     let state = if enrolled_until.is_some() {
         DeviceState::Revoked
-    } else if heard_ms.is_some_and(|heard| heard + SILENT_MS > view.time.ms()) {
+    } else if is_reporting(&contact) {
         DeviceState::Reporting
     } else if refused.is_some_and(|(time, _)| Some(time) > heard_ms) {
         DeviceState::Refused
@@ -95,6 +108,11 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
         last_heard: heard_ms,
         last_refusal: refused.map(|(time, cause)| DeviceRefusal { time, cause }),
     }))
+}
+
+fn latest(a: Contact, b: Contact) -> Contact {
+    let refused = b.refused.into_iter().chain(a.refused).max_by_key(|(time, _)| *time);
+    Contact { since_ms: a.since_ms.max(b.since_ms), heard_ms: a.heard_ms.max(b.heard_ms), refused }
 }
 
 async fn ask(api: &Api, gateway: u16, seat: Seat) -> Result<Contact, Failure> {

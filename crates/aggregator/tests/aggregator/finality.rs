@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::reply::{Aggregate, Step};
-use nordlicht_core::catalogue::Miscount;
+use nordlicht_core::catalogue::{Miscount, Unvouched};
 use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterTime, Roster};
 
@@ -307,4 +307,22 @@ fn empty_windows_that_memory_could_not_make_final_become_so_by_the_count() {
     let read = world.read(0, Step::Window, World::span(2900, 3080)).unwrap();
     assert!(!read.is_empty());
     assert_eq!(read.iter().find(|window| !window.is_final), None);
+}
+
+#[test]
+fn what_only_a_late_holder_has_is_counted_before_it_has_supplemented_the_period() {
+    let mut world = World::after(60.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks = Default::default();
+    world.torn = World::span(40, 46);
+    world.run_s(1200.0);
+    let (feeders, windows) = (vec![0], world.torn.clone());
+    world.catalogue.unvouched.push(Unvouched { gateway: 0, witness: 1, feeders, windows, is_torn: false });
+    world.catalogue.awaited.insert(1, World::span(0, 60));
+    world.catalogue.version += 1;
+    world.start(0);
+    world.run_s(40.0);
+    let read = world.read(0, Step::Window, World::span(42, 43)).unwrap();
+    let shown = Vec::from_iter(read[..2].iter().map(|it| (it.revision, it.stale, it.is_final)));
+    assert_eq!(shown, [(10, true, false), (10, false, false)]);
 }

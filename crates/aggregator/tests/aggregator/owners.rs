@@ -126,3 +126,17 @@ fn a_catalogue_that_the_coordinators_have_not_confirmed_does_not_say_where_seale
         assert_eq!(is_outdated(&world), [expected, false]);
     }
 }
+
+#[test]
+fn the_placement_marks_sealed_time_once_a_gateway_has_deleted_by_a_newer_catalogue() {
+    let mut world = World::after(1250.0);
+    world.cut_from_coordinator = vec![0];
+    let lacking = [0, 1].map(|deletions| {
+        world.catalogue.version += deletions;
+        world.deleted_by = world.catalogue.version * deletions;
+        world.run_s(6.0);
+        let view = world.view(0);
+        view.placements(&view.copies, Some(World::span(10, 20))).lacking
+    });
+    assert_eq!(lacking, [vec![], vec![0, 1, 2, 3]]);
+}

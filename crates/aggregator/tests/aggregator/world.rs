@@ -79,6 +79,10 @@ pub struct World {
     pub recounts: usize,
     /// The gateways no longer have the files that the aggregators' catalogue says.
     pub has_moved_files: bool,
+    /// The version of the catalogue by which they say that they have last deleted a file.
+    pub deleted_by: u64,
+    /// Windows that gateway 0 has lost, and that only the log of gateway 1 has.
+    pub torn: Range<Window>,
     /// They answer no request to count again.
     pub withholds_counts: bool,
     pub withholds_seals: bool,
@@ -147,6 +151,8 @@ impl World {
             catalogue,
             recounts: 0,
             has_moved_files: false,
+            deleted_by: 0,
+            torn: Range::default(),
             withholds_counts: false,
             withholds_seals: false,
             powers: Vec::new(),
@@ -448,7 +454,9 @@ impl World {
         };
         let gathered =
             (0..2).filter(|_| self.has_gathered).map(|gateway| Gathered { gateway, boot: 0, map_version: 1 });
-        let own = Some(GatewayReport { gathered: gathered.collect(), ..GatewayReport::default() });
+        let deleted_by = self.deleted_by;
+        let own =
+            Some(GatewayReport { gathered: gathered.collect(), deleted_by, ..GatewayReport::default() });
         let mut report = Report { gateway: own, ..Report::default() };
         report.set_roster(self.gateways_roster, self.window());
         let report = MemberMessage::Report(report);
@@ -526,7 +534,7 @@ impl World {
                 Message::Query(QueryMessage::Recount { span, feeders })
                     if !self.withholds_counts && !self.cuts.contains(&(to.index, index)) =>
                 {
-                    let answer = HistoryMessage::Recounted(self.recount(span, feeders));
+                    let answer = HistoryMessage::Recounted(self.recount(to.index, span, feeders));
                     self.deliver(to, index, Message::History(answer));
                     continue;
                 }
@@ -560,10 +568,11 @@ impl World {
         }
     }
 
-    fn recount(&mut self, span: u64, feeders: Vec<u16>) -> Recounted {
+    fn recount(&mut self, gateway: u16, span: u64, feeders: Vec<u16>) -> Recounted {
         let Range { start, end } = ChunkKey::new(Step::Window, span).windows();
         let saved =
             self.saved.range((start, 0)..(end, 0)).filter(|((_, feeder), _)| feeders.contains(feeder));
+        let saved = saved.filter(|((window, _), _)| gateway == 1 || !self.torn.contains(window));
         let windows =
             saved.map(|(&(window, feeder), &totals)| FeederWindow { feeder, window, totals }).collect();
         self.recounts += usize::from(Self::span(0, 600).contains(&start));

@@ -56,4 +56,10 @@ fn a_device_says_whether_it_is_reporting_silent_refused_or_revoked() {
     cluster.kill(Role::Gateway.node(heard["gateway"].as_u64().unwrap() as u16));
     let moved = eventually("a move", || ask(NEW).filter(|device| device["gateway"] != heard["gateway"]));
     assert!(moved["last_heard"].as_u64().unwrap().abs_diff(heard["last_heard"].as_u64().unwrap()) <= 5000);
+
+    // It has missed a move, and goes on under its old seat.
+    enrol(&format!("{NEW},4,move\n"));
+    let refused = eventually("the refusal", || send(NEW, 0).filter(|device| device["state"] == "refused"));
+    assert!(refused["last_refusal"]["cause"] == "moved" && refused["last_heard"].is_u64(), "{refused}");
+    assert_eq!(refused["feeder"], 4);
 }

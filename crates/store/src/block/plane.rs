@@ -78,7 +78,8 @@ impl<'a> Plane<'a> {
 fn read_breakdown(input: &mut Input<'_>, readings: u32) -> Result<Breakdown, Damage> {
     let watt_eighths = [input.signed()?, input.signed()?, input.signed()?];
     let mode_eighths = [input.varint()?, input.varint()?, input.varint()?];
-    let mut spread = Spread { counts: [0, readings, 0], mhz: [0, u16::from_le_bytes(input.array()?), 0] };
+    let mhz = [0, u16::from_le_bytes(input.array()?), 0];
+    let mut spread = Spread { counts: [0, readings, 0], mhz, is_old: false };
     for side in [0, 2] {
         spread.counts[side] = input.varint()?;
         spread.counts[1] = spread.counts[1].checked_sub(spread.counts[side]).ok_or(Damage::Malformed)?;
