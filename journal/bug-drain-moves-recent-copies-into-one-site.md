@@ -6,7 +6,7 @@
 
 **Cause:** that fix covered sealed files alone. A draining gateway's tenure was cut back once a pair in one site had its readings, and sealing preferred such a pair to it.
 
-**Fix:** it keeps its tenures while the new pair is in one other site (`history/gathering.rs`), and seals where it adds a site (`history/sealing.rs`).
+**Fix:** it seals where it adds a site (`history/sealing.rs`), and [its removal waits](bug-restarted-drainer-leaves-copies-in-one-site.md) while the new pair is in one other site.
 
 **Test:** `a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away`.
 

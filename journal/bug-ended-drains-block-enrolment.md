@@ -12,4 +12,4 @@
 
 **Cost:** none.
 
-**Left:** a coordinator that restarts meanwhile has no earlier map, and refuses as before. That has the cause of [upgrade-reopens-old-node-changes](bug-upgrade-reopens-old-node-changes.md).
+A coordinator that restarted meanwhile had no earlier map, and refused as before: see [upgrade-reopens-old-node-changes](bug-upgrade-reopens-old-node-changes.md).

@@ -2,13 +2,18 @@
 
 **Found by** a tester of the gateways' fixes, in that of [drain-moves-recent-copies-into-one-site](bug-drain-moves-recent-copies-into-one-site.md).
 
-**Showed:** a draining gateway that restarted or paused once was then removed with the only copy in its site.
+**Showed:** a gateway was removed while its only neighbour in the site was away, and the other site's loss then took acked readings. It had restarted during its drain, or had been away or full before it.
 
-**Cause:** it kept its tenures only while its copies counted, and one round without that cut them back for good.
+**Cause:** a removal went by the catalogue's holders. A tenure is cut back once the new pair has its readings, even a pair in one site. The gateway then held nothing by the catalogue, though its log was the only copy in a second site.
 
-**Fix:** it keeps them until it has been away for `repair_after_s` (`coordinator/src/history/gathering.rs`).
+**What failed:** keeping the tenures of a draining gateway, and then keeping them through its restarts. Both came too late for one that had lost them before its drain, and are gone.
 
-**Test:** `a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away` now restarts it.
+**Fix:** the removal no longer asks what the gateway holds. It waits while any readings that its log may have are in one other site, and a gateway that stays could give them a second (`coordinator/src/absences.rs`).
+That also holds while the gateway restarts during its drain, unless the order is forced.
 
-**Open:** a gateway whose tenures were cut back before its drain began, since it and its neighbour were both away, holds nothing by the catalogue and can be removed. `site_losses` shows that the readings are in one site.
-No fix was tried. The case is in `audit/known/copies.py`.
+**Tests:** `a_gateway_that_holds_no_tenure_is_not_removed_with_the_only_log_in_a_second_site`, `a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away`,
+`such_a_removal_waits_for_no_neighbour_that_is_lost_or_drained_nor_if_forced_on_a_gateway_that_is_down`.
+
+**Cost:** the removal waits for the neighbour, for at most `repair_after_s`, even if this log has none of those readings. A coordinator that restarts begins that wait anew.
+
+**Left:** a gateway that has been down since before its drain counts as dead, and goes once everything has one other copy. `site_losses` shows that those are in one site.

@@ -87,7 +87,6 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 Those that don't say otherwise are from reading.
 
-- A gateway whose disk fills while its neighbour is down loses its tenures before any drain. A removal may then take the only copy in a second site. See coordinator/src/history/gathering.rs.
 - Power files are pruned only when one is begun, so a gateway without feeders keeps them all, even on a full disk or beyond `readings_age_s`. That was also seen. See gateway/src/live/power_files.rs, `begin`.
 - An error in reading `readings.running` holds up the start, though the log needs none of it. See store/src/log/running.rs.
 - Each start appends all replacements to their file again, and it goes only once all are trimmed. See store/src/log/store.rs.

@@ -1,6 +1,5 @@
 """The cases in which a drain, a failover or sealing moves the copies of readings, on a real cluster."""
 
-import subprocess
 import time
 from pathlib import Path
 from signal import SIGKILL
@@ -41,29 +40,6 @@ def wait_for_sealing(cluster: Cluster) -> None:
 
     wait_for("sealed files", lambda: len(holders()) >= 2)
     time.sleep(10)
-
-
-def restarted_drainer_leaves_copies_in_one_site(binary: Path, folder: Path) -> str | None:
-    """Both gateways of a site are away. One is drained, comes back and is removed. Then the other site is lost."""
-    cluster, fleet = started(binary, folder, [2], sites=SITES | {"gateway": [0, 1, 0, 1]})
-    acked = fleet.collect(20)[0]
-    (placed,) = cluster.get("/v1/placement")["feeders"]
-    (holder,) = {f"gateway:{placed[it]}" for it in ("owner", "copy") if placed[it] % 2}
-    (neighbour,) = {"gateway:1", "gateway:3"} - {holder}
-    cluster.end_nodes(SIGKILL, holder, neighbour)
-    fleet.collect(75)
-    drain = subprocess.Popen([binary, "node", "drain", holder, "--dir", cluster.dir], stdout=subprocess.DEVNULL)
-    time.sleep(3)
-    cluster.start_nodes(holder)
-    fleet.collect(40)
-    drain.kill()
-    remove = [str(binary), "node", "remove", holder, "--dir", str(cluster.dir)]
-    try:
-        subprocess.run(remove, check=True, capture_output=True, timeout=40)
-    except subprocess.TimeoutExpired:
-        return None
-    cluster.end_nodes(SIGKILL, holder)
-    return lose_first_site(cluster, fleet, acked, neighbour)
 
 
 def full_disk_trims_only_copy_in_its_site(binary: Path, folder: Path) -> str | None:
@@ -124,6 +100,5 @@ def unacked_rival_still_replaces_acked_reading(binary: Path, folder: Path) -> st
 
 CASES = [
     named(unacked_rival_still_replaces_acked_reading),
-    named(restarted_drainer_leaves_copies_in_one_site),
     named(full_disk_trims_only_copy_in_its_site),
 ]

@@ -15,6 +15,7 @@ use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime}
 use nordlicht_lease::{Grant, Grantor, Promised, Terms};
 use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 
+use crate::absences::Absences;
 use crate::background::{Background, Job, Worker};
 use crate::duties::{ProposalGate, Succession, agreed_changes};
 use crate::history::Thresholds;
@@ -94,6 +95,7 @@ pub struct Coordinator<B = Worker> {
     promised: Promised,
     timekeeper: Timekeeper,
     liveness: Liveness,
+    absences: Absences,
     partings: Partings,
     notices: Notices,
     warnings: Warnings,
@@ -153,6 +155,7 @@ impl<B: Background> Coordinator<B> {
             promised: Promised::new(now),
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
+            absences: Absences::new(setup.thresholds.repair_after),
             partings: Partings::default(),
             notices: Notices::default(),
             warnings: Warnings::default(),
@@ -200,6 +203,7 @@ impl<B: Background> Coordinator<B> {
         }
         if let Some(cluster) = state.cluster.as_ref().filter(|_| self.floor.is_some()) {
             self.founding = None;
+            self.absences.on_cluster(now, cluster);
             self.run(now, Job::Plan(Input::State(state.clone())), out);
             let map_version = cluster.map.version;
             let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
@@ -247,6 +251,7 @@ impl<B: Background> Coordinator<B> {
                     is_current,
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
                     parting_relays,
+                    absences: &self.absences,
                 });
                 if let Some(command) = self.requests.on_message(now, from, message, context, out) {
                     self.propose(command, out);
@@ -612,7 +617,7 @@ impl<B: Background> Coordinator<B> {
         if let Some(step) = self.enrolment_step(now, time, cluster, voters, out) {
             self.proposals.push(step);
         }
-        if let Some(version) = self.node_changes.newly_known(&cluster.map)
+        if let Some(version) = self.node_changes.newly_known(&self.state, &cluster.map)
             && self.known_pace.take(now, version)
         {
             self.proposals.push(Command::NodesKnown { version });

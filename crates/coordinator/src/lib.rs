@@ -3,6 +3,7 @@
 //! [`Coordinator`] and [`state::State`] own no socket, clock or disk. [`raft`] turns the first's proposals into
 //! the second's entries, and a simulation may put any log in its place.
 
+mod absences;
 pub mod background;
 mod checksummed;
 pub mod cli;

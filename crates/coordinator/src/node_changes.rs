@@ -75,9 +75,12 @@ impl NodeChanges {
         Changes { added: with(Kind::New), removed: with(Kind::Removed) }
     }
 
-    /// The version of the last open one that every aggregator has shown.
-    pub fn newly_known(&self, map: &ClusterMap) -> Option<u64> {
-        let oldest = map.with_role(Role::Aggregator).map(|(node, _)| self.shown.get(&node)).min()??;
-        self.open.range(..=oldest).next_back().map(|(version, _)| *version)
+    /// The version up to which no aggregator can have missed an open one.
+    pub fn newly_known(&self, state: &State, map: &ClusterMap) -> Option<u64> {
+        let shown = map.with_role(Role::Aggregator).map(|(node, _)| self.shown.get(&node)).min().flatten();
+        // The upgrade has restarted every aggregator, and none keeps a map on its disk.
+        let oldest = shown.copied().unwrap_or(0).max(state.last_of_format_2);
+        let known = self.open.iter().take_while(|(version, it)| **version <= oldest || it.1 == Kind::Kept);
+        known.last().map(|(version, _)| *version)
     }
 }

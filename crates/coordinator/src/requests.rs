@@ -11,6 +11,7 @@ use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
+use crate::absences::Absences;
 use crate::state::{Command, State, check_machines};
 
 /// More are refused as unavailable, except for as many emergency stops again.
@@ -29,6 +30,7 @@ pub struct Context<'a> {
     pub lease_holders: Vec<NodeId>,
     /// Running relays that lost a feeder too lately for all of its devices to know.
     pub parting_relays: Vec<NodeId>,
+    pub absences: &'a Absences,
 }
 
 #[derive(Debug)]
@@ -111,7 +113,7 @@ impl Requests {
         let state = context.as_ref().map(|context| context.state);
         let step = context
             .ok_or(Refusal::Unavailable)
-            .and_then(|context| self.judge(id, &token, request, precondition, context));
+            .and_then(|context| self.judge(now, id, &token, request, precondition, context));
         let reply = match step {
             Ok(Step::Answer(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),
@@ -145,6 +147,7 @@ impl Requests {
 
     fn judge(
         &self,
+        now: Mono,
         id: u64,
         token: &str,
         request: Request,
@@ -195,9 +198,13 @@ impl Requests {
                 Err(Refusal::Conflict(format!("devices still use {node}; try again in half a minute")))
             }
             Request::Order(order) => {
-                // Logs have such drains that were accepted, so this is no rule of the state.
-                if let Order::DrainNode { node } = order {
-                    check_machines(cluster, node)?;
+                // Logs have such orders that were accepted, so these are no rules of the state.
+                match order {
+                    Order::DrainNode { node } => check_machines(cluster, node)?,
+                    Order::RemoveNode { node } if node.role == Role::Gateway => {
+                        context.absences.check_removal(now, cluster, node, precondition.force)?
+                    }
+                    _ => {}
                 }
                 Ok(Step::Propose(Command::of_order(id, at, (token.id, token.name), order, precondition)))
             }

@@ -32,12 +32,6 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
         };
         let recent = former.iter().filter(|tenure| tenure.windows.end > from);
         let holders = recent.flat_map(|it| &it.holders).copied();
-        // Without its tenure, a gateway that drains could be removed with the only copy in a second site.
-        let is_vital =
-            |it: u16| !states.is_lost(it) && !states.stays(it) && states.adds_a_site(it, &current.holders);
-        if holders.clone().any(is_vital) {
-            return;
-        }
         let gateways: Vec<u16> = holders.filter(|it| has_all_of(it)).filter(has_parted).collect();
         let ended = || former.iter().filter(|it| it.is_gathered(from, &gateways));
         // A holder that runs has some seconds to hand over. After that it is awaited like one that is away.

@@ -26,7 +26,7 @@ use nordlicht_core::{
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
-pub use redundancy::check_machines;
+pub use redundancy::{check_machines, runs};
 pub use restore::Restore;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
@@ -242,6 +242,9 @@ pub struct State {
     /// Every aggregator knows of the nodes that were added and removed up to this version.
     #[serde(skip)]
     pub nodes_known: u64,
+    /// The map's version before the upgrade, or 0. No snapshot has it, so no entry's effect may depend on it.
+    #[serde(skip)]
+    pub last_of_format_2: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -270,7 +273,9 @@ impl State {
             Command::Boot { coordinator, boot, .. } if self.epochs.floor(coordinator, boot).is_some() => {}
             Command::Boot { coordinator, boot, at, upgraded, has_histories, restored_to, ref beginning } => {
                 self.epochs.boot(coordinator, boot, at);
-                self.has_histories |= has_histories;
+                if has_histories && !std::mem::replace(&mut self.has_histories, true) {
+                    self.last_of_format_2 = self.map_version();
+                }
                 if upgraded && !std::mem::replace(&mut self.upgraded, true) {
                     upgrade::upgrade(self, index);
                 }

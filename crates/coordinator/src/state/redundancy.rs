@@ -77,7 +77,7 @@ pub fn check_sites_of_copies(cluster: &Cluster, gateway: NodeId) -> Result<(), R
 }
 
 /// One that can't read its disk counts as down.
-fn runs(cluster: &Cluster, gateway: NodeId) -> bool {
+pub fn runs(cluster: &Cluster, gateway: NodeId) -> bool {
     cluster.map.nodes.get(&gateway).is_some_and(|info| info.state != NodeState::Down)
         && cluster.catalogue.disks.get(&gateway.index).is_none_or(|disk| !disk.stamp.unreadable)
 }

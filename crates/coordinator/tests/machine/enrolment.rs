@@ -322,16 +322,39 @@ fn drains_that_end_while_an_aggregator_is_away_hold_up_no_enrolment() {
     enrol(&mut after_drains_that_ended_while_an_aggregator_was_away(), &NEW_DEVICE).unwrap();
 }
 
-/// Coordinators that restart know as little of earlier changes as those that have been upgraded.
 #[test]
-#[ignore = "known issue"]
-fn known_upgrade_reopens_old_node_changes() {
+fn nor_do_those_drains_once_the_coordinators_have_restarted() {
     let mut world = after_drains_that_ended_while_an_aggregator_was_away();
+    world.state = Arc::new(State::decode(&world.state.encode(Vec::new())).unwrap());
     (0..3).for_each(|index| world.boot(Role::Coordinator.node(index)));
     world.run(10_000);
-    let enrolled = enrol(&mut world, &NEW_DEVICE);
-    assert!(!matches!(enrolled, Err(Refusal::Unheard(_))), "known issue: {enrolled:?}");
-    enrolled.unwrap();
+    enrol(&mut world, &NEW_DEVICE).unwrap();
+}
+
+#[test]
+fn nor_do_nodes_that_were_added_before_the_upgrade() {
+    let mut world = with_two_aggregators();
+    let nodes = Vec::from_iter(world.map().nodes.keys().copied());
+    nodes.iter().for_each(|node| world.kill(*node));
+    world.state = State::default().into();
+    let (at, upgraded, has_histories) = (ClusterTime(WALL_US), true, false);
+    world.commit(&Command::Boot {
+        coordinator: 0,
+        boot: 1,
+        at,
+        upgraded,
+        has_histories,
+        restored_to: None,
+        beginning: None,
+    });
+    world.commit(&Command::Found { founding: world.founding.clone(), at, follows: false });
+    let added = [3, 4].map(|index| Role::Gateway.node(index));
+    added
+        .iter()
+        .for_each(|&node| _ = world.order(Order::AddNode { node, info: info(90 + node.index, 2) }).unwrap());
+    nodes.into_iter().chain(added).filter(|it| *it != Role::Aggregator.node(1)).for_each(|it| world.boot(it));
+    world.run(10_000);
+    enrol(&mut world, &NEW_DEVICE).unwrap();
 }
 
 #[test]

@@ -127,12 +127,16 @@ fn an_order_is_confirmed_only_once_most_coordinators_have_it_in_their_audit_logs
     assert!(matches!(world.replies[..], [Ok(Reply::Done { .. })]));
 }
 
-/// As an aggregator passes it on.
 fn request(world: &mut World, order: Order) {
+    request_with(world, order, true);
+}
+
+/// As an aggregator passes it on.
+pub fn request_with(world: &mut World, order: Order, force: bool) {
     let token =
         Token { id: 1, name: "Ingrid".into(), role: TokenRole::Admin, expires_ms: None, errand: None };
     let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
-    let (id, precondition) = (world.now << 8, Precondition { force: true, ..Precondition::default() });
+    let (id, precondition) = (world.now << 8, Precondition { force, ..Precondition::default() });
     let (message, mut out) = (
         AdminMessage::Request { id, token, request: Request::Order(order), precondition },
         Outbox::default(),

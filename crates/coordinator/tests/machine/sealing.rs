@@ -14,6 +14,7 @@ use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::disk::Disk;
 use crate::placement::gateway;
+use crate::precedence::request_with;
 use crate::world::{Devices, WALL_US, World, founding};
 
 const MINUTE_MS: u64 = 60_000;
@@ -544,13 +545,10 @@ fn a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away() {
         let acked = Window(0)..ClusterTime(WALL_US + world.now).window();
         world.order(Order::DrainNode { node: gateway(1) }).unwrap();
         world.kill(gateway(3));
-        let remove = |world: &mut World| {
-            world.run(10_000);
-            world.order_with(Order::RemoveNode { node: gateway(1) }, Default::default()).is_ok()
-        };
+        let remove = |world: &mut World| is_removed(world, false);
         world.run(20_000);
         world.kill(gateway(1));
-        world.run(3000);
+        assert!(!remove(&mut world), "while it restarts");
         world.boot(gateway(1));
         for _ in 0..30 {
             assert!(!remove(&mut world), "after {minutes} minutes");
@@ -561,6 +559,57 @@ fn a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away() {
         assert!((0..200).any(|_| remove(&mut world)));
         assert!(catalogue(&world).holders(feeder, &acked).all(|holders| holders.contains(&3)));
     }
+}
+
+/// Tries to remove gateway 1, ten seconds from now.
+fn is_removed(world: &mut World, force: bool) -> bool {
+    world.run(10_000);
+    request_with(world, Order::RemoveNode { node: gateway(1) }, force);
+    world.run(500);
+    world.replies.pop().unwrap().is_ok()
+}
+
+/// Gateway 1 is drained only once the pairs in the other site have all that it had. Gateway 3 is away.
+fn drained_after_losing_its_tenures(is_full: bool) -> World {
+    let mut world = in_two_sites(4);
+    world.run(MINUTE_MS);
+    world.kill(gateway(3));
+    match is_full {
+        true => world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1),
+        false => world.kill(gateway(1)),
+    }
+    world.run(30_000);
+    assert!(catalogue(&world).tenures.iter().flatten().all(|it| it.holders == [0, 2]));
+    world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+    world.boot(gateway(1));
+    world
+}
+
+#[test]
+fn a_gateway_that_holds_no_tenure_is_not_removed_with_the_only_log_in_a_second_site() {
+    for is_full in [false, true] {
+        let mut world = drained_after_losing_its_tenures(is_full);
+        assert!(!(0..10).any(|it| is_removed(&mut world, it % 2 == 0)), "full: {is_full}");
+        world.boot(gateway(3));
+        assert!((0..10).any(|_| is_removed(&mut world, false)));
+        assert!(catalogue(&world).tenures.iter().flatten().all(|it| it.holders.contains(&3)));
+    }
+}
+
+#[test]
+fn such_a_removal_waits_for_no_neighbour_that_is_lost_or_drained_nor_if_forced_on_a_gateway_that_is_down() {
+    let mut world = drained_after_losing_its_tenures(false);
+    world.run(8 * MINUTE_MS);
+    assert!(!is_removed(&mut world, false) && (0..20).any(|_| is_removed(&mut world, false)));
+
+    let mut world = drained_after_losing_its_tenures(false);
+    world.order(Order::DrainNode { node: gateway(3) }).unwrap();
+    assert!(is_removed(&mut world, false));
+
+    let mut world = drained_after_losing_its_tenures(false);
+    world.run(3000);
+    world.kill(gateway(1));
+    assert!(!is_removed(&mut world, false) && is_removed(&mut world, true));
 }
 
 #[test]
