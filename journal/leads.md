@@ -73,12 +73,10 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 - One device of four that hears no acks swaps its feeder's owner every 11 s, without end. Each swap shows `one_copy` for up to 2 s, and nothing was lost in 13 minutes. Seen once. A back-off would also delay the move after a true cut. See coordinator/src/watch/feeders.rs, `on_strays`.
 - A draining relay may be replaced by one in its partner's site while its neighbour restarts. The pair is parted again after its rest of 25 s. Read. See coordinator/src/placement/relays.rs, `better`.
 - A coordinator had exited by the end of a run of pauses and cuts that never killed it. Seen in 1 of 7 runs, without its log or exit code.
-- A `node add` that times out at the API goes to the coordinators under a new id, and ignores `Superseded`. It may act twice, or undo a drain that was given meanwhile. Read. See operator/src/direct.rs.
 - `node add` right after an orderly stop is refused for up to a second, though deployment.md has no wait. Seen. The message says to try again.
 
 ## Fixes of coordinators, at 95beb33
 
-- Three coordinators grow to five, and the first three keep their old `node.toml`, against the guide. A restore on all five then drops the two new ones, though they run. Seen in 3 of 3 runs, and not with the new files. By reading, a cut during that restore may give both sides a majority. See coordinator/src/raft/guard.rs.
 - A restart forgets the warning of an enrolment. Read. See core/src/member.rs, `warning`.
 - A restore that is rehearsed with write access to the real archive leaves a manifest that stops the real fleet at its next full restart. Read. See archive/src/upkeep.rs, and coordinator/src/shown.rs.
 - After a restore at the config's addresses, a node that restarts may follow moved coordinators that outlived it, if it hears those first. Read. See runtime/src/link/mod.rs.

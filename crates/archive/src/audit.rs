@@ -14,6 +14,7 @@ use nordlicht_wire::Window;
 use crate::contents::{Contents, Doubt, Search, loss_of_all};
 use crate::lives::Lives;
 use crate::record::{Life, Manifest, Objects};
+use crate::vacancy;
 
 /// The sealed files of one listing, with the sizes that their names give.
 pub struct Listing {
@@ -93,6 +94,9 @@ pub struct Legacy {
     /// All of those that the catalogue lacks. Any that it can't take over is lost to this cluster.
     lacking: Vec<File>,
     written: ClusterTime,
+    /// The archive has neither a manifest of this cluster nor a file.
+    is_vacant: bool,
+    feeders: usize,
 }
 
 impl Legacy {
@@ -147,8 +151,11 @@ impl Legacy {
                 written = written.max(later.at);
             }
         }
+        let listing = Listing::new(objects);
         Ok(Self {
-            listing: Listing::new(objects),
+            is_vacant: manifest.is_none() && listing.held.is_empty(),
+            feeders,
+            listing,
             files: files.into_values().collect(),
             unreadable,
             kept_from,
@@ -161,8 +168,19 @@ impl Legacy {
         })
     }
 
+    /// The files that the catalogue lacks, unless a list of them is lost.
+    pub fn all_files(&self) -> Option<Vec<FileId>> {
+        self.lost_lists.is_empty().then(|| self.files.iter().map(|file| file.id).collect())
+    }
+
     /// The newest files that the catalogue can take now.
     pub fn next_stock(&mut self, catalogue: &Catalogue) -> ArchiveStock {
+        if self.is_vacant {
+            if !vacancy::can_be_judged(catalogue) {
+                return ArchiveStock { unaudited: catalogue.unaudited.clone(), ..ArchiveStock::default() };
+            }
+            self.lost_lists.extend(vacancy::loss(catalogue, self.feeders));
+        }
         for (_, files) in self.successors.extract_if(.., |life, _| catalogue.recalled.lives.contains(life)) {
             self.files.extend(files);
             self.files.sort_by_key(|file| (file.id.until, file.id));

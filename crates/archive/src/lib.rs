@@ -9,6 +9,7 @@ mod recorder;
 mod s3;
 mod scrub;
 mod upkeep;
+mod vacancy;
 
 pub use rebuild::{Rebuilt, rebuild};
 pub use s3::{of_node, open};

@@ -15,6 +15,7 @@ use crate::lives::Lives;
 use crate::record::{Life, List, Manifest, Record};
 use crate::recorder::Recorder;
 use crate::scrub::Scrub;
+use crate::vacancy::Returns;
 
 const LIST_EVERY: Duration = Duration::from_secs(3600);
 /// After a listing that failed, or that the catalogue has to learn from. Likewise after a deletion that failed.
@@ -55,6 +56,7 @@ pub struct Upkeep {
     /// The version of the newest settings that this life's manifests had at the first listing, or 0.
     found_settings: Option<u64>,
     legacy: Option<Legacy>,
+    returns: Returns,
     /// Objects that the catalogue doesn't know, by the last listing.
     unlisted: usize,
     /// Some of those are of an earlier life that was not rebuilt from. A manifest of this one would hide that one's.
@@ -80,6 +82,7 @@ impl Upkeep {
             listing_error,
             found_settings: None,
             legacy,
+            returns: Returns::default(),
             unlisted,
             is_usurping,
             recorder,
@@ -162,7 +165,9 @@ impl Upkeep {
         }
         self.scrub.report(catalogue, round.stock.get_or_insert_default());
         let lost_lists = catalogue.recalled.lost_lists.keys();
-        round.lists.whole = lost_lists.filter(|name| List::is_within(name, catalogue)).cloned().collect();
+        let is_whole =
+            |name: &&String| List::is_within(name, catalogue) || self.returns.is_whole(name, catalogue);
+        round.lists.whole = lost_lists.filter(is_whole).cloned().collect();
         round.stock.take_if(|stock| *stock == ArchiveStock::default() && round.lists.whole.is_empty());
         round.stock.iter_mut().for_each(|stock| stock.is_routine = true);
         round
@@ -180,6 +185,10 @@ impl Upkeep {
             return Ok(ArchiveStock::default());
         }
         let founded = catalogue.founded;
+        for name in lives.of(founded).into_iter().flat_map(|it| Returns::explained_by(catalogue, it.1.at)) {
+            let legacy = Legacy::find(&self.archive, &objects, &lives, catalogue, roster.feeders().len())?;
+            legacy.all_files().into_iter().for_each(|files| self.returns.expect(name.clone(), files));
+        }
         let has_history = catalogue.inherited.is_some() || lives.0.contains_key(&own);
         self.is_usurping = !has_history && listing.unlisted(catalogue).any(|id| id.attempt() < founded.ms());
         self.unlisted = listing.unlisted(catalogue).count();

@@ -169,6 +169,7 @@ impl Life {
         life.catalogue.restore(100);
         life.catalogue.undo(ClusterTime(0), life.at.window(), Default::default());
         life.catalogue.seal(sealed_until, Vec::new());
+        life.catalogue.disks.insert(0, Default::default());
         life
     }
 
@@ -589,6 +590,47 @@ fn an_object_that_was_gone_with_its_list_at_a_restore_withdraws_its_loss_when_it
     restored.tend(3600);
     restored.settle();
     assert_eq!((&restored.ids()[..2], restored.catalogue.losses), (&whole.ids()[..], vec![]));
+}
+
+#[test]
+fn a_restore_that_finds_the_archive_empty_names_the_time_since_its_backup_until_all_of_it_is_back() {
+    for is_in_backup in [true, false] {
+        let mut whole = Life::with(if is_in_backup { &[1] } else { &[] });
+        let backup = whole.catalogue.clone();
+        whole.seal(&[2, 3]);
+        whole.settle();
+        let mut restored = Life::on(&Store::default(), backup);
+        restored.at.0 += 60_000_000;
+        restored.catalogue.restore(100);
+        restored.catalogue.undo(ClusterTime(1_300_000_000), restored.at.window(), Default::default());
+        restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
+        let later = Window(6000)..Window(12_000);
+        assert!(
+            !restored.tend(0).is_recorded && restored.catalogue.may_lack_files(&later),
+            "no gateway runs"
+        );
+        restored.catalogue.disks.insert(0, Default::default());
+        restored.change(Change::Recalled(Recollection { has_archive: !is_in_backup, ..Default::default() }));
+        restored.settle();
+        assert!(
+            restored
+                .catalogue
+                .losses
+                .iter()
+                .any(|it| it.windows.contains(&later.start) && it.windows.end >= later.end)
+        );
+
+        let last = &whole.store.named(".sealed").pop().unwrap();
+        let mut mended = Life { at: restored.at, ..Life::on(&whole.store, restored.catalogue) };
+        let objects = whole.store.0.snapshot();
+        whole.store.0.remove(last).unwrap();
+        mended.settle();
+        assert!(mended.catalogue.has_lost(0, &(Window(9000)..later.end)));
+        whole.store.0.restore(&objects);
+        mended.tend(3600);
+        mended.settle();
+        assert_eq!((mended.ids(), mended.catalogue.losses), (whole.ids(), vec![]));
+    }
 }
 
 #[test]

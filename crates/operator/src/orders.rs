@@ -243,14 +243,17 @@ impl Node {
                             dir.display()
                         )
                     })?;
-                let body = NewNode { peer: info.peer, public: info.public, site: info.site.clone() };
-                match give(&Client::open(&dir)?, &format!("nodes/{node}/add"), &body) {
-                    // The map may list no aggregator that runs.
-                    Err(cause @ Error::Unavailable(_)) => {
-                        by_coordinators(&dir, &Order::AddNode { node, info }).map(in_words).context(cause)
-                    }
-                    answered => Ok(answered?),
+                // The map may list no aggregator that runs. The way is chosen first, since both together could act twice.
+                let client = Client::open(&dir)?;
+                let hears_leader = |index| {
+                    client.only(index).nodes().is_ok_and(|it| it.nodes.iter().any(|node| node.leader))
+                };
+                if !(0..client.urls().len()).any(hears_leader) {
+                    let done = by_coordinators(&dir, &Order::AddNode { node, info });
+                    return done.map(in_words).context("no aggregator answers that hears the coordinators");
                 }
+                let body = NewNode { peer: info.peer, public: info.public, site: info.site };
+                Ok(give(&client, &format!("nodes/{node}/add"), &body)?)
             }
             Self::Drain { cluster, node, force } => {
                 Ok(give(&cluster.client()?, &format!("nodes/{node}/drain{force}"), &())?)

@@ -12,6 +12,7 @@ mod mending;
 mod parting;
 mod repair;
 mod retention;
+mod room;
 mod sealing;
 mod shedding;
 mod supplement;
@@ -178,7 +179,7 @@ impl History {
             self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
         }
         let of_sealing = changes.len();
-        self.repair.plan(now, cluster, &states, &mut changes);
+        self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
         self.mending.plan((now, at), catalogue, &states, &mut changes);
         self.retention.plan((now, at), catalogue, &states, &mut changes);
         // Files stay where they are while a supplement is compared with them.

@@ -13,6 +13,8 @@ use nordlicht_core::message::sealed::CopyJob;
 use nordlicht_wire::Window;
 
 use super::gateways::{State, States};
+use super::retention::Limits;
+use super::room::Room;
 use super::shedding::Shedding;
 use crate::state::Cluster;
 
@@ -37,6 +39,7 @@ pub struct Repair {
     /// Each with its target.
     copies: BTreeMap<FileId, (CopyJob, u16)>,
     loads: BTreeMap<u16, Load>,
+    room: Room,
     /// By source and target.
     paused: BTreeMap<(u16, u16), Mono>,
     /// The sweep goes on with the period before this window. None is its start.
@@ -56,8 +59,17 @@ enum Order {
 }
 
 impl Repair {
-    pub fn plan(&mut self, now: Mono, cluster: &Cluster, states: &States, changes: &mut Vec<Change>) {
+    pub fn plan(
+        &mut self,
+        now: Mono,
+        limits: Limits,
+        cluster: &Cluster,
+        states: &States,
+        changes: &mut Vec<Change>,
+    ) {
         let catalogue = &cluster.catalogue;
+        // With an archive, the limit deletes no reading.
+        self.room.start_round(now, limits.bytes.filter(|_| limits.archive_after.is_none()));
         self.review(now, catalogue, states);
         for (gateway, state, _) in states.all_present() {
             let (Some(progress), Some(disk)) = (state.progress, catalogue.disks.get(&gateway)) else {
@@ -143,7 +155,7 @@ impl Repair {
             return true;
         }
         let led = leaders(file, &cluster.catalogue, states);
-        let is_short = !is_spread && !file.is_archived();
+        let is_short = if file.is_archived() { is_leaving_unread(file, states) } else { !is_spread };
         if (is_short || is_astray(file, &led)) && (is_urgent || self.was_calm && !self.is_urgent) {
             match self.order_copy(file, (&staying, is_short), &led, cluster, states) {
                 Order::Impossible => {}
@@ -167,6 +179,7 @@ impl Repair {
         cluster: &Cluster,
         states: &States,
     ) -> Order {
+        self.room.count(&cluster.catalogue, self.loads.iter().map(|(it, load)| (*it, load.bytes_in)));
         let sources = || file.holders.iter().copied().filter(|holder| states.present(*holder).is_some());
         let source_for = |target: u16| {
             let open = sources().filter(|source| !self.paused.contains_key(&(*source, target)));
@@ -190,6 +203,7 @@ impl Repair {
             Some((
                 same_site,
                 is_apart,
+                self.room.excess(target, file.seal.bytes),
                 is_busy,
                 load.bytes_in,
                 !spare_bytes(state),
@@ -200,7 +214,8 @@ impl Repair {
         match ranked.min() {
             None => Order::Impossible,
             Some((true, true, ..)) if staying.len() >= 2 => Order::Impossible,
-            Some((_, _, true, ..)) => Order::Later,
+            Some((_, _, _, true, ..)) => Order::Later,
+            Some((.., target, _)) if !self.room.take(target, file.seal.bytes) => Order::Later,
             Some((.., target, source)) => {
                 let job = CopyJob { file: file.id, seal: file.seal, source };
                 self.count(&job, target);
@@ -218,8 +233,15 @@ fn spare_bytes(state: &State) -> u64 {
 /// What nearly every file is: with two holders that stay, in two sites if there are any. Or archived.
 fn is_in_order(file: &File, catalogue: &Catalogue, states: &States) -> bool {
     let holders = || file.holders.iter().copied().filter(|holder| !states.is_lost(*holder));
-    (file.is_archived() || holders().count() == 2 && states.are_safe(holders()))
+    let is_kept = file.is_archived() && !is_leaving_unread(file, states);
+    (is_kept || holders().count() == 2 && states.are_safe(holders()))
         && !is_astray(file, &leaders(file, catalogue, states))
+}
+
+/// Only gateways that drain have it. Its object may have gone bad, and is read again only when its time has come.
+fn is_leaving_unread(file: &File, states: &States) -> bool {
+    file.holders.iter().any(|it| states.present(*it).is_some())
+        && !file.holders.iter().any(|it| states.stays(*it))
 }
 
 /// It waits until its `leaders` have shed what they have too many.

@@ -37,8 +37,9 @@ impl Uploads {
     }
 
     /// A rebuilt cluster may be a rehearsal. Without a manifest of its own, its files would pass for the real one's.
+    /// And the audit after a restore must see the archive as it was, to notice an empty one.
     pub fn may_begin(&self, catalogue: &Catalogue) -> bool {
-        catalogue.inherited.is_none() || self.recorded.is_some()
+        catalogue.inherited.is_none() && catalogue.unaudited.is_empty() || self.recorded.is_some()
     }
 
     pub fn of(&self, gateway: u16) -> Vec<ArchiveJob> {

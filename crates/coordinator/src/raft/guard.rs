@@ -186,11 +186,20 @@ impl Guard {
         let configured = [self.configured.keys().copied().collect()];
         let sets = if newest.voters.is_empty() { &configured[..] } else { &newest.voters };
         let all_answer = sets.iter().flatten().all(|voter| poll.known.contains_key(voter));
+        // The config may be older than the backup. The voters that it lacks then start too, and must not be left a
+        // majority of their own, as they would be beyond a cut.
+        let may_drop_voters = sets.iter().filter(|voters| voters.len() > configured[0].len()).all(|voters| {
+            let has_all = configured[0].iter().all(|it| poll.known.contains_key(it));
+            poll.has_waited && (has_all || is_majority(poll.count(voters, |_| true), voters))
+        });
         let restore = match sets.iter().try_for_each(|voters| poll.suffices(voters, newest)) {
             Ok(()) => None,
             // Some of the backup's voters have been replaced since. A coordinator that came first may have written that
             // into its log already, where the state doesn't have it yet.
-            Err(_) if (sets == configured || !all_answer) && poll.is_restored(&configured[0]) => {
+            Err(_)
+                if (sets == configured || !all_answer && may_drop_voters)
+                    && poll.is_restored(&configured[0]) =>
+            {
                 let info =
                     |peer| NodeInfo { peer, public: None, site: String::new(), state: NodeState::Down };
                 poll.restore(Some(

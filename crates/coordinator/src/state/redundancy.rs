@@ -76,6 +76,26 @@ pub fn check_sites_of_copies(cluster: &Cluster, gateway: NodeId) -> Result<(), R
     }
 }
 
+/// A file leaves the gateways only once its object has just been read, so a gateway that runs hands the last copy on.
+pub fn check_archived(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
+    if !(runs(cluster, gateway) && cluster.draining.contains(&gateway)) {
+        return Ok(());
+    }
+    let stays = |it: NodeId| runs(cluster, it) && !cluster.draining.contains(&it);
+    let is_last = |holders: &[u16]| {
+        holders.contains(&gateway.index)
+            && has_archive(holders)
+            && !holders.iter().any(|it| stays(Role::Gateway.node(*it)))
+    };
+    match Holdings::new(&cluster.catalogue, &(Window(0)..Window::NEVER)).sealed_bytes(is_last) {
+        0 => Ok(()),
+        bytes => Err(Refusal::Conflict(format!(
+            "{gateway} still has the last copy outside the archive of {} MB of readings; try again once it has drained",
+            bytes.div_ceil(1_000_000)
+        ))),
+    }
+}
+
 /// One that can't read its disk counts as down.
 pub fn runs(cluster: &Cluster, gateway: NodeId) -> bool {
     cluster.map.nodes.get(&gateway).is_some_and(|info| info.state != NodeState::Down)

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use nordlicht_coordinator::{Limits, Thresholds};
 use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File};
+use nordlicht_core::message::admin::Order;
 use nordlicht_core::{ClusterTime, Role};
 use nordlicht_wire::Window;
 
-use crate::world::{Devices, WALL_US, World, founding};
+use crate::world::{Devices, WALL_US, World, founding, info};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -58,6 +59,38 @@ fn the_fullest_gateway_decides_what_a_size_limit_keeps() {
     let mut world = world(Limits { bytes: Some(10_000), ..Limits::default() });
     world.run(20 * MINUTE_MS);
     assert_eq!(kept_minutes(&world), 4);
+}
+
+#[test]
+fn a_gateway_or_a_disk_that_is_replaced_pushes_no_history_out() {
+    for is_new_gateway in [true, false] {
+        let mut world = world(Limits { bytes: Some(20_000), ..Limits::default() });
+        world.run(25 * MINUTE_MS + 50_000);
+        let (kept_from, [old, new]) = (catalogue(&world).kept_from, [2, 3].map(|it| Role::Gateway.node(it)));
+        assert!(kept_from > Window(0));
+        // Nothing more is sealed meanwhile.
+        world.disks.values_mut().for_each(|disk| disk.cannot_tidy = true);
+        if is_new_gateway {
+            world.order(Order::AddNode { node: new, info: info(99, 2) }).unwrap();
+            world.boot(new);
+            world.disks.get_mut(&3).unwrap().cannot_tidy = true;
+            world.run(1000);
+            world.order(Order::DrainNode { node: old }).unwrap();
+        } else {
+            world.disks.remove(&2);
+            world.boot(old);
+            let disk = world.disks.get_mut(&2).unwrap();
+            (disk.cannot_tidy, disk.is_full) = (true, true);
+            world.run(3000);
+            world.disks.get_mut(&2).unwrap().is_full = false;
+        }
+        world.run(20_000);
+        let heir = if is_new_gateway { 3 } else { 2 };
+        let is_repaired =
+            |file: &File| file.holders.iter().filter(|it| **it < 2 || **it == heir).count() == 2;
+        assert!(catalogue(&world).files().all(is_repaired));
+        assert_eq!(catalogue(&world).kept_from, kept_from, "a new gateway: {is_new_gateway}");
+    }
 }
 
 #[test]

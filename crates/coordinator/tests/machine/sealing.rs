@@ -204,6 +204,22 @@ fn no_file_leaves_the_gateways_before_the_manifest_has_it_and_its_object_is_read
 }
 
 #[test]
+fn the_last_gateway_that_has_an_archived_file_hands_it_on_before_it_is_removed() {
+    let mut world =
+        world(4, Limits { archive_after: Some(Duration::from_secs(86_400)), ..Limits::default() });
+    let file =
+        catalogue(&world).files().find(|it| it.is_archived() && it.holders.contains(&1)).unwrap().clone();
+    let others = Vec::from_iter((0..4).filter(|it| !file.holders.contains(it)));
+    others.iter().for_each(|it| disk(&mut world, *it).is_full = true);
+    world.run(1000);
+    file.holders[..2].iter().for_each(|it| _ = world.order(Order::DrainNode { node: gateway(*it) }).unwrap());
+    assert!(!(0..20).any(|it| is_removed(&mut world, it % 2 == 0)));
+    others.iter().for_each(|it| disk(&mut world, *it).is_full = false);
+    assert!((0..20).any(|_| is_removed(&mut world, false)));
+    assert_eq!(others.iter().filter(|it| world.disks[it].files.contains(&file.id)).count(), 1);
+}
+
+#[test]
 fn the_other_holder_uploads_for_a_gateway_that_cannot_reach_the_store() {
     let mut world = world(3, archiving());
     disk(&mut world, 0).archive_is_down = true;

@@ -1,10 +1,12 @@
 //! The emergency stop is always there.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use nordlicht_api::reply::{Basis, Done};
+use nordlicht_api::reply::{Basis, Done, Nodes};
 use nordlicht_core::Role;
 
 use crate::cluster::{Cluster, eventually, permit, spec};
@@ -44,6 +46,36 @@ fn nor_does_node_add_so_that_every_aggregator_can_move_at_once() {
         eventually("the coordinators to take it", || cluster.try_run(&add).status.success().then_some(()));
     }
     cluster.start_all();
+}
+
+#[test]
+fn a_node_add_that_an_aggregator_may_have_carried_out_is_not_given_again() {
+    let (_permit, mut cluster) = (permit(), Cluster::start(&spec()));
+    let has_leader = |it: &Nodes| it.nodes.iter().any(|node| node.leader);
+    let nodes = eventually("a leader", || cluster.client().nodes().ok().filter(has_leader));
+    (0..2).for_each(|index| cluster.kill(Role::Aggregator.node(index)));
+    let listener = TcpListener::bind(cluster.client().urls()[0].trim_start_matches("http://")).unwrap();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let mut method = [0; 3];
+            let is_read = stream.read_exact(&mut method).is_ok() && method == *b"GET";
+            let (status, body) = match is_read {
+                true => (200, serde_json::to_string(&nodes).unwrap()),
+                false => (503, r#"{"error": "no answer in time"}"#.to_owned()),
+            };
+            _ = write!(
+                stream,
+                "HTTP/1.1 {status} -\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            );
+            _ = std::io::copy(&mut stream, &mut std::io::sink());
+        }
+    });
+    eventually("the aggregator's refusal", || {
+        let output = cluster.try_run("node add relay:0");
+        (!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("no answer in time"))
+            .then_some(())
+    });
 }
 
 #[test]

@@ -142,3 +142,18 @@ fn a_backup_whose_voters_were_replaced_gets_those_of_the_config() {
     // The config may still name one that has been removed.
     assert_eq!(voters(&[0, 1], 2), None);
 }
+
+#[test]
+fn a_config_that_names_fewer_coordinators_than_the_backup_leaves_the_others_no_majority() {
+    let backup = LogStatus { voters: vec![(0..5).collect()], ..copy(true) };
+    let voters = |answering: usize| {
+        let restore = bar(&vec![backup.clone(); answering], Seen::default())?.restore.unwrap();
+        Ok(restore.coordinators.map(|coordinators| Vec::from_iter(coordinators.into_keys())))
+    };
+    assert_eq!([2, 3, 5].map(voters), [Err(Wait::TooFew), Ok(Some(vec![0, 1, 2])), Ok(None)]);
+
+    let configured = (0..3).map(|index| (index, ([127, 0, 0, 1], 7000).into())).collect();
+    let mut guard = Guard::new(0, STARTED, configured);
+    (1..3).for_each(|from| guard.on_answer(STARTED, from, backup.clone()));
+    assert_eq!(guard.bar(STARTED, &backup, Seen::default()), Err(Wait::TooFew), "the others may yet answer");
+}
