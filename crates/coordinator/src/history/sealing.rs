@@ -30,7 +30,10 @@ struct Attempt {
     files: Vec<File>,
     /// With their boots. Any that goes away is left out from then on.
     sources: BTreeMap<u16, u64>,
-    /// A source that can't seal would trim the only copy in a second site.
+    /// Sources that can't seal, have the only copy in a second site, and would get no room for the files by trimming.
+    /// They trim only after a supplement.
+    keepers: BTreeSet<u16>,
+    /// Another such source would trim that copy, since its log is what fills its disk.
     gives_up_a_site: bool,
 }
 
@@ -106,7 +109,7 @@ impl Sealing {
         match attempt.outcome(states) {
             Outcome::Open => {}
             Outcome::Agreed(files, rivals) => {
-                let sources = attempt.sources.keys().copied().collect();
+                let sources = attempt.sources.keys().copied().filter(|it| !attempt.keepers.contains(it)).collect();
                 changes.push(Change::Sealed { until: attempt.windows.end, files, sources });
                 changes.extend(rivals);
             }
@@ -315,7 +318,9 @@ impl Attempt {
                 .iter()
                 .any(|(pair, feeders)| states.adds_a_site(*gateway, pair) && feeders.iter().any(is_logged))
         };
-        let gives_up_a_site = sources.iter().any(is_vital);
+        let is_crowded = |gateway: &u16| states.progress(*gateway).is_some_and(|it| it.is_crowded);
+        let (keepers, trimmers): (BTreeSet<u16>, _) = sources.iter().copied().filter(is_vital).partition(is_crowded);
+        let gives_up_a_site = !trimmers.is_empty();
         let files = (0..).zip(groups).map(|(number, (holders, feeders))| File {
             id: FileId::new(windows.clone(), at.ms(), number),
             feeders: Arc::new(feeders),
@@ -323,7 +328,7 @@ impl Attempt {
             ..File::default()
         });
         let sources = sources.iter().filter_map(|it| Some((*it, states.present(*it)?.stamp.boot))).collect();
-        Some(Self { began: at, files: files.collect(), windows, sources, gives_up_a_site })
+        Some(Self { began: at, files: files.collect(), windows, sources, keepers, gives_up_a_site })
     }
 
     fn id(&self) -> u64 {

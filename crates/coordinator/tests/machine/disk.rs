@@ -139,6 +139,7 @@ impl Disk {
         SealedMessage::Progress(Box::new(Progress {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },
+            is_crowded: self.is_full,
             survey: Some(Survey {
                 after: jobs.sealed_until,
                 trimmable: jobs.trimmable,

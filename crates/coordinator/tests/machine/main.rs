@@ -2,6 +2,7 @@
 
 mod disk;
 mod enrolment;
+mod full_disks;
 mod history;
 mod logs;
 mod owners;

@@ -94,6 +94,8 @@ pub struct Files {
     had_log: bool,
     was_open_from: Option<Window>,
     spare_bytes: u64,
+    /// How much the disk lacks of its reserve.
+    short_bytes: u64,
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
     /// When each file that is to go may go, and the first catalogue that has said so.
@@ -189,6 +191,7 @@ impl Files {
         let progress = Progress {
             stamp: self.stamp,
             spare_bytes: if is_stuck { 0 } else { self.spare_bytes(log) },
+            is_crowded: self.short_bytes > log.state.bytes,
             survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
             sealed: self.sealing.seals(),
             contested: Vec::from_iter(self.contested.0.clone()),
@@ -242,8 +245,9 @@ impl Files {
                 self.looking.end(now + LOOK_EVERY);
                 self.look_given = None;
                 self.on_damaged(damaged);
-                (self.bytes, self.spare_bytes) =
-                    (bytes, space.free.saturating_sub((space.total / RESERVE).min(MOST_RESERVE_BYTES)));
+                let reserve = (space.total / RESERVE).min(MOST_RESERVE_BYTES);
+                (self.bytes, self.spare_bytes, self.short_bytes) =
+                    (bytes, space.free.saturating_sub(reserve), reserve.saturating_sub(space.free));
             }
             Outcome::Listed(listed) => {
                 self.listing.end(now + RETRY);
