@@ -6,7 +6,7 @@
 
 **Cause:** it was to trim only after a supplement, which needs room.
 
-**Fix:** sealing waits for it instead, and only for `repair_after_s`. Then it trims like any other source.
+**Fix:** sealing waits for it instead, and only for `repair_after_s`. Then it trims like any other source, unless [that would give it no room](bug-full-disk-trims-only-copy-in-its-site.md).
 
 **Test:** `sealing_waits_for_a_full_gateway_that_is_alone_in_its_site_but_not_for_ever`.
 

@@ -36,7 +36,20 @@ It allows a slot two readings only with two gateways away, for a twin that has n
 
 **Cost.** An index has 4 more bytes for each block. A span that two gateways cut into other blocks, as in a failover, is fetched once more. The loss is named even if the reading that is dropped was never acked.
 
-**Left.** One of the two readings is still dropped. Between an owner and its copy, rivals whose power and frequency add up the same are found only at sealing, unless a commit brings one. A retry of such a reading can be acked from one disk.
+**Left.** One of the two readings is still dropped.
+
+## Equal sums
+
+**How it showed.** In the simulation, two contests in one window cancelled, so the marks of owner and copy agreed. A retry was acked while the copy had the other reading.
+
+**Fix.** The commit that acks a retry of a seat with known rivals carries that reading again, and the copy takes it in place of its own (`gateway/src/owned.rs`, `encode_retries`).
+
+**Test.** `a_retry_is_acked_only_once_the_copy_has_that_very_reading` in `rig/deterministic/tests/equal_sums.rs`. It failed before, and 58 seeds pass.
+
+**Cost.** The copy reads its log for each such commit.
+
+**Left.** A seat whose rival has not been refused yet gets no such care. If the sums are equal too, its retry is acked from one disk, and sealing names the contest. Two remedies were not built.
+Sending every retry again would have the copy search its log for a whole flood of replays. A hash of the values in each mark would have every copy, and every start, decode all rows, of which they now read only the bitmaps and sums.
 
 ## After a restart
 
@@ -73,6 +86,6 @@ The simulation now demands two disks for every ack, contested or not. With at mo
 When Y comes for that slot, they must do the same in both. If they take it, the first run has two acked readings. If they wait, then in the second run an honest device's backlog is not saved while the pair is away, and expires after 10 minutes.
 A lease for gateways would only bound the windows in question, and would stop all saving without a majority of coordinators. A device could say that it has no twin only if it knew.
 
-After a second fault an acked reading can also still [lose to one that never was](bug-unacked-rival-still-replaces-acked-reading.md).
+After some second faults an acked reading can also still [lose to one that never was](bug-unacked-rival-still-replaces-acked-reading.md).
 
 So the simulation still lets a slot get two readings in those three cases, and demands that a loss names it.

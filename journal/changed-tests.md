@@ -110,8 +110,8 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 
 ## Twins at a leap
 
-A direct twin of the simulation forgets its readings after a leap of time, where it kept them. A second reader objected that this avoids [a fault that is not fixed](bug-full-disk-gives-twin-second-reading.md).
-The same seeds with twins that keep them are now a test that is expected to fail. That reader found it sound.
+For a while, a direct twin of the simulation forgot its readings after a leap of time. A second reader objected that this avoided a failure.
+That was [an error of the oracle](bug-full-disk-gives-twin-second-reading.md), which compared a reading's time with one that had not leapt. It now goes by the devices' times, and twins keep their readings again.
 
 ## The console
 

@@ -31,7 +31,6 @@ All but the first are from reading.
 
 - With 100 regions, an aggregator that made megawatts again still dropped 100 chunks of history after 8e675c1. They were repaired later. Seen, and not traced. d6a1ee5 dropped none in one run.
 - Each request reads a whole span file, of all regions. With many feeders, answers may take over 2 s and be asked for again. They share a queue with the saves of the present, which are dropped uncounted. See gateway/src/live/power_files.rs, `read`.
-- A passing read error is answered like an empty span, so the aggregator doesn't ask again. See the same file, `perform`.
 - Chunks from the other owner are not checked for megawatts. A region that changes both owners meanwhile may keep its holes until a restart. See aggregator/src/history/region.rs.
 - A balance with more devices and no commands outranks the other owner's, so `asked_w` may stay null. See aggregator/src/history/megawatts.rs, `make_up`.
 - In hours without an agreeing majority, under a quarter of wrong meters may give the median their value, if an outer group's median has become 0 or 65,534 in a merge. See core/src/frequency.rs.
@@ -85,19 +84,15 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 Those that don't say otherwise are from reading.
 
-- Power files are pruned only when one is begun, so a gateway without feeders keeps them all, even on a full disk or beyond `readings_age_s`. That was also seen. See gateway/src/live/power_files.rs, `begin`.
-- An error in reading `readings.running` holds up the start, though the log needs none of it. See store/src/log/running.rs.
-- Each start appends all replacements to their file again, and it goes only once all are trimmed. See store/src/log/store.rs.
 - If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
-- A second case of damage in one boot tells the mended holes again, which are named as lost if the other holder has gone since. See store/src/log/catalog.rs, `placed`.
 - Seed 7100857 of the simulation ends with one copy of some readings. After a leap and an emptied disk, its periods of 10 s are sealed at 1.5 s each, and the run ends first. Seen, also at d6a1ee5.
+- A gateway with an old disk that the coordinators can't tell from a whole one counts as a holder that has handed over. A misdated reading can then take the slot of an acked one that only a third gateway has, until that one's offer is fetched. Seed 1065273 showed it with offers put off by a second. See gateway/src/gateway/tenures.rs, `is_at_hand`.
 
 ## The last fixes, at 3f94e7c
 
 All are from reading.
 
-- While sealing waits for a full gateway, it waits for all feeders. So old unsealed readings may lack a second copy for `repair_after_s`, and a new leader begins the wait anew. See coordinator/src/history/sealing.rs.
+- While sealing waits for a gateway whose log has filled its disk, it waits for all feeders. So old unsealed readings may lack a second copy for `repair_after_s`, and a new leader begins the wait anew. See coordinator/src/history/sealing.rs.
 - A machine that is replaced at the same address and site counts as no change, though the old one may still vouch beyond a cut. See coordinator/src/node_changes.rs, `addition`.
 - Each start asks again for the megawatts of every chunk with over 2% of late readings, for up to a day. See aggregator/src/balance.rs.
 - A row with a mistyped feeder is passed over in silence, if it lies between two stray quotation marks. See enrolment/src/lib.rs, `has_swallowed_a_row`.
-- A damaged block on the owner may bring back an unacked rival, as an empty disk does. See gateway/src/gateway/copy.rs.

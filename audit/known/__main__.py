@@ -14,10 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import clusters, copies, drills, rust
+from . import clusters, drills, rust
 from .case import ROOT, Case, NoVerdict, Outcome
 
-CASES = [*clusters.CASES, *copies.CASES, *drills.CASES, *rust.cases()]
+CASES = [*clusters.CASES, *drills.CASES, *rust.cases()]
 LIMIT_S = 300
 UNTESTED = "No test yet."
 

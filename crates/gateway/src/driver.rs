@@ -342,7 +342,10 @@ mod tests {
     fn offers_that_are_repeated_faster_than_they_are_compared_do_not_pile_up() {
         let (reads, queue) = mpsc::channel();
         for (id, peer) in (0..300).zip([1, 2].into_iter().cycle()) {
-            for purpose in [Purpose::HandOver { id, boot: 0, map_version: 0 }, Purpose::Seal { attempt: 7 }] {
+            for purpose in [
+                Purpose::HandOver { id, boot: 0, map_version: 0, is_early: false },
+                Purpose::Seal { attempt: 7 },
+            ] {
                 reads
                     .send(Read::Compare { from: Role::Gateway.node(peer), purpose, spans: Vec::new() })
                     .unwrap();

@@ -12,6 +12,7 @@ use nordlicht_core::loads::{Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_store::Span;
 use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, Window};
 pub use power_files::{PowerFiles, PowerJob};
 use power_log::PowerLog;
@@ -61,6 +62,7 @@ pub struct LiveView {
     sent: PowerLog,
     /// `None` if no disk keeps the windows of power.
     jobs: Option<Vec<PowerJob>>,
+    pruned: Span,
 }
 
 impl LiveView {
@@ -72,6 +74,7 @@ impl LiveView {
             loads_due: Mono(0),
             sent: PowerLog::default(),
             jobs: None,
+            pruned: Span(0),
         }
     }
 
@@ -99,6 +102,9 @@ impl LiveView {
         let grown = self.sent.add(now, &feeders).into_iter();
         if let Some(jobs) = &mut self.jobs {
             jobs.extend(grown.map(|((window, region), bytes)| PowerJob::Save(window, region, bytes)));
+            // Windows are saved a second late.
+            let span = Span::of(now.minus(Span::WINDOWS / 2));
+            jobs.extend((std::mem::replace(&mut self.pruned, span) != span).then_some(PowerJob::Prune(span)));
         }
         for (aggregator, regions) in &self.aggregators {
             let theirs = of_regions(&feeders, regions);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use nordlicht_core::message::copy::Batch;
 use nordlicht_core::{ClusterTime, Placement};
-use nordlicht_store::{Block, Encoder, Span};
+use nordlicht_store::{Block, Encoder, Row, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::agreement::{Agreement, Bulk};
@@ -119,14 +119,22 @@ impl Owned {
 
     /// Turns the intake's readings into blocks, one for each span.
     pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
-        let (mut rows, mut blocks) = (&mut self.intake.rows[..], Vec::new());
-        while let Some(windows) = rows.last().map(|row| Span::of(row.window).windows()) {
-            let others = itertools::partition(&mut *rows, |row| !windows.contains(&row.window));
-            blocks.push(encoder.encode(self.feeder, &rows[others..]));
-            rows = &mut rows[..others];
-        }
-        self.intake.rows.clear();
-        blocks
+        encode(self.feeder, &mut self.intake.rows, encoder)
+    }
+
+    /// The retries that this commit acks to seats with `rivals`. The copy gets them again, since it may have another
+    /// reading in such a slot, though the sums in their marks are equal.
+    pub fn encode_retries(
+        &mut self,
+        rivals: Option<&Seats>,
+        floor: Window,
+        encoder: &mut Encoder,
+    ) -> Vec<Block> {
+        let rivals = rivals.filter(|_| self.handed_over.is_none());
+        self.intake
+            .retried
+            .retain(|row| row.window >= floor && rivals.is_some_and(|it| it.contains_key(&row.seat)));
+        encode(self.feeder, &mut self.intake.retried, encoder)
     }
 
     /// Makes a commit into batch `number`. `ledger` must have counted `blocks`. The copy has yet to answer `owed` marks in bulk.
@@ -179,6 +187,18 @@ impl Owned {
     }
 }
 
+/// Empties `all` into one block for each span.
+fn encode(feeder: FeederId, all: &mut Vec<Row>, encoder: &mut Encoder) -> Vec<Block> {
+    let (mut rows, mut blocks) = (&mut all[..], Vec::new());
+    while let Some(windows) = rows.last().map(|row| Span::of(row.window).windows()) {
+        let others = itertools::partition(&mut *rows, |row| !windows.contains(&row.window));
+        blocks.push(encoder.encode(feeder, &rows[others..]));
+        rows = &mut rows[..others];
+    }
+    all.clear();
+    blocks
+}
+
 /// The owned feeders among `wanted`, which is sorted by feeder, each with its ledger and its part of `wanted`.
 pub fn jobs<'a, T>(
     owned: &'a mut [Option<Box<Owned>>],
@@ -202,7 +222,7 @@ mod tests {
     fn a_new_copy_is_sent_no_block_that_it_may_have_trimmed() {
         let placement = |copy| Placement { epoch: 1, owner: 0, copy, relays: [0, 1] };
         let mut owned = Owned::new(0, placement(1), Window(0), 0);
-        let row = nordlicht_store::Row { window: Window(70), ..Default::default() };
+        let row = Row { window: Window(70), ..Default::default() };
         owned.for_the_copy(&[Encoder::default().encode(0, &[row])], Window(0));
         let sent = [(2, 50), (3, 100)].map(|(copy, floor)| {
             owned.place(placement(copy));

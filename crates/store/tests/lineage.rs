@@ -289,13 +289,13 @@ fn trimming_around_a_kept_segment_needs_no_space_and_a_power_cut_makes_it_no_los
 fn a_log_tells_where_its_lost_blocks_were_only_if_an_index_knew_them_all() {
     let disk = MemoryDisk::new();
     run(&disk, 1, 0..5);
-    assert_eq!(open(&disk).reader().holes(), []);
+    assert_eq!(open(&disk).reader().holes(0), []);
     disk.flip_bit(&segment(3), 200);
-    let holes = open(&disk).reader().holes().remove(0);
+    let holes = open(&disk).reader().holes(0).remove(0);
     assert_eq!((holes.of(1), holes.of(0)), (Window(2)..Window(3), Window(0)..Window(0)));
     disk.remove(&index(&disk, 2)).unwrap();
     disk.flip_bit(&segment(2), 200);
-    assert_eq!(open(&disk).reader().holes(), []);
+    assert_eq!(open(&disk).reader().holes(0), []);
 }
 
 #[test]
@@ -325,7 +325,7 @@ fn open_segment(disk: &MemoryDisk, first: u64) -> (LogMark, Vec<u64>) {
 }
 
 fn holes(store: &Store) -> Vec<std::ops::Range<u64>> {
-    store.reader().holes().iter().map(|it| it.of(1)).map(|it| it.start.0..it.end.0).collect()
+    store.reader().holes(0).iter().map(|it| it.of(1)).map(|it| it.start.0..it.end.0).collect()
 }
 
 #[test]

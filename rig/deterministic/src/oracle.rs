@@ -14,7 +14,7 @@ use nordlicht_wire::{
     CommandHead, DeviceId, Epoch, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
 };
 
-use crate::constants::{FEEDER_SIZES, REGIONS, WALL_AT_START_US};
+use crate::constants::{FEEDER_SIZES, REGIONS};
 use crate::copies::Copies;
 use crate::heard::{ALLOWED, Heard};
 use crate::plan::Plan;
@@ -73,10 +73,14 @@ pub struct Oracle {
     pub misdates: bool,
     /// See [`Plan::may_contest`].
     pub may_contest: bool,
+    /// See [`Plan::fails_in_turn`]. An unacked reading then has no excuse for reaching a second disk first.
+    pub fails_in_turn: bool,
     /// The homes that have twins, and their readings that those have yet to match.
     pub twinned: BTreeMap<DeviceId, Vec<Reading>>,
     /// When each seat was first refused a slot, since the last blackout. Until then gateways can't know of its twin.
-    pub found_out: BTreeMap<(FeederId, SeatId), Micros>,
+    pub found_out: BTreeMap<(FeederId, SeatId), u64>,
+    /// The time of the newest reading. Such times are the devices', which may have leapt.
+    sampled_until_ms: u64,
     pub heard: Heard,
     pub reigns: BTreeMap<RegionId, Reigns>,
     readings: BTreeMap<Identity, Sampled>,
@@ -127,10 +131,7 @@ impl Oracle {
 
     fn on_written(&mut self, identity @ (feeder, _, seat, _): Identity, row: Row) {
         let is_unknown_twin = !self.twinned.is_empty()
-            && self
-                .found_out
-                .get(&(feeder, seat))
-                .is_none_or(|at| row.time_ms() <= (WALL_AT_START_US + at) / MS);
+            && self.found_out.get(&(feeder, seat)).is_none_or(|at| row.time_ms() <= *at);
         let Some(first) = self.readings.get_mut(&identity).filter(|it| it.row != row) else { return };
         let Some(rival) = self.rivals.get_mut(&identity).into_iter().flatten().find(|it| it.row == row)
         else {
@@ -195,6 +196,7 @@ impl Oracle {
         let has_twin = self.twinned.contains_key(&(device % FIRST_TWIN));
         match event {
             Event::Sampled(reading) => {
+                self.sampled_until_ms = self.sampled_until_ms.max(reading.head.time_ms);
                 self.twinned.entry(device).and_modify(|unmatched| unmatched.push(reading));
                 let (identity, row) = row_of(&reading);
                 if let Entry::Vacant(slot) = self.readings.entry(identity) {
@@ -226,7 +228,7 @@ impl Oracle {
             Event::Refused(reading, Refusal::Invalid) if self.misdates || has_twin => {
                 self.tally.rivals += 1;
                 let (identity, row) = row_of(&reading);
-                self.found_out.entry((feeder, row.seat)).or_insert(now);
+                self.found_out.entry((feeder, row.seat)).or_insert(self.sampled_until_ms);
                 let taken = self.readings[&identity].row != row || self.contested.contains(&identity);
                 self.require(taken, now, || format!("{reading:?} was refused its own slot"));
             }
@@ -357,7 +359,8 @@ impl Oracle {
             let rows = blocks.iter().flat_map(rows_of).filter(|(it, _)| self.contested.contains(it));
             for (identity, row) in Vec::from_iter(rows.filter(|(it, _)| is_kept(gateway, it.0, it.1))) {
                 let all = self.rivals[&identity].iter().chain([&self.readings[&identity]]);
-                if let [only] = Vec::from_iter(all.filter(|it| it.acked || it.copies.doubled).copied())[..]
+                let has_claim = |it: &&Sampled| it.acked || it.copies.doubled && !self.fails_in_turn;
+                if let [only] = Vec::from_iter(all.filter(has_claim).copied())[..]
                     && only.acked
                     && !self.may_contest
                 {

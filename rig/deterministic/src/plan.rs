@@ -62,8 +62,8 @@ pub struct Plan {
     pub twins: Vec<TwinPlan>,
     /// All twins differ from their devices by the same watts, so that two contests can cancel in a window's sums.
     pub twins_differ_alike: bool,
-    /// Direct twins keep their readings through a leap of time.
-    pub twins_remember: bool,
+    /// Each failover is over before another gateway goes, so that no two readings are acked for a slot.
+    pub fails_in_turn: bool,
 }
 
 impl Plan {
@@ -76,7 +76,7 @@ impl Plan {
     /// Whether any slot may get two readings, which then has to be named as a loss. While both holders of a feeder are
     /// away, their successors can't know that it is taken.
     pub fn may_contest(&self) -> bool {
-        (self.misdates || !self.twins.is_empty()) && self.gateways_away() >= 2
+        (self.misdates || !self.twins.is_empty()) && self.gateways_away() >= 2 && !self.fails_in_turn
     }
 
     fn gateways_away(&self) -> usize {
@@ -90,6 +90,23 @@ impl Plan {
         });
         let away = Vec::from_iter(away.flatten());
         self.nodes.iter().filter(|it| it.role == Role::Gateway && away.contains(&Party::Node(**it))).count()
+    }
+
+    /// How many gateways can't tell all that they have saved, as they come back from a blackout.
+    fn logs_unheard_at(&self, back: Micros) -> usize {
+        let is_unheard = |gateway: &&NodeId| {
+            self.faults.iter().any(|(during, fault)| match *fault {
+                Fault::PowerCut(node, damage) => {
+                    node == **gateway
+                        && (during.contains(&back) || damage != Damage::Intact && during.start <= back)
+                }
+                Fault::DeadDisk(index) | Fault::FailingReads(index) => {
+                    index == gateway.index && during.contains(&back)
+                }
+                _ => false,
+            })
+        };
+        self.nodes.iter().filter(|node| node.role == Role::Gateway).filter(is_unheard).count()
     }
 
     /// One that is live and one that sends only backlogs, each both direct and behind the concentrator of the first.
@@ -154,6 +171,8 @@ impl Plan {
             let feeders = 0..FEEDER_SIZES.len() as FeederId;
             self.faults.extend(feeders.map(|feeder| (off.clone(), Fault::DevicesOff(feeder))));
             self.loses_time = leap != 0;
+            // Only a gateway's log can show that the wall clocks are behind the last readings.
+            self.misdates = leap < 0 && self.logs_unheard_at(back) >= 2;
         } else {
             // With several feeders rebooted, a relay of so small a fleet hears too few to overrule the wall clocks.
             self.faults.retain(|(_, fault)| !matches!(fault, Fault::DevicesOff(_)));
@@ -377,7 +396,7 @@ impl Plan {
             thresholds: None,
             twins: Vec::new(),
             twins_differ_alike: false,
-            twins_remember: false,
+            fails_in_turn: false,
         }
     }
 

@@ -35,7 +35,6 @@ pub struct Twin {
     feeder: FeederId,
     key: Key,
     more_w: i32,
-    remembers: bool,
     /// The version of the last route, and its owner.
     gateway: (u64, SocketAddr),
     /// By sample time, each with when it is sent next.
@@ -44,20 +43,11 @@ pub struct Twin {
 }
 
 impl Twin {
-    pub fn new(plan: TwinPlan, feeder: FeederId, differs_alike: bool, remembers: bool) -> Self {
+    pub fn new(plan: TwinPlan, feeder: FeederId, differs_alike: bool) -> Self {
         let more_w = 5000 + if differs_alike { 0 } else { (plan.home.pow(3) % 4001) as i32 };
         let (key, gateway) =
             (TELEMETRY.device_key(factory_id(plan.home)), End::Node(Role::Gateway.node(0)).address());
-        Self {
-            plan,
-            feeder,
-            key,
-            more_w,
-            remembers,
-            gateway: (0, gateway),
-            held: BTreeMap::new(),
-            answered_at: 0,
-        }
+        Self { plan, feeder, key, more_w, gateway: (0, gateway), held: BTreeMap::new(), answered_at: 0 }
     }
 
     fn note(&self, now: Micros, event: Event, oracle: &mut Oracle) {
@@ -72,11 +62,9 @@ impl Twin {
                 ..first
             };
             self.note(now, Event::Sampled(reading), oracle);
-            // One that its concentrator bars is never answered. After a leap of time, nothing that it holds can count.
-            let from = reading.head.time_ms.saturating_sub(KEEPS_MS);
-            let has_leapt = self.held.last_key_value().is_some_and(|(newest, _)| *newest < from);
-            if self.plan.bundled || has_leapt && !self.remembers {
-                self.held = self.held.split_off(&from);
+            // One that its concentrator bars is never answered.
+            if self.plan.bundled {
+                self.held = self.held.split_off(&reading.head.time_ms.saturating_sub(KEEPS_MS));
             }
             self.held.insert(reading.head.time_ms, (reading, now + self.plan.lag));
         }

@@ -5,8 +5,7 @@ use nordlicht_deterministic::{Damage, Fault, Party, Plan, TwinPlan, play};
 use rayon::prelude::*;
 
 #[test]
-#[ignore = "known issue"]
-fn known_two_readings_one_slot() {
+fn a_retry_is_acked_only_once_the_copy_has_that_very_reading() {
     let failure = |seed: u64| {
         let owner = Role::Gateway.node(seed as u16 % 2);
         let cut = Fault::Cut { from: Some(Party::Node(owner)), to: None, delay: None };
@@ -14,8 +13,8 @@ fn known_two_readings_one_slot() {
             vec![(1_900_000..3_000_000, cut), (2_900_000..6_000_000, Fault::PowerCut(owner, Damage::Intact))];
         let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
         let plan = Plan { faults, twins, twins_differ_alike: true, lone: None, ..Plan::draw(seed * 1000) };
-        play(plan, seed).err().filter(|it| it.contains("acked with")).map(|it| format!("seed {seed}: {it}"))
+        play(plan, seed).err().map(|it| format!("seed {seed}: {it}"))
     };
-    let found = (42..100).into_par_iter().find_map_first(failure);
-    assert!(found.is_none(), "known issue: a contested reading is on one disk: {found:?}");
+    let found: Vec<_> = (42..54).into_par_iter().filter_map(failure).collect();
+    assert!(found.is_empty(), "{found:#?}");
 }

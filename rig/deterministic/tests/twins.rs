@@ -1,5 +1,7 @@
 //! Two readings for one slot: from two devices with one id, or from one whose time has resumed too soon.
 
+use std::ops::Range;
+
 use nordlicht_core::Role;
 use nordlicht_deterministic::{Damage, Fault, Party, Plan, TwinPlan, play, run};
 use rayon::prelude::*;
@@ -62,15 +64,59 @@ fn an_acked_reading_is_sealed_in_place_of_one_that_was_never_acked() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_full_disk_gives_twin_second_reading() {
-    let failure = |seed| {
-        play(Plan { twins_remember: true, ..sealed_after_a_leap(seed) }, seed)
-            .err()
-            .map(|it| format!("seed {seed}: {it}"))
+fn a_former_owner_with_a_full_disk_gives_no_known_twin_a_second_reading() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let owner = seed as u16 % 2;
+        // Its last readings reach neither disk, and wait for its own while it hands over.
+        let cut = Fault::Cut { from: Some(Party::Node(Role::Gateway.node(owner))), to: None, delay: None };
+        let faults = vec![(5_000_000..6_200_000, cut), (5_000_000..10_000_000, Fault::FullDisk(owner))];
+        let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
+        let plan = Plan { faults, twins, lone: None, ..Plan::draw(seed * 1000) };
+        let tally = play(plan, seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        assert_eq!(tally.contested, 0, "seed {seed}");
+    });
+}
+
+/// [`sealed_after_a_leap`] with three or more gateways. The former owner, gateway 0, is back by `back`, and a successor has a `fault`.
+fn decided_despite(back: u64, fault: impl Fn(u16) -> (Range<u64>, Fault) + Sync) -> Result<u64, String> {
+    let has_three = |seed: &u64| Plan::draw(seed * 1000).nodes.contains(&Role::Gateway.node(2));
+    let seeds = Vec::from_iter((0..).step_by(4).filter(has_three).take(4));
+    let decided = |(&seed, successor)| {
+        let mut plan = Plan { fails_in_turn: true, ..sealed_after_a_leap(seed) };
+        plan.faults.retain(|(_, fault)| !matches!(fault, Fault::FullDisk(_)));
+        plan.faults[1].0.end = back;
+        plan.faults.push(fault(successor));
+        play(plan, seed)
+            .map(|it| it.decided)
+            .map_err(|failure| format!("seed {seed}, gateway {successor}: {failure}"))
     };
-    let found = (0..24).into_par_iter().find_map_first(failure);
-    assert!(found.iter().all(|it| it.contains("in the slot of")), "another fault: {found:?}");
+    seeds.par_iter().flat_map(|seed| [(seed, 1), (seed, 2)]).map(decided).sum()
+}
+
+#[test]
+fn an_acked_reading_is_sealed_though_one_of_its_gateways_is_away() {
+    let away =
+        |successor| (10_000_000..15_000_000, Fault::PowerCut(Role::Gateway.node(successor), Damage::Intact));
+    for back in [6_000_000, 11_000_000] {
+        assert!(decided_despite(back, away).unwrap() > 0);
+    }
+}
+
+/// It is back so soon that it keeps its feeders.
+fn restart(successor: u16, damage: Damage) -> (Range<u64>, Fault) {
+    (7_500_000..7_520_000, Fault::PowerCut(Role::Gateway.node(successor), damage))
+}
+
+#[test]
+fn an_owner_that_has_lost_its_log_takes_the_acked_reading_from_its_copy() {
+    assert!(decided_despite(6_000_000, |it| restart(it, Damage::Empty)).unwrap() > 0);
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_unacked_rival_still_replaces_acked_reading() {
+    let found = decided_despite(6_000_000, |it| restart(it, Damage::Old)).err();
+    assert!(found.iter().all(|it| it.contains(" keeps ")), "another fault: {found:?}");
     assert!(found.is_none(), "known issue: {found:?}");
 }
 
@@ -100,6 +146,11 @@ fn a_misdated_reading_gets_no_slot_of_an_acked_one() {
     for seed in [1065273, 1076505] {
         assert_eq!(run(seed).map(|tally| tally.contested), Ok(0), "seed {seed}");
     }
+}
+
+#[test]
+fn no_false_ack_follows_from_a_time_that_resumes_while_no_log_can_disprove_it() {
+    [11304762, 11504207].into_par_iter().for_each(|seed| assert_eq!(run(seed).err(), None, "seed {seed}"));
 }
 
 #[test]

@@ -25,7 +25,9 @@ fn a_gateway_that_trimming_would_give_no_room_keeps_the_only_copy_in_its_site() 
     set_full(&mut world, false);
     world.run(3 * MINUTE_MS);
     assert_eq!(catalogue(&world).trimmable(1), catalogue(&world).sealed_until);
-    assert!(catalogue(&world).files().all(|it| it.holders.contains(&1)) && catalogue(&world).awaited.is_empty());
+    assert!(
+        catalogue(&world).files().all(|it| it.holders.contains(&1)) && catalogue(&world).awaited.is_empty()
+    );
 }
 
 #[test]
@@ -37,6 +39,7 @@ fn known_full_disk_trims_only_copy_in_its_site() {
     world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1);
     world.run(25 * MINUTE_MS);
     let trimmed = catalogue(&world).trimmable(1);
-    let given_up = catalogue(&world).files().filter(|it| it.id.until <= trimmed && !it.holders.contains(&1)).count();
+    let given_up =
+        catalogue(&world).files().filter(|it| it.id.until <= trimmed && !it.holders.contains(&1)).count();
     assert!(given_up == 0, "known issue: the site has trimmed its only copy of {given_up} files");
 }

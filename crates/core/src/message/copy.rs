@@ -73,6 +73,8 @@ pub enum Purpose {
         id: u64,
         boot: u64,
         map_version: u64,
+        /// It lacks those that wait for the sender's disk, which were never acked.
+        is_early: bool,
     },
     Seal {
         attempt: u64,

@@ -119,6 +119,8 @@ pub struct FileJob {
     pub without: Vec<(FileId, Seal)>,
     /// One of the two holders decodes what it has written, to see that it gives the same readings.
     pub decode: bool,
+    /// It has held the whole period and the other sealer has not, so no votes replace its readings.
+    pub prevails: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ impl Gateway {
         let (floor, credit, workers) =
             (self.ledgers.floor(), self.credit.per_reading, self.workers_for(feeders.len()));
         self.commits += 1;
-        let (number, replication) = (self.commits, &self.replication);
+        let (number, replication, known) = (self.commits, &self.replication, &self.rivals);
         let mut jobs =
             crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
@@ -33,7 +33,10 @@ impl Gateway {
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
                 let owed = replication.owed_marks(owned.placement.copy);
-                *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks, rivals));
+                let (mut batch, pending) = owned.pack(number, &blocks, ledger, floor, owed, receipts);
+                let retries = owned.encode_retries(known.of(owned.feeder), floor, &mut worker.encoder);
+                batch.blocks.extend(retries.iter().map(|block| block.bytes().clone()));
+                *packed = Some(((batch, pending), blocks, rivals));
             }
         });
         for (owned, _, packed) in jobs {

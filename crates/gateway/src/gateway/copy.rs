@@ -237,14 +237,21 @@ impl Gateway {
         differing: &[SpanMark],
         out: &mut Outbox,
     ) {
-        let kept = differing.iter().filter(|mark| Span(mark.span).windows().start >= self.log.state.trimmed);
-        let wanted = kept.filter(|mark| self.fetcher.want_span(from.index, **mark)).count();
+        let (trimmed, mut wanted) = (self.log.state.trimmed, 0);
+        let is_handover = matches!(purpose, Purpose::HandOver { .. });
+        for mark in differing.iter().filter(|mark| Span(mark.span).windows().start >= trimmed) {
+            let waits =
+                is_handover && self.awaited_copy(now, mark.feeder).is_some_and(|copy| copy != from.index);
+            wanted += usize::from(waits || self.fetcher.want_span(from.index, *mark));
+        }
         if let Purpose::Seal { attempt } = purpose {
             self.files.sealing.on_wanted(now, attempt, from.index, wanted);
         }
         match purpose {
             _ if wanted > 0 || self.log.state.failed => {}
-            Purpose::HandOver { id, boot, map_version } => {
+            Purpose::HandOver { id, boot, map_version, is_early } => {
+                self.gathered_early.remove(&from.index);
+                self.gathered_early.extend(is_early.then_some(from.index));
                 // A late offer of an earlier boot must not put out that of the present one.
                 let newest =
                     self.gathered.iter().rfind(|it| it.gateway == from.index && it.boot != boot).copied();
@@ -257,6 +264,16 @@ impl Gateway {
             Purpose::Seal { attempt } => self.files.sealing.on_gathered(attempt, from.index),
         }
         self.fetch(now, out);
+    }
+
+    /// The copy of an owned feeder, while it may yet give back what this log has lost. A former holder may have an
+    /// unacked reading for such a slot, and the owner's log keeps the first that it gets.
+    fn awaited_copy(&mut self, now: Mono, feeder: FeederId) -> Option<u16> {
+        let has_just_lost = self.doubt.is_fresh(now) && (!self.log.is_inherited() || self.log.state.lost > 0);
+        let owned = self.owned_mut(feeder).filter(|_| has_just_lost)?;
+        let (copy, is_agreed) = (owned.placement.copy, owned.is_agreed());
+        ((!is_agreed || self.doubt.awaits(copy)) && !self.replication.unreachable(now).contains(&copy))
+            .then_some(copy)
     }
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {

@@ -14,7 +14,7 @@ mod sealed;
 mod tenures;
 mod trouble;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -88,6 +88,8 @@ pub struct Gateway {
     copy_boots: BTreeMap<u16, u64>,
     /// The last offers that were taken whole, of at most two boots of each gateway.
     gathered: Vec<Gathered>,
+    /// The gateways whose last such offer lacked what waits for their disks.
+    gathered_early: BTreeSet<u16>,
     files: Files,
     unshared: Unshared,
     fence: Fence,
@@ -150,6 +152,7 @@ impl Gateway {
             fetcher: Fetcher::new(boot),
             copy_boots: BTreeMap::new(),
             gathered: Vec::new(),
+            gathered_early: BTreeSet::new(),
             files: Files::new(boot, overruled),
             offers: Offers::new(boot),
             unshared: Unshared::default(),

@@ -71,6 +71,7 @@ impl Gateway {
                     id: offer.id,
                     boot: self.files.stamp.boot,
                     map_version: offer.map_version,
+                    is_early: offer.early,
                 },
                 feeders: offer.feeders.clone(),
                 shared: offer.feeders.iter().copied().filter(is_shared).collect(),

@@ -40,17 +40,23 @@ impl Gateway {
                     || gateway == placement.copy && self.copy_boots.get(&gateway).is_some_and(|it| fits(*it))
                     || gateway != placement.copy && offers.any(|it| it.map_version >= placement.epoch)
             };
+            // What waits for a failing disk was never acked, and may yet be saved.
+            let has_told_all = |gateway: u16, boot: Option<u64>| {
+                is_at_hand(gateway, boot)
+                    && (gateway == placement.copy || !self.gathered_early.contains(&gateway))
+            };
             owned.unheard.retain(|gateway, windows| {
                 let is_member = map.nodes.contains_key(&Role::Gateway.node(*gateway));
-                is_member && windows.end > floor && !is_at_hand(*gateway, None)
+                is_member && windows.end > floor && !has_told_all(*gateway, None)
             });
             let own = former[former.partition_point(|it| it.feeder < feeder)..].iter();
             let recent = own.take_while(|it| it.feeder == feeder).filter(|it| it.windows.end > floor);
             let (mut acked, mut unacked) = (Vec::new(), Vec::new());
             for FormerTenure { windows, holders, .. } in recent {
+                let is_gathered = holders.iter().any(|(it, boot)| is_at_hand(*it, Some(*boot)));
+                acked.extend((!is_gathered).then(|| windows.clone()));
                 let mut unheard =
-                    Vec::from_iter(holders.iter().filter(|(it, boot)| !is_at_hand(*it, Some(*boot))));
-                acked.extend((unheard.len() == holders.len()).then(|| windows.clone()));
+                    Vec::from_iter(holders.iter().filter(|(it, boot)| !has_told_all(*it, Some(*boot))));
                 unheard.retain(|(it, _)| self.rivals.may_be_with(feeder, *it));
                 unacked.extend((!unheard.is_empty()).then(|| windows.clone()));
                 let so_far = windows.start..windows.end.min(time.window().plus(SPAN_WINDOWS));

@@ -83,6 +83,8 @@ pub struct Intake {
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
     repeats: Vec<Note>,
+    /// The readings of those.
+    pub retried: Vec<Row>,
     /// Duplicates, or so it seems, that have yet to be compared with what is saved.
     pub suspects: Vec<Suspect>,
     /// Those that turned out to be other readings.
@@ -108,6 +110,7 @@ impl Intake {
             sources,
             late,
             repeats,
+            retried: Vec::new(),
             suspects,
             rivals,
             unvetted: BTreeSet::new(),

@@ -53,6 +53,7 @@ impl Intake {
         let source = self.source(from, true);
         let (notes, counter) = if same {
             self.unvetted.remove(&row.seat);
+            self.retried.push(row);
             (&mut self.repeats, &mut counters.duplicates_accepted)
         } else {
             (&mut self.rivals, &mut counters.refused_slot_taken)

@@ -1,6 +1,6 @@
 //! The windows of power on disk: a third copy of what a region's two aggregators make its megawatts from.
 //!
-//! A file has one span, as records laid end to end. It is synced when the next one begins. No ack waits for any of
+//! A file has one span, as records laid end to end. It is synced when its span is over. No ack waits for any of
 //! this, and the oldest files go as soon as the readings may need their room.
 
 use std::collections::BTreeMap;
@@ -23,10 +23,14 @@ const MAGIC: [u8; 4] = [0xD7, 0x4E, 0x57, 0x01];
 const HEADER: usize = 14;
 /// The files take at most one part in so many of the free space, and of the readings' limit.
 const SHARE: u64 = 10;
+/// An aggregator asks again if it gets no answer. A file that has failed so often is taken for lost.
+const MOST_FAILED_READS: u8 = 30;
 
 pub enum PowerJob {
     /// One window of a region's feeders, in postcard.
     Save(Window, RegionId, Bytes),
+    /// No more windows of earlier spans are to come. A gateway without feeders saves none, and must still give room.
+    Prune(Span),
     /// Answers an aggregator with what the disk has, and with the `feeders` that memory has.
     Repeat { to: NodeId, region: RegionId, windows: Range<Window>, feeders: Vec<FeederPower> },
 }
@@ -46,6 +50,7 @@ pub struct PowerFiles {
     open: Option<Open>,
     /// The span that it has last failed to write. The rest of that is not tried.
     failed: Option<Span>,
+    failed_reads: BTreeMap<Span, u8>,
 }
 
 fn name(span: Span) -> String {
@@ -84,7 +89,15 @@ impl PowerFiles {
         let spans = readings_age_s.map_or(u64::MAX, |age| age / (SPAN_WINDOWS * WINDOW_MS / 1000));
         let most_files = spans.min(KEPT_SPANS as u64) as usize;
         let most_bytes = readings_bytes.map_or(u64::MAX, |bytes| bytes / SHARE);
-        Self { disk, most_files, most_bytes, sizes: None, open: None, failed: None }
+        Self {
+            disk,
+            most_files,
+            most_bytes,
+            sizes: None,
+            open: None,
+            failed: None,
+            failed_reads: BTreeMap::new(),
+        }
     }
 
     /// It waits for the disk. Returns the answer, if there is one.
@@ -99,11 +112,23 @@ impl PowerFiles {
                 self.failed = saved.is_err().then_some(Span::of(window));
                 None
             }
+            // What fails here is tried again with the next span.
+            PowerJob::Prune(span) if self.open.as_ref().is_none_or(|open| open.span < span) => {
+                self.prune().ok().and(None)
+            }
+            PowerJob::Prune(_) => None,
             PowerJob::Repeat { to, region, windows, mut feeders } => {
                 match self.read(region, &windows) {
                     Ok(saved) => feeders.extend(saved),
                     Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    Err(error) => tracing::warn!("can't read the windows of power: {error}"),
+                    Err(error) => {
+                        tracing::warn!("can't read the windows of power: {error}");
+                        let failed = self.failed_reads.entry(Span::of(windows.start)).or_default();
+                        if *failed < MOST_FAILED_READS {
+                            *failed += 1;
+                            return None;
+                        }
+                    }
                 }
                 Some((to, Message::Power(PowerMessage::Repeated { region, windows, feeders })))
             }
@@ -131,6 +156,14 @@ impl PowerFiles {
     }
 
     fn begin(&mut self, span: Span) -> io::Result<()> {
+        self.prune()?;
+        let file = self.disk.create(&name(span))?;
+        self.open = Some(Open { span, end: file.size()?, file });
+        self.disk.sync_folder()
+    }
+
+    /// Closes the open file, and deletes the oldest that are too many.
+    fn prune(&mut self) -> io::Result<()> {
         let sizes = match &mut self.sizes {
             Some(sizes) => sizes,
             unlisted => unlisted.insert(list(&*self.disk)?),
@@ -148,10 +181,8 @@ impl PowerFiles {
                 tracing::warn!("can't remove {}: {error}", name(oldest));
             }
         }
-        last.map_or(Ok(()), |last| last.file.sync())?;
-        let file = self.disk.create(&name(span))?;
-        self.open = Some(Open { span, end: file.size()?, file });
-        self.disk.sync_folder()
+        self.failed_reads.retain(|span, _| sizes.contains_key(span));
+        last.map_or(Ok(()), |last| last.file.sync())
     }
 }
 
@@ -232,6 +263,37 @@ mod tests {
         disk.set_full(false);
         save(&mut files, 200..250);
         assert_eq!(repeated(&mut files, 4), Vec::from_iter(200..250));
+    }
+
+    #[test]
+    fn a_gateway_that_saves_no_more_syncs_its_last_file_and_gives_a_full_disk_their_room() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut files = PowerFiles::new(disk.clone(), None, None);
+        save(&mut files, 0..100);
+        files.perform(PowerJob::Prune(Span(2)));
+        disk.power_cut();
+        let mut files = PowerFiles::new(disk.clone(), None, None);
+        assert_eq!(repeated(&mut files, 1), Vec::from_iter(50..100));
+        disk.set_full(true);
+        files.perform(PowerJob::Prune(Span(3)));
+        assert_eq!(disk.files(), []);
+    }
+
+    #[test]
+    fn a_read_that_fails_is_not_answered_until_the_file_has_failed_for_long() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut files = PowerFiles::new(disk.clone(), None, None);
+        save(&mut files, 0..100);
+        disk.set_failing_reads(true);
+        for _ in 0..MOST_FAILED_READS {
+            let (to, windows) = (Role::Aggregator.node(0), Span(0).windows());
+            assert!(
+                files.perform(PowerJob::Repeat { to, region: 1, windows, feeders: Vec::new() }).is_none()
+            );
+        }
+        assert!(repeated(&mut files, 0).is_empty());
+        disk.set_failing_reads(false);
+        assert_eq!(repeated(&mut files, 0), Vec::from_iter(0..50));
     }
 
     /// Whoever changes [`FeederPower`] must give the records a new version, and go on reading this one.

@@ -141,7 +141,8 @@ impl Files {
         (self.version, self.checked, self.leader) = (jobs.version, jobs.checked, Some(from));
         if !self.is_checked() {
             (self.had_log, self.was_open_from) = (log.is_inherited(), log.was_open_from);
-            self.tasks.extend(self.listing.take(now).then_some(Task::List));
+            let known = self.checked.filter(|it| it.boot == self.stamp.boot).map_or(0, |it| it.lost_blocks);
+            self.tasks.extend(self.listing.take(now).then_some(Task::List(known)));
             return;
         }
         log.writes.extend((!std::mem::replace(&mut self.was_checked, true)).then_some(Write::ForgetTear));
@@ -320,5 +321,44 @@ impl Files {
         self.uploading.tick(now, &mut self.tasks);
         self.sealing.tick(now, (log, &self.votes), &mut self.tasks, out);
         self.copying.ask(now, &mut self.tasks, out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nordlicht_core::Role;
+    use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_store::{Encoder, Row, Sealed, Store};
+
+    use super::*;
+
+    #[test]
+    fn an_inventory_tells_only_the_holes_that_the_catalogue_has_not_checked() {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = Store::open(disk.clone()).unwrap().with_segment_bytes(1);
+        for window in [10, 900] {
+            store.append(Encoder::default().encode(0, &[Row { window: Window(window), ..Row::default() }]));
+            store.commit().unwrap();
+        }
+        let mut worker = Worker::new(disk.clone(), Sealed::new(disk.clone()), store.reader(), None);
+        let (mut files, mut log) = (Files::new(7, Contested::default()), Log::new(Default::default()));
+        let segments = disk.files().into_iter().filter(|(name, _)| name.ends_with(".seg"));
+        let told = (1..).zip(segments).map(|(second, (segment, size))| {
+            disk.flip_bit(&segment, size * 4);
+            _ = store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX);
+            let (now, checked, mut out) = (Mono(second * 1_000_000), Some(files.stamp), Outbox::default());
+            files.on_outcome(now, worker.perform(Task::Look(now)).unwrap(), &mut out);
+            let jobs = Jobs { checked, ..Jobs::default() };
+            files.on_jobs((now, ClusterTime(0)), Role::Coordinator.node(0), jobs, &mut log, &mut out);
+            let listed = worker.perform(files.tasks.pop().unwrap()).unwrap();
+            files.on_outcome(now, listed, &mut out);
+            let [(_, Message::Sealed(SealedMessage::Inventory { holes, .. }))] = &out.0[..] else {
+                panic!("{:?}", out.0)
+            };
+            Vec::from_iter(holes.iter().map(|it| it.of(0).start.0))
+        });
+        assert_eq!(Vec::from_iter(told), [[10], [900]]);
     }
 }

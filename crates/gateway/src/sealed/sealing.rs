@@ -58,7 +58,9 @@ impl Sealing {
             let (ticket, awaited) = after.get_or_insert((log.barrier(), Some(now)));
             let is_saved = log.state.committed >= *ticket;
             awaited.take_if(|_| is_saved);
-            let task = |file: &FileJob| Task::Seal(file.clone(), votes.winners(file.id.windows()));
+            let winners =
+                |file: &FileJob| if file.prevails { Vec::new() } else { votes.winners(file.id.windows()) };
+            let task = |file: &FileJob| Task::Seal(file.clone(), winners(file));
             tasks.extend(next.filter(|_| is_saved && writing.take(now)).map(task));
         } else if now >= *next_ask {
             *next_ask = now + RETRY;

@@ -1,7 +1,8 @@
 //! Which of two readings for one slot to seal.
 //!
 //! An acked reading is on two gateways, and one that a failover caught before its ack is on one. A sealer compares its
-//! log with every other. So where two gateways have another reading than its own, it seals theirs.
+//! log with every other. So where two gateways have another reading than its own, it seals theirs,
+//! unless it is the one sealer that has held the whole period.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

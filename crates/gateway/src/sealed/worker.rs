@@ -24,7 +24,8 @@ const UNLISTED_IN_A_SURVEY: usize = 500;
 pub enum Task {
     /// Scrubs a little, and says how the folder stands.
     Look(Mono),
-    List,
+    /// The catalogue knows of so many lost blocks of the log, which may have been mended since.
+    List(u64),
     SaveMemo(Memo),
     /// No reading before the window will come to the log any more.
     Tidy(Tidy, Window),
@@ -153,9 +154,9 @@ impl Worker {
                 let space = self.disk.space().unwrap_or_default();
                 Outcome::Looked { damaged: self.damaged(), bytes: self.sealed.bytes(), space }
             }
-            Task::List => {
+            Task::List(known) => {
                 let damaged = self.damaged();
-                let files = logged("list", self.list()).filter(|_| self.damaged() == damaged);
+                let files = logged("list", self.list(known)).filter(|_| self.damaged() == damaged);
                 Outcome::Listed(files.map(|files| (damaged, files)))
             }
             Task::SaveMemo(memo) => {
@@ -197,13 +198,13 @@ impl Worker {
         }
     }
 
-    fn list(&self) -> io::Result<Listing> {
+    fn list(&self, known: u64) -> io::Result<Listing> {
         let files = self.sealed.list()?;
         Ok(Listing {
             files,
             damaged: self.sealed.list_damaged()?,
             kept_from: self.sealed.kept_from()?,
-            holes: self.log.holes(),
+            holes: self.log.holes(known),
             memos: memos::load(&*self.disk)?,
         })
     }

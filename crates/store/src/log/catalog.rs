@@ -109,9 +109,10 @@ impl Catalog {
         self.damaged - self.torn
     }
 
-    /// Empty unless an index knew every block that is lost.
-    pub fn holes(&self) -> Vec<Holes> {
-        if self.placed.len() as u64 == self.lost() { Holes::around(&self.placed) } else { Vec::new() }
+    /// Of the lost blocks but the first `known`. Empty unless an index knew every block that is lost.
+    pub fn holes(&self, known: u64) -> Vec<Holes> {
+        let new = self.placed.get(known as usize..).filter(|_| self.placed.len() as u64 == self.lost());
+        new.map(Holes::around).unwrap_or_default()
     }
 
     fn note_gone(&mut self, blocks: &[Entry]) {

@@ -140,9 +140,9 @@ impl Reader {
         self.0.lock().lost()
     }
 
-    /// Where the [`Self::lost`] blocks were. Empty unless that is known of them all.
-    pub fn holes(&self) -> Vec<nordlicht_core::catalogue::Holes> {
-        self.0.lock().holes()
+    /// Where the [`Self::lost`] blocks were, but the first `known`. Empty unless that is known of them all.
+    pub fn holes(&self, known: u64) -> Vec<nordlicht_core::catalogue::Holes> {
+        self.0.lock().holes(known)
     }
 
     /// See [`nordlicht_core::disk::Disk::look`].

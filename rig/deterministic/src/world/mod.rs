@@ -76,7 +76,7 @@ impl World {
         let mut oracle = Oracle::default();
         oracle.majority = coordinators / 2 + 1;
         (oracle.loses_time, oracle.misdates) = (plan.loses_time, plan.misdates);
-        oracle.may_contest = plan.may_contest();
+        (oracle.may_contest, oracle.fails_in_turn) = (plan.may_contest(), plan.fails_in_turn);
         oracle.twinned = plan.twins.iter().map(|twin| (twin.home, Vec::new())).collect();
         let twin = |it: &TwinPlan| {
             let feeder = feeders.clone().nth(it.home as usize).expect("a twin has a home");
@@ -84,7 +84,6 @@ impl World {
                 TwinPlan { bundled: it.bundled && plan.bundled.contains(&feeder), ..*it },
                 feeder,
                 plan.twins_differ_alike,
-                plan.twins_remember,
             )
         };
         Self {
