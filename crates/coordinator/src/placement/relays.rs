@@ -1,4 +1,4 @@
-//! Each feeder's two relays. Only one of them changes at a time, so devices always hear the other.
+//! Each feeder's two relays. Only one of them is replaced at a time, so devices always hear the other.
 //!
 //! One is in the region's home site, beside its lease holder, and the other beside its first standby. A region uses
 //! few relays, since its controllers wait for each, probe each and send each its commands.
@@ -11,6 +11,8 @@ use super::{Conditions, Readiness, has_several_sites, moves_at_once, same_site, 
 
 /// A command carries an anchor for each relay of its region, and must leave room for those on their way out.
 const MAX_PER_REGION: usize = nordlicht_wire::MAX_ANCHORS / 2;
+/// The running devices of a feeder with no more may well all vote through one of its relays.
+const FEW_DEVICES: u32 = 3;
 
 pub struct Relays<'a> {
     map: &'a ClusterMap,
@@ -94,6 +96,34 @@ impl<'a> Relays<'a> {
                 if moves == 0 {
                     return;
                 }
+            }
+        }
+    }
+
+    /// A device votes through the relay that the parity of its seat names, so one that is alone on its feeder takes the
+    /// first. Relays therefore take turns at being first for a region's small feeders, or one would have all votes.
+    pub fn share_votes(&self, order: &[usize], placements: &mut [Placement]) {
+        let region_if_small = |feeder: usize| {
+            let roll = &self.roster.feeders()[feeder];
+            (1..=FEW_DEVICES).contains(&roll.open()).then_some(roll.region)
+        };
+        let mut firsts: FxHashMap<(RegionId, u16), u32> = FxHashMap::default();
+        for (feeder, placement) in placements.iter().enumerate() {
+            if let Some(region) = region_if_small(feeder) {
+                *firsts.entry((region, placement.relays[0])).or_default() += 1;
+            }
+        }
+        for &feeder in order {
+            let (Some(region), pair) = (region_if_small(feeder), &mut placements[feeder].relays) else {
+                continue;
+            };
+            let [first, second] = pair.map(|relay| firsts.get(&(region, relay)).copied().unwrap_or(0));
+            if first > second + 1
+                && pair.iter().all(|&relay| self.readiness(relay) == Readiness::Fit)
+                && !self.conditions.feeders[feeder].new_relay
+            {
+                firsts.extend([((region, pair[0]), first - 1), ((region, pair[1]), second + 1)]);
+                pair.reverse();
             }
         }
     }

@@ -176,6 +176,24 @@ fn a_regions_relays_are_beside_its_holder_and_first_standby_and_return_there_aft
 }
 
 #[test]
+fn no_site_has_most_votes_of_a_region_whose_feeders_have_one_device_each() {
+    for relays in [2, 3, 9] {
+        let mut founding = (*founding(3, relays, 0, 2)).clone();
+        founding.nodes.extend((0..3).map(|index| (Role::Controller.node(index), info(90 + index, index))));
+        founding.roster = Roster::numbered(&[1; 42], 2);
+        let mut world = World::start(founding.into());
+        world.run(5000);
+        let mut votes = BTreeMap::<_, u32>::new();
+        for (placement, roll) in world.map().placements.iter().zip(world.roster().feeders()) {
+            *votes.entry((roll.region, placement.relays[0] % 3)).or_default() += 1;
+        }
+        assert!(votes.values().all(|votes| *votes <= 14), "of 21: {votes:?}");
+        world.run(30_000);
+        assert_at_rest(&mut world);
+    }
+}
+
+#[test]
 fn a_region_uses_few_relays_however_many_there_are() {
     let mut founding = (*founding(6, 45, 6000, 60)).clone();
     founding.nodes.extend((0..15).map(|index| (Role::Controller.node(index), info(200 + index, index % 3))));
