@@ -239,6 +239,7 @@ class Device:
         self.gateways: list[Address] = []
         self.seat: Seat | None = None
         self.welcomed_seat: Seat | None = None
+        self.misseated_since: int | None = None
         self.feeder: int | None = None
         self.region: int | None = None
         self.clock_offset: int | None = None
@@ -379,7 +380,7 @@ class Device:
             self.feeder = self.welcomed_seat.feeder ^ moved
             self.take_gateways(addresses(body[49:85]))
             self.take_relays(addresses(body[85:121]))
-            self.change_seat()
+            self.change_seat(now)
         if relay in self.relays:
             self.clocks.on_welcome(now, relay, asked, relay_boot, relay_clock)
             if self.clocks.bounds[relay_boot] + fast(now) - relay_clock > 120 * MS:
@@ -412,14 +413,19 @@ class Device:
         self.slow &= set(relays)
         self.clocks.keep_relays(relays)
 
-    def change_seat(self) -> None:
+    def change_seat(self, now: int) -> None:
+        since, self.misseated_since = self.misseated_since or now, None
+        if self.welcomed_seat in (None, self.seat):
+            return
         oldest = next(iter(self.unacked.values()), None)
-        may_leave = self.seat is None or self.is_refused or (oldest is not None and oldest.moved)
-        if self.welcomed_seat not in (None, self.seat) and may_leave:
+        is_stranded = now - max(since, self.acked) >= 10 * SECOND
+        if self.seat is None or self.is_refused or is_stranded or (oldest is not None and oldest.moved):
             self.seat, self.headroom = self.welcomed_seat, None
             for reading in self.unacked.values():
                 reading.moved = False
             self.report("seated", region=self.region, **vars(self.seat))
+        else:
+            self.misseated_since = since
 
     def counted(self, kind: int, seat: Seat) -> bytes:
         """The header of a join, a vote or a headroom report."""
@@ -503,7 +509,7 @@ class Device:
                 self.report("acked", time=reading.time_ms, verdict=verdict)
             if verdict in ("moved", "future_dated", "not_enrolled"):
                 self.must_greet |= now - self.greeted > (16 if self.disowned_by else 2) * WINDOW
-        self.change_seat()
+        self.change_seat(now)
 
     # Commands
 

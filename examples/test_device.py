@@ -130,12 +130,18 @@ class Vectors(unittest.TestCase):
 
     def test_it_takes_a_new_seat_once_its_oldest_reading_has_moved(self) -> None:
         self.device.welcomed_seat = Seat(18, 1)
-        self.device.change_seat()
+        self.device.change_seat(SECOND)
         for window in range(3):
             self.device.tick(SECOND + (48 + 200 * window) * MS)
         for window, feeder in (1, 17), (0, 18):  # The last reading's answer is lost.
             first = (9_000_000_000 + window).to_bytes(5, "little")
             self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + first + b"\1\0\0\0\4")
+            self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
+
+    def test_it_leaves_a_seat_that_gets_no_verdict_while_welcomes_name_another(self) -> None:
+        self.device.welcomed_seat = Seat(18, 1)
+        for second, feeder in (30, 17), (39, 17), (40, 18):
+            self.device.change_seat(second * SECOND)
             self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
 
     def test_a_sample_that_contradicts_the_order_leaves_only_the_offset(self) -> None:

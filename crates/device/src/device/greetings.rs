@@ -17,6 +17,8 @@ use crate::{Backlog, DeviceTime, Event, Host, Path};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
+/// A seat that gets no verdict for this long, while welcomes name another, may be one that a restore has undone.
+const STRANDED_MS: u64 = 10_000;
 /// Beside the bits of the device's two relays, this one stands for those of its provision.
 const FLASHED: u8 = 0b100;
 
@@ -152,7 +154,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.schedule.synced {
             self.schedule.correct(now, attempt.at, welcome.cluster_time, round_trip_ms <= usual_ms + 5);
             if is_current {
-                self.change_seat_when_drained(place.seat);
+                self.change_seat_when_drained(now, place.seat);
             }
         } else {
             self.attach(now, attempt.at, welcome.cluster_time, place.seat, host);
@@ -258,9 +260,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     /// A reading counts on the seat that its window belongs to, so the old seat's readings go first.
-    fn change_seat_when_drained(&mut self, seat: Seat) {
+    fn change_seat_when_drained(&mut self, now: DeviceTime, seat: Seat) {
+        let since = self.contacts_mut().misseated_since.take().unwrap_or(now);
+        if seat == self.seat {
+            return;
+        }
         let drained = self.backlog.count() > 0 && self.backlog.at(0).is(Status::Moved);
-        if seat == self.seat || !(drained || self.unseated) {
+        if !(drained || self.unseated || now.ms_since(since.max(self.last_ack)) >= STRANDED_MS) {
+            self.contacts_mut().misseated_since = Some(since);
             return;
         }
         (self.seat, self.unseated) = (seat, false);

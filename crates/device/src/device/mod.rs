@@ -52,6 +52,8 @@ pub struct Contacts {
     next_routine: DeviceTime,
     /// When a signed command last came that the device could not apply.
     last_expired: Option<DeviceTime>,
+    /// Since when welcomes have named another seat than the one that it uses.
+    misseated_since: Option<DeviceTime>,
     id: DeviceId,
     /// Keeps the nonces of joins, votes and headroom reports apart.
     counter: u32,
@@ -121,6 +123,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             greeter: Greeter::new(now),
             next_routine: DeviceTime(u64::MAX),
             last_expired: None,
+            misseated_since: None,
             id: provision.id,
             counter: 0,
             reporter: headroom::Reporter::default(),

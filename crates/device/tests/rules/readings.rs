@@ -124,6 +124,22 @@ fn changes_seat_only_after_the_old_seats_readings() {
 }
 
 #[test]
+fn leaves_a_seat_that_gets_no_verdict_for_long_while_welcomes_name_another() {
+    let mut bench = Bench::attached();
+    let first = bench.sampled()[0];
+    // The silence from before the first such welcome doesn't count.
+    bench.run_ms(20_000);
+    bench.seat = Seat { feeder: 5, index: 0 };
+    bench.run_ms(9000);
+    bench.give(Verdict::Saved, &bench.sampled()[1]);
+    bench.run_ms(9000);
+    assert_eq!(bench.device.attachment().unwrap().0, SEAT);
+    bench.run_ms(2000);
+    let oldest = bench.device.unacked().next().unwrap();
+    assert_eq!((oldest.head.seat, oldest.head.time_ms), (bench.seat, first.head.time_ms));
+}
+
+#[test]
 fn a_direct_device_spreads_a_short_backlog_whatever_its_credit() {
     let mut bench = Bench::attached();
     bench.run_ms(2000);
