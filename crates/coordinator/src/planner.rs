@@ -61,7 +61,7 @@ impl Planner {
             Input::Report(from, report) => {
                 if from.role == Role::Relay {
                     if self.watch.relays.on_report(now, from.index, &report) {
-                        tracing::warn!("{from} doesn't hear its devices");
+                        tracing::warn!("{from} doesn't hear its devices, or can't send to them");
                     }
                 } else if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
                     self.history.on_report(now, from.index, &report, cluster);

@@ -1,4 +1,4 @@
-//! Relays that run, but hear no device while gateways get readings from their feeders.
+//! Relays that run, but hear no device, or can send to none, while gateways get readings from their feeders.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,9 +15,11 @@ const PENALTY: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, Default)]
 struct Relay {
-    /// The frames that it has had from devices.
+    /// The frames that it had had from devices, and the datagrams that its kernel had taken for them, when both had
+    /// last risen.
     heard: u64,
-    /// Since it last had one: when readings of its feeders first and last came.
+    sent: u64,
+    /// Since then: when readings of its feeders first and last came.
     needed: Option<(Mono, Mono)>,
     deaf_until: Mono,
 }
@@ -45,8 +47,9 @@ impl DeafRelays {
         let counters = ["relay_hellos", "relay_shed_hellos", "relay_votes"];
         let heard = counters.iter().filter_map(|name| report.counters.get(*name)).sum();
         let relay = self.0.entry(index).or_default();
-        if heard != relay.heard {
-            *relay = Relay { heard, ..Relay::default() };
+        let sent = report.counters.get("device_datagrams_sent").copied().unwrap_or(0);
+        if heard != relay.heard && sent != relay.sent {
+            *relay = Relay { heard, sent, ..Relay::default() };
         } else if relay.needed.take_if(|(first, last)| last.since(*first) >= SILENCE).is_some() {
             relay.deaf_until = now + PENALTY;
             return true;
@@ -65,6 +68,14 @@ mod tests {
 
     /// The seconds in which a relay counts as deaf.
     fn deaf(is_needed: impl Fn(u64) -> bool, heard: impl Fn(u64) -> u64) -> Vec<u64> {
+        deaf_or_mute(is_needed, heard, |second| second)
+    }
+
+    fn deaf_or_mute(
+        is_needed: impl Fn(u64) -> bool,
+        heard: impl Fn(u64) -> u64,
+        sent: impl Fn(u64) -> u64,
+    ) -> Vec<u64> {
         let (mut relays, mut report) = (DeafRelays::default(), Report::default());
         let is_deaf = |&second: &u64| {
             let now = Mono(second * 1_000_000);
@@ -72,6 +83,7 @@ mod tests {
                 relays.need(now, 1);
             }
             report.counters.insert("relay_hellos".into(), heard(second));
+            report.counters.insert("device_datagrams_sent".into(), sent(second));
             relays.on_report(now, 1, &report);
             relays.is_deaf(now, 1)
         };
@@ -85,5 +97,12 @@ mod tests {
         assert!(deaf(|second| second % 100 < 30, |_| 0).is_empty());
         assert_eq!(deaf(|_| true, |second| second.saturating_sub(69)), Vec::from_iter(50..70));
         assert_eq!(deaf(|second| second < 60, |_| 0), Vec::from_iter(50..650));
+    }
+
+    #[test]
+    fn so_is_one_whose_kernel_takes_nothing_for_the_devices_that_it_hears() {
+        let deaf = |sent: fn(u64) -> u64| deaf_or_mute(|_| true, |second| second, sent);
+        assert!(deaf(|second| second / 40).is_empty());
+        assert_eq!(deaf(|second| second.saturating_sub(69)), Vec::from_iter(50..70));
     }
 }

@@ -70,7 +70,9 @@ fn a_relay_that_hears_none_of_its_running_devices_does_not_count_as_a_survivor()
             for relay in 0..2 {
                 hellos[relay] += heard[relay];
                 let own = Report {
-                    counters: [("relay_hellos".into(), hellos[relay])].into(),
+                    counters: ["relay_hellos", "device_datagrams_sent"]
+                        .map(|it| (it.into(), hellos[relay]))
+                        .into(),
                     ..Default::default()
                 };
                 world.deliver(Role::Relay.node(relay as u16), 0, Message::Member(MemberMessage::Report(own)));
