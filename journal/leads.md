@@ -4,9 +4,7 @@ Testers noted these, and had no time to show or rule them out. Few have been rep
 
 ## Control, at d131652 and 24fbadd
 
-- Moving 15 devices onto a limited feeder left it at 150% for 3 to 4 s. Seen twice, with a reboot or a backlog. Their readings go to the former feeder until the backlog has drained, so they probably count as unheard. See relay/src/detours.rs.
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. Meters that never change their value would explain it. See controller/src/estimator/record.rs.
-- A relay that hears devices and can't send to them is never replaced, and counts in `relays_survive`. Read. See core/src/deaf_relays.rs.
 - 34 reversions among 40 devices when one of four relays was killed for 2 s. Seen once, at a load of 400, where devices also reverted without a fault.
 - A feeder of mixed devices drew 106% of its limit for 1 s after all servers had restarted. Seen once at 2eb905f, in a void drill. Three later runs stayed within 101%. See controller/src/steering/limit.rs, `on_load`.
 - A deaf relay that has mended stays unused for 10 minutes, even if another dies. Read. See core/src/deaf_relays.rs.

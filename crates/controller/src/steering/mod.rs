@@ -74,6 +74,8 @@ pub struct Steering {
     feeders: Vec<Feeder>,
     /// Their ids, apart, so that a search touches few cache lines.
     ids: Vec<FeederId>,
+    /// The seats of all regions that have an end.
+    ended: Option<u64>,
     dispatcher: Dispatcher,
     has_dispatch: bool,
     /// What it asked when that last moved by a tenth.
@@ -107,6 +109,9 @@ pub struct Steering {
 
 impl Steering {
     pub fn configure(&mut self, region: RegionId, roster: &Roster, settings: &Settings) {
+        // The roster doesn't say which new seats are those of moved devices. No more can be than have just ended.
+        let ended = roster.feeders().iter().map(|roll| u64::from(roll.ended())).sum();
+        let most_moved = self.ended.replace(ended).map_or(0, |before| ended.saturating_sub(before));
         let mut known = std::mem::take(&mut self.feeders).into_iter().peekable();
         for (id, roll) in (0..=FeederId::MAX).zip(roster.feeders()).filter(|(_, roll)| roll.region == region)
         {
@@ -115,7 +120,8 @@ impl Steering {
             if roll.open() < feeder.enrolled {
                 feeder.makeup.on_departure(self.stepped, feeder.enrolled - roll.open());
             }
-            (feeder.id, feeder.enrolled) = (id, roll.open());
+            feeder.awaited += most_moved.min(roll.seats().saturating_sub(feeder.seats).into()) as f32;
+            (feeder.id, feeder.enrolled, feeder.seats) = (id, roll.open(), roll.seats());
             let limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
             // The demand counts offline devices up to the limit.
             if limit_w < 0.9 * std::mem::replace(&mut feeder.limit_w, limit_w) {

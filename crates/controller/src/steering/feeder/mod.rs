@@ -42,6 +42,10 @@ const RECOVERY: Duration = Duration::from_secs(6);
 pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
+    pub seats: u32,
+    /// Devices that were moved here and have not been heard. They obey its bounds from their next welcome on, but
+    /// report and vote under their former seats until a gateway has told them.
+    pub awaited: f32,
     pub limit_w: f32,
     pub bounds: Bounds,
     pub makeup: Makeup,
@@ -73,9 +77,10 @@ pub struct Feeder {
     /// batteries and of those that overrule.
     devices: f32,
     obeying: f32,
-    /// The most that have a link, or were heard of late. Any order may reach them all.
+    /// The most that have a link, were heard of late or are awaited. Any order may reach them all.
     most: f32,
     heard: Peak,
+    most_heard: f32,
     batteries: f32,
     overruling: f32,
 }
@@ -138,7 +143,7 @@ impl Feeder {
         let least = LEAST_OBEYING.min(self.needed_share(typical));
         // What is left of earlier orders is that of all.
         let (is_deaf, obeying) = (range[1] < least, self.devices * if is_idle { 1.0 } else { reached });
-        self.most = self.heard.note(at, load.devices as f32, SUBSCRIPTION).max(self.devices).min(devices);
+        self.most = self.most_reached(at, load.devices as f32, devices);
         // Devices that are just back may be on their way. And those of a deaf feeder must not find the full order.
         let is_rising = range[1] > reported.1;
         self.obeying = if is_rising || reached < least { self.devices } else { obeying };
@@ -174,6 +179,14 @@ impl Feeder {
         };
         self.bounds.on_load(now, &measured, &each, self.limit_w);
         self.update_bounds(now, typical);
+    }
+
+    /// How many devices an order may reach, after a load of so many `heard` that stands for `devices`.
+    fn most_reached(&mut self, at: Mono, heard: f32, devices: f32) -> f32 {
+        let (most_heard, enrolled) = (self.heard.note(at, heard, SUBSCRIPTION), self.enrolled as f32);
+        let newly_heard = (most_heard - std::mem::replace(&mut self.most_heard, most_heard)).max(0.0);
+        self.awaited = (self.awaited - newly_heard).min(enrolled - heard).max(0.0);
+        (most_heard.max(self.devices).min(devices) + self.awaited).min(enrolled)
     }
 
     /// Whether its firmware is taken never to say that it holds a command. Firmware that reports headroom does say so,
