@@ -9,6 +9,8 @@ use std::process::{Child, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use nordlicht_record::Part;
 use nordlicht_runtime::{DeviceSocket, RecvBatch, true_monotonic_us};
 use nordlicht_scenario::{DeviceEffect, Scenario};
@@ -51,7 +53,8 @@ pub struct Bench {
     pub seen: Vec<Seen>,
     pub rejected: u32,
     pub activation: i16,
-    commanded_us: u64,
+    /// When the last command was sent. None follows while it lies ahead.
+    pub commanded_us: u64,
     unique: u64,
 }
 
@@ -117,6 +120,14 @@ impl Bench {
 
     pub fn order(&mut self, order: &Order) {
         writeln!(self.child.stdin.as_mut().unwrap(), "{}", serde_json::to_string(order).unwrap()).unwrap();
+    }
+
+    /// Stops the simulator, serves nobody for so long, and lets it go on.
+    pub fn stall(&self, span: Duration) {
+        let pid = Pid::from_raw(self.child.id().cast_signed());
+        kill(pid, Signal::SIGSTOP).unwrap();
+        std::thread::sleep(span);
+        kill(pid, Signal::SIGCONT).unwrap();
     }
 
     /// Starts a fault, whose id is its first device.

@@ -2,11 +2,13 @@
 
 mod bench;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use nordlicht_record::Part;
 use nordlicht_record::devices::FeederWindow;
+use nordlicht_runtime::true_monotonic_us;
 use nordlicht_scenario::{DeviceEffect, Direction};
 use nordlicht_simulator::protocol::{ConcentratorFault, Event, Fault, Order};
 use nordlicht_wire::Interval;
@@ -60,6 +62,24 @@ fn bundled_devices_see_the_grid_and_obey_over_a_disorderly_link() {
     let part = bench.finish();
     assert!(bench.seen.iter().any(|seen| seen.repeats > 0));
     assert_agree(&bench, &part);
+}
+
+#[test]
+fn late_samples_do_not_revive_an_order_that_has_lapsed() {
+    let dir = tempdir().unwrap();
+    // The devices overrule their last command until 4 s. It lapses at about 4.5 s, while the simulator stands still.
+    let mut bench = Bench::start(dir.path(), LOOPBACK, "[[grid]]\nat = 0.0\nuntil = 4.0\nhz = 50.2");
+    let zero_us = true_monotonic_us();
+    bench.activation = 1000;
+    bench.until("got its last command", |bench| bench.commanded_us > zero_us + 2_300_000);
+    let last_us = std::mem::replace(&mut bench.commanded_us, u64::MAX / 2);
+    bench.until("neared the lapse", |_| true_monotonic_us() > last_us + 1_200_000);
+    bench.stall(Duration::from_millis(900));
+    bench.until("reverted", |bench| bench.all(ALL, |seen| !seen.last().values.state.holds_command()));
+    bench.until("caught up", |_| true_monotonic_us() > last_us + 3_000_000);
+    let acts = bench.finish().acts;
+    let last = BTreeMap::from_iter(acts.iter().map(|act| ((act.feeder, act.seat), act.response)));
+    assert!(!last.is_empty() && last.values().all(|response| *response == 0), "{last:?}");
 }
 
 #[test]

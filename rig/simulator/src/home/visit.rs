@@ -113,7 +113,8 @@ impl Host for Sampling<'_> {
     fn note(&mut self, event: Event) {
         match event {
             Event::Sampled(_) => self.fresh = true,
-            Event::Checked(order) => {
+            // A late sample can be from within a hold that has ended since.
+            Event::Checked(order) if self.household.following => {
                 self.household.obey(self.world, self.index, self.due_us, &order);
                 self.world.acts(self.index, self.due_us, order.response_acted_on());
             }
