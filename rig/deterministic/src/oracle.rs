@@ -44,6 +44,8 @@ pub struct Tally {
     pub takeover_us: u64,
     /// The longest that a device with an honest meter acted the wrong way.
     pub wrong_way_us: u64,
+    /// The longest time from a timed step until 99% of a region's devices had made half of its change.
+    pub edge_us: u64,
     /// Activations on a calm grid, while stuck meters were most of those heard.
     pub misled_commands: u64,
 }
@@ -293,13 +295,13 @@ impl Oracle {
     }
 
     /// Checks what an aggregator shows of a feeder's window while faults are in force.
-    pub fn on_shown(&mut self, now: Micros, shown: &Aggregate) {
+    pub fn on_shown(&mut self, now: Micros, shown: &Aggregate, crowd: u32) {
         let readings =
             self.readings.range((shown.id, shown.window(), 0, 0)..(shown.id, shown.window().plus(1), 0, 0));
         let twice = readings
             .filter(|(id, sampled)| sampled.copies.doubled || self.contested.contains(id))
             .count() as u64;
-        let enrolled = u64::from(FEEDER_SIZES[usize::from(shown.id)]);
+        let enrolled = u64::from(crowd * FEEDER_SIZES[usize::from(shown.id)]);
         let truthful = shown.revision <= twice
             && shown.enrolled == enrolled
             && shown.coverage <= shown.devices as f64 / enrolled as f64

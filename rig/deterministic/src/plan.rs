@@ -40,6 +40,10 @@ const AILING_ONE_IN: u64 = 5;
 
 pub struct Plan {
     pub nodes: Vec<NodeId>,
+    /// Node `n` of each role is in site `n` mod this. Without it, each is a site of its own.
+    pub sites: Option<u16>,
+    /// Each feeder has so many times its usual devices. Only for plans without a past.
+    pub crowd: u32,
     /// From each time on, the true frequency in mHz.
     pub steps: Vec<(Micros, u16)>,
     /// Kinds of meter, with their shares.
@@ -51,6 +55,8 @@ pub struct Plan {
     pub healed: Micros,
     /// When its fault begins, if there is only one.
     pub lone: Option<Micros>,
+    /// Steps from then on count in [`crate::Tally::edge_us`].
+    pub timed_from: Option<Micros>,
     /// No clock keeps the true time to the end.
     pub loses_time: bool,
     /// Time may resume without some devices having been heard, so that their readings get wrong dates.
@@ -384,12 +390,15 @@ impl Plan {
         }
         Self {
             nodes,
+            sites: None,
+            crowd: 1,
             steps,
             meters: draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5)),
             bundled: Vec::new(),
             faults,
             healed,
             lone: None,
+            timed_from: None,
             loses_time: false,
             misdates: false,
             hides_uptime: false,

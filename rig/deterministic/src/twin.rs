@@ -15,7 +15,7 @@ use crate::party::End;
 use crate::{MS, Micros, SECOND};
 
 /// A twin's end of the network has its home's number plus this.
-pub const FIRST_TWIN: DeviceId = 1000;
+pub const FIRST_TWIN: DeviceId = 10_000;
 const STARTS_AT: Micros = 2 * SECOND;
 const RESEND: Micros = 1200 * MS;
 const KEEPS_MS: u64 = 540_000;

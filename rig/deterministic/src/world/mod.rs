@@ -1,5 +1,6 @@
 //! The loop that moves time, and the demands at the end of a run.
 
+mod edges;
 mod faults;
 mod meters;
 mod past;
@@ -40,6 +41,9 @@ use crate::{MS, Micros, SECOND, STEP};
 const TO_OBEY: Micros = 4 * SECOND;
 /// From then until every reading must be acked, on two disks and published.
 const TO_DRAIN: Micros = 6 * SECOND;
+/// For each device. Their power ignores orders, so a limit that a controller's guess of their headroom can reach would
+/// rightly hold an order back.
+const LIMIT_W: u32 = 8_000;
 
 pub struct World {
     pub plan: Plan,
@@ -65,13 +69,15 @@ impl World {
         let mut rng = SmallRng::seed_from_u64(!seed);
         let info = |id: NodeId| {
             let peer = End::Node(id).address();
-            (id, NodeInfo { peer, public: Some(peer), site: id.to_string(), state: NodeState::Up })
+            let site = plan.sites.map_or(id.to_string(), |sites| (id.index % sites).to_string());
+            (id, NodeInfo { peer, public: Some(peer), site, state: NodeState::Up })
         };
+        let sizes = FEEDER_SIZES.map(|size| plan.crowd * size);
         let (roster, settings) = (
-            Roster::named(&FEEDER_SIZES, REGIONS, |numbers| numbers.map(factory_id).collect()),
-            Settings::new(REGIONS, Droop::default()),
+            Roster::named(&sizes, REGIONS, |numbers| numbers.map(factory_id).collect()),
+            Settings { limit_w_per_device: LIMIT_W, ..Settings::new(REGIONS, Droop::default()) },
         );
-        let feeders = (0..).zip(FEEDER_SIZES).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
+        let feeders = (0..).zip(sizes).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
         let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
         let mut oracle = Oracle::default();
         oracle.majority = coordinators / 2 + 1;
@@ -135,6 +141,7 @@ impl World {
             self.step(now <= obeying);
             self.oracle.heard.count(now, &self.network.faults);
             if now <= obeying {
+                self.time_edge();
                 self.demand_right_way();
                 self.demand_no_needless_overruling();
             }
@@ -144,7 +151,7 @@ impl World {
                 self.shown(|current| current.minus(4))
                     .iter()
                     .flat_map(|(_, all)| all)
-                    .for_each(|it| self.oracle.on_shown(now, it));
+                    .for_each(|it| self.oracle.on_shown(now, it, self.plan.crowd));
             }
             self.demand_caught_up();
             self.demand_acked_counted();
