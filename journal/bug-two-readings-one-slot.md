@@ -63,6 +63,16 @@ Sending every retry again would have the copy search its log for a whole flood o
 
 **Cost.** A round trip at each start. Feeders whose copy is away shed readings for 500 ms, which could not have been acked.
 
+## After two moves in a row
+
+**How it showed.** In seed 12001925, from a sweep of the simulation, a drain gave a feeder a new copy, and the owner died before its next commit. The new copy took over, and gave a known twin's slot a second reading.
+
+**Cause.** Only commits told a copy the seats with rivals.
+
+**Fix.** After a move, every gateway that knows such seats of the feeder tells its holders (`gateway/src/gateway/placement.rs`). That message is not repeated, so a cut at that moment still leaves them unknown until the first refusal.
+
+**Test.** `a_copy_that_takes_over_before_its_first_commit_knows_the_seats_with_rivals`.
+
 ## An acked reading against one that never was
 
 **How it showed.** An owner and its copy write at the same time, so a failover can leave a reading on one disk, unacked. The successor then acks a twin's reading for that slot. Sealing kept either.

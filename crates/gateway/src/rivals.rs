@@ -2,7 +2,7 @@
 //!
 //! Of two gateways that each hold one of them, one loses its own. So such a seat gets a free slot only if no other
 //! gateway can have it. Each owner tells its copy, which has to know from the moment that it takes over. A gateway that
-//! starts has forgotten them, and is told by the others.
+//! starts has forgotten them, and is told by the others. So are the holders of a feeder that has moved.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -140,6 +140,11 @@ fn an_owner_that_restarts_still_knows_the_seats_with_rivals() {
 }
 
 #[test]
+fn a_copy_that_takes_over_before_its_first_commit_knows_the_seats_with_rivals() {
+    assert_eq!(run(12001925).map(|tally| tally.contested), Ok(0));
+}
+
+#[test]
 fn a_misdated_reading_gets_no_slot_of_an_acked_one() {
     // In this one, the slot's first reading was never acked.
     run(1044121).unwrap();

@@ -53,7 +53,7 @@ pub enum CopyMessage {
         map_version: u64,
         former: Vec<FormerTenure>,
     },
-    /// Answers each `Doubt` at once: as [`Batch::rivals`], of every feeder.
+    /// Answers each `Doubt` at once, and follows a move: as [`Batch::rivals`], of every feeder.
     Rivals(Vec<(FeederId, Vec<(SeatId, Window)>)>),
 }
 

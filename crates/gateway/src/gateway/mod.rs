@@ -249,7 +249,7 @@ impl Gateway {
     pub fn tick(&mut self, now: Mono, add_counters: impl FnOnce(&mut Report), out: &mut Outbox) {
         self.member.tick(now, out);
         let Some(time) = self.member.time(now) else { return };
-        self.follow_map(now, time);
+        self.follow_map(now, time, out);
         if self.view.is_none() {
             return;
         }

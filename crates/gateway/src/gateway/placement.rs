@@ -1,10 +1,10 @@
 //! Follows the cluster map: which feeders to own, and with whom to compare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nordlicht_core::message::copy::Purpose;
-use nordlicht_core::{ClusterTime, Mono, Placement, Role};
+use nordlicht_core::message::copy::{CopyMessage, Purpose};
+use nordlicht_core::{ClusterTime, Message, Mono, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
 use super::{COMMIT_PHASES, Gateway, TICKS_A_SECOND};
@@ -80,7 +80,7 @@ impl Gateway {
         }
     }
 
-    pub(super) fn follow_map(&mut self, now: Mono, time: ClusterTime) {
+    pub(super) fn follow_map(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         let (Some(map), Some(roster)) = (self.member.map(), self.member.roster()) else { return };
         if self.view.as_ref().is_some_and(|(old, was)| Arc::ptr_eq(old, map) && Arc::ptr_eq(was, roster)) {
             return;
@@ -94,6 +94,7 @@ impl Gateway {
         self.publisher.configure(now, &map, &roster);
         self.owned.resize_with(self.owned.len().max(map.placements.len()), || None);
         self.offers.retain(|peer| map.nodes.contains_key(&Role::Gateway.node(peer)));
+        let mut to_tell = BTreeSet::new();
         for (feeder, placement) in (0..=FeederId::MAX).zip(&map.placements) {
             let old = old.as_ref().and_then(|old| old.placement(feeder));
             if old.is_none_or(|old| old.epoch != placement.epoch) {
@@ -102,7 +103,12 @@ impl Gateway {
                     self.offers.withdraw(partner(self.me.index, old).0);
                 }
                 self.place(feeder, placement, time);
+                to_tell.extend(self.rivals.of(feeder).iter().flat_map(|_| [placement.owner, placement.copy]));
             }
+        }
+        // A new copy may have to take over before any commit has told it.
+        for holder in to_tell.into_iter().filter(|it| *it != self.me.index) {
+            out.send(Role::Gateway.node(holder), Message::Copy(CopyMessage::Rivals(self.rivals.all())));
         }
         self.assign_phases();
         let stale = self.owned.iter().flatten().filter(|owned| {
