@@ -9,4 +9,7 @@ so not by a supplement that has other readings too.
 
 **Tried:** a loss for each hole. One case of damage then filled the list, and the merged losses named far more.
 
+**Not built:** keeping the stretches within one loss. A list of them is a new stored form, in the log, the memos and the archive's manifest. The tenures that some losses keep could stand in for it,
+if every mark and the API's list went by them. An error there would hide a loss, where this one only marks too much. Losses of files keep no tenures, and would still be merged.
+
 **Test:** `loss_names_sound_time` in `audit/known/clusters.py`, for the two blocks only.
