@@ -17,4 +17,4 @@ added node for a coordinator that has not seen it to be new. And the first node 
 
 **Cost:** if most nodes are replaced while an aggregator is away, such orders get 503 until it is back or removed.
 
-**Left:** removing an aggregator is the operator's word that it is off. If every aggregator beyond a cut is removed, none is waited for.
+**Left:** removing an aggregator is the operator's word that it is off. If every aggregator beyond a cut is removed, none is waited for. Likewise, starting a node at its old address on another machine is the word that the first is off. That takes no order, so no log can show it.

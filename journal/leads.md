@@ -67,7 +67,6 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 ## Placement and coordinators, at d6a1ee5
 
-- One device of four that hears no acks swaps its feeder's owner every 11 s, without end. Each swap shows `one_copy` for up to 2 s, and nothing was lost in 13 minutes. Seen once. A back-off would also delay the move after a true cut. See coordinator/src/watch/feeders.rs, `on_strays`.
 - A draining relay may be replaced by one in its partner's site while its neighbour restarts. The pair is parted again after its rest of 25 s. Read. See coordinator/src/placement/relays.rs, `better`.
 - A coordinator had exited by the end of a run of pauses and cuts that never killed it. Seen in 1 of 7 runs, without its log or exit code.
 - `node add` right after an orderly stop is refused for up to a second, though deployment.md has no wait. Seen. The message says to try again.
@@ -75,7 +74,6 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 ## Fixes of coordinators, at 95beb33
 
 - A restart forgets the warning of an enrolment. Read. See core/src/member.rs, `warning`.
-- A restore that is rehearsed with write access to the real archive leaves a manifest that stops the real fleet at its next full restart. Read. See archive/src/upkeep.rs, and coordinator/src/shown.rs.
 - After a restore at the config's addresses, a node that restarts may follow moved coordinators that outlived it, if it hears those first. Read. See runtime/src/link/mod.rs.
 
 ## Fixes of gateways, at b1cf1bc
@@ -91,6 +89,5 @@ Those that don't say otherwise are from reading.
 All are from reading.
 
 - While sealing waits for a gateway whose log has filled its disk, it waits for all feeders. So old unsealed readings may lack a second copy for `repair_after_s`, and a new leader begins the wait anew. See coordinator/src/history/sealing.rs.
-- A machine that is replaced at the same address and site counts as no change, though the old one may still vouch beyond a cut. See coordinator/src/node_changes.rs, `addition`.
 - Each start asks again for the megawatts of every chunk with over 2% of late readings, for up to a day. See aggregator/src/balance.rs.
 - A row with a mistyped feeder is passed over in silence, if it lies between two stray quotation marks. See enrolment/src/lib.rs, `has_swallowed_a_row`.

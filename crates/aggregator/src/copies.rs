@@ -229,6 +229,7 @@ impl Copies {
             .filter(|(node, _)| gone(node.index) && catalogue.may_have_untracked(node.index, windows));
         let sites = away.map(|(_, info)| info.site.as_str());
         self.map.may_hold_a_pair(sites.chain(catalogue.sites_of_unknown_logs(windows)))
+            || catalogue.strays(windows).filter(|it| gone(*it)).count() > 1
     }
 
     /// Whether a restore is known to have undone an enrolment of `windows`, of which `concerns` holds.

@@ -12,7 +12,7 @@ use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
 use crate::absences::Absences;
-use crate::state::{Command, State, check_archived, check_machines};
+use crate::state::{Command, State, check_archived, check_machines, check_strays};
 
 /// More are refused as unavailable, except for as many emergency stops again.
 const MAX_WAITING: usize = 1024;
@@ -203,6 +203,9 @@ impl Requests {
                     Order::DrainNode { node } => check_machines(cluster, node)?,
                     Order::RemoveNode { node } if node.role == Role::Gateway => {
                         check_archived(cluster, node)?;
+                        if !precondition.force {
+                            check_strays(cluster, node)?;
+                        }
                         context.absences.check_removal(now, cluster, node, precondition.force)?
                     }
                     _ => {}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::catalogue::{Catalogue, Change, CheckedDisk, DiskStamp, FileId, Holes};
+use nordlicht_core::catalogue::{Catalogue, Change, CheckedDisk, DiskStamp, FileId, Holes, SPAN_WINDOWS};
 use nordlicht_wire::Window;
 
 pub struct Told {
@@ -28,7 +28,7 @@ impl Inventories {
     }
 
     /// Completes the `changes` that check gateways.
-    pub fn add_to(&mut self, catalogue: &Catalogue, changes: &mut Vec<Change>) {
+    pub fn add_to(&mut self, now: Window, catalogue: &Catalogue, changes: &mut Vec<Change>) {
         let mut more = Vec::new();
         for change in changes.iter_mut() {
             let &mut Change::Checked { gateway, stamp, log_from, ref mut log, .. } = change else { continue };
@@ -56,7 +56,9 @@ impl Inventories {
                 more.push(Change::Damaged { gateway, files: files.clone() });
             }
             more.extend(holes.iter().cloned().map(|holes| Change::Holes { gateway, holes }));
-            if *had_log && !catalogue.disks.contains_key(&gateway) {
+            if *had_log
+                && (!catalogue.disks.contains_key(&gateway) || may_have_gone_on(gateway, now, catalogue))
+            {
                 more.push(Change::Untracked { gateway });
             }
         }
@@ -66,4 +68,12 @@ impl Inventories {
             changes.insert(0, Change::Expire { before: self.kept_from });
         }
     }
+}
+
+/// Whether it is late after a restore, and another gateway is, with which it may have acked until `now`.
+fn may_have_gone_on(gateway: u16, now: Window, catalogue: &Catalogue) -> bool {
+    let strays = Vec::from_iter(catalogue.strays(&(now..Window::NEVER)));
+    strays.len() > 1
+        && strays.contains(&gateway)
+        && catalogue.undone().last().is_some_and(|it| it.end < now.minus(SPAN_WINDOWS))
 }

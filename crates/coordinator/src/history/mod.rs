@@ -165,7 +165,7 @@ impl History {
         self.memos.update(at, state, cluster, self.thresholds.limits.archive_after.is_some());
         let mut changes = self.memos.changes(state, cluster);
         changes.extend(self.gateways.changes(at, cluster));
-        self.inventories.add_to(catalogue, &mut changes);
+        self.inventories.add_to(at.window(), catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         contests::plan(catalogue, &states, &mut changes);
         parting::plan(cluster, &states, &mut changes);

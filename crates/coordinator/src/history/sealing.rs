@@ -214,6 +214,10 @@ fn next_step(
         let passed = Change::Sealed { until: sealed_before, files: Vec::new(), sources };
         return knows_every_file.then_some(Step::Known(vec![passed]));
     }
+    // A pair beyond a cut may be sealing this time with other bounds, and such files could never be listed.
+    if catalogue.strays(&(from..Window::NEVER)).filter(|it| !surveys.contains_key(it)).count() > 1 {
+        return None;
+    }
     let first = surveys.values().map(|survey| survey.log_from).min()?.min(settled).max(from);
     let first = first.minus(first.0 % SPAN_WINDOWS);
     // Only sealing restores the second copy of what is too old for a move to have taken along.
@@ -232,6 +236,7 @@ fn next_step(
         catalogue.unvouched.iter().map(|it| (&it.witness, &it.windows)).chain(&catalogue.awaited);
     let is_urgent = catalogue.seal_due > from
         || catalogue.tenures.iter().any(is_due)
+        || catalogue.untracked_logs(&(from..settled)).any(|gateway| surveys.contains_key(&gateway))
         || doubts
             .any(|(gateway, windows)| surveys.contains_key(gateway) && overlap(windows, &(from..settled)));
     let end = if is_urgent { settled } else { period_of(settled) };

@@ -96,6 +96,19 @@ pub fn check_archived(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal>
     }
 }
 
+/// After a restore, nothing says what two gateways that are not heard have saved.
+pub fn check_strays(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
+    let strays = cluster.catalogue.strays(&(Window(0)..Window::NEVER)).map(|it| Role::Gateway.node(it));
+    let away = Vec::from_iter(strays.filter(|it| !runs(cluster, *it)));
+    match away.iter().find(|it| **it != gateway).filter(|_| away.contains(&gateway)) {
+        None => Ok(()),
+        Some(other) => Err(Refusal::NeedsForce(format!(
+            "neither {gateway} nor {other} has been heard since the restore, so removing it may lose what they have \
+             saved beyond a cut; bring one back"
+        ))),
+    }
+}
+
 /// One that can't read its disk counts as down.
 pub fn runs(cluster: &Cluster, gateway: NodeId) -> bool {
     cluster.map.nodes.get(&gateway).is_some_and(|info| info.state != NodeState::Down)

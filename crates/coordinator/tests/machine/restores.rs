@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::{Beginning, Command, Founding, Restore, State};
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, Edit, Loss, Miscount};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, Edit, Loss, Miscount, settled_before};
 use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Outbox, Role};
@@ -14,7 +14,7 @@ use nordlicht_wire::Window;
 
 use crate::enrolment::{enrol, stage};
 use crate::placement::gateway;
-use crate::sealing::{archiving, catalogue, restore_tentatively, world};
+use crate::sealing::{archiving, catalogue, is_removed, restore_tentatively, world};
 use crate::world::{Devices, WALL_US, World, founding, info};
 
 struct Backup {
@@ -101,6 +101,42 @@ fn the_feeders_of_undone_enrolments_are_known_through_further_restores_and_no_ot
     world.disks.values_mut().for_each(|disk| disk.memos.clear());
     later.restore(&mut world, &[]);
     assert_eq!(found(&world), undone);
+}
+
+#[test]
+fn nothing_is_sealed_after_a_restore_until_one_of_two_gateways_that_may_be_cut_off_is_back_or_removed() {
+    for is_back in [true, false] {
+        let mut world = world(6, Limits::default());
+        let backup = Backup::of(&mut world);
+        backup.restore(&mut world, &[gateway(1), gateway(4)]);
+        let sealed_until = catalogue(&world).sealed_until;
+        world.run(180_000);
+        assert_eq!(catalogue(&world).sealed_until, sealed_until);
+        if is_back {
+            let now = ClusterTime(WALL_US + world.now).window();
+            world.boot(gateway(1));
+            world.run(3000);
+            assert!(catalogue(&world).untracked_logs(&(now.minus(1)..now)).eq([1]));
+        } else {
+            world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+            assert!(!is_removed(&mut world, false) && is_removed(&mut world, true));
+        }
+        world.run(10_000);
+        assert!(catalogue(&world).sealed_until > sealed_until.plus(600));
+    }
+}
+
+#[test]
+fn the_log_of_a_gateway_that_is_added_again_keeps_no_window_open_beyond_the_horizon() {
+    let mut world = World::start(founding(4, 2, 12, 3));
+    world.run(60_000);
+    remove(&mut world, 1);
+    add(&mut world, 1);
+    for _ in 0..12 {
+        world.run(60_000);
+        let settled = settled_before(ClusterTime(WALL_US + world.now).window());
+        assert!(!catalogue(&world).awaits(&(Window(0)..settled.minus(50))));
+    }
 }
 
 #[test]

@@ -578,7 +578,7 @@ fn a_draining_gateway_keeps_its_log_and_seals_it_while_its_neighbour_is_away() {
 }
 
 /// Tries to remove gateway 1, ten seconds from now.
-fn is_removed(world: &mut World, force: bool) -> bool {
+pub fn is_removed(world: &mut World, force: bool) -> bool {
     world.run(10_000);
     request_with(world, Order::RemoveNode { node: gateway(1) }, force);
     world.run(500);

@@ -225,6 +225,13 @@ impl Catalogue {
         self.untracked.is_unchecked(gateway)
     }
 
+    /// Those that have not been heard since the restore, and may have readings of `windows`. Any two of them may be only
+    /// cut off, even in one site, and go on acking and sealing for the coordinators that the restore has replaced.
+    pub fn strays(&self, windows: &Range<Window>) -> impl Iterator<Item = u16> {
+        let logs = self.untracked.logs.iter().filter(move |(_, own)| own.start < windows.end);
+        logs.map(|(gateway, _)| *gateway).filter(|it| self.is_unchecked(*it) && !self.had_left(*it))
+    }
+
     /// The times whose enrolments and changes of nodes a restore has undone, oldest first.
     pub fn undone(&self) -> &[Range<Window>] {
         &self.untracked.undone
