@@ -348,11 +348,9 @@ fn nor_do_nodes_that_were_added_before_the_upgrade() {
         beginning: None,
     });
     world.commit(&Command::Found { founding: world.founding.clone(), at, follows: false });
-    let added = [3, 4].map(|index| Role::Gateway.node(index));
-    added
-        .iter()
-        .for_each(|&node| _ = world.order(Order::AddNode { node, info: info(90 + node.index, 2) }).unwrap());
-    nodes.into_iter().chain(added).filter(|it| *it != Role::Aggregator.node(1)).for_each(|it| world.boot(it));
+    let node = Role::Aggregator.node(2);
+    world.order(Order::AddNode { node, info: info(98, 2) }).unwrap();
+    nodes.into_iter().filter(|it| it.role != Role::Aggregator).chain([node]).for_each(|it| world.boot(it));
     world.run(10_000);
     enrol(&mut world, &NEW_DEVICE).unwrap();
 }
