@@ -82,7 +82,7 @@ Those that don't say otherwise are from reading.
 
 - If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
 - Seed 7100857 of the simulation ends with one copy of some readings. After a leap and an emptied disk, its periods of 10 s are sealed at 1.5 s each, and the run ends first. Seen, also at d6a1ee5.
-- A gateway with an old disk that the coordinators can't tell from a whole one counts as a holder that has handed over. A misdated reading can then take the slot of an acked one that only a third gateway has, until that one's offer is fetched. Seed 1065273 showed it with offers put off by a second. See gateway/src/gateway/tenures.rs, `is_at_hand`.
+- A gateway with an old disk that the coordinators can't tell from a whole one counts as a holder that has handed over. A misdated reading can then take the slot of an acked one that only a third gateway has, if that one's offer comes late. Seed 1065273 showed it while offers were put off and the intake stayed open. See gateway/src/gateway/tenures.rs, `is_at_hand`.
 
 ## The last fixes, at 3f94e7c
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use nordlicht_core::message::copy::Batch;
+use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterTime, Placement};
 use nordlicht_store::{Block, Encoder, Row, Span};
 use nordlicht_wire::{FeederId, Window};
@@ -44,6 +45,8 @@ pub struct Owned {
     pub unacked_elsewhere: Range<Window>,
     /// The former holders that have yet to hand over. The catalogue forgets one that runs, even if it can't reach this gateway.
     pub unheard: BTreeMap<u16, Range<Window>>,
+    /// The windows of which each former holder's offer waits for the copy. Acked readings may be among them.
+    pub put_off: BTreeMap<u16, Range<Window>>,
     /// The blocks of the newest commits. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Vec<Block>>,
     copy_is_new: bool,
@@ -67,6 +70,7 @@ impl Owned {
             elsewhere: None,
             unacked_elsewhere: Range::default(),
             unheard: BTreeMap::new(),
+            put_off: BTreeMap::new(),
             recent: VecDeque::new(),
             copy_is_new: false,
             offered: 0,
@@ -83,6 +87,13 @@ impl Owned {
     pub fn hand_over(&mut self, tick: u64) {
         self.handed_over.get_or_insert(tick);
         self.agreement.leave_to_next_owner();
+    }
+
+    /// Those windows count as `elsewhere` at once.
+    pub fn put_off(&mut self, former: u16, windows: Range<Window>) {
+        for known in [self.put_off.entry(former).or_default()].into_iter().chain(&mut self.elsewhere) {
+            *known = if known.is_empty() { windows.clone() } else { hull(known, &windows) };
+        }
     }
 
     pub fn is_agreed(&self) -> bool {

@@ -77,15 +77,18 @@ fn a_former_owner_with_a_full_disk_gives_no_known_twin_a_second_reading() {
     });
 }
 
-/// [`sealed_after_a_leap`] with three or more gateways. The former owner, gateway 0, is back by `back`, and a successor has a `fault`.
-fn decided_despite(back: u64, fault: impl Fn(u16) -> (Range<u64>, Fault) + Sync) -> Result<u64, String> {
+/// [`sealed_after_a_leap`] with three or more gateways. The former owner, gateway 0, is back by `back`, and a successor has `faults`.
+fn decided_despite(
+    back: u64,
+    faults: impl Fn(u16) -> Vec<(Range<u64>, Fault)> + Sync,
+) -> Result<u64, String> {
     let has_three = |seed: &u64| Plan::draw(seed * 1000).nodes.contains(&Role::Gateway.node(2));
     let seeds = Vec::from_iter((0..).step_by(4).filter(has_three).take(4));
     let decided = |(&seed, successor)| {
         let mut plan = Plan { fails_in_turn: true, ..sealed_after_a_leap(seed) };
         plan.faults.retain(|(_, fault)| !matches!(fault, Fault::FullDisk(_)));
         plan.faults[1].0.end = back;
-        plan.faults.push(fault(successor));
+        plan.faults.extend(faults(successor));
         play(plan, seed)
             .map(|it| it.decided)
             .map_err(|failure| format!("seed {seed}, gateway {successor}: {failure}"))
@@ -98,7 +101,7 @@ fn an_acked_reading_is_sealed_though_one_of_its_gateways_is_away() {
     let away =
         |successor| (10_000_000..15_000_000, Fault::PowerCut(Role::Gateway.node(successor), Damage::Intact));
     for back in [6_000_000, 11_000_000] {
-        assert!(decided_despite(back, away).unwrap() > 0);
+        assert!(decided_despite(back, |it| vec![away(it)]).unwrap() > 0);
     }
 }
 
@@ -109,13 +112,20 @@ fn restart(successor: u16, damage: Damage) -> (Range<u64>, Fault) {
 
 #[test]
 fn an_owner_that_has_lost_its_log_takes_the_acked_reading_from_its_copy() {
-    assert!(decided_despite(6_000_000, |it| restart(it, Damage::Empty)).unwrap() > 0);
+    for damage in [Damage::Empty, Damage::Old] {
+        assert!(decided_despite(6_000_000, |it| vec![restart(it, damage)]).unwrap() > 0);
+    }
 }
 
 #[test]
 #[ignore = "known issue"]
 fn known_unacked_rival_still_replaces_acked_reading() {
-    let found = decided_despite(6_000_000, |it| restart(it, Damage::Old)).err();
+    // The wiped owner's messages to its copy are late, so it takes the copy for silent.
+    let late = |it: u16| {
+        let [from, to] = [it, 3 - it].map(|index| Some(Party::Node(Role::Gateway.node(index))));
+        (7_500_000..9_000_000, Fault::Cut { from, to, delay: Some(1_500_000) })
+    };
+    let found = decided_despite(6_000_000, |it| vec![restart(it, Damage::Empty), late(it)]).err();
     assert!(found.iter().all(|it| it.contains(" keeps ")), "another fault: {found:?}");
     assert!(found.is_none(), "known issue: {found:?}");
 }

@@ -240,8 +240,7 @@ impl Gateway {
         let (trimmed, mut wanted) = (self.log.state.trimmed, 0);
         let is_handover = matches!(purpose, Purpose::HandOver { .. });
         for mark in differing.iter().filter(|mark| Span(mark.span).windows().start >= trimmed) {
-            let waits =
-                is_handover && self.awaited_copy(now, mark.feeder).is_some_and(|copy| copy != from.index);
+            let waits = is_handover && self.puts_off(now, from.index, mark);
             wanted += usize::from(waits || self.fetcher.want_span(from.index, *mark));
         }
         if let Purpose::Seal { attempt } = purpose {
@@ -250,6 +249,7 @@ impl Gateway {
         match purpose {
             _ if wanted > 0 || self.log.state.failed => {}
             Purpose::HandOver { id, boot, map_version, is_early } => {
+                self.owned.iter_mut().flatten().for_each(|owned| _ = owned.put_off.remove(&from.index));
                 self.gathered_early.remove(&from.index);
                 self.gathered_early.extend(is_early.then_some(from.index));
                 // A late offer of an earlier boot must not put out that of the present one.
@@ -266,14 +266,21 @@ impl Gateway {
         self.fetch(now, out);
     }
 
-    /// The copy of an owned feeder, while it may yet give back what this log has lost. A former holder may have an
-    /// unacked reading for such a slot, and the owner's log keeps the first that it gets.
-    fn awaited_copy(&mut self, now: Mono, feeder: FeederId) -> Option<u16> {
-        let has_just_lost = self.doubt.is_fresh(now) && (!self.log.is_inherited() || self.log.state.lost > 0);
-        let owned = self.owned_mut(feeder).filter(|_| has_just_lost)?;
-        let (copy, is_agreed) = (owned.placement.copy, owned.is_agreed());
-        ((!is_agreed || self.doubt.awaits(copy)) && !self.replication.unreachable(now).contains(&copy))
-            .then_some(copy)
+    /// Whether an offered span has to wait, because the feeder's copy may yet give back what this log has just lost.
+    /// A former holder may have an unacked reading for such a slot, and the owner's log keeps the first that it gets.
+    fn puts_off(&mut self, now: Mono, from: u16, mark: &SpanMark) -> bool {
+        let owned = self.owned.get_mut(usize::from(mark.feeder)).and_then(Option::as_mut);
+        let Some(owned) = owned.filter(|it| it.handed_over.is_none() && self.doubt.is_fresh(now)) else {
+            return false;
+        };
+        let copy = owned.placement.copy;
+        let waits = from != copy
+            && (!owned.is_agreed() || self.doubt.awaits(copy))
+            && !self.replication.unreachable(now).contains(&copy);
+        if waits {
+            owned.put_off(from, Span(mark.span).windows());
+        }
+        waits
     }
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
