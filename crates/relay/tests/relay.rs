@@ -380,6 +380,31 @@ fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
     }
 }
 
+#[test]
+#[ignore = "known issue"]
+fn known_direct_devices_lag_swings() {
+    let (mut dispatch, mut served_ms, mut longest_ms) = (Dispatch::new(BOOT), [0; 3], 0);
+    for region in 0..3 {
+        let listener = |index: u16| {
+            let urgency = 88 - (index / 50) as u8;
+            Listener { address: address(4000 * region + index), feeder: 0, urgency }
+        };
+        dispatch.set_deliveries(region, (0..4000).map(listener).collect());
+    }
+    for ms in 0..1000 {
+        // Each region's activation changes every 20 ms.
+        for region in (0..3).filter(|region| ms % 20 == 7 * u64::from(*region)) {
+            let signed = activating(ms as i16, region, Fence { epoch: Epoch(1), seq: ms + 1 }, at(ms));
+            dispatch.push(at(ms), signed, Purpose::Change);
+        }
+        while let Some(batch) = dispatch.next_batch(at(ms)) {
+            batch.addresses().for_each(|to| served_ms[usize::from(to.port() / 4000)] = ms);
+        }
+        longest_ms = served_ms.iter().map(|served_ms| ms - served_ms).fold(longest_ms, u64::max);
+    }
+    assert!(longest_ms <= 60, "known issue: in a ramp, a relay sent one region nothing for {longest_ms} ms");
+}
+
 /// Sends a change to so many listeners as fast as the dispatch allows. Returns when half and all had left, in
 /// ms, and the longest queue at an interface that passes a copy each `interface_ns`.
 fn fan_out(listeners: u16, interface_ns: u64, is_alone: bool) -> (u64, u64, u64) {

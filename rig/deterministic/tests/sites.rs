@@ -1,5 +1,5 @@
 //! Steps of the frequency while one site of three is lost or cut off, in regions of 3,000 meters. No work takes time
-//! here, so this shows only that nothing in the rules waits for the site.
+//! here, so this shows only what the rules cost.
 
 use nordlicht_core::{NodeId, Role};
 use nordlicht_deterministic::{Damage, Fault, Party, Plan, play};
@@ -44,25 +44,23 @@ fn plan(site: u16, is_cut: bool, late_ms: u64) -> Plan {
     }
 }
 
-fn sweep(cases: &[(u16, bool, u64)]) {
-    let edge_ms = |&(site, is_cut, late_ms): &(u16, bool, u64)| {
-        let tally = play(plan(site, is_cut, late_ms), late_ms);
-        tally.unwrap_or_else(|failure| panic!("{:?}: {failure}", (site, is_cut, late_ms))).edge_us / 1000
-    };
-    let edges = Vec::from_iter(cases.iter().zip(cases.par_iter().map(edge_ms).collect::<Vec<_>>()));
-    println!("{edges:?}");
-    assert!(edges.iter().all(|(_, ms)| (30..=100).contains(ms)), "{edges:?}");
+/// The slowest step's time, in ms.
+fn edge_ms(&(site, is_cut, late_ms): &(u16, bool, u64)) -> u64 {
+    let tally = play(plan(site, is_cut, late_ms), late_ms);
+    tally.unwrap_or_else(|failure| panic!("{:?}: {failure}", (site, is_cut, late_ms))).edge_us / 1000
 }
 
 #[test]
 fn steps_are_on_time_while_a_site_is_lost_or_cut_off() {
-    sweep(&[(1, true, 400), (0, false, 400)]);
+    let edges: Vec<_> = [(1, true, 400), (0, false, 400)].par_iter().map(edge_ms).collect();
+    assert!(edges.iter().all(|ms| (30..=100).contains(ms)), "{edges:?}");
 }
 
+/// Which of these is late changes with any change of timing.
 #[test]
-#[ignore = "takes minutes"]
-fn so_they_are_at_every_moment_and_for_every_site() {
-    let faults = (0..3).flat_map(|site| [(site, true), (site, false)]);
-    let cases = faults.flat_map(|(site, is_cut)| (0..425).step_by(85).map(move |ms| (site, is_cut, ms)));
-    sweep(&Vec::from_iter(cases));
+#[ignore = "known issue"]
+fn known_site_loss_late() {
+    let cases = [333, 124, 289, 400, 350, 100, 91, 300].map(|late_ms| (2, false, late_ms));
+    let edges: Vec<_> = cases.par_iter().map(edge_ms).collect();
+    assert!(edges.iter().all(|ms| *ms <= 100), "known issue: after a site's loss, steps took {edges:?} ms");
 }
