@@ -11,3 +11,6 @@
 **Tests:** `and_has_it_back_long_before_commands_lapse_when_a_relay_stops_hearing_devices`, and that of `core/src/deaf_relays.rs`.
 
 **Cost:** 8 meters can speak for a region if they all vote through one relay, though the other works.
+
+**Left:** a relay that has mended stays unused for up to 10 minutes while each feeder has a working one, even if that is its last. Devices greet it only once neither of theirs answers.
+In a drill it had all feeders 1.3 s after the last other relay was found dead.

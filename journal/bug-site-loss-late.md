@@ -1,24 +1,37 @@
 # site-loss-late
 
-**Open.** It did not show again on one machine, so no remedy could be judged.
+**Open.** Two causes are known, and neither has a small remedy. The first sighting is not explained.
 
-**Found by** drills on an idle machine, and on separate machines.
+**Found by** drills on an idle machine and on separate machines, and by random scenario 41004.
 
-**Showed:** with a million devices on one machine, the edge 0.9 s after a site was cut off took 105.8, 126.9 and 53.7 ms in three runs of 0.3.0. On separate machines, one edge
-in 36 of `site-storm` took 123 ms: see [sites-on-machines.md](sites-on-machines.md).
+| Showed | When | Cause |
+|---|---|---|
+| 123 ms in one edge of 36 of `site-storm`, [on separate machines](sites-on-machines.md) | 0.8 s after the lost relays were replaced | Probably the return of the voters |
+| 105 to 138 ms in every run of scenario 41004 | During a one-way cut between two sites | A takeover |
+| 105.8, 126.9 and 53.7 ms in three runs of 0.3.0 with a million devices on one machine. Three later runs took at most 63 | 0.9 s after a site was cut off | Not known |
 
-**Cause:** not known. Most regions were late together, just after the gateways' feeders had moved and while the devices were resending.
+**The return of the voters.** `rig/deterministic/tests/sites.rs` plays the real servers and 6,000 devices in virtual time, in which no work takes any. The slowest of about 15 steps took:
 
-**Since 0.3.0:** three runs on one machine took at most 63 ms. No change aimed at it, and the runs on separate machines were not repeated.
+| | Runs | ms |
+|---|---|---|
+| Without a fault | 3 | 69 to 71 |
+| From 0.5 s after a site was lost or cut off | 93 | 71 to 107, and over 90 in 4 |
 
-**Ruled out:** the estimator. In its model, a step 20 to 1,500 ms after the loss of one relay in three is commanded within 22 ms. Two later fixes may bear on it: a relay
-[keeps devices with their concentrators](bug-worst-day-collapses.md) while it sheds hellos, and [sends faster](bug-one-relay-paces-for-two.md) while its partner is silent.
+Of the four slow runs that were traced, three had their step 0.4 to 0.7 s after the relays' replacement. Half of the members then start to vote again.
+The likely reason is that a span with more votes than the schedule expects counts against a move. That is also the guard against liars who crowd, so it was left alone.
 
-**The two remedies** of that entry were not built, since neither could explain the 50 ms that were lost:
+**A takeover.** In 41004 the holder reaches fewer relays than its rival, and lets its lease run out. The step comes in the lease's last 60 ms, so its command expires before it reaches a third of the devices.
+They get the successor's, 74 ms later and 315 ms after the cut began. The judge allows a takeover 500 ms only if the holder is disabled, and this one is not. Renewing for each change would keep the region with the worse controller throughout an event.
+
+**The first sighting** is in no rule: none of the traced runs was slow at that moment. The devices then start to resend and to ask other gateways, which may have held up the servers or the simulator.
+A drill is void only by the 99th percentile of the whole run's lag, so it can hide 70 ms of that.
+
+**Tried or weighed:**
 
 | Remedy | Finding |
 |---|---|
-| Hellos on a thread of their own | On a relay with 800 feeders and 650,000 known devices, a hello takes 1.6 µs, the answer to a look-up 1.1 µs, a new map 0.1 ms and a region's list 0.04 ms (best of 7, without sockets). Routine hellos, even doubled, take a tenth of the thread. Votes wait for at most one full batch (11 ms) and all waiting look-ups (18 ms), which only a storm brings |
-| Replacing relays a few feeders at a time | Devices learn of a new relay at their next greeting, so that work is already spread over 20 to 40 s. Spreading it further would leave feeders on one relay for a minute. And the late edge on one machine came 2 s before any replacement |
+| Voters greet by their seat, and not in groups by phase, so that they return evenly | Tried in 43 runs, and undone. The worst was 96 ms, and 3 were over 90 |
+| Hellos on a thread of their own | Not built. With 650,000 known devices a hello takes 1.6 µs, and routine ones a tenth of the thread. Votes wait for at most one full batch (11 ms) and all waiting look-ups (18 ms), which only a storm brings |
+| Replacing relays a few feeders at a time | Not built. It would leave feeders on one relay for a minute |
 
-**Test:** `audit/known/drills/site-split-quarter.toml`. It is a race, and passes in most runs.
+**Tests:** `known_site_loss_late` has the 107 ms. `steps_are_on_time_while_a_site_is_lost_or_cut_off` gates CI. `audit/known/drills/site-split-quarter.toml` needs 30 idle cores, and passes in most runs.

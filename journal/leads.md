@@ -6,8 +6,7 @@ Testers noted these, and had no time to show or rule them out. Few have been rep
 
 - `MetersDisagree` was pending 35 s after all faults had ended. Seen once, at a load of over 200. Meters that never change their value would explain it. See controller/src/estimator/record.rs.
 - 34 reversions among 40 devices when one of four relays was killed for 2 s. Seen once, at a load of 400, where devices also reverted without a fault.
-- A feeder of mixed devices drew 106% of its limit for 1 s after all servers had restarted. Seen once at 2eb905f, in a void drill. Three later runs stayed within 101%. See controller/src/steering/limit.rs, `on_load`.
-- A deaf relay that has mended stays unused for 10 minutes, even if another dies. Read. See core/src/deaf_relays.rs.
+- A feeder of mixed devices drew 106% of its limit for 1 s after all servers had restarted. Seen once at 2eb905f, in a void drill. Eight later runs stayed within 103%. See controller/src/steering/limit.rs, `on_load`.
 
 Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware of 0.3, a concentrator with 2,000 links, and a takeover with over 128 limited feeders.
 
