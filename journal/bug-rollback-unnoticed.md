@@ -23,7 +23,7 @@ has leapt over stops the fleet in the same way. It needs nothing of the devices.
 **Left:** such snapshots without an archive, or if the order had not reached a manifest, which takes about 2 s. The old orders also hold until an aggregator has listed the archive: leases can't wait for a store that may be down.
 If the nodes that kept their disks start last, they hold until two of them have.
 
-**Why the devices can't close that:**
+**No fix exists for that.** A fix needs a witness that didn't go back. Without an archive only the devices are left, and they can't tell:
 
 | Devices | What they show |
 |---|---|

@@ -10,7 +10,10 @@ then filled, and no command was applied until one had room again. Devices were i
 **Cause:** not the election, which takes 0.3 s, and so not the history's first term. A coordinator's start enters the log with the time. The devices come on 1 s after the servers,
 and after a power cut that seems long, relays listen for 1 s more for one that has kept its clock. So the time is known just as the disks fill.
 
-**Tried:** entering the start at once, at a tentative time. The epochs beyond the cluster's true age must still be reserved once that is known, and that write meets the same full
+**What failed:** listening for 0.2 s instead of 1 s (`SUSPICIOUS_WAIT` in `coordinator/src/timekeeper.rs`). The case then passed in 2 runs of 2. But the time is decided before the devices that have waited longest are heard:
+two tests of cluster time failed, one with the time 8 s behind, which misdates readings. That is worse than a late start, so it was undone. Any shorter wait also only moves the moment at which full disks do this.
+
+**Weighed:** entering the start at once, at a tentative time. The epochs beyond the cluster's true age must still be reserved once that is known, and that write meets the same full
 disks. Granting without it would leave only one of the [two bounds on epochs](../docs/safety.md#the-lease). Reserving ahead by the wall clocks would stop all leases for as long as those are wrong.
 These were worked through, and not built. A restarted coordinator needs [a majority of working disks](../docs/coordinators.md).
 

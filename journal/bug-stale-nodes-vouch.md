@@ -19,7 +19,7 @@ third coordinator before the emptied one had caught up, and now waits for that.
 **Left:** a snapshot of a whole disk, of a coordinator that the stale one knows as down, passes while no node that has had a later map is heard. Every gateway and aggregator now counts as such a node too, and so does the archive.
 [Devices can't serve as one](bug-rollback-unnoticed.md).
 
-No fix exists that keeps a majority enough. Take A, B and C. In one run A goes down, C is lost later, and A returns with its true disk: B's log has every order, and the two should serve. In
+**No fix exists** that keeps a majority enough. Take A, B and C. In one run A goes down, C is lost later, and A returns with its true disk: B's log has every order, and the two should serve. In
 the other, A returned while B was cut off, confirmed a stop with C, and is then put back to that same disk. A, B and every node that is heard have the same state in both. Only waiting for C tells
 them apart, and then a lost site would keep control off after any restart.
 

@@ -67,7 +67,7 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 ## Placement and coordinators, at d6a1ee5
 
 - A draining relay may be replaced by one in its partner's site while its neighbour restarts. The pair is parted again after its rest of 25 s. Read. See coordinator/src/placement/relays.rs, `better`.
-- A coordinator had exited by the end of a run of pauses and cuts that never killed it. Seen in 1 of 7 runs, without its log or exit code.
+- A coordinator had exited by the end of a run of pauses and cuts that never killed it. Seen in 1 of 7 runs, without its log or exit code. The same faults again at eed3a47, and 354 pauses, cuts and kills of coordinators at 736d681, ended none.
 - `node add` right after an orderly stop is refused for up to a second, though deployment.md has no wait. Seen. The message says to try again.
 
 ## Fixes of coordinators, at 95beb33
@@ -80,13 +80,11 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 Those that don't say otherwise are from reading.
 
 - If a copy's block with a contested slot is damaged while it runs, its ledger's sums may differ from the owner's until the horizon. See gateway/src/gateway/copy.rs, `on_contests`.
-- Seed 7100857 of the simulation ends with one copy of some readings. After a leap and an emptied disk, its periods of 10 s are sealed at 1.5 s each, and the run ends first. Seen, also at d6a1ee5.
 - A gateway with an old disk that the coordinators can't tell from a whole one counts as a holder that has handed over. A misdated reading can then take the slot of an acked one that only a third gateway has, if that one's offer comes late. Seed 1065273 showed it while offers were put off and the intake stayed open. See gateway/src/gateway/tenures.rs, `is_at_hand`.
 
 ## The last fixes, at 3f94e7c
 
 All are from reading.
 
-- While sealing waits for a gateway whose log has filled its disk, it waits for all feeders. So old unsealed readings may lack a second copy for `repair_after_s`, and a new leader begins the wait anew. See coordinator/src/history/sealing.rs.
 - Each start asks again for the megawatts of every chunk with over 2% of late readings, for up to a day. See aggregator/src/balance.rs.
 - A row with a mistyped feeder is passed over in silence, if it lies between two stray quotation marks. See enrolment/src/lib.rs, `has_swallowed_a_row`.

@@ -12,7 +12,7 @@ use nordlicht_wire::Epoch;
 use serde::Serialize;
 
 use crate::raft::{End, Leadership, Options, Provenance, Replica};
-use crate::state::{Cluster, Founding};
+use crate::state::{Cluster, Founding, strays};
 use crate::threads::Threads;
 use crate::timekeeper::MARK_EVERY;
 use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
@@ -283,6 +283,14 @@ fn log_changes(before: &Cluster, after: &Cluster) {
     let relays = count(|old, new| old.relays != new.relays);
     if owners + copies + relays > 0 {
         tracing::info!(version, owners, copies, relays, "feeders moved");
+    }
+    let away = strays(after);
+    if away.len() > 1 && away != strays(before) {
+        tracing::warn!(
+            "{} have not been heard since the restore, so windows are stale and nothing is sealed; start them, or \
+             remove those that are gone with --force",
+            Vec::from_iter(away.iter().map(NodeId::to_string)).join(", ")
+        );
     }
     let (before, after) = (&before.catalogue, &after.catalogue);
     if after.periods.len() > before.periods.len() {

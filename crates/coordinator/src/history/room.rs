@@ -10,6 +10,8 @@ use nordlicht_core::catalogue::Catalogue;
 const COUNT_LIFE: Duration = Duration::from_secs(5);
 /// A gateway that has just started needs a moment to say that it has room.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Longer than a sweep of the largest catalogue, or a file would find the wait begun anew at each turn.
+const LACK_LIFE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct Room {
@@ -25,7 +27,7 @@ impl Room {
     pub fn start_round(&mut self, now: Mono, limit: Option<u64>) {
         (self.now, self.limit) = (now, limit);
         self.held.take_if(|(at, _)| now.since(*at) >= COUNT_LIFE);
-        self.lacking.take_if(|(_, last)| now.since(*last) >= PATIENCE);
+        self.lacking.take_if(|(_, last)| now.since(*last) >= LACK_LIFE);
     }
 
     /// Call it before [`Self::excess`], with the bytes that are on their way to each gateway.

@@ -26,7 +26,7 @@ use nordlicht_core::{
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
-pub use redundancy::{check_archived, check_machines, check_strays, runs};
+pub use redundancy::{check_archived, check_machines, check_strays, runs, strays};
 pub use restore::Restore;
 use serde::{Deserialize, Serialize};
 pub use step::Step;

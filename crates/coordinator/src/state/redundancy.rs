@@ -96,10 +96,15 @@ pub fn check_archived(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal>
     }
 }
 
-/// After a restore, nothing says what two gateways that are not heard have saved.
+/// The gateways that have not been heard since a restore, and are down.
+pub fn strays(cluster: &Cluster) -> Vec<NodeId> {
+    let all = cluster.catalogue.strays(&(Window(0)..Window::NEVER)).map(|it| Role::Gateway.node(it));
+    all.filter(|it| !runs(cluster, *it)).collect()
+}
+
+/// Nothing says what two of those have saved.
 pub fn check_strays(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
-    let strays = cluster.catalogue.strays(&(Window(0)..Window::NEVER)).map(|it| Role::Gateway.node(it));
-    let away = Vec::from_iter(strays.filter(|it| !runs(cluster, *it)));
+    let away = strays(cluster);
     match away.iter().find(|it| **it != gateway).filter(|_| away.contains(&gateway)) {
         None => Ok(()),
         Some(other) => Err(Refusal::NeedsForce(format!(
