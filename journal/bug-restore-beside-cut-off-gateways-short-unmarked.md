@@ -6,7 +6,7 @@
 
 **Cause:** the doubt about gateways that had not shown their disks ended at the time of the restore, and two in one site didn't count as a pair.
 
-**Fix:** all time since the backup is `stale` while any two have not been heard since the restore (`aggregator/src/copies.rs`). One that returns late is read for all that time, until its log is sealed (`coordinator/src/history/inventories.rs`).
+**Fix:** all time since the backup is `stale` while any two have not been heard since the restore (`aggregator/src/copies.rs` and `region.rs`). One that returns late is read for all that time, until its log is sealed (`coordinator/src/history/inventories.rs`).
 
 **Test:** `after_a_restore_new_windows_are_stale_while_two_gateways_of_one_site_have_not_been_heard`.
 

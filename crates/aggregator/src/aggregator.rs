@@ -184,7 +184,7 @@ impl Aggregator {
             self.cluster
                 .catalogue()
                 .into_iter()
-                .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
+                .for_each(|catalogue| region.follow_catalogue(catalogue, window));
             region.feeds.map_current_at = current_at;
             region.balancer.missed.is_held_up = self.repeated.len() >= FEW_REPEATED;
             let sums = region.balance((now, time), map, &fleet.roster, out);

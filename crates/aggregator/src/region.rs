@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::settled_before;
+use nordlicht_core::catalogue::{Catalogue, settled_before};
 use nordlicht_core::message::control::Issued;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, Totals};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster, Totals};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
 use crate::balancer::{Balancer, Sums, make_up};
@@ -39,6 +39,8 @@ pub struct OwnedRegion {
     started: Window,
     /// From here on, memory holds all that it can have published.
     known_from: Window,
+    /// After a restore, two gateways that have not been heard may go on acking for any feeder.
+    strays: Completeness,
     pub current: Window,
     /// The command with the highest fence, and when it came.
     newest: Option<(Mono, Logged)>,
@@ -54,7 +56,18 @@ impl OwnedRegion {
     ) -> Self {
         let (recent, recall, balancer, current, newest) = Default::default();
         let feeds = Feeds::new(boot, feeders, map, window);
-        Self { id, feeds, recent, recall, balancer, started: window, known_from: window, current, newest }
+        let (started, known_from, strays) = (window, window, Completeness::ALL);
+        Self { id, feeds, recent, recall, balancer, started, known_from, strays, current, newest }
+    }
+
+    pub fn follow_catalogue(&mut self, catalogue: &Catalogue, window: Window) {
+        self.feeds.follow_catalogue(catalogue, window);
+        let nodes = &self.feeds.map().nodes;
+        let is_away =
+            |it: &u16| nodes.get(&Role::Gateway.node(*it)).is_none_or(|it| it.state == NodeState::Down);
+        let may_be_a_pair = catalogue.strays(&(window..Window::NEVER)).filter(is_away).count() > 1;
+        let undone = catalogue.undone().last().filter(|_| may_be_a_pair);
+        self.strays.unheard_from = undone.map_or(Window::NEVER, |it| settled_before(it.start));
     }
 
     pub fn make_room(&mut self, window: Window) {
@@ -165,7 +178,11 @@ impl OwnedRegion {
             roster_until: limit.until,
             copies,
             chunks: self.recent.snapshot(),
-            completeness_by_feeder: self.feeds.completeness_by_feeder(now, time.window(), limit),
+            completeness_by_feeder: self.feeds.completeness_by_feeder(
+                now,
+                time.window(),
+                limit.and(self.strays),
+            ),
             cache: Default::default(),
             started: self.started,
             known_from: self.known_from,
@@ -175,7 +192,7 @@ impl OwnedRegion {
 
     /// What history may be told of all feeders together.
     fn completeness(&self, now: Mono, window: Window) -> Completeness {
-        let known = Completeness { from: self.known_from, ..Completeness::ALL };
+        let known = Completeness { from: self.known_from, ..self.strays };
         self.feeds
             .completeness_by_feeder(now, window, known)
             .of_all(self.feeds.feeders(), self.feeds.map())

@@ -435,3 +435,17 @@ fn a_catalogue_that_is_older_than_a_deletion_vouches_for_no_copy() {
         assert_eq!(world.view(0).copies.has_all_without(|gateway| gateway == 0), is_known);
     }
 }
+
+#[test]
+fn after_a_restore_new_windows_are_stale_while_two_gateways_of_one_site_have_not_been_heard() {
+    for away in [&[8][..], &[8, 9]] {
+        let mut world = World::after(20.0);
+        world.catalogue.disks.extend(away.iter().map(|it| (*it, Default::default())));
+        let ends = ClusterTime(World::span(5, 5).start.start_ms() * 1000);
+        world.catalogue.undo(ends, world.window(), away.iter().map(|it| (*it, "far".to_owned())).collect());
+        world.catalogue.version += 1;
+        world.run_s(20.0);
+        let read = world.read(0, Step::Window, World::span(30, 31)).unwrap();
+        assert!(!read.is_empty() && read.iter().all(|window| window.stale == (away.len() == 2)));
+    }
+}
