@@ -7,12 +7,12 @@ Devices that were offline during their move took it to 221% for 3 s when they re
 
 **Cause:** a moved device obeys its new feeder's bounds from its next welcome on. It reports and votes under its former seat until a gateway has told it, so the controller sized the push without it.
 
-**Fix:** a push is also sized for the devices that were moved to the feeder, until as many more are heard there. Controllers have only counts of seats, so new seats count as moved
-as far as others ended in the same change of the roster. It works with existing firmware.
+**Fix:** a push is also sized for the devices that were moved to the feeder, until as many more are heard there, or for 10 minutes. Controllers have only counts of seats, so a feeder's gain counts as moved
+as far as seats ended in the same change of the roster. It works with existing firmware.
 
 **Test:** `a_push_is_sized_for_moved_devices_until_they_are_heard_but_not_for_new_ones`, and the tester's case.
 
-**Cost:** the room that is kept for a moved device that never runs stays unused.
+**Cost:** the room that is kept for a moved device that never runs stays unused for that time.
 
-**Left:** a controller that starts after the move doesn't know of it. Firmware that [takes its new seat after 10 s](bug-restore-strands-moved-devices.md) is then counted by its votes.
+**Left:** a controller doesn't know of a move from before its start, or of over 10 minutes ago. Firmware that [takes its new seat after 10 s](bug-restore-strands-moved-devices.md) is then counted by its votes.
 Until moved devices are heard, their own demand counts as the mean of the others'. With four times that, a feeder was at 150% for 3 to 4 s.

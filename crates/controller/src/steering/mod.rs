@@ -120,8 +120,10 @@ impl Steering {
             if roll.open() < feeder.enrolled {
                 feeder.makeup.on_departure(self.stepped, feeder.enrolled - roll.open());
             }
-            feeder.awaited += most_moved.min(roll.seats().saturating_sub(feeder.seats).into()) as f32;
-            (feeder.id, feeder.enrolled, feeder.seats) = (id, roll.open(), roll.seats());
+            if let moved @ 1.. = most_moved.min(roll.open().saturating_sub(feeder.enrolled).into()) {
+                feeder.on_arrival(self.stepped, moved as f32);
+            }
+            (feeder.id, feeder.enrolled) = (id, roll.open());
             let limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
             // The demand counts offline devices up to the limit.
             if limit_w < 0.9 * std::mem::replace(&mut feeder.limit_w, limit_w) {

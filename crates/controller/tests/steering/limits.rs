@@ -325,35 +325,41 @@ fn a_feeder_that_all_devices_have_left_is_not_limited() {
     }
 }
 
+/// The push that feeder 0 is allowed at `second`. It has 10 batteries that run and 10 that don't, and gains 15 as so
+/// many `leave` each feeder. From 150 s on, so many are `heard`. Each is taken to have 5 kW, and all may draw 19.4.
+fn push_after_arrivals(leave: [u32; 2], heard: u32, second: u64) -> i16 {
+    let before = Roster::numbered(&[20, 40], 2);
+    let change = |feeder: u16, joining: &[u32]| {
+        let table = before.table(feeder).unwrap();
+        let leaving = Vec::from_iter((0..leave[usize::from(feeder)]).map(|seat| (seat, true)));
+        Roll::new(feeder, table.changed(table.ids_with(joining), &leaving, Window(1)))
+    };
+    let after = Roster::new(2, vec![change(0, &Vec::from_iter(20..35)), change(1, &[])]);
+    let mut settings = Settings::new(2, Droop::default());
+    settings.feeder_limits_w.insert(0, 20_000);
+    let mut steering = Steering::default();
+    let order = |tenth: u64| {
+        let (now, time) = (Mono(10_000_000 + tenth * 100_000), ClusterTime(90_000_000 + tenth * 100_000));
+        steering.configure(0, if tenth < 50 { &before } else { &after }, &settings);
+        let devices = if tenth >= 1500 { heard } else { 10 };
+        steering.follow(now, Some(devices as f32), |_| Some(devices as f32));
+        let load = Load { time, devices, batteries: devices, obeying: devices, ..Load::default() };
+        steering.on_load(now, time, &load);
+        let response = if tenth == 10 * second { -1000 } else { 0 };
+        steering.order(now, time, Some(Asked { response, offset: 0, is_dispatch: false })).limits
+    };
+    -Vec::from_iter((0..=10 * second).map(order)).pop().unwrap()[0].low
+}
+
 #[test]
 fn a_push_is_sized_for_moved_devices_until_they_are_heard_but_not_for_new_ones() {
-    // Feeder 0 has 10 batteries that run, and 10 that don't. It gains 15, which are heard from 150 s on if `arrive`.
-    let highest_order = |are_moved: bool, arrive: bool| {
-        let before = Roster::numbered(&[20, 40], 2);
-        let change = |feeder: u16, joining: &[u32], leaving: &[(u32, bool)]| {
-            let table = before.table(feeder).unwrap();
-            Roll::new(feeder, table.changed(table.ids_with(joining), leaving, Window(1)))
-        };
-        let leaving = Vec::from_iter((0..15).filter(|_| are_moved).map(|seat| (seat, true)));
-        let after = Roster::new(2, vec![change(0, &Vec::from_iter(20..35), &[]), change(1, &[], &leaving)]);
-        let mut settings = Settings::new(2, Droop::default());
-        settings.feeder_limits_w.insert(0, 20_000);
-        let mut steering = Steering::default();
-        let order = |tenth: u64| {
-            let (now, time) = (Mono(10_000_000 + tenth * 100_000), ClusterTime(90_000_000 + tenth * 100_000));
-            steering.configure(0, if tenth < 50 { &before } else { &after }, &settings);
-            let devices = if arrive && tenth >= 1500 { 25 } else { 10 };
-            steering.follow(now, Some(devices as f32), |_| Some(devices as f32));
-            let load = Load { time, devices, batteries: devices, obeying: devices, ..Load::default() };
-            steering.on_load(now, time, &load);
-            let response = if tenth == 1600 { -1000 } else { 0 };
-            steering.order(now, time, Some(Asked { response, offset: 0, is_dispatch: false })).limits
-        };
-        -Vec::from_iter((0..=1600).map(order))[1600][0].low
-    };
-    // Each is taken to have 5 kW, and all may draw 19.4.
-    let orders = [(true, false), (true, true), (false, false)].map(|(one, other)| highest_order(one, other));
-    assert_eq!(orders, [155, 155, 388]);
+    assert_eq!([10, 25].map(|heard| push_after_arrivals([0, 15], heard, 160)), [155, 155]);
+    assert_eq!(push_after_arrivals([0, 0], 10, 160), 388);
+}
+
+#[test]
+fn no_room_is_kept_for_replacements_nor_for_good() {
+    assert_eq!([push_after_arrivals([15, 0], 10, 160), push_after_arrivals([0, 15], 10, 610)], [388, 388]);
 }
 
 #[test]

@@ -100,29 +100,30 @@ impl<'a> Relays<'a> {
         }
     }
 
-    /// A device votes through the relay that the parity of its seat names, so one that is alone on its feeder takes the
-    /// first. Relays therefore take turns at being first for a region's small feeders, or one would have all votes.
+    /// A device votes through the relay that the parity of its seat names. So relays take turns at having the first
+    /// device of a region's small feeders, or one of them might have all votes.
     pub fn share_votes(&self, order: &[usize], placements: &mut [Placement]) {
-        let region_if_small = |feeder: usize| {
-            let roll = &self.roster.feeders()[feeder];
-            (1..=FEW_DEVICES).contains(&roll.open()).then_some(roll.region)
+        let region_and_side = |feeder: usize| {
+            let roll = Some(&self.roster.feeders()[feeder]).filter(|roll| roll.open() <= FEW_DEVICES)?;
+            let (seats, _) = roll.table()?.terms().find(|(_, term)| term.is_open())?;
+            Some((roll.region, seats.start as usize % 2))
         };
-        let mut firsts: FxHashMap<(RegionId, u16), u32> = FxHashMap::default();
+        let mut votes: FxHashMap<(RegionId, u16), u32> = FxHashMap::default();
         for (feeder, placement) in placements.iter().enumerate() {
-            if let Some(region) = region_if_small(feeder) {
-                *firsts.entry((region, placement.relays[0])).or_default() += 1;
+            if let Some((region, side)) = region_and_side(feeder) {
+                *votes.entry((region, placement.relays[side])).or_default() += 1;
             }
         }
         for &feeder in order {
-            let (Some(region), pair) = (region_if_small(feeder), &mut placements[feeder].relays) else {
-                continue;
-            };
-            let [first, second] = pair.map(|relay| firsts.get(&(region, relay)).copied().unwrap_or(0));
-            if first > second + 1
+            let Some((region, side)) = region_and_side(feeder) else { continue };
+            let pair = &mut placements[feeder].relays;
+            let keys = [side, 1 - side].map(|side| (region, pair[side]));
+            let [used, other] = keys.map(|key| votes.get(&key).copied().unwrap_or(0));
+            if used > other + 1
                 && pair.iter().all(|&relay| self.readiness(relay) == Readiness::Fit)
                 && !self.conditions.feeders[feeder].new_relay
             {
-                firsts.extend([((region, pair[0]), first - 1), ((region, pair[1]), second + 1)]);
+                votes.extend(keys.into_iter().zip([used - 1, other + 1]));
                 pair.reverse();
             }
         }

@@ -7,6 +7,7 @@ use nordlicht_coordinator::placement::{Conditions, place_new_feeders, replan};
 use nordlicht_core::message::admin::{Order, Refusal};
 use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterMap, Homes, NodeId, NodeState, Placement, Role, Roster};
+use nordlicht_wire::Window;
 
 use crate::world::{World, founding, info};
 
@@ -177,15 +178,22 @@ fn a_regions_relays_are_beside_its_holder_and_first_standby_and_return_there_aft
 
 #[test]
 fn no_site_has_most_votes_of_a_region_whose_feeders_have_one_device_each() {
-    for relays in [2, 3, 9] {
+    for (relays, replaced) in [(2, 0), (3, 0), (9, 0), (2, 20), (3, 20)] {
         let mut founding = (*founding(3, relays, 0, 2)).clone();
         founding.nodes.extend((0..3).map(|index| (Role::Controller.node(index), info(90 + index, index))));
-        founding.roster = Roster::numbered(&[1; 42], 2);
+        // On the first feeders, the device has replaced another and so has seat 1.
+        let all = Roster::numbered(&Vec::from_iter((0..42).map(|it| 1 + u32::from(it < replaced))), 2);
+        let without_former = |roll: &Roll| {
+            let (table, former) = (roll.table().unwrap(), [(0, false)]);
+            let leaving = &former[..roll.seats() as usize - 1];
+            Roll::new(roll.region, table.changed(table.ids_with(&[]), leaving, Window(1)))
+        };
+        founding.roster = Roster::new(1, all.feeders().iter().map(without_former).collect());
         let mut world = World::start(founding.into());
         world.run(5000);
         let mut votes = BTreeMap::<_, u32>::new();
         for (placement, roll) in world.map().placements.iter().zip(world.roster().feeders()) {
-            *votes.entry((roll.region, placement.relays[0] % 3)).or_default() += 1;
+            *votes.entry((roll.region, placement.relays[roll.seats() as usize - 1] % 3)).or_default() += 1;
         }
         assert!(votes.values().all(|votes| *votes <= 14), "of 21: {votes:?}");
         world.run(30_000);
