@@ -36,3 +36,15 @@ In two where it kept 160 and 180, one never became steady, and one collapsed. Th
 On 2,400 feeders 7 of 9 runs collapsed, with the simulator 1 s late. The gateways, which a drill ranks below it, got an eighth of the CPU time. No run has shown a collapse with the simulator on time.
 
 **One of those seven collapses was judged not safe.** Its record was not kept, so the violation is unknown. Four further collapses at 55b8a10, played to find it, were safe.
+
+**Starving the drill gives such a verdict, as `lost`, with no reading gone.** These runs had 250,000 devices, and all processes on one core from 8 s on:
+
+| The one core lasts | Runs | Verdict |
+|---|---|---|
+| Until storage is read back | 2 | Not safe: 200,000 and 349,000 acked readings were on one gateway only |
+| Until 47 s | 2 | Safe, and every reading acked |
+
+In the first two a gateway got under 2% of a core. Every traced reading with one copy was from before `gateway:5` lost its disk, and none had no copy. The second copies had not been made again, which the judge
+demands within 5 s. `status` said `one_copy` throughout. Five smaller runs, four of them with the simulator or any process stopped for up to 4 s at a time, were safe.
+
+That fits the collapse whose gateways got an eighth of the CPU time, but doesn't prove it. A [false alarm of a late simulator](bug-late-simulator-judged-wrong-way.md) needs an event to return within a command's hold, which this drill's don't.
