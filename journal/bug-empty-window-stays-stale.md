@@ -7,6 +7,6 @@ The catalogue and the gateways had nothing open. No figure was wrong.
 
 **Cause:** not traced. The mark is in the aggregators' feed of that gateway (`aggregator/src/feed.rs`).
 
-**Tried:** no fix. The seed passes at d6a1ee5 and at ae5a997, as do 250 other schedules of its faults, and no change is known to have mended it.
+**Not reached:** no fix was tried. The seed passes at d6a1ee5 and at ae5a997, as do 250 other schedules of its faults, and no change is known to have mended it.
 
-**Test:** none, since no seed is known to show it now.
+**Test:** `known_empty_window_stays_stale` plays that seed and seven other schedules of its faults. It passes, since no seed is known to show the bug now.

@@ -10,7 +10,7 @@
 
 **Test:** `so_is_one_whose_kernel_takes_nothing_for_the_devices_that_it_hears`. With the firewall's rule on the relay's output, the tester's case failed before, and now passes.
 
-**Left:** a relay whose datagrams leave its machine and reach nobody still counts in `relays_survive`, and is not replaced. The tester's case as it was written shows that.
+**Left:** a relay whose datagrams leave its machine and reach nobody still counts in `relays_survive`, and is not replaced. `mute_relay_counts_as_survivor` in `audit/known/clusters.py` shows that.
 
 **Why no server can tell which relay that is:** nothing that a device sends says which relay has answered it. Commands are not acked, votes go by the seat, and a device that misses one welcome greets both relays more often.
 That rise is the same with slow links, so it doesn't even prove that one is mute. A remedy needs a field in the hello, and so new firmware.

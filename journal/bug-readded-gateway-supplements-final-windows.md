@@ -19,3 +19,5 @@ So the returning readings are kept in both or in neither. Keeping them changes t
 | Keep the windows open after a removal | They would never be `final` if the gateway is gone for good |
 
 **To avoid it,** empty the gateway's folder before it is added again, unless a loss is named.
+
+**Test:** `readded_gateway_supplements_final_windows` in `audit/known/clusters.py`.

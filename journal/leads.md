@@ -40,6 +40,40 @@ Not tried: thousands of feeders.
 
 Not tried: torn writes or cuts between sites during a restore, memos of thousands of feeders, and rotations of link and command keys.
 
+## Devices and clients, at 736d681 and eed3a47
+
+- Running devices that are enrolled onto a limited feeder obey before they are heard: 223% of the limit for half a second. Seen once. See controller/src/steering/feeder/mod.rs.
+- A dispatch may leave out moved devices that still use their old seat, and give too much. The room kept for them was not tried with a dispatch. Read. See controller/src/steering/mod.rs, `take_stock`.
+- With one device a feeder and a relay dead, each voter stands for two, so a dispatch counts devices that are off. Read. See controller/src/estimator/schedule.rs.
+- With every coordinator down, some moved devices with the earlier firmware stayed on their former seat, and saved little for 50 s. Seen in 3 of 3 runs. See gateway/src/misseated.rs, `decide`.
+- `/v1/devices/{id}` gave `last_refusal: null` for a time in which it had shown `moved`, while a former seat's gateway was down. Seen once. See aggregator/src/http/devices.rs.
+- A stream drops windows that a query has given, if their owners then stay away for over 10 s. Read. See aggregator/src/http/present.rs, `is_safe`.
+- `export commands` only warns of a gap under a minute whose first window has no reading. Read. See export/src/commands.rs, `parts_to_check`.
+- The console's tile says "no order" while commands are unknown. Read. See aggregator/console/panels.js, `newestOrder`.
+
+## Windows and pages, at 736d681
+
+All but the first are from reading.
+
+- `median_hz` of `final` windows differed between two reads, once by 46 mHz, with widely spread meters and wiped aggregators. Seen in two runs. See gateway/src/recount.rs.
+- An owner's `withheld` is ignored while its map is older than the aggregator's. See aggregator/src/feeds.rs, `settle`.
+- If the cut of [backlog-short-after-two-step-move](bug-backlog-short-after-two-step-move.md) outlasts the horizon, short rows may be saved unmarked. Read before that fix. See aggregator/src/recent.rs, `graded`.
+- A gateway that returns with an empty disk, and later with its former one, may [supplement final windows](bug-readded-gateway-supplements-final-windows.md) too. See core/src/catalogue/logs.rs, `regain_log`.
+- A saved reading whose acks were lost for 10 minutes is refused as too old, although it counts. See gateway/src/admission.rs, `sort`.
+
+## Restores, removals and the archive, at 736d681 and eed3a47
+
+- Both sides of a restore beside a cut-off majority upload under one founding, so `rebuild` may leave out one side's objects. Read. See archive/src/contents.rs, `add`.
+- After such a split, an export failed on an `unknown` gap of 50 s in which the cluster was off. Seen in 2 of 2 runs. See aggregator/src/history/absences.rs, `Survey::idle`.
+- A restore that is rehearsed with write access to the real archive, against the guide, may delete the real manifests and rosters. Read. See archive/src/recorder.rs, `outdated`.
+- A restore under a mistyped `url` uploads there. With the `url` mended those files are named as lost. Seen once. See archive/src/upkeep.rs, `list`.
+- If every gateway of a backup has been replaced since, expired files may be named as lost. Read. See coordinator/src/history/inventories.rs.
+- All feeders were `stale` for at least 15 s after a restore that undid two removals. Seen in 1 of 3 runs. The memo may have lacked the removals. See coordinator/src/history/memos.rs.
+- Windows gave 503 after a restore that lost two of three gateways, and two power cuts. Seen, and not timed.
+- A backlog was not acked within 60 s after a restore and a power cut, while both holders were away. Seen, without a control.
+- A removal waits for an absent holder of an archived file, probably for up to `repair_after_s`. Seen in 3 of 3 runs, and new since 736d681. See coordinator/src/history/repair.rs, `is_leaving_unread`.
+- With `DIR/cluster.toml` deleted, `emergency-stop --dir` fails, though `admin/` has a copy. Read. See runtime/src/provision/mod.rs, `exists`.
+
 ## The outside check and the known issues
 
 - One of 7 collapses of `drills/worst-day.toml` on 2,400 feeders was judged not safe. Its record was not kept, so the violation is unknown. Four more were safe. See [worst-day-collapses](bug-worst-day-collapses.md).

@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
+from device import Device
 from testbed import wait_for
 
 from .case import NoVerdict, named
@@ -151,7 +152,105 @@ def megawatts_lost(binary: Path, folder: Path) -> str | None:
     return f"{len(lost)} windows have their readings back, and no asked megawatts" if lost else None
 
 
+def mute_relay_counts_as_survivor(binary: Path, folder: Path) -> str | None:
+    """A relay hears its devices, and nothing that it sends them arrives."""
+    cluster, fleet = started(binary, folder, [20])
+    fleet.muted.add(cluster.port("relay:1"))
+    time.sleep(60)  # One that hears nothing is noticed after 50 s.
+    loss = next(it for it in cluster.wait_until_healthy()["site_losses"] if it["site"] == "site-0")
+    return "no device has heard the other site's relay for 60 s, and it counts" if loss["relays_survive"] else None
+
+
+class OldFirmware(Device):
+    """As in 0.3, it leaves a seat only after a verdict."""
+
+    def change_seat(self, now: int) -> None:
+        self.misseated_since = None
+        super().change_seat(now)
+
+
+def restore_strands_moved_devices(binary: Path, folder: Path) -> str | None:
+    """A device is moved after a backup, and stays on through the restore."""
+    cluster, fleet = started(binary, folder, [2, 2], OldFirmware)
+    logs = [next(cluster.home(name).rglob("raft.log")) for name in cluster.named("coordinator")]
+    backup = logs[0].read_bytes()
+    cluster.move(0, 1)
+    moved = next(it for it in fleet.links.values() if it.id == 0)
+    wait_for("the new seat", lambda: moved.seat and moved.seat.feeder == 1)
+    fleet.collect(25)
+    cluster.stop()
+    time.sleep(3)
+    for log in logs:
+        log.write_bytes(backup)
+    cluster.start()
+    wait_for("the restore", lambda: cluster.status()["restored_to"])
+    cluster.order("resume")
+    wait_for("a welcome to the former seat", lambda: moved.welcomed_seat and moved.welcomed_seat.feeder == 0)
+    before, others = len(fleet.saved[0]), len(fleet.saved[1])
+    wait_for("20 s of another device's acks", lambda: len(fleet.saved[1]) > others + 100)
+    time.sleep(15)
+    return f"the moved device holds {len(moved.unacked)} readings, unacked" if len(fleet.saved[0]) == before else None
+
+
+def moved_backlog_waits_for_a_coordinator(binary: Path, folder: Path) -> str | None:
+    """A device is moved while it reaches no gateway, and all coordinators die before that ends."""
+    cluster, fleet = started(binary, folder, [2, 2])
+    moved = next(it for it in fleet.links.values() if it.id == 0)
+    fleet.barred.update(map(cluster.port, cluster.named("gateway")))
+    time.sleep(5)
+    with fleet.lock:
+        backlog = {reading.time_ms for reading in moved.unacked.values()}
+    cluster.move(0, 1)
+    wait_for("the new seat", lambda: moved.seat and moved.seat.feeder == 1)
+    cluster.end_nodes(SIGKILL, *cluster.named("coordinator"))
+    fleet.barred.clear()
+    before = len(fleet.saved[1])
+    wait_for("another device's acks", lambda: len(fleet.saved[1]) > before)
+    time.sleep(25)
+    waiting = backlog - {*fleet.saved[0]}
+    return f"{len(waiting)} readings from before the move are unacked 25 s after the cut" if waiting else None
+
+
+def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str | None:
+    """A power cut of 12 minutes leaves a commit on the owner's disk alone. It is removed, and then added again."""
+    cluster, fleet = started(binary, folder, [8], drill=True)
+    feeder = cluster.get("/v1/placement")["feeders"][0]
+    owner, copy = (f"gateway:{feeder[part]}" for part in ("owner", "copy"))
+    start = fleet.collect(15)[0][-1] // 1000 * 1000 - 2000
+    span = f"from={start}&to={start + 5000}"
+    cluster.running[copy].send_signal(SIGSTOP)
+    time.sleep(0.48)
+    cluster.stop()
+    fleet.is_on = False
+    cluster.set_wall_clocks(-48)
+    cluster.start_nodes(*(name for name in cluster.nodes if name != owner))
+    fleet = Fleet(cluster, 8, boot=2)
+    fleet.collect(50)
+    cluster.order("node", "remove", owner, "--force")
+
+    def final_count() -> int:
+        windows = cluster.get(f"/v1/feeders/windows?step=200ms&{span}")["windows"]
+        return sum(it["revision"] for it in windows) if all(it["final"] and not it["stale"] for it in windows) else 0
+
+    def paged_count() -> int:
+        pages = [cluster.get(f"/v1/devices/{device}/readings?{span}") for device in range(8)]
+        return 0 if any(it["stale"] for it in pages) else sum(len(it["readings"]) for it in pages)
+
+    counted = wait_for("final windows", final_count)
+    cluster.start_nodes(owner)
+    cluster.order("node", "add", owner)
+    for _ in range(30):
+        time.sleep(1)
+        if (paged := wait_for("whole pages", paged_count)) != counted:
+            return f"final windows counted {counted} readings, and the pages now have {paged}"
+    return None
+
+
 CASES = [
+    named(readded_gateway_supplements_final_windows),
+    named(restore_strands_moved_devices),
+    named(moved_backlog_waits_for_a_coordinator),
+    named(mute_relay_counts_as_survivor),
     named(torn_tail_unnoticed),
     named(false_loss),
     named(loss_names_sound_time),
