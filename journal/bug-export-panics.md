@@ -8,6 +8,6 @@
 
 **Fix.** It drops windows and gaps of feeders and regions that are not in its selection. It fetches the roster after the time, so the selection has every feeder of the range.
 
-**Test.** `a_feeder_that_is_enrolled_meanwhile_is_left_out` in `tests/export.rs`. It was not run on the old code; the case that showed the bug was.
+**Test.** `a_feeder_that_is_enrolled_while_it_waits_has_its_row` in `tests/export.rs`, which has replaced the first. That one was not run on the old code; the case that showed the bug was.
 
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Why it stays:** a device can't tell a cut from a seat that a restore has undone. Without the rule, such a restore strands it for good. And in the tester's runs with the earlier firmware, one to three of six devices stalled too, with all of their readings.
 
+No remedy was tried.
+
 **Test:** `moved_backlog_waits_for_a_coordinator` in `audit/known/clusters.py`.
