@@ -48,3 +48,7 @@ In the first two a gateway got under 2% of a core. Every traced reading with one
 demands within 5 s. `status` said `one_copy` throughout. Five smaller runs, four of them with the simulator or any process stopped for up to 4 s at a time, were safe.
 
 That fits the collapse whose gateways got an eighth of the CPU time, but doesn't prove it. A [false alarm of a late simulator](bug-late-simulator-judged-wrong-way.md) needs an event to return within a command's hold, which this drill's don't.
+
+**A second way to that verdict** showed in `site-split` with a quarter of the fleet, on a host that withheld CPU time, with the simulator 1.8 s late. It had one `false_activations`:
+a command that the simulator read 2.4 s after its event had ended. The judge allows a command 500 ms to be read (`LONGEST_TRANSIT`), so a later simulator can raise this falsely.
+The command's time of signing was not kept, so that is likely and not proved. Three more such collapses were safe. The judge was left as strict as it is.
