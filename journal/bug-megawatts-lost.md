@@ -37,4 +37,7 @@ history's queue, and were dropped with other jobs (`many-regions-drop-remade-meg
 - Where `windows_age_s` is shorter than the absence, retention can take the 200 ms windows before their megawatts come.
 - Headers written by 0.3 keep their old summary until the file is rewritten, so zeros from before the upgrade are not fetched from the other owner.
 
+**No small remedy** is known for the commands. A third copy on the gateways needs a new message from controllers, a new record, and a way to read it back. And a log counts as whole only by the coordinators' word of who could sign,
+which they keep for 10 minutes, so that would have to be stored too. A longer memory in the controllers only moves the limit. Neither was tried. The lost time is named: the log has a gap, and `asked_w` is null.
+
 **Not tried.** Copying history files into the archive would keep all of it, where there is an archive. It needs its own retention, and names that keep a rehearsal's files apart. It does nothing for a time in which no owner ran.

@@ -13,14 +13,11 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 ## Answers, at d6a1ee5
 
 - Fast devices with over half of their readings shed or late would raise `not_following`. Read. See aggregator/src/response.rs, `is_not_following`.
-- The console's activation of the whole fleet is the mean of the regions whose commands it has. Read. See aggregator/console/timeline.js, `series`.
-- A dispatch in the second after `resume` or `arm` meets a window with no reserve, and gets 409. Read. See aggregator/src/http/dispatch.rs, `reserve_w`.
 - Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
 - 1.5 s after it was cut off with a gateway, just as an earlier cut had healed, an aggregator gave 18 old windows without `stale` that lacked a backlog acked up to 1.7 s before. Seen once. See aggregator/src/cut.rs, which has changed since.
 - Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, or [stream-skips-revisions-after-start](bug-stream-skips-revisions-after-start.md).
 - Windows that a rebuilt cluster counts again for a time that a restore undid may have the wrong `enrolled`, unmarked. Read, before [rebuild-forgets-undone-move](bug-rebuild-forgets-undone-move.md) was fixed. See archive/src/recorder.rs.
 - Cells of history go by a feeder's place in its region. A feeder that is enrolled over a day after a restore may get those of an undone one, unmarked. Read. See aggregator/src/region_view.rs.
-- Across the upgrade from 0.3, `asked_w` of two `final` seconds went from -2,880 to -576. Seen once.
 
 ## Megawatts from the gateways, and medians, at 2eb905f
 
@@ -121,4 +118,3 @@ Those that don't say otherwise are from reading.
 All are from reading.
 
 - Each start asks again for the megawatts of every chunk with over 2% of late readings, for up to a day. See aggregator/src/balance.rs.
-- A row with a mistyped feeder is passed over in silence, if it lies between two stray quotation marks. See enrolment/src/lib.rs, `has_swallowed_a_row`.

@@ -137,12 +137,14 @@ export class Timeline {
       const wasOff = (/** @type {number} */ id) =>
         this.#off.some((gap) => gap.region === id && gap.from <= start && end <= gap.to);
       const lacking = ids.some((id) => !this.#windows.get(start)?.[id] && !wasOff(id));
+      const isCommanded = (/** @type {number} */ id) =>
+        held.some((it) => it.region === id) || wasOff(id) || this.#windows.get(start)?.[id]?.enrolled === 0;
       series.push({
         start,
         end,
         window: parts.length && !lacking ? total(parts) : null,
         lacking,
-        activation: held.length ? ordered / held.length : null,
+        activation: held.length && ids.every(isCommanded) ? ordered / held.length : null,
         loop: this.#loops.findLast(([at]) => at <= end && at > start - 1000)?.[1] ?? null,
       });
     }

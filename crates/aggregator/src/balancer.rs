@@ -189,16 +189,16 @@ impl Sums {
     fn add(&mut self, feeder: &FeederPower, enrolled: u32) {
         let following = total(feeder.classes.map(|class| class.following));
         let delivered_w: i64 = feeder.classes.iter().map(|class| class.delivered_w).sum();
-        // As the limiter has it, devices that go unheard still draw power.
+        // As the limiter has it, devices that go unheard still draw power. But they may be off, so they never make room.
         let scale = (8.0 * f64::from(enrolled) / f64::from(feeder.heard_eighths.max(1))).min(10.0);
         let (baseline_w, bound_w) = (
-            (feeder.load_w + delivered_w) as f64 * scale,
+            (feeder.load_w + delivered_w) as f64,
             f64::from(LIMIT_TARGET) * feeder.limit.watts(enrolled) as f64,
         );
-        let usable =
-            |room_w: f64, headroom_w: i64| (room_w / (headroom_w.max(1) as f64 * scale)).clamp(0.0, 1.0);
-        let (up, down) =
-            (usable(bound_w + baseline_w, following.up_w), usable(bound_w - baseline_w, following.down_w));
+        let usable = |load_w: f64, headroom_w: i64| {
+            ((bound_w - load_w.max(load_w * scale)) / headroom_w.max(1) as f64).clamp(0.0, 1.0)
+        };
+        let (up, down) = (usable(-baseline_w, following.up_w), usable(baseline_w, following.down_w));
         self.is_stopped |= feeder.is_stopped;
         self.known_eighths += u64::from(feeder.known_eighths);
         for (index, class) in feeder.classes.iter().enumerate() {
@@ -267,7 +267,7 @@ mod tests {
     use super::*;
 
     /// 100 devices that draw 100 kW when left alone. Four in five of the batteries follow.
-    fn balance(limit_w: u64, delivered_w: i64) -> Watts {
+    fn balance(limit_w: u64, delivered_w: i64, enrolled: u32) -> Watts {
         let headroom = |watts| Headroom { up_w: watts, down_w: watts };
         let batteries = ClassPower {
             offered: headroom(500_000),
@@ -283,7 +283,7 @@ mod tests {
         };
         (feeder.load_w, feeder.classes[0]) = (100_000 - delivered_w, batteries);
         let mut sums = Sums::default();
-        sums.add(&feeder, 100);
+        sums.add(&feeder, enrolled);
         sums.close(&[]).total()
     }
 
@@ -291,13 +291,19 @@ mod tests {
     fn reserve_ends_at_a_feeders_limit_whatever_is_being_delivered() {
         for delivered_w in [0, 150_000, -50_000] {
             let kilowatts = |limit_w| {
-                let watts = balance(limit_w, delivered_w);
+                let watts = balance(limit_w, delivered_w, 100);
                 [watts.reserve_up, watts.reserve_down].map(|watts| (watts + 500) / 1000)
             };
             assert_eq!(kilowatts(1_000_000), [400, 400]);
             assert_eq!(kilowatts(200_000), [294, 94]);
             assert_eq!(kilowatts(100_000), [197, 0]);
         }
+    }
+
+    #[test]
+    fn devices_that_are_not_heard_take_room_for_their_load_and_none_for_their_reserve() {
+        let watts = balance(300_000, 0, 250);
+        assert_eq!([watts.reserve_up, watts.reserve_down].map(|watts| (watts + 500) / 1000), [391, 41]);
     }
 
     #[test]

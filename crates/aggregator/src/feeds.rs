@@ -115,8 +115,9 @@ impl Feeds {
             // An epoch is the version of the map that made it. In a map that was skipped, anyone may have held it.
             let unseen = up.iter().copied().filter(|_| is.epoch > old.version + 1);
             let (formers, pair) = (unseen.chain([was.owner]), [was.owner, was.copy]);
-            self.open_gap(feeder, window, [pair]).formers.extend(formers.clone());
-            if !pair.contains(&is.owner) {
+            let missing = self.open_gap(feeder, window, [pair]);
+            missing.formers.extend(formers.clone());
+            if missing.pairs.iter().any(|pair| !pair.contains(&is.owner)) {
                 self.doubt_backlogs(feeder, window);
             }
             let parting = self.partings.entry(feeder).or_default();
@@ -153,7 +154,10 @@ impl Feeds {
         for feeder in Vec::from_iter(self.gaps.keys().copied()) {
             let mut recent =
                 catalogue.tenures(feeder).iter().filter(|it| it.windows.end > settled_before(window));
-            if recent.any(|it| it.holders.iter().all(|holder| !self.is_up(*holder))) {
+            let placed = self.map.placement(feeder).map(|it| [it.owner, it.copy]);
+            let is_at_hand =
+                |holder: &u16| self.is_up(*holder) && placed.is_none_or(|it| it.contains(holder));
+            if recent.any(|it| !it.holders.iter().any(is_at_hand)) {
                 self.doubt_backlogs(feeder, window);
             }
         }
@@ -429,12 +433,13 @@ mod tests {
 
     const START: ClusterTime = ClusterTime(1_800_000_000_000_000);
 
-    /// Feeder 0, and gateways that refill at once. Gateway 0 never gets a map after the first.
+    /// Feeder 0, and gateways that refill at once. Gateway 0 gets no map after the first, unless it `has_every_map`.
     struct Bench {
         feeds: Feeds,
         now: Mono,
         heads: [Head; 3],
         said: [Watermark; 3],
+        has_every_map: bool,
         /// From the coordinators, whenever it hears only one gateway.
         is_cut_off: bool,
     }
@@ -456,7 +461,14 @@ mod tests {
         fn new() -> Self {
             let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
             let feeds = Feeds::new(1, [0].into(), map(1, 0), START.window());
-            Self { feeds, now: Mono(0), heads, said: Default::default(), is_cut_off: false }
+            Self {
+                feeds,
+                now: Mono(0),
+                heads,
+                said: Default::default(),
+                has_every_map: false,
+                is_cut_off: false,
+            }
         }
 
         fn window(&self) -> Window {
@@ -472,7 +484,8 @@ mod tests {
                 for &gateway in heard {
                     let (head, time) =
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
-                    let map_version = if gateway == 0 { 1 } else { self.feeds.map.version };
+                    let map_version =
+                        if gateway == 0 && !self.has_every_map { 1 } else { self.feeds.map.version };
                     let watermark =
                         Watermark { time, map_version, ..self.said[usize::from(gateway)].clone() };
                     head.seq += 1;
@@ -550,6 +563,26 @@ mod tests {
             (bench.said[0].withheld, bench.said[2].uncompared) = (withheld, Vec::new());
             bench.run_for_a_second(&[0, 1, 2]);
             assert!(!bench.is_stale(long_ago));
+        }
+    }
+
+    #[test]
+    fn a_backlog_is_in_doubt_if_a_feeder_leaves_both_holders_in_steps_before_the_first_has_been_compared() {
+        for is_compared in [false, true] {
+            let mut bench = Bench::new();
+            (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+            bench.has_every_map = true;
+            let stale = [(2, 2, 1), (3, 1, 2)].map(|(version, owner, copy)| {
+                let mut moved = map(version, owner);
+                Arc::make_mut(&mut moved).placements[0].copy = copy;
+                bench.feeds.follow([0].into(), &moved, bench.window());
+                if !is_compared || version == 3 {
+                    bench.said[usize::from(owner)].uncompared = vec![0];
+                }
+                (0..4).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+                bench.is_stale(START.window().plus(5))
+            });
+            assert_eq!(stale, [false, !is_compared]);
         }
     }
 

@@ -171,8 +171,8 @@ impl Header {
         named
     }
 
-    /// Whether a line of a quoted text would have a device, and a feeder or none, if it were a row. The first line has
-    /// the fields before it too.
+    /// Whether a line of a quoted text would have a device, and a feeder, none or a row's shape, if it were a row. The
+    /// first line has the fields before it too.
     fn has_swallowed_a_row(&self, record: &ByteRecord) -> bool {
         let is_row = |line: &[u8], first_column: usize| {
             let [device, feeder] = [self.places[0].or(Some(0)), self.places[1]].map(|place| {
@@ -180,9 +180,13 @@ impl Header {
                     line.split(|byte| *byte == self.delimiter).nth(place?.checked_sub(first_column)?)?;
                 Some(number("", String::from_utf8_lossy(field).trim().trim_matches('"'), u32::MAX))
             });
+            // An address such as `12, High Street, York` has spaces where a row with a mistyped feeder has none.
+            let fields = || line.split(|byte| *byte == self.delimiter);
+            let has_its_shape =
+                first_column + fields().count() == self.width && !fields().any(|it| it.starts_with(b" "));
             line.contains(&self.delimiter)
                 && matches!(device, Some(Ok(Some(_))))
-                && !matches!(feeder, Some(Err(_)))
+                && (has_its_shape || !matches!(feeder, Some(Err(_))))
         };
         let is_break = |byte: &u8| b"\r\n".contains(byte);
         record.iter().enumerate().filter(|(_, field)| field.iter().any(is_break)).any(|(column, field)| {
@@ -325,7 +329,7 @@ mod tests {
 
     #[test]
     fn an_address_of_several_lines_is_no_row() {
-        let file = b"device,feeder,address\n1,2,\"Meier\n12, High Street\"\n3,4,\n";
+        let file = b"device,feeder,address\n1,2,\"Meier\n12, High Street, York\"\n3,4,\n";
         assert_eq!(parse(file).unwrap().lines, [2, 4]);
     }
 
@@ -335,6 +339,7 @@ mod tests {
             ("Bauer,1,0\nname,device,feeder\nMeier,2,0\n", 1),
             ("name,device,feeder\n\"Bauer,1,0\n\"Meier\",2,0\n", 2),
             ("device,feeder,note\n1.0,0,\"north\n2.0,0,\n", 2),
+            ("device,feeder,note\n1,0,\"north\n2,O,south\"\n3,0,\n", 2),
             ("device,feeder,\"note\n1,0,x\"\n2,0,\n", 1),
             ("device,note,feeder\n1,\"north,0\n2,\"south\",0\n", 2),
             ("\"Roll-out\n1,0\n\"\ndevice,feeder\n2,0\n", 1),

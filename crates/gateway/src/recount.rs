@@ -28,12 +28,17 @@ pub fn recount(stored: &Stored, span: Span, feeders: &[FeederId]) -> io::Result<
         let entries = ledger.since(span.windows().start);
         entries.map(move |(window, entry)| FeederWindow { feeder, window, totals: entry.totals() })
     });
+    let fingerprint = |ledger: &Ledger| {
+        let marks = ledger.since(span.windows().start).map(|(window, _)| ledger.mark(window));
+        marks.fold(0u64, |all, mark| all.wrapping_add(mark.fingerprint.wrapping_mul(2 * mark.window.0 + 1)))
+    };
     let mut files = stored.sealed.overlapping(&span.windows())?;
     files.retain(|id| before.contains(id));
     Ok(Recounted {
         span: span.0,
         feeders: feeders.to_vec(),
         windows: windows.collect(),
+        fingerprints: ledgers.iter().map(|(feeder, ledger)| (*feeder, fingerprint(ledger))).collect(),
         damaged: stored.damaged(),
         files,
         log_from: stored.log.trimmed(),
@@ -65,5 +70,21 @@ mod tests {
         let counted = recount(&stored, after, &[]).unwrap();
         let [FeederWindow { feeder: 7, window, totals }] = counted.windows[..] else { panic!("{counted:?}") };
         assert_eq!((window, totals.readings, totals.devices), (after.windows().start, 3, 2));
+    }
+
+    #[test]
+    fn equal_totals_of_other_devices_have_another_fingerprint() {
+        let span = Span(180_000_000);
+        let [first, reordered, other] = [[1, 2], [2, 1], [1, 3]].map(|seats| {
+            let mut store = Store::open(Arc::new(MemoryDisk::new())).unwrap();
+            for seat in seats {
+                let row = Row { window: span.windows().start, seat, ..Row::default() };
+                store.append(Encoder::default().encode(7, &[row]));
+            }
+            store.commit().unwrap();
+            let stored = Stored { log: store.reader(), sealed: Sealed::new(Arc::new(MemoryDisk::new())) };
+            recount(&stored, span, &[]).unwrap().fingerprints
+        });
+        assert!(first == reordered && first != other);
     }
 }

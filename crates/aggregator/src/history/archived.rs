@@ -53,7 +53,15 @@ pub fn count(
         gauges.on_failed_scan(error);
     });
     let (windows, files) = counted.unwrap_or_default();
-    Recounted { span, feeders, windows, damaged: 0, files, log_from: Window::NEVER }
+    Recounted {
+        span,
+        feeders,
+        windows,
+        fingerprints: Default::default(),
+        damaged: 0,
+        files,
+        log_from: Window::NEVER,
+    }
 }
 
 #[cfg(test)]

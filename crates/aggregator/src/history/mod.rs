@@ -233,6 +233,10 @@ impl HistoryWriter {
         let turn = ids.partition_point(|id| *id <= self.worked);
         ids.rotate_left(turn);
         self.last_id += 1;
+        let owned = self.regions.iter().filter(|(id, _)| assignment.regions.contains_key(id));
+        let bytes: u64 = owned.map(|(_, region)| region.files.bytes.load(Relaxed)).sum();
+        let is_full = self.retention.bytes.is_some_and(|most| bytes > most);
+        self.regions.values_mut().for_each(|region| region.needs_room = is_full);
         let works = |id: &RegionId| {
             self.regions.get_mut(id).is_some_and(|it| it.tick(now, self.last_id, assignment, out))
         };

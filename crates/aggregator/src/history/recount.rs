@@ -63,6 +63,9 @@ struct Count {
     is_sealed: bool,
     /// One has answered without that.
     has_failed: bool,
+    /// For each feeder, the first answer's fingerprint, and whether a later one has differed.
+    fingerprints: BTreeMap<FeederId, Option<u64>>,
+    differs: bool,
     asked: Mono,
     /// Zero until they have been asked.
     patience: Duration,
@@ -229,6 +232,10 @@ impl Recount {
             if let Ok(place) = self.feeders.binary_search(&new.feeder) {
                 Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1).revise(place, new.totals);
             }
+        }
+        for feeder in answer.feeders.iter().filter(|_| !count.is_sealed) {
+            let theirs = answer.fingerprints.get(feeder).copied();
+            count.differs |= *count.fingerprints.entry(*feeder).or_insert(theirs) != theirs;
         }
         count.awaited.remove(&from.index);
     }
@@ -405,11 +412,17 @@ impl Recount {
                 self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
             }
         }
-        for Count { chunk, grade, has_failed, .. } in std::mem::take(&mut self.counts) {
+        for Count { mut chunk, mut grade, has_failed, differs, .. } in std::mem::take(&mut self.counts) {
             if has_failed {
                 self.miss(chunk.key.number, Grade::Open);
                 self.retry = Some(now + RETRY_AFTER);
                 continue;
+            }
+            // Each log has every acked reading. Sealing will unite the others, and has the chunk counted again.
+            if differs && grade == Grade::Final {
+                grade = Grade::Open;
+                chunk.rows.iter_mut().for_each(|row| row.0 = grade);
+                self.miss(chunk.key.number, grade);
             }
             let stored = files.summary(chunk.key).unwrap_or_default();
             let is_held = chunk.key.windows().start >= self.held_from;
@@ -435,9 +448,20 @@ impl Recount {
         // A gateway that was away when the time was sealed may yet add to it.
         let grade = if catalogue.awaits(&windows) { Grade::Open } else { Grade::Final };
         let (chunk, is_sealed) = (Chunk::empty(key), windows.end <= catalogue.sealed_until);
-        let covered = Vec::new();
-        let mut count =
-            Count { chunk, grade, covered, awaited, files, is_sealed, has_failed, asked, patience };
+        let (covered, fingerprints, differs) = Default::default();
+        let mut count = Count {
+            chunk,
+            grade,
+            covered,
+            awaited,
+            files,
+            is_sealed,
+            has_failed,
+            fingerprints,
+            differs,
+            asked,
+            patience,
+        };
         if !is_sealed && catalogue.seal_due > catalogue.sealed_until {
             // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
             count.grade = if windows.start < catalogue.seal_due { Grade::Stale } else { Grade::Open };
@@ -469,7 +493,11 @@ impl Recount {
             let awaited = catalogue.awaited.iter().filter(|(_, it)| overlap(it, &windows));
             let doubts = catalogue.unvouched.iter().filter(|it| overlap(&it.windows, &windows));
             let witnesses = doubts.filter(|it| it.feeders.contains(&feeder)).map(|it| it.witness);
-            for gateway in awaited.map(|(it, _)| *it).chain(witnesses).filter(|it| copies.is_present(*it)) {
+            // Holders that could not compare their logs before the horizon never will.
+            let holders = sets.iter().copied().flatten().copied().filter(|_| !is_sealed);
+            for gateway in
+                awaited.map(|(it, _)| *it).chain(witnesses).chain(holders).filter(|it| copies.is_present(*it))
+            {
                 let feeders = count.awaited.entry(gateway).or_default();
                 if feeders.last() != Some(&feeder) {
                     feeders.push(feeder);

@@ -35,6 +35,8 @@ pub struct RegionHistory {
     pub(super) files: Arc<RegionFiles>,
     /// With this region's share of the bytes.
     pub(super) retention: Retention,
+    /// The aggregator's regions together are over the limit.
+    pub(super) needs_room: bool,
     /// Chunks whose header has not been read yet.
     unindexed: Vec<ChunkKey>,
     pub(super) unsaved: BTreeMap<ChunkKey, Chunk>,
@@ -75,6 +77,7 @@ impl RegionHistory {
         Self {
             files,
             retention: Retention::default(),
+            needs_room: false,
             unindexed: Vec::new(),
             unsaved: BTreeMap::new(),
             logs: BTreeMap::new(),
@@ -427,8 +430,8 @@ fn hold(unsaved: &mut BTreeMap<ChunkKey, Chunk>, chunk: Chunk, files: &RegionFil
 pub struct Retention {
     /// In the order of [`Series::ALL`].
     pub age: [Option<Duration>; 4],
-    /// Regions share it by their feeders. Over its share, the oldest chunks go, of the first series that has any
-    /// that a coarser step has added up.
+    /// Regions share it by their feeders. Once it is reached, those that are over their share lose their oldest
+    /// chunks, of the first series that has any that a coarser step has added up.
     pub bytes: Option<u64>,
 }
 

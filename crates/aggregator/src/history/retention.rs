@@ -38,7 +38,8 @@ impl RegionHistory {
                 let minute = first.minus(first.0 % Step::Minute.windows());
                 let end =
                     if series == FINEST { minute.plus(Step::Minute.windows()) } else { key.windows().end };
-                let too_big = self.retention.bytes.is_some_and(|most| self.files.bytes.load(Relaxed) > most);
+                let too_big = self.needs_room
+                    && self.retention.bytes.is_some_and(|most| self.files.bytes.load(Relaxed) > most);
                 let unsummed = key.parent().filter(|parent| self.unsummed.contains(parent));
                 let is_old = end <= self.removed_until[series.index()];
                 let is_expired = is_old && unsummed.is_none() && self.unsaved.is_empty();

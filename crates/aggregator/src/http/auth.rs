@@ -26,7 +26,7 @@ pub struct Caller<const ROLE: usize> {
     pub token: Token,
     /// The token as it was sent, for the coordinators to check again.
     pub bearer: String,
-    /// Requests with the same key, token and content take effect once.
+    /// Requests with the same key, content and token's name take effect once.
     pub key: Option<Vec<u8>>,
     /// An order is void if another on its subject has been given since this map version.
     pub seen: Option<u64>,

@@ -139,7 +139,9 @@ impl<const ROLE: usize> Caller<ROLE> {
     pub fn id_for(&self, content: &[u8]) -> u64 {
         let Some(key) = &self.key else { return rand::random() };
         let mut hash = blake3::Hasher::new_keyed(blake3::hash(key).as_bytes());
-        let hash = hash.update(&self.token.id.to_le_bytes()).update(content).finalize();
+        // Not the token's id, since a retry may come with a renewed one.
+        let hash =
+            hash.update(blake3::hash(self.token.name.as_bytes()).as_bytes()).update(content).finalize();
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 

@@ -1,11 +1,16 @@
 //! Orders in megawatts. Only aggregators know the reserve, so one beyond it is refused here.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::extract::Path;
 use bytes::Bytes;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Done, Region};
 use nordlicht_api::request::Dispatch;
 use nordlicht_core::message::admin::{Order, Refusal, Request};
+use nordlicht_wire::RegionId;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::auth::Operator;
@@ -13,6 +18,8 @@ use super::orders::{Outcome, give, json, region, settle};
 use super::present::Present;
 use super::{Failure, Routes};
 use crate::View;
+
+const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(dispatch)).routes(routes!(clear_dispatch))
@@ -25,13 +32,25 @@ async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outc
     let Dispatch { mw, for_s, ramp_s } = json(&body)?;
     let region =
         region(&id)?.ok_or_else(|| Failure::invalid("a dispatch is for one region; give its number"))?;
-    let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[region]).await?.known()?;
     let order =
         |reserve_w| Order::Dispatch { region, power_w: (mw * 1e6).round() as i64, for_s, ramp_s, reserve_w };
     // The reserve differs from one retry to the next, so it is no part of the id.
     let id = caller.id_of(&Request::Order(order(0)));
-    let checked = reserve_w(&caller.view, &present.regions(&caller.view)[0], mw)?.map(order);
-    settle(caller, id, checked).await
+    // The outer refusal is for a setting, and the inner one for the reserve.
+    let check = async |view: &Arc<View>| {
+        let present = Present::of(&caller.api, view, Scope::Regions, &[region]).await?.known()?;
+        let state = &present.regions(view)[0];
+        obstacle(view, state).map_or_else(|| reserve_w(state, mw).map(Ok), |cause| Ok(Err(cause)))
+    };
+    let mut checked = check(&caller.view).await?;
+    // A refusal is remembered, so it must not rest on a window from before an arming or a resume that has just succeeded.
+    if matches!(checked, Ok(Err(_))) {
+        let (mut views, asked) = (caller.api.views.clone(), caller.view.time.window());
+        let later = views.wait_for(|view| view.as_ref().is_some_and(|view| view.current > asked.plus(1)));
+        let later = timeout(WINDOW_PATIENCE, later).await.ok().and_then(|view| view.ok()?.clone());
+        checked = check(&later.ok_or_else(|| unknown(region))?).await?;
+    }
+    settle(caller, id, checked.flatten().map(order)).await
 }
 
 /// Ends a dispatch at once. `id` may be `all`. Operator.
@@ -40,18 +59,23 @@ async fn clear_dispatch(caller: Operator, Path(id): Path<String>) -> Outcome {
     give(caller, Order::ClearDispatch { region: region(&id)? }).await
 }
 
+/// The setting that rules out any dispatch, if one does.
+fn obstacle(view: &View, region: &Region) -> Option<Refusal> {
+    let id = region.window.id;
+    let manual = view.map.settings.regions[usize::from(id)].manual;
+    let cause = if !region.armed {
+        format!("region {id} is disarmed or stopped, so it has no reserve; arm it or resume first")
+    } else {
+        manual.filter(|manual| view.time < manual.until)?;
+        format!("a setpoint fixes the activation of region {id}; clear it first")
+    };
+    Some(Refusal::Conflict(cause))
+}
+
 /// The region's reserve in the direction of `mw`, if it covers that.
-fn reserve_w(view: &View, region: &Region, mw: f64) -> Result<Result<u64, Refusal>, Failure> {
+fn reserve_w(region: &Region, mw: f64) -> Result<Result<u64, Refusal>, Failure> {
     let refuse = |cause: String| Ok(Err(Refusal::Conflict(cause)));
     let id = region.window.id;
-    if !region.armed {
-        return refuse(format!(
-            "region {id} is disarmed or stopped, so it has no reserve; arm it or resume first"
-        ));
-    }
-    if view.map.settings.regions[usize::from(id)].manual.is_some_and(|manual| view.time < manual.until) {
-        return refuse(format!("a setpoint fixes the activation of region {id}; clear it first"));
-    }
     let (reserve_w, way) =
         if mw < 0.0 { (region.window.reserve_down_w, "down") } else { (region.window.reserve_up_w, "up") };
     // Devices whose headroom is unknown can be asked for nothing.
@@ -65,8 +89,10 @@ fn reserve_w(view: &View, region: &Region, mw: f64) -> Result<Result<u64, Refusa
             (reserve_w / 1e3).floor() / 1e3,
             (region.window.headroom_coverage.unwrap_or(0.0) * 100.0).floor(),
         )),
-        _ => {
-            Err(Failure::unavailable(format!("this aggregator doesn't know the reserve of region {id} now")))
-        }
+        _ => Err(unknown(id)),
     }
+}
+
+fn unknown(region: RegionId) -> Failure {
+    Failure::unavailable(format!("this aggregator doesn't know the reserve of region {region} now"))
 }

@@ -326,3 +326,18 @@ fn what_only_a_late_holder_has_is_counted_before_it_has_supplemented_the_period(
     let shown = Vec::from_iter(read[..2].iter().map(|it| (it.revision, it.stale, it.is_final)));
     assert_eq!(shown, [(10, true, false), (10, false, false)]);
 }
+
+#[test]
+fn unsealed_windows_are_not_final_while_the_logs_of_their_holders_differ() {
+    let mut world = World::after(30.0);
+    (world.compared, world.withholds_seals, world.torn) = (false, true, World::span(40, 50));
+    world.reporting[0] = 4;
+    world.run_s(30.0);
+    world.saved.entry((world.torn.start, 0)).and_modify(|totals| totals.readings += 1);
+    world.run_s(700.0);
+    assert!(at(&world, 55).is_final && !at(&world, 40).is_final);
+
+    (world.withholds_seals, world.torn) = (false, Default::default());
+    world.run_s(500.0);
+    assert_eq!((at(&world, 40).is_final, at(&world, 40).revision), (true, 5));
+}

@@ -253,3 +253,21 @@ fn a_size_limit_that_has_been_reached_gives_up_old_seconds_for_new_ones() {
     assert!(world.read_of(0, (Scope::Regions, &[1]), Step::Second, World::span(0, 600)).unwrap().is_empty());
     assert_final(&world, 0, Step::Second, 3600, 3840);
 }
+
+#[test]
+fn standing_in_for_a_region_deletes_nothing_below_the_size_limit() {
+    let run = |bytes| {
+        let mut world = World::new(Retention { bytes, ..Retention::default() });
+        world.set_owners(0, &[1], None);
+        world.run_s(900.0);
+        world
+    };
+    let limit = run(None).disks[0].files().iter().map(|(_, size)| size).sum::<u64>() * 5 / 4;
+    let mut world = run(Some(limit));
+    world.kill(1);
+    world.saved.clear();
+    world.set_owners(0, &[0], None);
+    world.run_s(8.0);
+    let read = world.read_of(0, (Scope::Feeders, &[1]), Step::Window, World::span(10, 20)).unwrap();
+    assert!(read.len() == 50 && read.iter().all(|window| window.revision == 10));
+}

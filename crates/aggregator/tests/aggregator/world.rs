@@ -573,13 +573,22 @@ impl World {
         let saved =
             self.saved.range((start, 0)..(end, 0)).filter(|((_, feeder), _)| feeders.contains(feeder));
         let saved = saved.filter(|((window, _), _)| gateway == 1 || !self.torn.contains(window));
+        let fingerprints = saved.clone().map(|((window, feeder), _)| (*feeder, window.0)).collect();
         let windows =
             saved.map(|(&(window, feeder), &totals)| FeederWindow { feeder, window, totals }).collect();
         self.recounts += usize::from(Self::span(0, 600).contains(&start));
         let is_held = |_: &FileId| !self.has_moved_files;
         let files = self.catalogue.files_in(&(start..end)).map(|file| file.id).filter(is_held).collect();
         let windows = if self.has_moved_files { Vec::new() } else { windows };
-        Recounted { span, feeders, windows, damaged: 0, files, log_from: self.catalogue.sealed_until }
+        Recounted {
+            span,
+            feeders,
+            windows,
+            fingerprints,
+            damaged: 0,
+            files,
+            log_from: self.catalogue.sealed_until,
+        }
     }
 
     fn refill(&mut self, gateway: u16, index: usize, (region, id): (u16, u64), from: Window) {

@@ -74,6 +74,8 @@ pub struct Recounted {
     pub span: u64,
     pub feeders: Vec<FeederId>,
     pub windows: Vec<FeederWindow>,
+    /// Of the slots that each feeder has readings in, unless there are none. The archive gives none.
+    pub fingerprints: BTreeMap<FeederId, u64>,
     /// How many of its sealed files it had found damaged, once it had counted.
     pub damaged: u64,
     /// Its sealed files of that time, and where its log began. It had these both before and after it counted.

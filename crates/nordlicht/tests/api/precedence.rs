@@ -117,11 +117,36 @@ fn a_retry_gets_the_first_answer_and_changes_nothing() {
         std::thread::sleep(MOMENT);
         assert_eq!(retry(), 200);
     }
+    let renewed = cluster.token("operator");
+    let body = r#"{"mw": 0.001, "for_s": 900}"#;
+    let again = || Some(post(&cluster, &renewed, "regions/1/dispatch", &key, body)).filter(|it| *it != 503);
+    assert_eq!(eventually("an answer", again), 200);
     cluster.run("disarm 1");
     assert_eq!(retry(), 200);
     assert_eq!(eventually("an answer", || Some(dispatch("new")).filter(|status| *status != 503)), 409);
     let audit = cluster.run("audit");
     assert!(audit.rsplit_once("clear the dispatch").unwrap().1.lines().count() == 2, "{audit}");
+}
+
+#[test]
+fn a_dispatch_right_after_an_arming_is_not_refused_for_the_reserve_of_before() {
+    let cluster = Cluster::start();
+    let token = cluster.token("operator");
+    let await_reserve = |is_zero: bool| {
+        eventually("the reserve", || {
+            let window = cluster.client.only(0).regions().ok()?[1].window;
+            (window.headroom_partial == Some(false) && (window.reserve_up_w? == 0.0) == is_zero).then_some(())
+        })
+    };
+    await_reserve(false);
+    give(&cluster.client, "regions/1/disarm");
+    await_reserve(true);
+    give(&cluster.client.only(0), "regions/1/arm");
+    let dispatch = |body| {
+        let status = || post(&cluster, &token, "regions/1/dispatch", "a", body);
+        eventually("an answer", || Some(status()).filter(|status| *status != 503))
+    };
+    assert_eq!([r#"{"mw": 0.001, "for_s": 9}"#, r#"{"mw": 99, "for_s": 9}"#].map(dispatch), [200, 409]);
 }
 
 #[test]
