@@ -26,8 +26,17 @@ impl View {
         let has_copy = |gateway: &u16| copies.is_present(*gateway) && is_left(Role::Gateway.node(*gateway));
         let staying = |role| self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);
         let left = |role| staying(role).filter(|(node, _)| is_left(*node)).count();
-        let serves =
-            |relay| is_left(Role::Relay.node(relay)) && !self.cluster.relays.is_deaf(self.now, relay);
+        let controllers = staying(Role::Controller).filter(|(node, _)| is_left(*node));
+        let controllers = Vec::from_iter(controllers.filter_map(|(node, _)| self.report(node)));
+        // A controller that stands by for none of a relay's regions doesn't try it.
+        let tried = || controllers.iter().flat_map(|it| it.relays.iter().copied());
+        let unreached = BTreeSet::from_iter(tried().filter(|it| !it.1).map(|it| it.0));
+        let is_cut_off = |relay| unreached.contains(&relay) && !tried().any(|it| it == (relay, true));
+        let serves = |relay| {
+            is_left(Role::Relay.node(relay))
+                && !self.cluster.relays.is_deaf(self.now, relay)
+                && !is_cut_off(relay)
+        };
         let has_relay = |relays: [u16; 2]| relays.into_iter().any(serves);
         let has_history = |(region, owners): (RegionId, &Owners)| {
             let is_there = |it: &&u16| {

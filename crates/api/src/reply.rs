@@ -442,7 +442,7 @@ pub struct SiteLoss {
     pub readings_survive: bool,
     /// A majority of coordinators and a controller run elsewhere.
     pub leases_survive: bool,
-    /// One of each feeder's relays runs elsewhere.
+    /// One of each feeder's relays runs elsewhere, hears devices, and answers a controller there.
     pub relays_survive: bool,
     /// Each region's windows and command log are with an aggregator that runs elsewhere.
     pub history_survives: bool,

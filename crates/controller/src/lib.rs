@@ -216,6 +216,8 @@ impl Controller {
             let longest = held.clone().filter_map(|(_, region)| time(&region.estimator)).max();
             report.gauges.extend(longest.map(|time| (name.into(), time.as_secs_f64())));
         }
+        let relays = BTreeSet::from_iter(self.regions.values().flat_map(|region| region.relays(now)));
+        report.relays = relays.into_iter().map(|relay| (relay, self.relays.is_reached(now, relay))).collect();
         let dissent = self.regions.values().map(|region| region.estimator.dissent());
         report.gauges.extend([
             ("regions_held".into(), held.count() as f64),

@@ -17,6 +17,7 @@ const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(28);
 /// A link that loses two probes in a row, and again within this, is not prompt until it has lost none for as long.
 /// It would answer often enough to keep the lease, and could still lose every command.
 const FLAPPING: Duration = Duration::from_millis(1500);
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const PROBES_REMEMBERED: usize = 64;
 
 #[derive(Clone, Copy)]
@@ -67,6 +68,11 @@ impl Relays {
             });
             self.answers.insert(relay, Answer { asked, heard: now, round_trips, outages });
         }
+    }
+
+    /// Whether it has answered of late. A hiccup on the link doesn't count.
+    pub fn is_reached(&self, now: Mono, relay: u16) -> bool {
+        self.answers.get(&relay).is_some_and(|answer| now.since(answer.heard) < CUT_OFF_AFTER)
     }
 
     pub fn contact(&self, now: Mono, relay: u16) -> Contact {

@@ -82,6 +82,20 @@ fn a_relay_that_hears_none_of_its_running_devices_does_not_count_as_a_survivor()
         let losses = Vec::from_iter(view.site_losses(&view.copies).iter().map(|it| it.relays_survive));
         assert_eq!(losses, [survives, true]);
     }
+    // The controller in the relay's own site is the one that counts.
+    let map = Arc::make_mut(&mut world.map);
+    map.nodes.entry(Role::Controller.node(1)).and_modify(|it| it.site = "b".into());
+    map.version += 1;
+    world.run_s(0.5);
+    for reached in [[true, false], [false, true]] {
+        for (controller, reached) in (0..).zip(reached) {
+            let own = Report { relays: [(0, true), (1, reached)].into(), ..Default::default() };
+            world.deliver(Role::Controller.node(controller), 0, Message::Member(MemberMessage::Report(own)));
+        }
+        let view = world.view(0);
+        let losses = Vec::from_iter(view.site_losses(&view.copies).iter().map(|it| it.relays_survive));
+        assert_eq!(losses, [reached[1], true]);
+    }
 }
 
 #[test]

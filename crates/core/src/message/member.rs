@@ -200,6 +200,8 @@ pub struct Report {
     pub gauges: BTreeMap<String, f64>,
     pub gateway: Option<GatewayReport>,
     pub aggregator: Option<super::history::AggregatorReport>,
+    /// A controller's: the relays of its regions, and whether each answers it.
+    pub relays: Box<[(u16, bool)]>,
 }
 
 impl Report {
