@@ -1,12 +1,9 @@
 # empty-window-stays-stale
 
-**Open. Found by** the outside check, in 1 of about 2,300 fresh seeds of the simulation.
+**Found by** the outside check, in 1 of about 2,300 fresh seeds of the simulation.
 
-**Showed:** in seed 7312213 at 95beb33, after a blackout, a corrupt disk and a late step of cluster time, the earlier windows of one gateway's feeders were still `stale` on both aggregators 10 s after the last fault.
-The catalogue and the gateways had nothing open. No figure was wrong.
+**Showed:** in seed 7312213 at 95beb33, after a blackout and a corrupt disk, the earlier windows of one gateway's feeders were still `stale` on both aggregators 10 s after the last fault. No figure was wrong.
 
-**Cause:** not traced. The mark is in the aggregators' feed of that gateway (`aggregator/src/feed.rs`).
+**Cause:** a trace of that seed at that commit showed the aggregators waiting for the owner to take an offer from its copy, which was equal and had nothing to offer.
 
-**Not reached:** no fix was tried. The seed passes at d6a1ee5 and at ae5a997, as do 250 other schedules of its faults, and no change is known to have mended it.
-
-**Test:** `known_empty_window_stays_stale` plays that seed and seven other schedules of its faults. It passes, since no seed is known to show the bug now.
+**Fix and test:** those of [level-copy-keeps-windows-stale](bug-level-copy-keeps-windows-stale.md), which is the same bug.
