@@ -24,4 +24,4 @@ A second look found the argument sound, and tried one more way: stepping forward
 is then behind by the step until its next hello, so its votes are stale for up to 20 s and the fleet falls to its defaults. That trades unacked readings, refused with a reason, for a loss of control. It was not built.
 
 Seeds 11304762 and 11504207 show another way in: one gateway has lost its segment and the other's disk is dead as time resumes, so no log disproves the wall clocks. Waiting for every gateway would keep control off while one is away.
-The simulation now allows misdated readings when two logs are unheard like that, and still demands that every ack is true.
+They are `known_time_wrong_after_blackout` in `rig/deterministic/tests/twins.rs`. With misdated readings allowed, both passed every other check.

@@ -31,9 +31,6 @@ A `contested` loss must then name the slot, just those windows must be `stale`, 
 Twins no longer all differ by 5,000 W. Two such contests cancel in a window's sums, and a reading is then acked from one disk, which the oracle used to excuse.
 `tests/equal_sums.rs` keeps that workload, and now gates CI. It fails on any error, where it looked for one, but plays 12 seeds of its 58. Seed 42, which showed the bug, is among them.
 
-A blackout of servers and devices may now misdate readings, or have them refused, if the wall clocks are set back and two gateways' logs are unheard as it ends.
-Seeds 11304762 and 11504207 pass only by this allowance. It is [time-wrong-after-blackout](bug-time-wrong-after-blackout.md), and such plans also get the allowances above for misdated readings.
-
 ## Looser, for a reason
 
 | Test | Allows | Reason | Bound |

@@ -98,23 +98,6 @@ impl Plan {
         self.nodes.iter().filter(|it| it.role == Role::Gateway && away.contains(&Party::Node(**it))).count()
     }
 
-    /// How many gateways can't tell all that they have saved, as they come back from a blackout.
-    fn logs_unheard_at(&self, back: Micros) -> usize {
-        let is_unheard = |gateway: &&NodeId| {
-            self.faults.iter().any(|(during, fault)| match *fault {
-                Fault::PowerCut(node, damage) => {
-                    node == **gateway
-                        && (during.contains(&back) || damage != Damage::Intact && during.start <= back)
-                }
-                Fault::DeadDisk(index) | Fault::FailingReads(index) => {
-                    index == gateway.index && during.contains(&back)
-                }
-                _ => false,
-            })
-        };
-        self.nodes.iter().filter(|node| node.role == Role::Gateway).filter(is_unheard).count()
-    }
-
     /// One that is live and one that sends only backlogs, each both direct and behind the concentrator of the first.
     pub fn with_twins(self, seed: u64) -> Self {
         let rng = &mut SmallRng::seed_from_u64(seed ^ 0x7714);
@@ -177,8 +160,6 @@ impl Plan {
             let feeders = 0..FEEDER_SIZES.len() as FeederId;
             self.faults.extend(feeders.map(|feeder| (off.clone(), Fault::DevicesOff(feeder))));
             self.loses_time = leap != 0;
-            // Only a gateway's log can show that the wall clocks are behind the last readings.
-            self.misdates = leap < 0 && self.logs_unheard_at(back) >= 2;
         } else {
             // With several feeders rebooted, a relay of so small a fleet hears too few to overrule the wall clocks.
             self.faults.retain(|(_, fault)| !matches!(fault, Fault::DevicesOff(_)));
