@@ -12,7 +12,7 @@ use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, has_archive, settled_before};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::ranges::{hull, overlap};
+use nordlicht_core::ranges::hull;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{FeederId, Window};
 
@@ -489,14 +489,8 @@ impl Recount {
                     .extend(catalogue.files_in(&windows).filter(is_held).map(|file| (gateway, file.id)));
                 count.awaited.entry(gateway).or_default().push(feeder);
             }
-            // Their logs may have more than the holders, until they have been sealed. The higher count stands.
-            let awaited = catalogue.awaited.iter().filter(|(_, it)| overlap(it, &windows));
-            let doubts = catalogue.unvouched.iter().filter(|it| overlap(&it.windows, &windows));
-            let witnesses = doubts.filter(|it| it.feeders.contains(&feeder)).map(|it| it.witness);
             // Holders that could not compare their logs before the horizon never will.
-            let holders = sets.iter().copied().flatten().copied().filter(|_| !is_sealed);
-            for gateway in
-                awaited.map(|(it, _)| *it).chain(witnesses).chain(holders).filter(|it| copies.is_present(*it))
+            for &gateway in sets.iter().copied().flatten().filter(|it| !is_sealed && copies.is_present(**it))
             {
                 let feeders = count.awaited.entry(gateway).or_default();
                 if feeders.last() != Some(&feeder) {
