@@ -89,11 +89,8 @@ impl Owned {
         self.agreement.leave_to_next_owner();
     }
 
-    /// Those windows count as `elsewhere` at once.
     pub fn put_off(&mut self, former: u16, windows: Range<Window>) {
-        for known in [self.put_off.entry(former).or_default()].into_iter().chain(&mut self.elsewhere) {
-            *known = if known.is_empty() { windows.clone() } else { hull(known, &windows) };
-        }
+        self.put_off.entry(former).and_modify(|known| *known = hull(known, &windows)).or_insert(windows);
     }
 
     pub fn is_agreed(&self) -> bool {
@@ -107,7 +104,7 @@ impl Owned {
         rivals: Option<&'a Seats>,
     ) -> (&'a mut Intake, Trust<'a>) {
         let known = self.agreement.unsettled().zip(self.elsewhere.as_ref());
-        let trust = Trust::new(steady_since, known, &self.vouched);
+        let trust = Trust::new(steady_since, known, &self.vouched).with_put_off(&self.put_off);
         (&mut self.intake, trust.with_rivals(rivals, &self.unacked_elsewhere))
     }
 
@@ -240,6 +237,22 @@ mod tests {
             owned.for_the_copy(&[], Window(floor)).len()
         });
         assert_eq!(sent, [1, 0]);
+    }
+
+    #[test]
+    fn the_windows_of_an_offer_that_was_put_off_are_free_again_without_a_coordinator() {
+        let (now, placement) =
+            (Window(9_000_000_000), Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] });
+        let (mut owned, started) = (Owned::new(0, placement, now, 0), ClusterTime(now.start_ms() * 1000));
+        owned.agreement.on_packed(1, Window(0), 0, &mut Vec::new());
+        owned.agreement.on_saved(1);
+        owned.elsewhere = Some(Range::default());
+        let is_free =
+            |owned: &mut Owned| owned.intake_with_trust(Some(started), None).1.covers_free(now.minus(10));
+        owned.put_off(2, now.minus(50)..now);
+        assert!(!is_free(&mut owned));
+        owned.put_off.remove(&2);
+        assert!(is_free(&mut owned));
     }
 
     #[test]

@@ -29,12 +29,18 @@ pub struct Trust<'a> {
     rivals: Option<&'a Seats>,
     /// The windows of which a former holder that is away may have readings that were never acked.
     unacked_elsewhere: Option<&'a Range<Window>>,
+    /// The windows of the offers that have yet to be fetched, by gateway.
+    put_off: Option<&'a BTreeMap<u16, Range<Window>>>,
 }
 
 impl<'a> Trust<'a> {
     pub fn new(steady_since: Option<ClusterTime>, lacking: Option<Lacking<'a>>, roster: &'a Vouched) -> Self {
         let from = steady_since.map_or(Window::NEVER, |time| Window::of_ms(time.ms() + MAX_AHEAD_MS).plus(1));
-        Self { from, lacking, roster, rivals: None, unacked_elsewhere: None }
+        Self { from, lacking, roster, rivals: None, unacked_elsewhere: None, put_off: None }
+    }
+
+    pub fn with_put_off(self, offers: &'a BTreeMap<u16, Range<Window>>) -> Self {
+        Self { put_off: Some(offers).filter(|it| !it.is_empty()), ..self }
     }
 
     pub fn with_rivals(self, seats: Option<&'a Seats>, unacked_elsewhere: &'a Range<Window>) -> Self {
@@ -61,6 +67,7 @@ impl<'a> Trust<'a> {
     #[inline]
     fn is_compared(&self, window: Window) -> bool {
         self.lacking.is_some_and(|(copy, formers)| !copy.contains(&window) && !formers.contains(&window))
+            && self.put_off.is_none_or(|offers| offers.values().all(|it| !it.contains(&window)))
     }
 
     /// Whether a clear bit means that no other gateway has an acked reading in that slot.

@@ -351,6 +351,10 @@ impl Gateway {
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
         }
+        // Those who made the offers may have gone since.
+        if !self.doubt.is_fresh(now) {
+            self.owned.iter_mut().flatten().for_each(|owned| owned.put_off.clear());
+        }
         self.release_acks(now, out);
         let watermark = self.watermark(now, time);
         self.publisher.tick(now, &self.ledgers, &watermark, out);

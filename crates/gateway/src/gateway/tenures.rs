@@ -68,9 +68,6 @@ impl Gateway {
                         .or_insert(so_far.clone());
                 }
             }
-            // Its gateway may have gone since.
-            owned.put_off.retain(|_, _| self.doubt.is_fresh(now));
-            acked.extend(owned.put_off.values().cloned());
             unacked.extend(owned.unheard.values().cloned());
             let [acked, unacked] = [acked, unacked].map(|all| all.into_iter().reduce(|a, b| hull(&a, &b)));
             (owned.elsewhere, owned.unacked_elsewhere) =
