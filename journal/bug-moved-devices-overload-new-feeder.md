@@ -7,8 +7,8 @@ Devices that were offline during their move took it to 221% for 3 s when they re
 
 **Cause:** a moved device obeys its new feeder's bounds from its next welcome on. It reports and votes under its former seat until a gateway has told it, so the controller sized the push without it.
 
-**Fix:** a push is also sized for the devices that were moved to the feeder, until as many more are heard there, or for 10 minutes. Controllers have only counts of seats, so a feeder's gain counts as moved
-as far as seats ended in the same change of the roster. It works with existing firmware.
+**Fix:** a push is also sized for the devices that were moved to the feeder, until as many more are heard there, or for 10 minutes. [A later fix](bug-move-into-vacated-seats-overloads-feeder.md) says how controllers tell which were moved.
+It works with existing firmware.
 
 **Test:** `a_push_is_sized_for_moved_devices_until_they_are_heard_but_not_for_new_ones`, and the tester's case.
 

@@ -10,4 +10,4 @@
 
 **Test:** `no_room_is_kept_for_replacements_nor_for_good`, and the tester's case of a replacement.
 
-**Left:** a file that revokes devices on one feeder, and enrols some that don't run yet on another, still looks like a move. That feeder keeps room for them for 10 minutes. Two files avoid it.
+**Later:** counting the net gain caused [move-into-vacated-seats-overloads-feeder](bug-move-into-vacated-seats-overloads-feeder.md), whose fix replaced it.

@@ -116,6 +116,8 @@ impl Region {
     pub fn follow(&mut self, context: &Context<'_>) {
         let meters_of = |feeder| self.estimator.meters_of(context.time, feeder);
         self.steering.follow(context.now, self.estimator.meters(context.time), meters_of);
+        let (seats, share) = self.estimator.voters(context.time);
+        self.steering.on_voters(context.now, seats, share);
         let Some(frequency_mhz) = self.estimator.frequency_mhz(context.time) else { return };
         let asked = self.wanted(&context.map.settings, context.time, frequency_mhz).asked();
         self.binds = asked.is_some_and(|asked| self.steering.binds(asked));

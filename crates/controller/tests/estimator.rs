@@ -3,7 +3,11 @@
 mod model;
 
 use model::{Bad, Who, World};
+use nordlicht_controller::estimator::Estimator;
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::digest::Vote;
 use nordlicht_scenario::MeterKind;
+use nordlicht_wire::{Seat, phase_ms};
 
 const COARSE: MeterKind = MeterKind { step_mhz: 10.0, bias_mhz: 10.0, ..MeterKind::DEFAULT };
 const QUIET: MeterKind = MeterKind { step_mhz: 10.0, noise_mhz: 0.0, ..MeterKind::DEFAULT };
@@ -99,6 +103,44 @@ fn and_has_it_back_long_before_commands_lapse_when_a_relay_stops_hearing_devices
             assert!(world.run(4000, |_| -300.0)[2000..].iter().all(Option::is_some), "{world:?}");
         }
     }
+}
+
+/// A feeder has 60 seats, of which so many run and vote through each relay. Relay 0 dies at 2 s, and so many of the
+/// other's voters go off at 3 s. Returns the meters that are counted in each millisecond.
+fn meters_as_a_relay_dies(voters: [u32; 2], going_off: u32) -> Vec<Option<f32>> {
+    let mut estimator = Estimator::default();
+    estimator.configure(&[(0, 60, [0, 1])]);
+    let each_ms = |ms: u64| {
+        let now = ClusterTime((1_000_000 + ms) * 1000);
+        for relay in u16::from(ms >= 2000)..2 {
+            let running = voters[usize::from(relay)] - going_off * u32::from(ms >= 3000);
+            let seats = (0..running).map(|it| Seat { feeder: 0, index: 2 * it + u32::from(relay) });
+            for seat in seats.filter(|seat| u64::from(phase_ms(*seat)) == ms % 200) {
+                let vote = Vote { seat, rank: 0, window: now.window(), frequency_mhz: 49_700, arrived: now };
+                estimator.on_vote(now, &vote);
+            }
+            estimator.on_report(relay, now);
+        }
+        estimator.update(now);
+        estimator.meters(now)
+    };
+    (0..5000).map(each_ms).collect()
+}
+
+#[test]
+fn a_region_keeps_its_estimate_when_the_relay_dies_that_most_of_its_running_meters_use() {
+    for voters in [[15, 6], [12, 4], [30, 4]] {
+        assert!(meters_as_a_relay_dies(voters, 0)[1500..].iter().all(Option::is_some), "{voters:?}");
+    }
+    assert_eq!(meters_as_a_relay_dies([20, 3], 0)[3000], None, "so few can't speak for it");
+}
+
+#[test]
+fn a_relays_death_does_not_change_the_count_of_running_meters() {
+    for voters in [[10, 20], [20, 10]] {
+        assert!(meters_as_a_relay_dies(voters, 0)[1500..].iter().all(|it| *it == Some(30.0)), "{voters:?}");
+    }
+    assert_eq!(meters_as_a_relay_dies([10, 20], 4)[4500], Some(22.0));
 }
 
 #[test]

@@ -62,7 +62,28 @@ pub struct Feeder {
     pub heard_us: u64,
     /// Its members that run, at the last census.
     pub running: u32,
+    /// Those that voted through each relay when both last reported.
+    pub split: [u32; 2],
     pub record: FeederRecord,
+}
+
+impl Feeder {
+    /// Counts its members that run, from the `voters` of each relay and whether that reports. Those of a silent one are
+    /// taken to come and go as the other's do. Returns its part of the region's count, which can be below zero: a small
+    /// feeder's voters also stand for those of other feeders.
+    pub fn count(&mut self, voters: [u32; 2], reports: [bool; 2]) -> i64 {
+        if reports == [true; 2] {
+            self.split = voters;
+        }
+        let Some(side) = reports.iter().position(|it| *it) else {
+            self.running = 0;
+            return 0;
+        };
+        let [now, then, other] = [voters[side], self.split[side], self.split[1 - side]].map(i64::from);
+        let running = now + other + (now - then);
+        self.running = running.max(now) as u32;
+        running
+    }
 }
 
 #[derive(Default)]
@@ -89,12 +110,15 @@ impl Members {
         if feeders.clone().eq(self.feeders.iter().map(|it| (it.id, it.enrolled, it.relays))) {
             return false;
         }
+        let old = std::mem::take(&mut self.feeders);
+        let split = |id| old.binary_search_by_key(&id, |it| it.id).map_or([0; 2], |place| old[place].split);
         let feeder = |(id, enrolled, relays)| Feeder {
             id,
             enrolled,
             relays,
             heard_us: 0,
             running: 0,
+            split: split(id).map(|voters| voters.min(enrolled)),
             record: FeederRecord::default(),
         };
         self.feeders = feeders.map(feeder).collect();

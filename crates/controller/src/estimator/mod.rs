@@ -15,7 +15,7 @@ use std::time::Duration;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
-use nordlicht_wire::{FeederId, WINDOW_MS};
+use nordlicht_wire::{FeederId, Seat, WINDOW_MS};
 
 use self::members::{Member, Members};
 use self::record::Suspects;
@@ -189,6 +189,12 @@ impl Estimator {
         self.frequency_mhz(now).filter(|_| is_sample).map(|_| feeder.running as f32 / share)
     }
 
+    /// The seats of the members that are alive, and the share of all meters that are members.
+    pub fn voters(&self, now: ClusterTime) -> (impl Iterator<Item = Seat>, f32) {
+        let alive = self.members.heard(now.0.saturating_sub(ALIVE_US)).filter(|row| row.rank < self.quota());
+        (alive.map(|row| row.seat), self.panel.share(self.quota()))
+    }
+
     /// Devices whose rank is below it are to vote.
     pub fn quota(&self) -> u8 {
         self.quota.unwrap_or(NOMINAL_QUOTA)
@@ -250,15 +256,18 @@ impl Estimator {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
         let (suspected, suspects) = self.members.judge(heard_us);
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
-        let mut running = vec![0; self.members.feeders.len()];
+        let mut voters = vec![[0; 2]; self.members.feeders.len()];
         for row in self.members.heard(alive_us) {
-            let is_asked = row.rank < self.quota();
-            running[usize::from(row.feeder)] +=
-                u32::from(is_asked) * self.schedule.stands_for(row, &self.members, heard_us);
+            voters[usize::from(row.feeder)][row.seat.index as usize & 1] +=
+                u32::from(row.rank < self.quota());
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
             heard += u32::from(row.sampled_us >= heard_us);
             abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects[0]));
+        }
+        let (mut running, least) = (0, voters.iter().flatten().sum::<u32>());
+        for (feeder, voters) in self.members.feeders.iter_mut().zip(voters) {
+            running += feeder.count(voters, self.schedule.reporting(feeder, heard_us));
         }
         let asked = self.panel.members(self.quota());
         let served = self.schedule.served(&self.members, heard_us);
@@ -273,8 +282,7 @@ impl Estimator {
         let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota().min(quota));
         let known_us = is_enough.then_some(newest_us.min(now_us));
         let may_rest = is_enough && heard as usize >= MANY_MEMBERS && 4 * suspected < heard;
-        self.members.feeders.iter_mut().zip(&running).for_each(|(feeder, count)| feeder.running = *count);
-        let running = running.iter().sum::<u32>() as f32 / self.panel.share(self.quota());
+        let running = running.max(least.into()) as f32 / self.panel.share(self.quota());
         self.census =
             Census { heard, suspects, abstained, meters, running, known_us, is_doubted: false, may_rest };
         if is_back && polls {

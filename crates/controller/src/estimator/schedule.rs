@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use super::members::{Member, Members};
+use super::members::{Feeder, Members};
 use super::record::Suspects;
 use super::rule::Poll;
 use super::{HEARD_US, STALL_US, WINDOW_US};
@@ -19,6 +19,8 @@ const TIE_US: i32 = 2000;
 const SHORT_VOTES: usize = 200;
 /// So many slots show how densely members are due.
 const STRETCH: usize = 100;
+/// However many of the voters a silent relay had, the quorum is taken over this share.
+const LEAST_SERVED: f32 = 0.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Voters {
@@ -159,9 +161,10 @@ impl Schedule {
         }
     }
 
-    /// The share of the seats that can vote. A feeder with one silent relay has lost half of its own. One with two is
-    /// not made up for, since the other feeders are no sample of it. A relay that has passed on no vote sampled from
-    /// `since_us` on, where its partner has, may report and hear no device.
+    /// The share of the seats that can vote. A feeder with one silent relay has lost half of its own, and more are lost
+    /// if most of the devices that run voted through that. One with two is not made up for, since the other feeders are
+    /// no sample of it. A relay that has passed on no vote sampled from `since_us` on, where its partner has, may report
+    /// and hear no device.
     pub fn served(&self, members: &Members, since_us: u64) -> f32 {
         let mut has_votes = vec![false; self.reported_us.len()];
         for member in members.heard(since_us) {
@@ -169,23 +172,22 @@ impl Schedule {
             has_votes.get_mut(usize::from(relay)).into_iter().for_each(|it| *it = true);
         }
         let latest_us = members.pairs.iter().flatten().map(|relay| self.reported(*relay)).max().unwrap_or(0);
-        let (mut all, mut lost) = (0.0, 0.0);
+        let (mut all, mut lost, mut voters, mut silenced) = (0.0, 0.0, 0, 0);
         for feeder in &members.feeders {
             let [one, other] = feeder.relays.map(|relay| self.reported(relay) + STALL_US > latest_us);
             let voted = feeder.relays.map(|relay| has_votes.get(usize::from(relay)) == Some(&true));
             all += feeder.enrolled as f32;
             lost += f32::from(one != other || voted[0] != voted[1]) * feeder.enrolled as f32 / 2.0;
+            voters += feeder.split[0] + feeder.split[1];
+            silenced += if one == other { 0 } else { feeder.split[usize::from(one)] };
         }
-        1.0 - lost / f32::max(all, 1.0)
+        let of_voters = 1.0 - silenced as f32 / voters.max(1) as f32;
+        (1.0 - lost / f32::max(all, 1.0)).min(of_voters.max(LEAST_SERVED))
     }
 
-    /// For how many members one stands, given which relays have reported from `since_us` on. Half of a feeder's
-    /// members vote through each of its two.
-    pub fn stands_for(&self, member: &Member, members: &Members, since_us: u64) -> u32 {
-        let reports =
-            members.feeders[usize::from(member.feeder)].relays.map(|it| self.reported(it) >= since_us);
-        let own = member.seat.index as usize & 1;
-        u32::from(reports[own]) * (2 - u32::from(reports[1 - own]))
+    /// Whether each of a feeder's relays has reported from `since_us` on.
+    pub fn reporting(&self, feeder: &Feeder, since_us: u64) -> [bool; 2] {
+        feeder.relays.map(|it| self.reported(it) >= since_us)
     }
 
     /// How far every feeder has been reported by one of its relays, and by both. A feeder with two silent relays is

@@ -3,6 +3,7 @@
 //! Both loops work from what each feeder was told and what it has reported, each with its time. The holder tells the
 //! standbys every order, so they know the same. `docs/control.md` and `docs/power.md` explain the rules.
 
+mod arrivals;
 mod baseline;
 mod dispatch;
 mod doubts;
@@ -25,7 +26,7 @@ use nordlicht_core::message::power::{Dispatching, FeederPower, Learned, Told};
 use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
-use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId, Seat};
 
 use self::dispatch::Dispatcher;
 use self::feeder::{Context, Feeder};
@@ -74,8 +75,10 @@ pub struct Steering {
     feeders: Vec<Feeder>,
     /// Their ids, apart, so that a search touches few cache lines.
     ids: Vec<FeederId>,
-    /// The seats of all regions that have an end.
-    ended: Option<u64>,
+    /// The seats of all regions that were left for another feeder.
+    moved: Option<u32>,
+    /// When it last counted the voters on new seats.
+    polled: Mono,
     dispatcher: Dispatcher,
     has_dispatch: bool,
     /// What it asked when that last moved by a tenth.
@@ -109,9 +112,8 @@ pub struct Steering {
 
 impl Steering {
     pub fn configure(&mut self, region: RegionId, roster: &Roster, settings: &Settings) {
-        // The roster doesn't say which new seats are those of moved devices. No more can be than have just ended.
-        let ended = roster.feeders().iter().map(|roll| u64::from(roll.ended())).sum();
-        let most_moved = self.ended.replace(ended).map_or(0, |before| ended.saturating_sub(before));
+        let moved = roster.feeders().iter().fold(0, |sum, roll| roll.moved().saturating_add(sum));
+        let just_moved = self.moved.replace(moved).map(|before| moved.saturating_sub(before));
         let mut known = std::mem::take(&mut self.feeders).into_iter().peekable();
         for (id, roll) in (0..=FeederId::MAX).zip(roster.feeders()).filter(|(_, roll)| roll.region == region)
         {
@@ -120,9 +122,7 @@ impl Steering {
             if roll.open() < feeder.enrolled {
                 feeder.makeup.on_departure(self.stepped, feeder.enrolled - roll.open());
             }
-            if let moved @ 1.. = most_moved.min(roll.open().saturating_sub(feeder.enrolled).into()) {
-                feeder.on_arrival(self.stepped, moved as f32);
-            }
+            feeder.arrivals.on_roll(self.stepped, roll, just_moved);
             (feeder.id, feeder.enrolled) = (id, roll.open());
             let limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
             // The demand counts offline devices up to the limit.
@@ -199,6 +199,25 @@ impl Steering {
                 self.feeders[index].adopt(now, learned);
             }
         }
+    }
+
+    /// Takes the seats that vote, which are this share of those that run. It reads them only while it awaits some.
+    pub fn on_voters(&mut self, now: Mono, seats: impl Iterator<Item = Seat>, share: f32) {
+        if now.since(self.polled) < STOCKTAKING {
+            return;
+        }
+        self.polled = now;
+        if self.feeders.iter().all(|feeder| feeder.arrivals.first().is_none()) {
+            return;
+        }
+        let mut voters = vec![0.0; self.feeders.len()];
+        for seat in seats {
+            if let Ok(index) = self.ids.binary_search(&seat.feeder) {
+                voters[index] +=
+                    f32::from(self.feeders[index].arrivals.first().is_some_and(|it| seat.index >= it));
+            }
+        }
+        self.feeders.iter_mut().zip(voters).for_each(|(it, voters)| it.arrivals.on_voters(voters, share));
     }
 
     /// Lets time pass. Call it every 20 ms or so, with the meters that votes show to be alive: the region's, and
@@ -294,6 +313,7 @@ impl Steering {
             feeder.makeup.expire(now, unheard_vote);
             feeder.bounds.expire(now, unheard_vote);
             feeder.returned.expire(now);
+            feeder.arrivals.expire(now);
         }
         let sum = |part: &dyn Fn(&Feeder) -> f32| self.feeders.iter().map(part).sum::<f32>();
         let (heard, enrolled) = (sum(&|it| it.makeup.heard()), sum(&|it| it.enrolled as f32));

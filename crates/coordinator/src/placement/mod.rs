@@ -152,7 +152,7 @@ pub fn replan(
         holders.improve(&order, &mut placements);
         relays.improve(&order, &mut placements);
         // Not in `place_new_feeders`: the log's entries call that, so every release must get the same result.
-        relays.share_votes(&order, &mut placements);
+        relays.share_votes(&mut placements);
     }
     let changed =
         (0..=FeederId::MAX).zip(placements).zip(&map.placements).filter(|((_, new), old)| new != *old);

@@ -102,7 +102,10 @@ impl<'a> Relays<'a> {
 
     /// A device votes through the relay that the parity of its seat names. So relays take turns at having the first
     /// device of a region's small feeders, or one of them might have all votes.
-    pub fn share_votes(&self, order: &[usize], placements: &mut [Placement]) {
+    ///
+    /// It doesn't know which devices run. Feeders are swapped in a scrambled order, so that no pattern in those puts
+    /// them on one relay.
+    pub fn share_votes(&self, placements: &mut [Placement]) {
         let region_and_side = |feeder: usize| {
             let roll = Some(&self.roster.feeders()[feeder]).filter(|roll| roll.open() <= FEW_DEVICES)?;
             let (seats, _) = roll.table()?.terms().find(|(_, term)| term.is_open())?;
@@ -114,7 +117,9 @@ impl<'a> Relays<'a> {
                 *votes.entry((region, placement.relays[side])).or_default() += 1;
             }
         }
-        for &feeder in order {
+        let mut order = Vec::from_iter(0..placements.len());
+        order.sort_unstable_by_key(|&feeder| scrambled(feeder as u32));
+        for feeder in order {
             let Some((region, side)) = region_and_side(feeder) else { continue };
             let pair = &mut placements[feeder].relays;
             let keys = [side, 1 - side].map(|side| (region, pair[side]));
@@ -215,4 +220,9 @@ impl<'a> Relays<'a> {
         *used.entry(relay).or_default() += sign;
         used.retain(|_, feeders| *feeders > 0);
     }
+}
+
+/// No two numbers have the same result.
+fn scrambled(number: u32) -> u32 {
+    (0..3).fold(number, |it, _| (it ^ it >> 15).wrapping_add(1).wrapping_mul(0x9E37_79B1))
 }

@@ -202,6 +202,20 @@ fn no_site_has_most_votes_of_a_region_whose_feeders_have_one_device_each() {
 }
 
 #[test]
+fn nor_has_one_relay_nearly_all_votes_if_only_a_run_or_a_stride_of_those_devices_runs() {
+    let mut founding = (*founding(3, 2, 0, 1)).clone();
+    founding.roster = Roster::numbered(&[1; 42], 1);
+    let mut world = World::start(founding.into());
+    world.run(5000);
+    let runs = (0..=21).map(|first| (first..first + 21).step_by(1));
+    for running in runs.chain([0, 1].map(|first| (first..42).step_by(2))) {
+        let on_first =
+            running.clone().filter(|feeder| world.map().placements[*feeder].relays[0] == 0).count();
+        assert!((6..=15).contains(&on_first), "{on_first} of {running:?}");
+    }
+}
+
+#[test]
 fn a_region_uses_few_relays_however_many_there_are() {
     let mut founding = (*founding(6, 45, 6000, 60)).clone();
     founding.nodes.extend((0..15).map(|index| (Role::Controller.node(index), info(200 + index, index % 3))));

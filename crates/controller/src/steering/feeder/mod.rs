@@ -11,6 +11,7 @@ use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Limit};
 
 pub use self::reports::Context;
+use super::arrivals::Arrivals;
 use super::baseline::Baseline;
 use super::doubts::{Absent, Returned};
 use super::limit::{Bounds, Measured, SIGNS};
@@ -35,8 +36,6 @@ const LEAST_TOLD: f32 = 0.1;
 const JUST_STARTED: Duration = Duration::from_secs(1);
 /// Devices that get commands say so within this time, if their firmware ever does.
 const MUTE: Duration = Duration::from_secs(10);
-/// Room is kept for moved devices for this long. Some never run, and some were only enrolled as others were revoked.
-const AWAITING: Duration = Duration::from_secs(600);
 /// Chargers that start from rest are near their order after this long.
 const RECOVERY: Duration = Duration::from_secs(6);
 
@@ -44,10 +43,7 @@ const RECOVERY: Duration = Duration::from_secs(6);
 pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
-    /// Devices that were moved here and have not been heard. They obey its bounds from their next welcome on, but
-    /// report and vote under their former seats until a gateway has told them.
-    awaited: f32,
-    awaited_until: Mono,
+    pub arrivals: Arrivals,
     pub limit_w: f32,
     pub bounds: Bounds,
     pub makeup: Makeup,
@@ -183,17 +179,12 @@ impl Feeder {
         self.update_bounds(now, typical);
     }
 
-    pub fn on_arrival(&mut self, now: Mono, moved: f32) {
-        (self.awaited, self.awaited_until) = (self.awaited + moved, now + AWAITING);
-    }
-
     /// How many devices an order may reach, after a load of so many `heard` that stands for `devices`.
     fn most_reached(&mut self, at: Mono, heard: f32, devices: f32) -> f32 {
         let (most_heard, enrolled) = (self.heard.note(at, heard, SUBSCRIPTION), self.enrolled as f32);
         let newly_heard = (most_heard - std::mem::replace(&mut self.most_heard, most_heard)).max(0.0);
-        self.awaited = (self.awaited - newly_heard).min(enrolled - heard).max(0.0);
-        self.awaited *= f32::from(at < self.awaited_until);
-        (most_heard.max(self.devices).min(devices) + self.awaited).min(enrolled)
+        self.arrivals.on_more_heard(newly_heard);
+        (most_heard.max(self.devices).min(devices) + self.arrivals.unheard(at)).min(enrolled)
     }
 
     /// Whether its firmware is taken never to say that it holds a command. Firmware that reports headroom does say so,
