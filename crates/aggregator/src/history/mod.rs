@@ -161,11 +161,7 @@ impl HistoryWriter {
     /// It must have been given every chunk that was made before this assignment.
     pub fn follow(&mut self, assignment: Assignment) {
         assignment.regions.keys().for_each(|region| _ = self.region(*region));
-        let weight = |region: &RegionId| 1 + assignment.layout.feeders(*region).len() as u64;
-        let all: u64 = assignment.regions.keys().map(weight).sum();
-        for (id, region) in &mut self.regions {
-            let bytes = self.retention.bytes.map(|bytes| (bytes / all.max(1)).saturating_mul(weight(id)));
-            region.retention = Retention { bytes, ..self.retention };
+        for region in self.regions.values_mut() {
             region.follow(&assignment);
             region.recount.has_archive = self.has_archive;
         }
@@ -233,10 +229,7 @@ impl HistoryWriter {
         let turn = ids.partition_point(|id| *id <= self.worked);
         ids.rotate_left(turn);
         self.last_id += 1;
-        let owned = self.regions.iter().filter(|(id, _)| assignment.regions.contains_key(id));
-        let bytes: u64 = owned.map(|(_, region)| region.files.bytes.load(Relaxed)).sum();
-        let is_full = self.retention.bytes.is_some_and(|most| bytes > most);
-        self.regions.values_mut().for_each(|region| region.needs_room = is_full);
+        retention::share(self.retention, assignment, &mut self.regions);
         let works = |id: &RegionId| {
             self.regions.get_mut(id).is_some_and(|it| it.tick(now, self.last_id, assignment, out))
         };

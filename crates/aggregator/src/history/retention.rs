@@ -1,5 +1,6 @@
 //! Which chunks the operator's limits remove. Commands outlive their 200 ms windows in chunks of their own.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,14 +9,40 @@ use nordlicht_api::reply::Step;
 use nordlicht_core::Mono;
 use nordlicht_core::message::history::{Absences, ChunkSummary};
 use nordlicht_core::ranges::overlap;
-use nordlicht_wire::Window;
+use nordlicht_wire::{RegionId, Window};
 
-use super::FileError;
 use super::region::RegionHistory;
+use super::{Assignment, FileError, Retention};
 use crate::chunk::{Chunk, ChunkKey, Grade, Series};
 
 const AGEING_EVERY: Duration = Duration::from_secs(5);
 const FINEST: Series = Series::Windows(Step::Window);
+
+/// Gives each region its share of the size limit, and tells it whether the limit is reached.
+///
+/// A third owner of a region mostly leaves again, so that region takes no room from its others unless the disk is full.
+pub(super) fn share(
+    limits: Retention,
+    assignment: &Assignment,
+    regions: &mut BTreeMap<RegionId, RegionHistory>,
+) {
+    let is_failing = regions.values().any(|region| region.failing);
+    let stands_in = |id: RegionId| {
+        !is_failing && assignment.map.owners(id).serving.iter().skip(2).any(|it| *it == assignment.me)
+    };
+    let weight = |id: RegionId| 1 + assignment.layout.feeders(id).len() as u64;
+    let [of_own, of_all] = [false, true].map(|with_all| {
+        let counted = assignment.regions.keys().copied().filter(|id| with_all || !stands_in(*id));
+        let bytes = |id| regions.get(&id).map_or(0, |region| region.files.bytes.load(Relaxed));
+        counted.fold((0, 0), |sums, id| (sums.0 + weight(id), sums.1 + bytes(id)))
+    });
+    for (&id, region) in regions {
+        let (weights, used) = if stands_in(id) { of_all } else { of_own };
+        let bytes = limits.bytes.map(|bytes| (bytes / weights.max(1)).saturating_mul(weight(id)));
+        region.retention = Retention { bytes, ..limits };
+        region.needs_room = limits.bytes.is_some_and(|most| used > most);
+    }
+}
 
 impl RegionHistory {
     /// Returns whether more is waiting to be removed.

@@ -271,3 +271,52 @@ fn standing_in_for_a_region_deletes_nothing_below_the_size_limit() {
     let read = world.read_of(0, (Scope::Feeders, &[1]), Step::Window, World::span(10, 20)).unwrap();
     assert!(read.len() == 50 && read.iter().all(|window| window.revision == 10));
 }
+
+/// Aggregator 0 owns region 1 and has four fifths of its limit. It has just begun to stand in for region 0, whose
+/// owners are aggregator 1 and one that stays away.
+fn standing_in() -> (World, u64) {
+    let run = |bytes| {
+        let mut world = World::new(Retention { bytes, ..Retention::default() });
+        world.set_owners(0, &[1], None);
+        world.set_owners(1, &[0], None);
+        world.run_s(1200.0);
+        world
+    };
+    let limit = stored_bytes(&run(None)) * 5 / 4;
+    let mut world = run(Some(limit));
+    world.kill(1);
+    world.set_owners(0, &[1, 7, 0], None);
+    (world, limit)
+}
+
+fn stored_bytes(world: &World) -> u64 {
+    world.disks[0].files().iter().map(|(_, size)| size).sum()
+}
+
+#[test]
+fn the_history_of_a_region_that_it_stands_in_for_pushes_out_none_of_its_own() {
+    let (mut world, limit) = standing_in();
+    world.run_s(8.0);
+    world.start(1);
+    world.run_s(40.0);
+    assert!(world.replica(0).store.counters.repaired.load(Relaxed) > 0);
+    world.set_owners(0, &[1, 7], None);
+    world.run_s(2.0);
+    let read = world.read_of(0, (Scope::Feeders, &[1]), Step::Window, World::span(10, 20)).unwrap();
+    assert!(read.len() == 50 && read.iter().all(|window| window.revision == 10));
+
+    // Once it owns the region for good, only the excess goes.
+    world.set_owners(0, &[1, 0], None);
+    world.run_s(40.0);
+    assert!((limit * 9 / 10..=limit).contains(&stored_bytes(&world)), "{} of {limit}", stored_bytes(&world));
+}
+
+#[test]
+fn on_a_full_disk_a_region_that_it_stands_in_for_gets_its_share_at_once() {
+    let (mut world, limit) = standing_in();
+    world.run_s(40.0);
+    assert!(stored_bytes(&world) > limit);
+    world.disks[0].set_full(true);
+    world.run_s(40.0);
+    assert!(stored_bytes(&world) <= limit);
+}

@@ -558,7 +558,7 @@ impl World {
                     self.deliver(to, index, Message::Sealed(update));
                     continue;
                 }
-                Message::History(_) => {
+                Message::History(_) if usize::from(to.index) < self.replicas.len() => {
                     self.deliver(Role::Aggregator.node(index as u16), to.index.into(), message);
                     continue;
                 }
