@@ -67,7 +67,9 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         };
         api.admission.admit(token.id, room).await?;
         let view = if request.method.is_safe() { api.fresh_view().await? } else { api.view()? };
-        let key = request.headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
+        // An empty one, as from a variable that was never set, would make each repeated order a retry.
+        let key = request.headers.get("idempotency-key").filter(|key| !key.is_empty());
+        let key = key.map(|key| key.as_bytes().to_vec());
         let seen = request.headers.get(header::IF_MATCH).map(map_version).transpose()?;
         let force = request.extensions.get::<Forced>().is_some();
         let connection = request.extensions.get::<Connection>().expect("the server adds it").clone();

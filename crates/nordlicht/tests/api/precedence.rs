@@ -129,6 +129,18 @@ fn a_retry_gets_the_first_answer_and_changes_nothing() {
 }
 
 #[test]
+fn a_stop_is_no_retry_if_its_key_is_empty_or_was_used_under_another_name() {
+    let cluster = Cluster::start();
+    for (role, key) in [("operator", ""), ("operator", ""), ("operator", "1"), ("admin", "1")] {
+        let stop = || post(&cluster, &cluster.token(role), "emergency-stop", key, "");
+        eventually("a stop", || (stop() == 200).then_some(()));
+        eventually("its effect", || (!follows(&cluster)).then_some(()));
+        cluster.run("resume");
+        eventually("the resume", || follows(&cluster).then_some(()));
+    }
+}
+
+#[test]
 fn a_dispatch_right_after_an_arming_is_not_refused_for_the_reserve_of_before() {
     let cluster = Cluster::start();
     let token = cluster.token("operator");
