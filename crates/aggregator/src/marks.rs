@@ -1,4 +1,4 @@
-//! The windows that a live stream has last carried as stale, so that it can say when they no longer are.
+//! The windows that a live stream owes its client: those that it has last carried as stale, or could not follow.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,17 +27,24 @@ impl Marks {
         older.filter(|(_, windows)| !windows.is_empty()).collect()
     }
 
+    /// Each is carried again once it is whole, unless an event has it before that.
+    pub fn owe(&mut self, ids: &[u16], windows: Range<Window>) {
+        for id in ids.iter().filter(|_| !windows.is_empty()) {
+            let marked = self.0.entry(*id).or_default();
+            *marked = merged(marked.drain(..).chain([(windows.start, windows.end)]));
+            if marked.len() > MAX_RANGES {
+                marked[1].0 = marked[0].0;
+                marked.remove(0);
+            }
+        }
+    }
+
     /// Notes a window for the event of window `last`, and returns whether that is to carry it.
     pub fn note(&mut self, aggregate: &Aggregate, last: Window) -> bool {
         let window = (aggregate.window(), aggregate.window().plus(1));
         let is_live = window.0 >= last.minus(LIVE_WINDOWS);
         if aggregate.stale && is_live {
-            let marked = self.0.entry(aggregate.id).or_default();
-            *marked = merged(marked.drain(..).chain([window]));
-            if marked.len() > MAX_RANGES {
-                marked[1].0 = marked[0].0;
-                marked.remove(0);
-            }
+            self.owe(&[aggregate.id], window.0..window.1);
         } else if let Some(marked) = self.0.get_mut(&aggregate.id) {
             // An old one that its owner still finds stale is so for good.
             *marked = without(marked, &[window]);

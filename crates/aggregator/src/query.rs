@@ -29,7 +29,7 @@ pub enum Question {
         first: Window,
         told: Window,
         last: Window,
-        /// Earlier windows that it has last carried as stale, by id in rising order.
+        /// Earlier windows that it owes its client, by id in rising order.
         marked: Vec<(u16, Range<Window>)>,
     },
     /// `now` is the asker's, so that the pages of all regions end alike.

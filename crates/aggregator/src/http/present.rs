@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, LiveEvent, Region};
@@ -22,6 +22,8 @@ use crate::{Marks, View};
 const NEXT_WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 /// A live stream that is more windows behind, and not catching up, skips to the present.
 const MOST_BEHIND: u64 = 10;
+/// A client that takes this long over an event is itself to blame if its stream falls behind.
+const SLOW_CLIENT: Duration = Duration::from_secs(1);
 
 pub struct Present {
     /// In the order of ids. Those of a region without an owner in reach are empty and stale.
@@ -96,6 +98,9 @@ pub struct Stream {
     carried: Option<(Window, Window)>,
     told_at: BTreeMap<RegionId, ClusterTime>,
     behind: u64,
+    /// When its last event was made, and how long the client then took over it.
+    made: Instant,
+    taken_in: Duration,
     marks: Marks,
 }
 
@@ -108,12 +113,15 @@ impl Stream {
             carried: None,
             told_at: BTreeMap::new(),
             behind: 0,
+            made: Instant::now(),
+            taken_in: Duration::ZERO,
             marks: Marks::default(),
         }
     }
 
     /// The newest view, once that has a window which the stream has not carried.
-    pub async fn next_view(&self, api: &Api) -> Option<Arc<View>> {
+    pub async fn next_view(&mut self, api: &Api) -> Option<Arc<View>> {
+        self.taken_in = self.made.elapsed();
         let (mut views, told) = (api.views.clone(), self.carried.map(|(_, last)| last));
         views.wait_for(|view| view.as_ref().map(|view| view.current) > told).await.ok()?.clone()
     }
@@ -126,15 +134,24 @@ impl Stream {
             (self.carried, self.told_at) = Default::default();
         }
         let (first, told) = self.carried.unwrap_or((last, last.minus(1)));
+        let oldest = last.minus(LIVE_WINDOWS);
+        // After a pause, these have left the last 10 s with revisions that it has not seen, or were never carried.
+        if last > told.plus(MOST_BEHIND) && self.taken_in < SLOW_CLIENT {
+            let unseen = told.minus(LIVE_WINDOWS).max(first)..oldest;
+            selection.regions.values().for_each(|ids| self.marks.owe(ids, unseen.clone()));
+        }
         let question =
             Question::News { stream: self.id, first, told, last, marked: self.marks.left_behind(last) };
         let answers = owners::ask(api, view, &selection, question, &std::mem::take(&mut self.told_at)).await;
-        let (mut windows, oldest) = (Vec::new(), last.minus(LIVE_WINDOWS));
+        let mut windows = Vec::new();
         for (region, Answer { part, doubted_until }) in answers {
             let is_safe = |window: Window| doubted_until < Some(window);
+            match &part {
+                Ok(part) if is_safe(oldest.max(first)) => _ = self.told_at.insert(region, part.time),
+                // What is held back or unknown is asked for again with the next event, however long that goes on.
+                _ => self.marks.owe(&selection.regions[&region], oldest.max(first)..last.plus(1)),
+            }
             if let Ok(part) = part {
-                // What is held back is asked for again with the next event.
-                self.told_at.extend(is_safe(oldest.max(first)).then_some((region, part.time)));
                 windows.extend(part.windows.windows.into_iter().filter(|it| is_safe(it.window())));
             } else {
                 for window in (told.plus(1).max(oldest).0..=last.0).map(Window).filter(|it| is_safe(*it)) {
@@ -147,6 +164,7 @@ impl Stream {
         self.carried = Some((first, last));
         windows.retain(|window| self.marks.note(window, last));
         sort(&mut windows);
+        self.made = Instant::now();
         Some(LiveEvent { window_end: last.end_ms(), windows })
     }
 }

@@ -1,8 +1,10 @@
 //! Four aggregators and two regions, so that each has to ask for a region that it doesn't own.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::reply::{Aggregate, Command, CommandPage, WindowPage};
 use nordlicht_core::{NodeId, Role};
@@ -178,4 +180,45 @@ fn megawatts_come_from_the_gateways_disks_after_a_blackout_that_takes_those_of_t
     // On a crowded machine, the gateways may have sent a revision that came too late to count.
     let is_back = |(old, new): (&(f64, f64, f64), &(f64, f64, f64))| old == new || old.0 < new.0;
     eventually("the same megawatts", || megawatts(&range).filter(|now| before.iter().zip(now).all(is_back)));
+}
+
+/// Follows region 0 at one aggregator while some nodes pause for longer than a stream looks back.
+fn assert_stream_outlasts_pause(cluster: &Cluster, at: NodeId, paused: &[NodeId]) {
+    let one = cluster.client().only(at.index.into());
+    let mut events = eventually("a stream", || one.live(Scope::Regions, Duration::from_secs(120)).ok());
+    let start = Window::of_ms(events.next().unwrap().unwrap().window_end);
+    let (sender, carried) = std::sync::mpsc::channel();
+    std::thread::spawn(move || events.map_while(Result::ok).try_for_each(|it| sender.send(it.windows)));
+    // A query gives windows that have yet to settle, and so to be streamed.
+    eventually("a page", || one.windows(Scope::Regions, &[0], start..Window::NEVER).ok());
+    paused.iter().for_each(|node| cluster.signal(*node, Signal::SIGSTOP));
+    std::thread::sleep(Duration::from_secs(13));
+    paused.iter().for_each(|node| cluster.signal(*node, Signal::SIGCONT));
+    let mut streamed = BTreeMap::new();
+    eventually("the stream to have what a query has", || {
+        let news = carried.try_iter().flatten().filter(|it| it.id == 0);
+        streamed.extend(news.map(|it| (it.window(), (it.revision, it.stale))));
+        let page = one.windows(Scope::Regions, &[0], start..start.plus(25)).ok()?;
+        let is_streamed = |it: &Aggregate| streamed.get(&it.window()) == Some(&(it.revision, false));
+        (page.len() == 25 && page.iter().all(is_streamed)).then_some(())
+    });
+}
+
+#[test]
+fn a_stream_makes_up_for_the_pause_of_its_aggregator() {
+    let _permit = permit();
+    let cluster = Cluster::with_devices();
+    let aggregator = Role::Aggregator.node(0);
+    assert_stream_outlasts_pause(&cluster, aggregator, &[aggregator]);
+}
+
+#[test]
+fn a_stream_makes_up_for_a_long_absence_of_both_owners() {
+    let _permit = permit();
+    let cluster = start();
+    let mut paused = owners(&cluster);
+    let other = (0..4).map(|index| Role::Aggregator.node(index)).find(|it| !paused.contains(it)).unwrap();
+    // So that nobody stands in.
+    paused.extend([0, 1].map(|index| Role::Coordinator.node(index)));
+    assert_stream_outlasts_pause(&cluster, other, &paused);
 }
