@@ -74,7 +74,7 @@ export function drawTiles(status, chosen) {
 function newestOrder(regions) {
   const ordering = regions.filter((region) => region.armed && region.activation !== null);
   const region = ordering.sort((a, b) => (a.activation ?? 0) - (b.activation ?? 0))[ordering.length >> 1];
-  if (!region) return "no order";
+  if (!region) return regions.some((region) => region.commands_stale) ? "order unknown" : "no order";
   const cause = region.basis === "manual" ? "by hand" : `at ${region.command_frequency_hz?.toFixed(3)} Hz`;
   return `now ${signed((region.activation ?? 0) * 100, 0)}% ${cause}`;
 }

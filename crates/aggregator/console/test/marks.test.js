@@ -153,6 +153,7 @@ test("an aggregator that hears no commands says so, and is left for another", as
   });
   await alarm(page, "COMMANDS NOT HEARD").waitFor();
   assert.equal(await alarm(page, "NO COMMANDS").count(), 0);
+  await page.locator(".tile", { hasText: "order unknown" }).waitFor();
   const host = (await page.locator("#clock").textContent()).split(" ").at(-1);
   await page.locator("#clock", { hasNotText: host }).waitFor();
   await finish(page, "unheard");
