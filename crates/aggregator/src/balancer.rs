@@ -187,7 +187,8 @@ impl Sums {
     }
 
     fn add(&mut self, feeder: &FeederPower, enrolled: u32) {
-        let following = total(feeder.classes.map(|class| class.following));
+        // The limiter shares the room among all that are heard, since those that don't follow may begin to.
+        let offered = total(feeder.classes.map(|class| class.offered));
         let delivered_w: i64 = feeder.classes.iter().map(|class| class.delivered_w).sum();
         // As the limiter has it, devices that go unheard still draw power. But they may be off, so they never make room.
         let scale = (8.0 * f64::from(enrolled) / f64::from(feeder.heard_eighths.max(1))).min(10.0);
@@ -198,7 +199,7 @@ impl Sums {
         let usable = |load_w: f64, headroom_w: i64| {
             ((bound_w - load_w.max(load_w * scale)) / headroom_w.max(1) as f64).clamp(0.0, 1.0)
         };
-        let (up, down) = (usable(-baseline_w, following.up_w), usable(baseline_w, following.down_w));
+        let (up, down) = (usable(-baseline_w, offered.up_w), usable(baseline_w, offered.down_w));
         self.is_stopped |= feeder.is_stopped;
         self.known_eighths += u64::from(feeder.known_eighths);
         for (index, class) in feeder.classes.iter().enumerate() {
@@ -295,15 +296,16 @@ mod tests {
                 [watts.reserve_up, watts.reserve_down].map(|watts| (watts + 500) / 1000)
             };
             assert_eq!(kilowatts(1_000_000), [400, 400]);
-            assert_eq!(kilowatts(200_000), [294, 94]);
-            assert_eq!(kilowatts(100_000), [197, 0]);
+            // A fifth of the room is kept for those that don't follow.
+            assert_eq!(kilowatts(200_000), [235, 75]);
+            assert_eq!(kilowatts(100_000), [158, 0]);
         }
     }
 
     #[test]
     fn devices_that_are_not_heard_take_room_for_their_load_and_none_for_their_reserve() {
         let watts = balance(300_000, 0, 250);
-        assert_eq!([watts.reserve_up, watts.reserve_down].map(|watts| (watts + 500) / 1000), [391, 41]);
+        assert_eq!([watts.reserve_up, watts.reserve_down].map(|watts| (watts + 500) / 1000), [313, 33]);
     }
 
     #[test]
