@@ -54,6 +54,7 @@ struct Fleet {
     started: Window,
     /// The window for which every region has made room.
     reached: Window,
+    limits_since: Window,
     current: Window,
 }
 
@@ -276,6 +277,7 @@ impl Aggregator {
             layout: fleet.layout.clone(),
             regions: self.regions.iter().map(|(id, region)| (*id, Arc::new(view(region)))).collect(),
             started: fleet.started,
+            limits_since: fleet.limits_since,
             current: fleet.current,
             cluster: self.cluster.clone(),
             copies,
@@ -359,6 +361,7 @@ impl Aggregator {
             layout: Arc::new(Layout::new(roster)),
             started: window,
             reached: window,
+            limits_since: window,
             current: Window(0),
         });
         if fleet.roster.version != roster.version {
@@ -369,6 +372,11 @@ impl Aggregator {
             self.regions.values_mut().for_each(|region| region.make_room(window));
         }
         if is_new || fleet.map.version != map.version {
+            let [old, new] =
+                [&fleet.map, map].map(|it| (it.settings.limit_w_per_device, &it.settings.feeder_limits_w));
+            if old != new {
+                fleet.limits_since = window;
+            }
             fleet.map = map.clone();
             let owned = Vec::from_iter(map.regions_of(self.me.index));
             for &id in &owned {

@@ -42,10 +42,15 @@ async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outc
         let state = &present.regions(view)[0];
         obstacle(view, state).map_or_else(|| reserve_w(state, mw).map(Ok), |cause| Ok(Err(cause)))
     };
-    let mut checked = check(&caller.view).await?;
-    // A refusal is remembered, so it must not rest on a window from before an arming or a resume that has just succeeded.
-    if matches!(checked, Ok(Err(_))) {
-        let (mut views, asked) = (caller.api.views.clone(), caller.view.time.window());
+    // Another aggregator may just have taken an order, and the coordinators check none of those settings.
+    let arrived = caller.view.time_at(caller.api.node.now());
+    caller.see(|view| view.copies.current_at >= arrived).await;
+    let view = caller.api.view()?;
+    let mut checked = check(&view).await?;
+    // A refusal is remembered, so it must not rest on a window from before an arming or a resume that has just
+    // succeeded. Nor may an acceptance rest on one from before a new limit.
+    if checked.as_ref().is_ok_and(|it| it.is_err() || view.current <= view.limits_since.plus(1)) {
+        let (mut views, asked) = (caller.api.views.clone(), arrived.window().max(view.limits_since));
         let later = views.wait_for(|view| view.as_ref().is_some_and(|view| view.current > asked.plus(1)));
         let later = timeout(WINDOW_PATIENCE, later).await.ok().and_then(|view| view.ok()?.clone());
         checked = check(&later.ok_or_else(|| unknown(region))?).await?;

@@ -162,6 +162,36 @@ fn a_dispatch_right_after_an_arming_is_not_refused_for_the_reserve_of_before() {
 }
 
 #[test]
+fn a_dispatch_is_judged_by_the_order_that_another_aggregator_has_just_taken() {
+    let cluster = Cluster::start();
+    let (token, other) = (cluster.token("operator"), cluster.client.only(1));
+    let dispatch = |mw: f64| {
+        let body = format!(r#"{{"mw": {mw}, "for_s": 9}}"#);
+        let status = || post(&cluster, &token, "regions/1/dispatch", "", &body);
+        eventually("an answer", || Some(status()).filter(|status| *status != 503))
+    };
+    let reserve_mw = eventually("a reserve", || {
+        let window = cluster.client.regions().ok()?[1].window;
+        window
+            .reserve_down_w
+            .filter(|it| *it > 0.0 && window.headroom_partial == Some(false))
+            .map(|it| it / 1e6)
+    });
+    for _ in 0..8 {
+        give(&other, "emergency-stop");
+        assert_eq!(dispatch(0.001), 409);
+        give(&other, "resume");
+        eventually("the reserve", || (dispatch(-0.7 * reserve_mw) == 200).then_some(()));
+    }
+    let limit = || {
+        let body = br#"{"w_per_device": 1}"#;
+        other.post::<serde_json::Value>("/v1/default-limit?force=true", "application/json", body).ok()
+    };
+    eventually("a limit", limit);
+    assert_eq!(dispatch(-0.7 * reserve_mw), 409);
+}
+
+#[test]
 fn no_operation_ignores_a_parameter_or_a_body() {
     let cluster = Cluster::start();
     let token = cluster.token("admin");
