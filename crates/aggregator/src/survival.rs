@@ -25,9 +25,13 @@ impl View {
         };
         let has_copy = |gateway: &u16| copies.is_present(*gateway) && is_left(Role::Gateway.node(*gateway));
         let staying = |role| self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);
-        let left = |role| staying(role).filter(|(node, _)| is_left(*node)).count();
-        let controllers = staying(Role::Controller).filter(|(node, _)| is_left(*node));
-        let controllers = Vec::from_iter(controllers.filter_map(|(node, _)| self.report(node)));
+        let left = |role| staying(role).map(|(node, _)| node).filter(|node| is_left(*node));
+        let reports = |role| left(role).filter_map(|node| self.report(node));
+        let controllers = Vec::from_iter(reports(Role::Controller));
+        let hears_majority = |report: &Report| {
+            let heard = left(Role::Coordinator).filter(|it| !report.unheard_coordinators.contains(&it.index));
+            2 * heard.count() > staying(Role::Coordinator).count()
+        };
         // A controller that stands by for none of a relay's regions doesn't try it.
         let tried = || controllers.iter().flat_map(|it| it.relays.iter().copied());
         let unreached = BTreeSet::from_iter(tried().filter(|it| !it.1).map(|it| it.0));
@@ -51,8 +55,9 @@ impl View {
         SiteLoss {
             site: site.to_owned(),
             readings_survive: copies.has_all_without(|gateway| !has_copy(&gateway)),
-            leases_survive: 2 * left(Role::Coordinator) > staying(Role::Coordinator).count()
-                && left(Role::Controller) > 0,
+            leases_survive: [Role::Coordinator, Role::Controller]
+                .into_iter()
+                .all(|role| reports(role).any(hears_majority)),
             relays_survive: self.map.placements.iter().all(|placement| has_relay(placement.relays)),
             history_survives: (0..=RegionId::MAX).zip(&self.map.owners).all(has_history),
         }

@@ -440,7 +440,7 @@ pub struct SiteLoss {
     pub site: String,
     /// Every acked reading has a copy on a running gateway elsewhere.
     pub readings_survive: bool,
-    /// A majority of coordinators and a controller run elsewhere.
+    /// A majority of coordinators and a controller run elsewhere, and hear each other.
     pub leases_survive: bool,
     /// One of each feeder's relays runs elsewhere, hears devices, and answers a controller there.
     pub relays_survive: bool,

@@ -218,6 +218,9 @@ impl Controller {
         }
         let relays = BTreeSet::from_iter(self.regions.values().flat_map(|region| region.relays(now)));
         report.relays = relays.into_iter().map(|relay| (relay, self.relays.is_reached(now, relay))).collect();
+        if let Some(map) = self.member.map() {
+            report.set_heard_coordinators(map, |it| self.holder.has_heard(now, it, Report::UNHEARD_AFTER));
+        }
         let dissent = self.regions.values().map(|region| region.estimator.dissent());
         report.gauges.extend([
             ("regions_held".into(), held.count() as f64),

@@ -335,6 +335,10 @@ impl<B: Background> Coordinator<B> {
         self.state.cluster.as_ref().filter(|_| self.floor.is_some())
     }
 
+    pub fn has_heard(&self, now: Mono, coordinator: u16, within: Duration) -> bool {
+        self.peers.has_heard(now, coordinator, within)
+    }
+
     fn hears_majority(&self, now: Mono) -> bool {
         self.voters().majority(|voter| self.peers.recent(now, voter).map(drop)).is_some()
     }

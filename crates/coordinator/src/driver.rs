@@ -240,6 +240,8 @@ impl Driver {
         }
         self.node.add_counters(&mut report);
         report.set_revoked_tokens(&cluster.map);
+        let is_heard = |it| self.coordinator.has_heard(self.node.now(), it, Report::UNHEARD_AFTER);
+        report.set_heard_coordinators(&cluster.map, is_heard);
         if let Some(time) = self.coordinator.time(self.node.now()) {
             report.set_roster(cluster.roster.version, time.window());
             self.coordinator

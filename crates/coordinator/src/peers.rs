@@ -77,6 +77,10 @@ impl Peers {
         self.0.iter().find(|(_, (_, gossip))| gossip.would_rebuild).map(|(index, _)| *index)
     }
 
+    pub fn has_heard(&self, now: Mono, coordinator: u16, within: Duration) -> bool {
+        self.0.get(&coordinator).is_some_and(|(heard, _)| now.since(*heard) < within)
+    }
+
     pub fn recent(&self, now: Mono, coordinator: u16) -> Option<&Gossip> {
         self.0
             .get(&coordinator)

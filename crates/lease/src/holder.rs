@@ -90,6 +90,11 @@ impl Holder {
         }
     }
 
+    /// Whether a coordinator has answered a request that was sent within this time.
+    pub fn has_heard(&self, now: Mono, coordinator: u16, within: Duration) -> bool {
+        self.stamps.get(&coordinator).is_some_and(|(sent, _)| now.since(*sent) < within)
+    }
+
     /// The usual one to a majority of coordinators.
     pub fn round_trip(&self) -> Duration {
         self.round_trips.usual()

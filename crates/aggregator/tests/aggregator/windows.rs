@@ -49,6 +49,28 @@ fn nor_is_it_current_sooner_when_each_fast_device_has_only_its_first_reading_in(
 }
 
 #[test]
+fn leases_survive_a_site_only_if_those_who_are_left_hear_each_other() {
+    let mut world = world();
+    let map = Arc::make_mut(&mut world.map);
+    let nodes = [Role::Coordinator.node(1), Role::Coordinator.node(2), Role::Controller.node(1)];
+    for (node, site) in nodes.into_iter().zip(["b", "c", "b"]) {
+        map.nodes.insert(node, NodeInfo { site: site.into(), ..map.nodes[&Role::Gateway.node(0)].clone() });
+    }
+    map.version += 1;
+    world.run_s(0.5);
+    let mut survives = |unheard: [&[u16]; 3]| {
+        for (node, unheard) in nodes.into_iter().zip(unheard) {
+            let own = Report { unheard_coordinators: unheard.into(), ..Default::default() };
+            world.deliver(node, 0, Message::Member(MemberMessage::Report(own)));
+        }
+        let view = world.view(0);
+        view.site_losses(&view.copies)[0].leases_survive
+    };
+    assert!(survives([&[], &[], &[]]) && survives([&[0], &[0], &[0]]));
+    assert!(!survives([&[], &[], &[2]]) && !survives([&[2], &[1], &[]]));
+}
+
+#[test]
 fn a_relay_that_hears_none_of_its_running_devices_does_not_count_as_a_survivor() {
     let mut world = world();
     let map = Arc::make_mut(&mut world.map);

@@ -13,9 +13,10 @@ use super::lease::Stamp;
 use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::{DiskStamp, LogMark};
 use crate::map_update::{MapId, MapUpdate};
-use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Witnesses};
+use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Role, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a report takes only 344 bytes")]
 pub enum MemberMessage {
     /// Every node to every coordinator, ten times a second.
     Heartbeat(Heartbeat),
@@ -202,14 +203,23 @@ pub struct Report {
     pub aggregator: Option<super::history::AggregatorReport>,
     /// A controller's: the relays of its regions, and whether each answers it.
     pub relays: Box<[(u16, bool)]>,
+    /// A controller's or coordinator's: the coordinators that it has not heard for [`Self::UNHEARD_AFTER`].
+    pub unheard_coordinators: Box<[u16]>,
 }
 
 impl Report {
+    /// A hiccup on the link doesn't count.
+    pub const UNHEARD_AFTER: Duration = Duration::from_secs(2);
     const ENROLMENT_READY: &str = "enrolment_ready_window";
     const REVOKED_TOKENS: &str = "revoked_tokens";
     const GONE_BACK: &str = "map_has_gone_back";
     const SETTINGS: [&str; 2] = ["settings_version", "revoked_tokens_digest"];
     const ROSTER: [&str; 2] = ["roster_version", "report_window"];
+
+    pub fn set_heard_coordinators(&mut self, map: &ClusterMap, is_heard: impl Fn(u16) -> bool) {
+        let all = map.with_role(Role::Coordinator).map(|(node, _)| node.index);
+        self.unheard_coordinators = all.filter(|it| !is_heard(*it)).collect();
+    }
 
     /// Tells aggregators which roster the sender had in which window, so that they notice one that they lack.
     pub fn set_roster(&mut self, version: u64, window: Window) {
