@@ -12,4 +12,4 @@
 
 **Cost:** such a count takes two gateways' time, and their answer has a new field.
 
-**Left:** until the sealing, those windows can count unacked readings that only one disk has. Sealing keeps them. By reading, if that disk is lost first, they stay counted, since a count never falls.
+**Left:** until the sealing, those windows can count unacked readings that only one disk has. Sealing keeps them. If that disk is lost first, the final count [drops them](bug-final-counts-readings-of-a-lost-disk.md).

@@ -1,5 +1,6 @@
 //! A run of consecutive windows of one region: the unit that is kept in memory, stored and repaired.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -108,6 +109,8 @@ pub struct Row {
     pub balance: Option<Balance>,
     /// In a row that is [`Grade::Stale`], the feeders that are as good as [`Grade::Open`].
     pub sound: Places,
+    /// The feeders that were counted from a log, which may have readings that were never acked and are never sealed.
+    pub unproven: Places,
 }
 
 impl Row {
@@ -149,19 +152,30 @@ impl Row {
             sum += part;
             sum
         });
-        Self { cells: cells.collect(), balance, ..Self::default() }
+        let unproven = parts.iter().flat_map(|part| part.unproven.iter()).collect();
+        Self { cells: cells.collect(), balance, unproven, ..Self::default() }
     }
 
     /// Takes whatever another copy of the same window knows better. Two counts of the same readings can differ in their
-    /// medians, so one stands that may have been shown as final.
-    pub fn merge(&mut self, (grade, other): (Grade, &Self)) {
+    /// medians, so one stands that may have been shown as final. An unproven count gives way to any final one.
+    pub fn merge(&mut self, own_grade: Grade, (grade, other): (Grade, &Self)) {
         self.widen(other.cells.len());
-        for (mine, theirs) in self.cells.iter_mut().zip(&other.cells) {
+        let mut unproven = Vec::new();
+        for (place, mine) in self.cells.iter_mut().enumerate() {
+            let (theirs, doubts) = (other.cell(place), [&self.unproven, &other.unproven]);
+            let doubts = doubts.map(|it| it.contains(place));
             let stands = grade == Grade::Final || theirs.breakdown.spread.is_old;
-            if theirs.readings > mine.readings || theirs.readings == mine.readings && stands {
-                *mine = *theirs;
-            }
+            let (takes_theirs, is_unproven) = match theirs.readings.cmp(&mine.readings) {
+                _ if doubts[0] && grade == Grade::Final => (true, false),
+                _ if doubts[1] && own_grade == Grade::Final => (false, false),
+                Ordering::Greater => (true, doubts[1]),
+                Ordering::Equal => (stands && place < other.cells.len(), doubts[0] && doubts[1]),
+                Ordering::Less => (false, doubts[0]),
+            };
+            *mine = if takes_theirs { theirs } else { *mine };
+            unproven.extend(is_unproven.then_some(place));
         }
+        self.unproven = unproven.into_iter().collect();
         other.commands.iter().for_each(|command| self.log(command.clone()));
         self.balance = self.balance.max(other.balance);
         self.sound = self.sound.iter().chain(other.sound.iter()).collect();
@@ -290,10 +304,10 @@ impl Chunk {
         assert_eq!(self.key, other.key);
         self.logged |= other.logged;
         for ((grade, row), (their_grade, theirs)) in self.rows.iter_mut().zip(&other.rows) {
-            *grade = (*grade).max(*their_grade);
-            if row != theirs && **theirs != Row::default() {
-                Arc::make_mut(row).merge((*their_grade, theirs));
+            if row != theirs && (**theirs != Row::default() || !row.unproven.is_empty()) {
+                Arc::make_mut(row).merge(*grade, (*their_grade, theirs));
             }
+            *grade = (*grade).max(*their_grade);
         }
     }
 

@@ -11,6 +11,10 @@ impl Places {
         self.0.get(place / 8).is_some_and(|bits| bits >> (place % 8) & 1 == 1)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = usize> {
         (0..8 * self.0.len()).filter(|place| self.contains(*place))
     }

@@ -5,6 +5,7 @@
 //! its varints short. Version 1 has all regions in one file, no breakdowns, no balances, and a shorter form of commands.
 //! Version 2 lacks each row's sound feeders, and version 3 the evidence of its balance. Up to version 4,
 //! every spread is [old](Spread::is_old). Later ones say so with a bit above those of the low median.
+//! Version 6 ends with each row's unproven feeders. A chunk without any is still written as version 5.
 
 use std::sync::Arc;
 
@@ -19,7 +20,7 @@ use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
 
 const MAGIC: &[u8; 6] = b"NLHIST";
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 pub const HEADER: usize = 48;
 const OLD_SPREAD: i64 = 1 << 16;
 
@@ -187,7 +188,7 @@ fn take_row<'a>(version: u8, before: &Row, bytes: &'a [u8]) -> postcard::Result<
         _ => (Default::default(), rest),
     };
     let balance = balance.map(|balance| Balance { evidence, ..balance });
-    Ok((grade, Row { cells: cells.collect(), commands, balance, sound }, rest))
+    Ok((grade, Row { cells: cells.collect(), commands, balance, sound, ..Row::default() }, rest))
 }
 
 pub fn encode(chunk: &Chunk) -> Vec<u8> {
@@ -205,9 +206,13 @@ pub fn encode(chunk: &Chunk) -> Vec<u8> {
         before = row;
     }
     bytes.extend(chunk.logged.to_le_bytes());
+    let version = if chunk.rows.iter().all(|(_, row)| row.unproven.is_empty()) { 5 } else { VERSION };
+    for (_, row) in chunk.rows.iter().filter(|_| version > 5) {
+        bytes = postcard::to_extend(&row.unproven, bytes).expect("bytes always encode");
+    }
     let (header, body) = bytes.split_at_mut(HEADER);
     let ChunkSummary { readings, commands, grades } = chunk.summary();
-    let mut fields = [MAGIC.as_slice(), &[VERSION, chunk.key.series().index() as u8]].concat();
+    let mut fields = [MAGIC.as_slice(), &[version, chunk.key.series().index() as u8]].concat();
     fields.extend([chunk.key.number, readings, commands, grades].iter().flat_map(|n| n.to_le_bytes()));
     fields.extend(crc32c::crc32c(body).to_le_bytes());
     fields.extend(crc32c::crc32c(&fields).to_le_bytes());
@@ -246,8 +251,13 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
             spreads.for_each(|spread| spread.is_old = spread.readings() > 0);
         }
     }
-    chunk.logged = u64::from_le_bytes(body.try_into().map_err(|_| FormatError::Damaged)?);
-    Ok(chunk)
+    let (logged, mut body) = body.split_first_chunk().ok_or(FormatError::Damaged)?;
+    chunk.logged = u64::from_le_bytes(*logged);
+    for (_, row) in chunk.rows.iter_mut().filter(|_| header[6] > 5) {
+        (Arc::make_mut(row).unproven, body) =
+            postcard::take_from_bytes(body).map_err(|_| FormatError::Damaged)?;
+    }
+    if body.is_empty() { Ok(chunk) } else { Err(FormatError::Damaged) }
 }
 
 #[cfg(test)]
@@ -279,7 +289,8 @@ mod tests {
             let balance =
                 cells.first().map(|_| Balance { windows: 1, eighths: 9, evidence, ..Balance::default() });
             let sound = (0..cells.len()).map(|place| 5 * place).collect();
-            (Grade::Stale, Arc::new(Row { cells, commands: Vec::new(), balance, sound }))
+            let unproven = (0..cells.len()).filter(|place| cells[*place].readings % 128 == 1).collect();
+            (Grade::Stale, Arc::new(Row { cells, commands: Vec::new(), balance, sound, unproven }))
         });
         (any::<u64>(), vec(row, 50)).prop_map(|(number, rows)| Chunk {
             key: ChunkKey::new(Step::Window, number),

@@ -38,6 +38,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const REVIEWED_AT_ONCE: usize = 4;
 /// After the archive has failed, or a gateway has not had what the catalogue says.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// A commit that has waited this long may hold readings of a time that has settled.
+const STUCK_COMMIT_MS: u32 = 10_000;
 const MAX_UNSETTLED: usize = 4096;
 /// A catalogue that was the newest this long ago names every holder of what has settled by now, 40 s past the horizon.
 const CURRENT_FOR_WINDOWS: u64 = 25;
@@ -412,7 +414,9 @@ impl Recount {
                 self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
             }
         }
-        for Count { mut chunk, mut grade, has_failed, differs, .. } in std::mem::take(&mut self.counts) {
+        for Count { mut chunk, mut grade, has_failed, differs, is_sealed, .. } in
+            std::mem::take(&mut self.counts)
+        {
             if has_failed {
                 self.miss(chunk.key.number, Grade::Open);
                 self.retry = Some(now + RETRY_AFTER);
@@ -423,6 +427,10 @@ impl Recount {
                 grade = Grade::Open;
                 chunk.rows.iter_mut().for_each(|row| row.0 = grade);
                 self.miss(chunk.key.number, grade);
+            }
+            for (_, row) in chunk.rows.iter_mut().filter(|_| !is_sealed && grade < Grade::Final) {
+                let counted = (0..row.cells.len()).filter(|place| row.cell(*place).readings > 0).collect();
+                Arc::make_mut(row).unproven = counted;
             }
             let stored = files.summary(chunk.key).unwrap_or_default();
             let is_held = chunk.key.windows().start >= self.held_from;
@@ -466,6 +474,8 @@ impl Recount {
             // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
             count.grade = if windows.start < catalogue.seal_due { Grade::Stale } else { Grade::Open };
         }
+        let has_written_all =
+            |gateway: &u16| copies.report(*gateway).is_some_and(|it| it.commit_ms < STUCK_COMMIT_MS);
         let may_be_whole = count.grade > Grade::Stale;
         for (place, &feeder) in self.feeders.iter().enumerate() {
             let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
@@ -479,7 +489,7 @@ impl Recount {
             count.covered.extend(is_covered.then_some(place));
             if !is_covered || copies.lacks(feeder, &windows) {
                 count.grade = Grade::Stale;
-            } else if !is_sealed && !sets.iter().copied().flatten().all(|it| copies.is_present(*it)) {
+            } else if !is_sealed && !sets.iter().copied().flatten().all(has_written_all) {
                 count.grade = count.grade.min(Grade::Open);
             }
             for gateway in gateways {

@@ -342,3 +342,41 @@ fn unsealed_windows_are_not_final_while_the_logs_of_their_holders_differ() {
     world.run_s(500.0);
     assert_eq!((at(&world, 40).is_final, at(&world, 40).revision), (true, 5));
 }
+
+#[test]
+fn unacked_readings_of_a_log_that_is_lost_before_its_sealing_leave_the_final_windows() {
+    let mut world = World::after(30.0);
+    (world.compared, world.withholds_seals, world.torn) = (false, true, World::span(40, 50));
+    world.reporting[0] = 4;
+    world.run_s(30.0);
+    let unacked = (world.torn.start, 0);
+    let acked = world.saved[&unacked];
+    world.saved.entry(unacked).and_modify(|totals| totals.readings += 1);
+    world.run_s(700.0);
+    assert_eq!((at(&world, 40).is_final, at(&world, 40).revision), (false, 5));
+
+    // The second aggregator keeps the higher count on its disk, and offers it to the first later.
+    world.kill(1);
+    world.saved.insert(unacked, acked);
+    (world.compared, world.withholds_seals, world.torn) = (true, false, Default::default());
+    world.run_s(500.0);
+    world.start(1);
+    world.run_s(100.0);
+    for (index, step) in (0..2).flat_map(|index| Step::ALL.map(|step| (index, step))) {
+        assert!(world.assert_exact(index, step, World::span(0, 120)).iter().all(|it| it.is_final));
+    }
+}
+
+#[test]
+fn equal_logs_make_no_window_final_while_its_readings_may_wait_for_a_commit() {
+    let mut world = World::after(30.0);
+    (world.compared, world.withholds_seals, world.commit_ms) = (false, true, 600_000);
+    world.reporting[0] = 0;
+    world.run_s(700.0);
+    assert!(!at(&world, 40).is_final);
+
+    world.publish(0, World::span(40, 40).start, 10);
+    world.commit_ms = 0;
+    world.run_s(10.0);
+    assert_eq!((at(&world, 40).is_final, at(&world, 40).revision), (true, 10));
+}

@@ -83,6 +83,8 @@ pub struct World {
     pub deleted_by: u64,
     /// Windows that gateway 0 has lost, and that only the log of gateway 1 has.
     pub torn: Range<Window>,
+    /// For how long the gateways' commits have been waiting.
+    pub commit_ms: u32,
     /// They answer no request to count again.
     pub withholds_counts: bool,
     pub withholds_seals: bool,
@@ -153,6 +155,7 @@ impl World {
             has_moved_files: false,
             deleted_by: 0,
             torn: Range::default(),
+            commit_ms: 0,
             withholds_counts: false,
             withholds_seals: false,
             powers: Vec::new(),
@@ -454,9 +457,13 @@ impl World {
         };
         let gathered =
             (0..2).filter(|_| self.has_gathered).map(|gateway| Gathered { gateway, boot: 0, map_version: 1 });
-        let deleted_by = self.deleted_by;
-        let own =
-            Some(GatewayReport { gathered: gathered.collect(), deleted_by, ..GatewayReport::default() });
+        let (deleted_by, commit_ms) = (self.deleted_by, self.commit_ms);
+        let own = Some(GatewayReport {
+            gathered: gathered.collect(),
+            deleted_by,
+            commit_ms,
+            ..GatewayReport::default()
+        });
         let mut report = Report { gateway: own, ..Report::default() };
         report.set_roster(self.gateways_roster, self.window());
         let report = MemberMessage::Report(report);
