@@ -104,6 +104,12 @@ impl Fetcher {
         wanted.map(|(key, _)| (key.feeder, key.source)).chain(coming).collect()
     }
 
+    /// Whether anything is still to come from there.
+    pub fn awaits(&self, source: u16) -> bool {
+        self.fetches.values().any(|fetch| fetch.source == source)
+            || self.wants.range(Key::first(source)..).next().is_some_and(|(key, _)| key.source == source)
+    }
+
     /// Asks for as much as may be in flight. A source that doesn't answer loses its wants.
     pub fn ask(&mut self, now: Mono, out: &mut Outbox) {
         for (_, fetch) in Vec::from_iter(self.fetches.extract_if(.., |_, fetch| fetch.next.is_some())) {

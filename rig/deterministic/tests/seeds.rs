@@ -7,7 +7,7 @@ const KEPT: &[u64] = &[
     12110, 14025, 19358, 23083, 26425, 43524, 45123, 79515, 85039, 90965, 206404, 700387, 900046, 901486,
     1002231, 1009627, 1010625, 1017144, 1021386, 1031080, 1033008, 1035152, 1001053, 1020030, 1068477,
     1097583, 1034589, 1087540, 1082073, 1029291, 1012536, 1046152, 1017976, 2003812, 2004499, 2012869,
-    3302962, 5062, 11401257, 9101697, 9101917,
+    3302962, 5062, 11401257, 9101697, 9101917, 7100857, 11001949, 21403081, 21101227,
 ];
 
 #[test]
@@ -46,4 +46,13 @@ fn known_empty_window_stays_stale() {
     let schedules = (SEED..SEED + 8).into_par_iter();
     let failures: Vec<_> = schedules.filter_map(|seed| play(Plan::draw(SEED), seed).err()).collect();
     assert!(failures.is_empty(), "known issue: {failures:?}");
+}
+
+/// A returning gateway's seven supplements go before the sealing that restores a copy.
+#[test]
+#[ignore = "known issue"]
+fn known_slow_sealing() {
+    let failure = run(21107065).err();
+    assert!(failure.iter().all(|it| it.contains("a copy")), "another fault: {failure:?}");
+    assert!(failure.is_none(), "known issue: {failure:?}");
 }

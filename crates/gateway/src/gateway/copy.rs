@@ -204,6 +204,9 @@ impl Gateway {
                 if let Some(saved) = self.save_blocks(now, from.index, blocks, true) {
                     self.counters.blocks_fetched += saved.len() as u64;
                     self.fetcher.on_page((from.index, id), &saved, next);
+                    if !self.fetcher.awaits(from.index) {
+                        self.files.sealing.on_fetched(now, from.index);
+                    }
                     self.fetch(now, out);
                 }
             }

@@ -18,6 +18,8 @@ struct Attempt {
     gathered: BTreeSet<u16>,
     /// For each of the others: the fewest spans that were left to fetch, and since when.
     left: BTreeMap<u16, (usize, Mono)>,
+    /// Those whose last offer left fewer. They are asked again as soon as that has come.
+    advancing: BTreeSet<u16>,
     next_ask: Mono,
     /// The commit that holds all that was fetched, and since when that is awaited, if it still is.
     after: Option<(Ticket, Option<Mono>)>,
@@ -35,9 +37,18 @@ impl Sealing {
             (Some(attempt), Some(job)) if attempt.job.attempt == job.attempt => attempt.job = job,
             (attempt, job) => {
                 tasks.extend(attempt.is_some().then_some(Task::StopSealing));
-                let (gathered, left, next_ask, after, seals, failed, writing) = Default::default();
-                *attempt =
-                    job.map(|job| Attempt { job, gathered, left, next_ask, after, seals, failed, writing });
+                let (gathered, left, advancing, next_ask, after, seals, failed, writing) = Default::default();
+                *attempt = job.map(|job| Attempt {
+                    job,
+                    gathered,
+                    left,
+                    advancing,
+                    next_ask,
+                    after,
+                    seals,
+                    failed,
+                    writing,
+                });
             }
         }
     }
@@ -83,9 +94,19 @@ impl Sealing {
 
     /// So many spans of `source` are still to be fetched.
     pub fn on_wanted(&mut self, now: Mono, attempt: u64, source: u16, spans: usize) {
-        let own = self.0.as_mut().filter(|own| own.job.attempt == attempt);
-        if let Some(left) = own.and_then(|own| own.left.get_mut(&source)).filter(|left| spans < left.0) {
+        let Some(own) = self.0.as_mut().filter(|own| own.job.attempt == attempt) else { return };
+        if let Some(left) = own.left.get_mut(&source).filter(|left| spans < left.0) {
             *left = (spans, now);
+            own.advancing.extend((spans > 0).then_some(source));
+        }
+    }
+
+    /// Nothing more is to come from `source`.
+    pub fn on_fetched(&mut self, now: Mono, source: u16) {
+        if let Some(own) = &mut self.0
+            && own.advancing.remove(&source)
+        {
+            own.next_ask = now;
         }
     }
 
