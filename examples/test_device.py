@@ -328,6 +328,25 @@ class RealCluster(unittest.TestCase):
         wait_for("every ack", lambda: sampled <= {a["time"] for a in device.events("acked", verdict="saved")})
         self.assert_stored(device, device.events("acked", verdict="saved"))
 
+    def test_it_finds_its_new_seat_without_coordinators(self) -> None:
+        device = self.attach(900_020, region=0)
+        coordinators = [node["pid"] for node in self.cluster.status()["nodes"] if node["role"] == "coordinator"]
+        device.process.send_signal(signal.SIGSTOP)
+        self.cluster.enrol([device.id], feeder=1, region=1, action="move")
+        time.sleep(4)  # The move takes effect, and every node fetches its tables.
+        since = len(device.events())
+        try:
+            for pid in coordinators:
+                os.kill(pid, signal.SIGSTOP)
+            device.process.send_signal(signal.SIGCONT)
+            wait_for("its new seat", lambda: device.events("seated", since, feeder=1))
+            since = len(device.events())
+            wait_for("an ack there", lambda: device.events("acked", since, verdict="saved"))
+        finally:
+            for pid in coordinators:
+                os.kill(pid, signal.SIGCONT)
+        wait_for("a fresh command", lambda: device.events("applied", since))
+
     def test_it_takes_its_new_seat_when_it_is_enrolled_again(self) -> None:
         device = self.attach(900_005, region=1)
         since = len(device.events())

@@ -192,25 +192,6 @@ def restore_strands_moved_devices(binary: Path, folder: Path) -> str | None:
     return f"the moved device holds {len(moved.unacked)} readings, unacked" if len(fleet.saved[0]) == before else None
 
 
-def moved_backlog_waits_for_a_coordinator(binary: Path, folder: Path) -> str | None:
-    """A device is moved while it reaches no gateway, and all coordinators die before that ends."""
-    cluster, fleet = started(binary, folder, [2, 2])
-    moved = next(it for it in fleet.links.values() if it.id == 0)
-    fleet.barred.update(map(cluster.port, cluster.named("gateway")))
-    time.sleep(5)
-    with fleet.lock:
-        backlog = {reading.time_ms for reading in moved.unacked.values()}
-    cluster.move(0, 1)
-    wait_for("the new seat", lambda: moved.seat and moved.seat.feeder == 1)
-    cluster.end_nodes(SIGKILL, *cluster.named("coordinator"))
-    fleet.barred.clear()
-    before = len(fleet.saved[1])
-    wait_for("another device's acks", lambda: len(fleet.saved[1]) > before)
-    time.sleep(25)
-    waiting = backlog - {*fleet.saved[0]}
-    return f"{len(waiting)} readings from before the move are unacked 25 s after the cut" if waiting else None
-
-
 def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str | None:
     """A power cut of 12 minutes leaves a commit on the owner's disk alone. It is removed, and then added again."""
     cluster, fleet = started(binary, folder, [8], drill=True)
@@ -249,7 +230,6 @@ def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str
 CASES = [
     named(readded_gateway_supplements_final_windows),
     named(restore_strands_moved_devices),
-    named(moved_backlog_waits_for_a_coordinator),
     named(mute_relay_counts_as_survivor),
     named(torn_tail_unnoticed),
     named(false_loss),

@@ -6,6 +6,7 @@
 
 mod admission;
 mod agreement;
+mod borrowed;
 pub mod cli;
 mod counters;
 mod credit;

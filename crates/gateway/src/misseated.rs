@@ -4,15 +4,18 @@
 //! before a move, or was moved and then revoked, would never learn the seat of some of its readings. The gateway that
 //! gets such a reading asks the coordinators for the device's seats. It has the relays name the one that the device
 //! needs next, and then tells the device that it has another.
+//!
+//! While no coordinator answers, it asks the gateways, which each have the tables of their own feeders. Some may be
+//! away, so their hints can lead a device to a seat, but never refuse a reading.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nordlicht_core::Mono;
 use nordlicht_core::message::roster::DEVICES_IN_A_QUESTION;
 use nordlicht_core::roster::Term;
-use nordlicht_wire::{DeviceId, HORIZON_WINDOWS, ReadingHead, Refusal, Seat, Verdict, Window};
+use nordlicht_core::{Mono, Roster};
+use nordlicht_wire::{DeviceId, FeederId, HORIZON_WINDOWS, ReadingHead, Refusal, Seat, Verdict, Window};
 
 /// Readings that wait, and histories. The devices of further readings send them again.
 const MOST: usize = 200_000;
@@ -21,6 +24,10 @@ const ROUND: Duration = Duration::from_millis(40);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Then a reading from after its seat's term gets the verdict of that term, and an earlier one none.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The gateways are asked once the coordinators have left so many questions unanswered.
+const MISSES: u32 = 2;
+/// Each of them has to search its tables.
+const ASK_GATEWAYS_EVERY: Duration = Duration::from_secs(1);
 const NOT_ENROLLED: Verdict = Verdict::Refused(Refusal::NotEnrolled);
 
 type History = Vec<(Seat, Term)>;
@@ -45,6 +52,8 @@ pub struct Misseated {
     /// The version of the roster that `histories` are at least as new as.
     version: u64,
     histories: BTreeMap<DeviceId, History>,
+    /// The same from the gateways. Seats may be missing.
+    hints: BTreeMap<DeviceId, History>,
     waiting: VecDeque<(Mono, Stray)>,
     /// Those whose detours went out in the last round.
     moved: Vec<Stray>,
@@ -52,6 +61,27 @@ pub struct Misseated {
     asked: Option<Mono>,
     /// Rises with each question that goes unanswered.
     turn: usize,
+    /// The same since the last answer.
+    misses: u32,
+    asked_gateways: Option<Mono>,
+}
+
+/// What a gateway's tables have of the seats of these devices.
+pub fn hints(roster: &Roster, mut devices: Vec<DeviceId>) -> Vec<(DeviceId, History)> {
+    devices.truncate(DEVICES_IN_A_QUESTION);
+    devices.sort_unstable();
+    let mut found = BTreeMap::<DeviceId, History>::new();
+    for (feeder, roll) in (0..=FeederId::MAX).zip(roster.feeders()) {
+        let Some(table) = roll.table().filter(|table| table.revision() >= roll.revision()) else { continue };
+        for (index, device) in (0..).zip(table.devices()).filter(|(_, it)| devices.binary_search(it).is_ok())
+        {
+            found
+                .entry(device)
+                .or_default()
+                .extend(table.term(index).map(|term| (Seat { feeder, index }, term)));
+        }
+    }
+    Vec::from_iter(found)
 }
 
 impl Stray {
@@ -83,7 +113,18 @@ impl Misseated {
         }
         if version >= self.version {
             self.histories.extend(histories);
-            self.asked = None;
+            (self.asked, self.misses) = (None, 0);
+        }
+    }
+
+    pub fn on_hints(&mut self, version: u64, hints: Vec<(DeviceId, History)>) {
+        if self.hints.len() >= MOST {
+            self.hints.clear();
+        }
+        for (device, seats) in hints.into_iter().filter(|_| version == self.version) {
+            let known = self.hints.entry(device).or_default();
+            known.retain(|(seat, _)| seats.iter().all(|(other, _)| other != seat));
+            known.extend(seats);
         }
     }
 
@@ -95,11 +136,13 @@ impl Misseated {
         self.next_round = now + ROUND;
         if std::mem::replace(&mut self.version, version) != version {
             self.histories.clear();
+            self.hints.clear();
         }
         let mut verdicts = Vec::from_iter(self.moved.drain(..).map(|stray| (stray, Verdict::Moved)));
         let mut needed = BTreeMap::<DeviceId, (Seat, Term)>::new();
         self.waiting.retain(|&(since, stray)| {
-            match self.histories.get(&stray.device).map(|history| stray.next_seat(history, window)) {
+            let hinted = || stray.next_seat(self.hints.get(&stray.device)?, window).map(Some);
+            match self.histories.get(&stray.device).map(|it| stray.next_seat(it, window)).or_else(hinted) {
                 Some(Some(next)) => {
                     let first = needed.entry(stray.device).or_insert(next);
                     *first = if next.1.from < first.1.from { next } else { *first };
@@ -112,9 +155,15 @@ impl Misseated {
             }
             false
         });
-        let detours =
-            needed.into_iter().map(|(device, (seat, term))| (device, (!term.is_open()).then_some(seat)));
-        Some(Round { verdicts, detours: detours.collect() })
+        let mut detours = Vec::new();
+        for (device, (seat, term)) in needed {
+            // Without coordinators, a relay has no other way to learn a device's newest seat, and welcomes none without it.
+            let hinted = self.hints.get(&device).filter(|_| !self.histories.contains_key(&device));
+            let newest = hinted.into_iter().flatten().find(|(_, term)| term.is_open());
+            detours.extend(newest.map(|(seat, _)| (device, Some(*seat))));
+            detours.push((device, (!term.is_open()).then_some(seat)));
+        }
+        Some(Round { verdicts, detours })
     }
 
     /// The devices to ask about, and a number that picks the coordinator.
@@ -128,13 +177,24 @@ impl Misseated {
                 break;
             }
         }
-        self.turn += usize::from(self.asked.replace(now).is_some());
+        if self.asked.replace(now).is_some() {
+            (self.turn, self.misses) = (self.turn + 1, self.misses.saturating_add(1));
+        }
         Some((Vec::from_iter(devices), self.turn))
+    }
+
+    /// Whether the last question is to go to the gateways too.
+    pub fn asks_gateways(&mut self, now: Mono) -> bool {
+        let is_due =
+            self.misses >= MISSES && self.asked_gateways.is_none_or(|at| now.since(at) >= ASK_GATEWAYS_EVERY);
+        self.asked_gateways = if is_due { Some(now) } else { self.asked_gateways };
+        is_due
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_core::roster::{Roll, SeatTable};
     use nordlicht_wire::Interval;
 
     use super::*;
@@ -180,5 +240,45 @@ mod tests {
     #[test]
     fn without_coordinators_nothing_is_refused_on_a_guess() {
         assert_eq!([fate(None, 0, 25), fate(None, 2, 25)], [(None, Some(Verdict::Moved)), (None, None)]);
+    }
+
+    /// As [`fate`], but with all detours, if no coordinator answers and the gateways have only the tables of `known`.
+    fn hinted_fate(known: &[u16], feeder: usize, window: u64) -> (Vec<Option<u16>>, Option<Verdict>) {
+        let ((seat, term), mut misseated) = (history(false)[feeder], Misseated::default());
+        let table = |(_, term): (Seat, Term)| {
+            let table = SeatTable::default().changed([3, 7, 5].into_iter().collect(), &[], term.from);
+            let leaving = if term.is_open() { &[][..] } else { &[(1, true)] };
+            Roll::new(0, table.changed(table.ids_with(&[]), leaving, term.until))
+        };
+        let whole = Roster::new(1, history(false).into_iter().map(table).collect());
+        let head =
+            ReadingHead { seat, time_ms: Window(window).start_ms(), interval: Interval::Ms200, boot: 1 };
+        misseated.add(Mono(0), Stray { device: 7, head, term, from: ([127, 0, 0, 1], 1).into() });
+        let (mut detours, mut verdict) = (Vec::new(), None);
+        for now in (0..50).map(|round| Mono(0) + round * ROUND) {
+            let Some(round) = misseated.decide(now, Window(40), 1) else { continue };
+            assert!(round.detours.iter().flat_map(|it| it.1).all(|seat| seat.index == 1));
+            detours.extend(round.detours.iter().map(|(_, seat)| seat.map(|it| it.feeder)));
+            verdict = verdict.or(round.verdicts.first().map(|(_, verdict)| *verdict));
+            let Some((devices, _)) = misseated.question(now).filter(|_| misseated.asks_gateways(now)) else {
+                continue;
+            };
+            for held in known {
+                let mut roster = whole.clone();
+                (0..3).filter(|it| it != held).for_each(|other| roster.set_table(other, None));
+                misseated.on_hints(1, hints(&roster, devices.clone()));
+            }
+        }
+        (detours, verdict)
+    }
+
+    #[test]
+    fn without_coordinators_the_gateways_tables_lead_a_device_through_its_seats() {
+        let (all, moved) = (&[0, 1, 2, 2], Some(Verdict::Moved));
+        assert_eq!(hinted_fate(all, 2, 15), (vec![Some(2), Some(0)], moved));
+        assert_eq!(hinted_fate(all, 0, 35), (vec![Some(2), Some(1)], moved));
+        assert_eq!(hinted_fate(all, 1, 35), (vec![Some(2), None], moved));
+        assert_eq!(hinted_fate(&[1, 2], 2, 15), (vec![], None), "the seat's gateways are away");
+        assert_eq!(hinted_fate(&[0], 0, 35), (vec![], moved));
     }
 }

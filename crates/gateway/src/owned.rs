@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use nordlicht_core::message::copy::Batch;
+use nordlicht_core::message::copy::{Batch, FormerTenure};
 use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterTime, Placement};
 use nordlicht_store::{Block, Encoder, Row, Span};
@@ -23,6 +23,14 @@ use crate::vouching::Vouched;
 /// About two seconds, which is as far back as devices on working links resend.
 const RECENT_COMMITS: usize = 6;
 
+/// Who has held a feeder before its present placement.
+pub enum Formers {
+    Unknown,
+    Told(Vec<FormerTenure>),
+    /// It has a later placement than this gateway's map.
+    Outdated,
+}
+
 pub struct Owned {
     pub feeder: FeederId,
     pub placement: Placement,
@@ -39,7 +47,10 @@ pub struct Owned {
     /// The tick on which it got another owner. The intake goes on saving until its devices have left.
     pub handed_over: Option<u64>,
     pub agreement: Agreement,
-    /// The windows of which acked readings may be with former holders alone. None until the coordinators have told.
+    pub formers: Formers,
+    /// The tick on which it was placed, or a coordinator last told its `formers`.
+    pub told_at: u64,
+    /// The windows of which acked readings may be with former holders alone. None until that is known.
     pub elsewhere: Option<Range<Window>>,
     /// Those of which a former holder that is away may have readings that were never acked.
     pub unacked_elsewhere: Range<Window>,
@@ -67,6 +78,8 @@ impl Owned {
             last_commit: tick,
             handed_over: None,
             agreement: Agreement::default(),
+            formers: Formers::Unknown,
+            told_at: tick,
             elsewhere: None,
             unacked_elsewhere: Range::default(),
             unheard: BTreeMap::new(),
@@ -77,8 +90,8 @@ impl Owned {
         }
     }
 
-    pub fn place(&mut self, placement: Placement) {
-        self.elsewhere = None;
+    pub fn place(&mut self, placement: Placement, tick: u64) {
+        (self.formers, self.told_at, self.elsewhere) = (Formers::Unknown, tick, None);
         self.copy_is_new |= placement.copy != self.placement.copy;
         (self.placement, self.handed_over) = (placement, None);
         self.agreement.compare_all();
@@ -233,7 +246,7 @@ mod tests {
         let row = Row { window: Window(70), ..Default::default() };
         owned.for_the_copy(&[Encoder::default().encode(0, &[row])], Window(0));
         let sent = [(2, 50), (3, 100)].map(|(copy, floor)| {
-            owned.place(placement(copy));
+            owned.place(placement(copy), 0);
             owned.for_the_copy(&[], Window(floor)).len()
         });
         assert_eq!(sent, [1, 0]);

@@ -230,6 +230,12 @@ impl Reception {
 
     /// A gateway's word on which seat a device needs.
     pub fn on_detour(&mut self, now: Mono, (device, seat): Found) {
+        // No coordinator may be there to tell it.
+        let is_newest =
+            |it: &Seat| self.roster.table(it.feeder).and_then(|table| table.holder(it.index)) == Some(device);
+        if let Some(newest) = seat.filter(is_newest) {
+            self.directory.note(device, newest, &self.roster);
+        }
         self.detours.set(now, device, seat);
     }
 

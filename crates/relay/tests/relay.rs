@@ -135,6 +135,30 @@ fn coordinators_are_asked_in_turn_about_a_first_hello_and_not_about_the_next() {
 }
 
 #[test]
+fn without_coordinators_a_gateway_can_tell_a_devices_seat_if_the_table_bears_it_out() {
+    let (mut relay, key) = (reception(0), KEY.device_key(5));
+    let mut seat_after = |index, counter| {
+        relay.on_detour(at(0), (5, Some(Seat { feeder: 0, index })));
+        relay.on_detour(at(0), (5, None));
+        let hello = Hello {
+            device: 5,
+            boot: 1,
+            counter,
+            version: VERSION,
+            bundled: false,
+            round_trip_ms: 0,
+            key_list: 0,
+        };
+        let mut place = None;
+        relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello.seal(&key)), |frame| {
+            place = Welcome::open(frame, &key).unwrap().place
+        });
+        place.map(|place| place.seat.index)
+    };
+    assert_eq!([seat_after(6, 2), seat_after(5, 4), seat_after(6, 6)], [None, Some(5), Some(5)]);
+}
+
+#[test]
 fn hellos_are_shed_only_while_a_backlog_lasts() {
     let mut relay = reception(0);
     relay.on_batch(Mono(at(0).0 - 39_000), true);

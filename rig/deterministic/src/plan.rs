@@ -57,6 +57,8 @@ pub struct Plan {
     pub lone: Option<Micros>,
     /// Steps from then on count in [`crate::Tally::edge_us`].
     pub timed_from: Option<Micros>,
+    /// At this time, while faults still last, no device may hold a reading from before that one.
+    pub drained_by: Option<(Micros, Micros)>,
     /// No clock keeps the true time to the end.
     pub loses_time: bool,
     /// Time may resume without some devices having been heard, so that their readings get wrong dates.
@@ -380,6 +382,7 @@ impl Plan {
             healed,
             lone: None,
             timed_from: None,
+            drained_by: None,
             loses_time: false,
             misdates: false,
             hides_uptime: false,

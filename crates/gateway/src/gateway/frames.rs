@@ -184,8 +184,10 @@ impl Gateway {
             self.counters.rejected_unknown_seat += 1;
             return;
         };
-        let Some(table) = roll.table() else {
+        if roll.table().is_none() {
             self.member.want_table(seat.feeder);
+        }
+        let Some(table) = roll.table().or_else(|| self.borrowed.table(seat.feeder)) else {
             self.counters.shed_strays += 1;
             return;
         };

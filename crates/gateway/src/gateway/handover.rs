@@ -7,7 +7,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_wire::FeederId;
 
 use super::{Gateway, TICKS_A_SECOND};
-use crate::owned::Owned;
+use crate::owned::{Formers, Owned};
 
 /// Time for the new owner to get the same map and open its intake, before devices are sent to it.
 const TICKS_BEFORE_ROUTES: u64 = 3;
@@ -26,7 +26,7 @@ impl Gateway {
     /// this one's marks for all that it has, so seats with rivals get no further slot here.
     pub(super) fn on_other_owner(&mut self, feeder: FeederId, epoch: u64, time: ClusterTime) {
         if let Some(owned) = self.owned_mut(feeder).filter(|owned| owned.placement.epoch < epoch) {
-            owned.elsewhere = None;
+            (owned.formers, owned.elsewhere) = (Formers::Outdated, None);
             self.rivals.on_other_owner(feeder);
             self.commit_intake(feeder, time);
         }

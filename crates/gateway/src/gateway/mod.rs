@@ -30,6 +30,7 @@ use nordlicht_wire::{FeederId, MasterKey};
 use self::catching_up::CatchingUp;
 use self::disk_health::DiskHealth;
 use self::trouble::Trouble;
+use crate::borrowed::Borrowed;
 use crate::counters::Counters;
 use crate::credit::Credit;
 use crate::doubt::Doubt;
@@ -98,6 +99,7 @@ pub struct Gateway {
     vouching: Vouching,
     withheld: Withheld,
     strays: Strays,
+    borrowed: Borrowed,
     credit: Credit,
     counters: Counters,
     /// Work that is done a feeder at a time, between datagrams.
@@ -162,6 +164,7 @@ impl Gateway {
             vouching: Vouching::default(),
             withheld: Withheld::default(),
             strays: Strays::default(),
+            borrowed: Borrowed::default(),
             credit: Credit::new(),
             counters: Counters::default(),
             to_enrol: VecDeque::new(),
@@ -201,6 +204,10 @@ impl Gateway {
             ) => {
                 self.misseated.on_histories(version, all);
             }
+            (Role::Gateway, Message::Member(MemberMessage::AskRoster { version, question, .. })) => {
+                self.answer_about_seats(from, version, question, out)
+            }
+            (Role::Gateway, Message::Member(MemberMessage::Roster { answer, .. })) => self.on_seats(answer),
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
             (Role::Aggregator, Message::Power(PowerMessage::Repeat { region, windows })) => {
@@ -361,11 +368,13 @@ impl Gateway {
         self.fetch(now, out);
         self.make_offers(now);
         self.ask_tenures(out);
+        self.weigh_untold_tenures(time);
         self.watch_disk(now, time);
         self.files.tick(now, &self.log, out);
         self.age_ledgers(time);
         if self.ticks.is_multiple_of(TICKS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
+            self.borrow_tables(out);
         }
     }
 

@@ -127,7 +127,7 @@ impl Gateway {
                 {
                     self.rivals.on_follower(feeder, placement.copy);
                 }
-                owned.place(*placement);
+                owned.place(*placement, self.ticks);
             }
             (Some(owned), false) => {
                 self.rivals.on_other_owner(feeder);

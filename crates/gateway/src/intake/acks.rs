@@ -10,6 +10,8 @@ use crate::receipts::{Acks, Receipt, Receipts};
 
 /// An ack is sealed once this many more have been drafted.
 const DRAFTS: usize = 4;
+/// A search can miss a slot whose block has yet to be written. A rival is then sent again, but a retry gets the first ack.
+const UNVETTED_WINDOWS: u64 = 20;
 
 /// An ack for readings outside the windows of `SeatState::slots`.
 #[derive(Clone, Copy)]
@@ -72,6 +74,7 @@ impl Intake {
             fresh.frames[sealed..].iter_mut().chain(repeats.iter_mut().map(|(it, ..)| &mut it.frame));
         unsealed.for_each(|frame| seal(&self.seat_states, frame));
         let readings = self.rows.len() as u64;
+        self.unvetted.retain(|_, sent| now < sent.plus(UNVETTED_WINDOWS));
         (self.first, self.joins) = (now.minus(1), 0);
         Receipts { sources: std::mem::take(&mut self.sources), fresh, repeats, readings }
     }

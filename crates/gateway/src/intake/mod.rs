@@ -7,7 +7,7 @@ mod rejects;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use nordlicht_core::ClusterTime;
@@ -90,7 +90,8 @@ pub struct Intake {
     /// Those that turned out to be other readings.
     rivals: Vec<Note>,
     /// The seats of suspects that may be misdated, until one is found to be a retry. Their next readings may be misdated too.
-    unvetted: BTreeSet<SeatId>,
+    /// Each with the window in which it last sent one.
+    unvetted: BTreeMap<SeatId, Window>,
     joins: usize,
     pub headrooms: Headrooms,
     pub contacts: Contacts,
@@ -113,7 +114,7 @@ impl Intake {
             retried: Vec::new(),
             suspects,
             rivals,
-            unvetted: BTreeSet::new(),
+            unvetted: BTreeMap::new(),
             joins,
             headrooms: Headrooms::default(),
             contacts: Contacts::new(now),

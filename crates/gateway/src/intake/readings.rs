@@ -153,7 +153,7 @@ impl Intake {
                 return (index, Some(Stop::NotNew(sort, values)));
             }
             if waiting.is_some_and(|seats| seats.contains_key(&seat))
-                || may_be_misdated && self.unvetted.contains(&seat)
+                || may_be_misdated && self.unvetted.contains_key(&seat)
             {
                 worker.counters.shed_uncompared += 1;
                 continue;

@@ -44,7 +44,9 @@ impl Intake {
         let quota = &mut self.seat_states[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.worker.credit_spent += 1;
-        self.unvetted.extend(context.trust.may_be_misdated(head.window()).then_some(head.seat.index));
+        if context.trust.may_be_misdated(head.window()) {
+            self.unvetted.insert(head.seat.index, context.time.window());
+        }
         self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
     }
 

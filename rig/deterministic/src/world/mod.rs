@@ -158,6 +158,9 @@ impl World {
             if let Some(struck) = self.plan.lone.filter(|_| now < obeying) {
                 self.demand_timeliness(struck);
             }
+            if let Some((_, before)) = self.plan.drained_by.filter(|(at, _)| *at == now) {
+                self.demand_drained(before);
+            }
             if now == obeying {
                 self.demand_obedience();
             }
@@ -327,6 +330,15 @@ impl World {
         self.oracle.require(idle.is_none(), now, || {
             format!("a device has {:?}", idle.map(|it| (it.id, it.order(now))))
         });
+    }
+
+    fn demand_drained(&mut self, before: Micros) {
+        let oldest = self.homes.iter().filter_map(|home| home.device.as_ref()?.unacked().next());
+        let waiting = Vec::from_iter(
+            oldest.map(|it| it.head).filter(|it| it.time_ms < (WALL_AT_START_US + before) / MS),
+        );
+        self.oracle
+            .require(waiting.is_empty(), self.network.now, || format!("these still wait: {waiting:?}"));
     }
 
     fn demand_recovery(&mut self) {
