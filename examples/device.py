@@ -381,6 +381,7 @@ class Device:
             self.take_gateways(addresses(body[49:85]))
             self.take_relays(addresses(body[85:121]))
             self.change_seat(now)
+            self.repeat_moved(now)
         if relay in self.relays:
             self.clocks.on_welcome(now, relay, asked, relay_boot, relay_clock)
             if self.clocks.bounds[relay_boot] + fast(now) - relay_clock > 120 * MS:
@@ -426,6 +427,11 @@ class Device:
             self.report("seated", region=self.region, **vars(self.seat))
         else:
             self.misseated_since = since
+
+    def repeat_moved(self, now: int) -> None:
+        oldest = next(iter(self.unacked.values()), None)
+        if self.seat and oldest and oldest.moved and now - oldest.sent > 1200 * MS:
+            self.transmit(now, self.seat, oldest)
 
     def counted(self, kind: int, seat: Seat) -> bytes:
         """The header of a join, a vote or a headroom report."""

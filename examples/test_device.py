@@ -138,6 +138,15 @@ class Vectors(unittest.TestCase):
             self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + first + b"\1\0\0\0\4")
             self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
 
+    def test_it_sends_a_moved_reading_again_after_a_welcome_that_names_no_other_seat(self) -> None:
+        self.device.tick(SECOND + 48 * MS)
+        self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + (9_000_000_000).to_bytes(5, "little") + b"\1\0\0\0\4")
+        self.device.hello_counter = 1
+        self.device.greet(3 * SECOND)
+        self.sent.clear()
+        self.device.receive(3 * SECOND, self.vectors["welcome"])
+        self.assertIn(self.vectors["reading"][:16], [datagram[:16] for datagram, _ in self.sent])
+
     def test_it_leaves_a_seat_that_gets_no_verdict_while_welcomes_name_another(self) -> None:
         self.device.welcomed_seat = Seat(18, 1)
         for second, feeder in (30, 17), (39, 17), (40, 18):

@@ -7,13 +7,13 @@ use nordlicht_wire::{
     ClusterTime, Hello, Join, KeyList, Place, Rejected, Seat, Servers, VERSION, Welcome, Window, phase_ms,
 };
 
-use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS};
+use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
 use crate::backlog::Status;
 use crate::clocks::Clocks;
 use crate::greeter::{Attempt, BOTH, Need, Situation, next_routine};
 use crate::orders::Orders;
 use crate::schedule::FIRST_ROUND_TRIP_MS;
-use crate::{Backlog, DeviceTime, Event, Host, Path};
+use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
@@ -155,6 +155,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.schedule.correct(now, attempt.at, welcome.cluster_time, round_trip_ms <= usual_ms + 5);
             if is_current {
                 self.change_seat_when_drained(now, place.seat);
+                self.repeat_moved(now, host);
             }
         } else {
             self.attach(now, attempt.at, welcome.cluster_time, place.seat, host);
@@ -256,6 +257,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             let held = self.backlog.at_mut(index);
             held.set_time_ms(self.schedule.time_ms(DeviceTime(held.time_ms() * 1000)));
             host.note(Event::Sampled(self.reading(self.backlog.at(index))));
+        }
+    }
+
+    /// A welcome has left its oldest reading without a seat. Only that reading makes a gateway tell the relays again.
+    fn repeat_moved(&mut self, now: DeviceTime, host: &mut impl Host) {
+        let is_due = |held: &Held| held.is(Status::Moved) && held.ms_since_sent(now) >= RESEND_MS;
+        if self.backlog.count() > 0 && is_due(self.backlog.at(0)) {
+            self.backlog.at_mut(0).set_sent(now);
+            let reading = self.reading(self.backlog.at(0));
+            host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
         }
     }
 

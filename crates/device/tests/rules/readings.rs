@@ -124,6 +124,17 @@ fn changes_seat_only_after_the_old_seats_readings() {
 }
 
 #[test]
+fn sends_a_moved_reading_again_after_a_welcome_that_names_no_other_seat() {
+    let mut bench = Bench::attached();
+    let first = bench.sampled()[0];
+    bench.give(Verdict::Moved, &first);
+    bench.run_ms(400);
+    bench.wires.sent.clear();
+    bench.run_ms(21_000);
+    assert!(bench.readings_sent().iter().any(|(_, reading)| *reading == first));
+}
+
+#[test]
 fn leaves_a_seat_that_gets_no_verdict_for_long_while_welcomes_name_another() {
     let mut bench = Bench::attached();
     let first = bench.sampled()[0];
