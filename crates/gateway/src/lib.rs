@@ -6,6 +6,7 @@
 
 mod admission;
 mod agreement;
+mod backlogs;
 mod borrowed;
 pub mod cli;
 mod counters;

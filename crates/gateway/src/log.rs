@@ -16,9 +16,9 @@ const MOST_UNSAVED_BYTES: usize = 128 << 20;
 /// Uniting reads the log, and commits wait behind it. So with more than this to unite, the gateway fetches no more.
 const MOST_BYTES_TO_UNITE: usize = 256 << 10;
 /// Readings that are saved at the first or second try are no older than this.
-const USUAL_AGE_WINDOWS: u64 = 15;
+pub const USUAL_AGE_WINDOWS: u64 = 15;
 /// A backlog is taken to go on for at least this long after its last reading.
-const BACKLOG_LASTS: Duration = Duration::from_secs(5);
+pub const BACKLOG_LASTS: Duration = Duration::from_secs(5);
 
 pub struct Log {
     pub writes: Vec<Write>,

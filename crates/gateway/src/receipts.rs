@@ -93,6 +93,22 @@ impl Receipts {
         }
     }
 
+    /// Takes out the confirmed acks that begin in these windows, if there are any.
+    pub fn split_off(&mut self, windows: Range<Window>) -> Option<Self> {
+        let is_taken = |frame: &[u8; Ack::LEN]| windows.contains(&first_window(frame));
+        if !self.fresh.frames.iter().any(is_taken) {
+            return None;
+        }
+        let (Acks { frames, runs }, mut taken) = (std::mem::take(&mut self.fresh), Acks::default());
+        for (source, run) in runs {
+            for &frame in &frames[run] {
+                let acks = if is_taken(&frame) { &mut taken } else { &mut self.fresh };
+                acks.push(Receipt { source, frame });
+            }
+        }
+        Some(Self { sources: self.sources.clone(), fresh: taken, ..Self::default() })
+    }
+
     pub fn count(&self) -> usize {
         self.fresh.frames.len() + self.repeats.len()
     }
@@ -100,6 +116,11 @@ impl Receipts {
     fn are_bundled(&self) -> bool {
         self.sources.len() * 4 <= self.fresh.frames.len()
     }
+}
+
+/// From an ack's clear header, after its kind and seat.
+pub fn first_window(frame: &[u8; Ack::LEN]) -> Window {
+    Window(frame[6..11].iter().rfold(0, |window, byte| window << 8 | u64::from(*byte)))
 }
 
 fn windows(first: Window, slots: u32) -> impl Iterator<Item = Window> {

@@ -106,6 +106,9 @@ impl Gateway {
                 self.complete_batch(now, sent.peer, pending, compared_from, &differing[from..to]);
             }
         }
+        while let Some(receipts) = self.backlogs.take_due(now) {
+            self.ack_queue.push(receipts);
+        }
         while let Some(sent) = self.replication.overdue(now) {
             self.counters.copies_unconfirmed += 1;
             sent.pending.iter().for_each(|pending| self.give_up(pending));
@@ -168,6 +171,10 @@ impl Gateway {
         }
         pending.receipts.confirm(|window| window < floor || differs(window));
         self.counters.readings_acked += pending.receipts.readings;
+        if let Some(time) = self.member.time(now) {
+            let oldest = pending.fresh.first().copied();
+            self.backlogs.on_saved((now, time.window()), peer, oldest, &mut pending.receipts);
+        }
         self.ack_queue.push(pending.receipts);
     }
 }

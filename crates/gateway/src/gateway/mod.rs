@@ -30,6 +30,7 @@ use nordlicht_wire::{FeederId, MasterKey};
 use self::catching_up::CatchingUp;
 use self::disk_health::DiskHealth;
 use self::trouble::Trouble;
+use crate::backlogs::Backlogs;
 use crate::borrowed::Borrowed;
 use crate::counters::Counters;
 use crate::credit::Credit;
@@ -82,6 +83,7 @@ pub struct Gateway {
     searches: Searches,
     replication: Replication,
     ack_queue: AckQueue,
+    backlogs: Backlogs,
     publisher: Publisher,
     fetcher: Fetcher,
     offers: Offers,
@@ -150,6 +152,7 @@ impl Gateway {
             searches: Searches::default(),
             replication: Replication::new(boot),
             ack_queue: AckQueue::default(),
+            backlogs: Backlogs::default(),
             publisher: Publisher::new(boot),
             fetcher: Fetcher::new(boot),
             copy_boots: BTreeMap::new(),
