@@ -36,6 +36,10 @@ impl Gateway {
                 let (mut batch, pending) = owned.pack(number, &blocks, ledger, floor, owed, receipts);
                 let retries = owned.encode_retries(known.of(owned.feeder), floor, &mut worker.encoder);
                 batch.blocks.extend(retries.iter().map(|block| block.bytes().clone()));
+                // The log doesn't have these blocks yet, so a search of it would leave their duplicates' seats waiting.
+                if owned.intake.has_unvetted() {
+                    owned.vet_recent(&mut worker.counters);
+                }
                 *packed = Some(((batch, pending), blocks, rivals));
             }
         });

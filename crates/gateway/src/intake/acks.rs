@@ -10,7 +10,7 @@ use crate::receipts::{Acks, Receipt, Receipts};
 
 /// An ack is sealed once this many more have been drafted.
 const DRAFTS: usize = 4;
-/// A search can miss a slot whose block has yet to be written. A rival is then sent again, but a retry gets the first ack.
+/// A search can drop a suspect. A rival is then sent again, but a retry may get the first ack and never come back.
 const UNVETTED_WINDOWS: u64 = 20;
 
 /// An ack for readings outside the windows of `SeatState::slots`.

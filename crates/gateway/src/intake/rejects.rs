@@ -50,6 +50,10 @@ impl Intake {
         self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
     }
 
+    pub fn has_unvetted(&self) -> bool {
+        !self.unvetted.is_empty()
+    }
+
     /// A suspect's slot was found. If it has the `same` reading, that is acked, and otherwise refused.
     pub fn on_vetted(&mut self, Suspect { row, from }: Suspect, same: bool, counters: &mut Counters) {
         let source = self.source(from, true);
