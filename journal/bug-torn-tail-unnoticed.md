@@ -30,20 +30,27 @@ An honest power cut that tears the unfinished commits of both holders is named a
 A disk may drop a segment's last commits and keep their entries in the [running index](bug-false-loss.md#in-the-newest-segment). Such a log now counts as torn.
 The test is `a_segment_that_has_lost_whole_commits_is_torn_if_the_running_index_has_them` in `store/tests/lineage.rs`.
 
+## A backlog that lies wholly in the dropped end of one log
+
+**Showed:** a blackout just after a backlog's first ack took 0.3 s of one log, and the other holder stayed away. In 4 of 6 runs a page lacked every acked reading of it, and was not `stale`.
+
+**Cause:** nothing shows such a backlog unless the coordinators have recorded it, which takes a few hundred milliseconds.
+
+**Fix:** acks for windows over 3 s old wait for 1 s, unless both logs have been reporting a backlog that reaches as far for that long (`gateway/src/backlogs.rs`). Acks of live readings are other frames, and don't wait.
+Nothing waits for a coordinator's answer, so saving still needs none. In 6 of 6 runs the readings were then on the disk or marked.
+
+**Test:** `only_the_first_second_of_a_backlog_waits_for_its_acks`.
+
+**Cost:** a backlog's first acks come 1 s later, and devices send those readings again meanwhile.
+
 ## What stays open
 
 **Both logs drop their last commits,** with their entries in the running indexes. No fix exists. Compare a run in which the power fails just before a commit with one in which the commit is fsynced and acked, the power fails, and both disks drop it. Every disk of the cluster then holds the same bytes,
 unless a third one was written before the ack, and devices have forgotten what was acked. So a loss is named after both runs or after neither. Naming it would make every honest blackout a loss.
 A third fsync before each ack only moves the limit to three disks that lie, and saving would then need a third machine.
 
-**A backlog that lies wholly in the dropped end of one log.** By the same comparison nothing shows it while the other holder is away, unless the coordinators had recorded it. They do so within a few hundred milliseconds of its start.
-The readings are not lost, and show when the other holder returns. This half has remedies, and none was built:
-
-| Remedy | Its price |
-|---|---|
-| Mark ten minutes `stale` whenever a restarted log's witness is away | Every honest blackout that one holder outlasts spoils ten minutes, where seconds are promised |
-| Ack no backlog until the coordinators have recorded it | No backlog is saved without a majority of them |
-| Hold such acks only while there is a majority | It leaves the gap without one. Acks of live readings share those frames, and would wait at the start of every reconnect storm |
+**The same backlog while no majority of coordinators records it within that second.** Then only the end of the log can tell of it, and a disk that drops over 1 s takes that too. The readings are not lost, and show when the other holder returns.
+Acking no backlog without a majority would end saving. Marking ten minutes `stale` whenever a restarted log's witness is away would spoil them after every honest blackout that one holder outlasts.
 
 **Whose blocks were torn off.** A loss names all feeders of the two gateways. The drills' judge demanded the very feeders, and now allows that for two gateways that were damaged together.
 An honest power cut that tears the unfinished commits of both leaves the same bytes as two disks that drop acked ones, so it is named too.

@@ -27,7 +27,7 @@ No remedy was built, since the entry argues that none keeps every promise:
 
 `rehearsed-restore-stops-real-fleet`
 
-So is one part each of `small-wrong-answers` and `sound-feeders-stale-for-good`. Five seeds of the simulation still fail, since [their runs end too soon](slow-sealing-in-the-simulation.md).
+So is one part each of `small-wrong-answers` and `sound-feeders-stale-for-good`. Five seeds of the simulation still fail, since [their runs end too soon](bug-slow-sealing.md).
 
 ## Fixed (312)
 

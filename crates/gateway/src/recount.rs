@@ -52,7 +52,7 @@ mod tests {
     use nordlicht_core::disk::MemoryDisk;
     use nordlicht_store::Sealed;
     use nordlicht_store::{Encoder, Row, Store};
-    use nordlicht_wire::Interval;
+    use nordlicht_wire::{Interval, Values};
 
     use super::*;
 
@@ -70,6 +70,27 @@ mod tests {
         let counted = recount(&stored, after, &[]).unwrap();
         let [FeederWindow { feeder: 7, window, totals }] = counted.windows[..] else { panic!("{counted:?}") };
         assert_eq!((window, totals.readings, totals.devices), (after.windows().start, 3, 2));
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    fn known_final_median_differs() {
+        let span = Span(180_000_000);
+        let row = |(seat, frequency_mhz)| Row {
+            window: span.windows().start,
+            seat,
+            values: Values { frequency_mhz, ..Values::default() },
+            ..Row::default()
+        };
+        let rows = Vec::from_iter((0..).zip([49_920, 49_960, 50_000, 50_040, 50_080]).map(row));
+        let [in_commits, in_one] = [3, 5].map(|count| {
+            let mut store = Store::open(Arc::new(MemoryDisk::new())).unwrap();
+            rows.chunks(count).for_each(|rows| store.append(Encoder::default().encode(7, rows)));
+            store.commit().unwrap();
+            let stored = Stored { log: store.reader(), sealed: Sealed::new(Arc::new(MemoryDisk::new())) };
+            recount(&stored, span, &[]).unwrap().windows[0].totals.breakdown.spread.median_mhz()
+        });
+        assert!(in_commits == in_one, "known issue: the same readings give {in_commits:?} and {in_one:?}");
     }
 
     #[test]

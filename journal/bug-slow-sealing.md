@@ -1,0 +1,16 @@
+# slow-sealing
+
+**Found by** sweeps of the simulation, in about 1 seed of 8,000.
+
+**Showed:** twelve seeds ended with one copy of some readings. Each has a leap of the clocks, a gateway that loses its log, and a past with periods of 10 s. The leap puts the surviving log
+beyond the horizon, where only sealing gives it a second copy. Periods are sealed in order, and each took 1.4 s, so the 10 s after the last fault were not enough. Nothing hung, and the claims were true.
+
+**Cause:** a sealer that had fetched all that a source offered still waited for its retry, after 500 ms, before it asked whether anything was left.
+
+**Fix:** it asks as soon as the fetch has ended, once for each offer that left fewer spans than any before (`gateway/src/sealed/sealing.rs`, `on_fetched`). A period takes 0.9 s, and eleven of the seeds pass.
+
+**Tests:** seeds 7100857, 11001949, 21101227 and 21403081 in `rig/deterministic/tests/seeds.rs`.
+
+**Left:** seed 21107065, which is `known_slow_sealing`. A returning gateway's seven supplements go first, at 0.9 s each, and the copy is back 9.3 s after the last fault, where 7 s are allowed.
+That time is rounds of the leader and entries of its log, one after another. Real periods are 10 minutes long, so the same backlog is two or three of them.
+Sealing before supplementing would make that gateway miss further periods, and was not built.
