@@ -41,7 +41,8 @@ Nothing waits for a coordinator's answer, so saving still needs none. In 6 of 6 
 
 **Test:** `only_the_first_second_of_a_backlog_waits_for_its_acks`.
 
-**Cost:** a backlog's first acks come 1 s later, and devices send those readings again meanwhile.
+**Cost:** a backlog's first acks come 1 s later, and devices send those readings again meanwhile. On crowded cores, 60,000 devices drained an outage of 10 s in 5.9 and 7.0 s, against 4.2 s twice before.
+`drills/full-link` took 10.8 s against 10.2, and `storm.toml` at a quarter of its size drained within 2 s. It was not run at full size.
 
 ## What stays open
 
