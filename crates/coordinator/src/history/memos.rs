@@ -1,8 +1,8 @@
 //! The memos that gateways keep for the coordinators, so that a restore knows what it has undone.
 //!
 //! A memo has what a backup can't know, and readers need: when each feeder's devices last changed, which gateways have
-//! readings, what was lost, and whether there is an archive. Each history has a memo of its own, which replaces none of
-//! an earlier one. So the same backup can be restored twice.
+//! readings, what was lost, and how far files have gone to an archive. Each history has a memo of its own, which replaces
+//! none of an earlier one. So the same backup can be restored twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::{
-    Catalogue, Change, File, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
+    Catalogue, Change, File, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
 };
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
@@ -22,9 +22,11 @@ use serde::{Deserialize, Serialize};
 use crate::state::{Cluster, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
-const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
+pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
 /// Sealing is this far behind at most, unless it is held up.
 const UNSEALED_WINDOWS: u64 = 3 * HORIZON_WINDOWS;
+/// Between two searches for the files that have left the gateways.
+const SEARCH_EVERY_MS: u64 = 1000;
 
 /// It is stored in CBOR, so a further field needs only a default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +41,9 @@ struct Contents {
     /// Those of earlier restores, whose own memos may be gone.
     #[serde(default)]
     miscounts: Vec<Miscount>,
+    /// The newest files that only the archive has.
+    #[serde(default)]
+    archived: Vec<FileId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +69,7 @@ impl Heading {
 pub struct Memos {
     /// The leader's, with the version of its roster.
     own: Option<(Memo, u64, Contents)>,
+    searched: ClusterTime,
     /// Those that gateways have handed back.
     told: BTreeMap<u16, Vec<(Heading, Contents)>>,
 }
@@ -90,7 +96,16 @@ impl Memos {
         let staying = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.had_left(it.index));
         let gateways = staying.map(|(it, info)| (it.index, (info.site.clone(), stocked.contains(&it.index))));
         let unknown = catalogue.unknown_logs().map(|(gateway, site)| (gateway, (site.to_owned(), true)));
+        let archived = match last.filter(|_| self.searched.ms().abs_diff(at.ms()) < SEARCH_EVERY_MS) {
+            Some((.., last)) => last.archived.clone(),
+            None if may_archive => {
+                self.searched = at;
+                super::missing::last_to_leave(catalogue)
+            }
+            None => Vec::new(),
+        };
         let contents = Contents {
+            archived,
             founded: catalogue.founded,
             feeders,
             gateways: gateways.chain(unknown).collect(),
@@ -120,17 +135,37 @@ impl Memos {
         self.own = Some((memo, roster.version, contents));
     }
 
-    /// What the catalogue has yet to learn from the memos of undone times. It goes before the checks of the gateways.
-    pub fn changes(&self, state: &State, cluster: &Cluster) -> Vec<Change> {
-        let (catalogue, mut memos) = (&cluster.catalogue, BTreeMap::new());
-        for (heading @ Heading { id, .. }, contents) in self.told.values().flatten() {
-            let is_new =
-                contents.founded >= catalogue.founded && !catalogue.recalled.memos.contains(&id.version);
-            if let Some(undone) = catalogue.undone().iter().rfind(|it| is_new && heading.tells_of(it, state))
-            {
-                memos.entry(id.version).or_insert((contents, undone));
+    /// By their versions, each with the time that it tells of.
+    fn of_undone_times<'a>(
+        &'a self,
+        state: &State,
+        catalogue: &'a Catalogue,
+    ) -> BTreeMap<u64, (&'a Contents, &'a Range<Window>)> {
+        let mut memos = BTreeMap::new();
+        for (heading, contents) in self.told.values().flatten().filter(|it| it.1.founded >= catalogue.founded)
+        {
+            if let Some(undone) = catalogue.undone().iter().rfind(|it| heading.tells_of(it, state)) {
+                memos.entry(heading.id.version).or_insert((contents, undone));
             }
         }
+        memos
+    }
+
+    /// Files that had left the gateways in an undone time, newest first.
+    pub fn archived<'a>(
+        &'a self,
+        state: &State,
+        catalogue: &'a Catalogue,
+    ) -> impl Iterator<Item = (FileId, &'a Range<Window>)> + use<'a> {
+        let memos = self.of_undone_times(state, catalogue).into_values();
+        memos.flat_map(|(contents, undone)| contents.archived.iter().map(move |id| (*id, undone))).rev()
+    }
+
+    /// What the catalogue has yet to learn from the memos of undone times. It goes before the checks of the gateways.
+    pub fn changes(&self, state: &State, cluster: &Cluster) -> Vec<Change> {
+        let catalogue = &cluster.catalogue;
+        let mut memos = self.of_undone_times(state, catalogue);
+        memos.retain(|version, _| !catalogue.recalled.memos.contains(version));
         let changes = memos.into_iter().flat_map(|(version, (contents, undone))| {
             let recalled = Change::Recalled(contents.compare(version, undone.clone(), state, cluster));
             // The time that is undone now has that of any restore in it.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Change, File, FileId};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Change, File, FileId, SALVAGED};
 use nordlicht_core::message::sealed::{ArchiveJob, ArchiveWork, CopyJob, Jobs, Progress, SalvageJob};
 use nordlicht_core::{ClusterTime, Mono};
 
@@ -142,7 +142,7 @@ impl Work {
         let windows = file.id.windows();
         let sound = catalogue.files_in(&windows).filter(|it| !it.holders.is_empty());
         let (new, known) =
-            (FileId::new(windows.clone(), at.ms(), u16::MAX), sound.map(|it| (it.id, it.seal)).collect());
+            (FileId::new(windows.clone(), at.ms(), SALVAGED), sound.map(|it| (it.id, it.seal)).collect());
         Some(Self {
             job: SalvageJob { damaged: file.clone(), new, known },
             gateway,

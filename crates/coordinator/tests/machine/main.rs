@@ -5,6 +5,7 @@ mod enrolment;
 mod full_disks;
 mod history;
 mod logs;
+mod missing;
 mod owners;
 mod pairs;
 mod placement;

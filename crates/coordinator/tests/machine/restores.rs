@@ -17,13 +17,13 @@ use crate::placement::gateway;
 use crate::sealing::{archiving, catalogue, is_removed, restore_tentatively, world};
 use crate::world::{Devices, WALL_US, World, founding, info};
 
-struct Backup {
+pub struct Backup {
     state: Arc<State>,
     ends: ClusterTime,
 }
 
 impl Backup {
-    fn of(world: &mut World) -> Self {
+    pub fn of(world: &mut World) -> Self {
         let state = Arc::new(State::decode(&world.state.encode(Vec::new())).unwrap());
         let backup = Self { state, ends: ClusterTime(WALL_US + world.now) };
         world.run(3000);
@@ -36,7 +36,7 @@ impl Backup {
     }
 
     /// The nodes that were running start again, but for those that are `late`.
-    fn restore(&self, world: &mut World, late: &[NodeId]) {
+    pub fn restore(&self, world: &mut World, late: &[NodeId]) {
         let members = Vec::from_iter(world.members.keys().copied().filter(|node| !late.contains(node)));
         (world.state, world.members, world.coordinators) = (self.state.clone(), [].into(), [].into());
         world.run(2000);

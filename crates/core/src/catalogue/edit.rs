@@ -181,6 +181,9 @@ impl Catalogue {
         let at = edit.at;
         match *change {
             Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, ref files, ref log } => {
+                if !log_is_whole {
+                    self.take_back_check(gateway);
+                }
                 let disk = self.disks.entry(gateway).or_default();
                 let is_new = disk.stamp.boot != stamp.boot;
                 let is_damaged = stamp.lost_blocks > if is_new { 0 } else { disk.stamp.lost_blocks };
@@ -420,6 +423,7 @@ impl Catalogue {
     /// The gateway has left the cluster, with its disk.
     pub fn remove(&mut self, version: u64, at: ClusterTime, gateway: u16) {
         self.version = version;
+        self.take_back_check(gateway);
         self.take_stock(at, gateway, |_| false);
         let former =
             |it: &CheckedDisk| FormerLog { gateway, end: it.log_mark(), open_from: it.log_open_from };

@@ -13,6 +13,9 @@ use crate::ClusterTime;
 /// The archive, as a holder. No gateway has this number. It stands for two copies, and outlives any site.
 pub const ARCHIVE: u16 = u16::MAX;
 
+/// The number of a file that has the sound blocks of a damaged one.
+pub const SALVAGED: u16 = u16::MAX;
+
 /// `holders` are in rising order.
 pub fn has_archive(holders: &[u16]) -> bool {
     holders.last() == Some(&ARCHIVE)
@@ -72,6 +75,10 @@ impl FileId {
 
     pub fn attempt(&self) -> u64 {
         self.tag >> 16
+    }
+
+    pub fn number(&self) -> u16 {
+        self.tag as u16
     }
 }
 

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 pub use damage::Damage;
 pub use edit::{Change, Edit};
-pub use file::{ARCHIVE, ArchiveStock, File, FileId, Inheritance, Remains, Seal, has_archive};
+pub use file::{ARCHIVE, ArchiveStock, File, FileId, Inheritance, Remains, SALVAGED, Seal, has_archive};
 pub use holdings::Holdings;
 pub use logs::{CheckedLog, FormerLog, Holes, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
 pub use losses::LOSSES_KEPT;

@@ -32,6 +32,7 @@ pub struct Recalled {
     /// The times of the losses that it was told of at a tentative time. They have their true dates.
     pub(super) dated: BTreeSet<ClusterTime>,
     /// The archive's lists that were gone with some of their files, by their names, and the loss that stands for each.
+    /// Likewise the files of an undone time that are nowhere to be found.
     pub lost_lists: BTreeMap<String, Loss>,
 }
 

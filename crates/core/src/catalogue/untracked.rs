@@ -99,6 +99,14 @@ impl Catalogue {
         self.untracked.unchecked.remove(&gateway);
     }
 
+    /// It is losing its disk. If that has files which are yet to be taken over, it is as if it had never shown it.
+    pub(super) fn take_back_check(&mut self, gateway: u16) {
+        let has_files = self.disks.get(&gateway).is_some_and(|it| it.log_sealed_until > self.sealed_until);
+        if self.recalled.is_kept && has_files && self.untracked.sites.contains_key(&gateway) {
+            self.untracked.unchecked.insert(gateway);
+        }
+    }
+
     /// Exactly these unknown gateways, in these sites, have saved readings in the `undone` time.
     pub(super) fn expect_logs(&mut self, added: &BTreeMap<u16, String>, undone: &Range<Window>) {
         for gateway in Vec::from_iter(self.unknown_logs().map(|(gateway, _)| gateway)) {

@@ -1,0 +1,93 @@
+//! Names as lost the files that were sealed after a backup, and that its restore has found nowhere.
+//!
+//! The catalogue has never listed them. A damaged copy or a memo shows that they were there.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{
+    ARCHIVE, Catalogue, Change, File, FileId, ListNews, Loss, SALVAGED, SPAN_WINDOWS,
+};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+
+use super::memos::LAG_WINDOWS;
+
+fn name(id: FileId) -> String {
+    format!("the file {id}")
+}
+
+fn has_left(file: &File) -> bool {
+    file.holders == [ARCHIVE]
+}
+
+/// For the memo: the files that only the archive has, of the newest period with any.
+pub fn last_to_leave(catalogue: &Catalogue) -> Vec<FileId> {
+    let newest = catalogue.periods.values().rfind(|period| period.files.iter().any(has_left));
+    newest.iter().flat_map(|period| &period.files).filter(|it| has_left(it)).map(|it| it.id).collect()
+}
+
+/// `archived` are from the memos, each with the time that was undone. It names one loss in a round.
+pub fn plan<'a>(
+    at: ClusterTime,
+    archived: impl Iterator<Item = (FileId, &'a Range<Window>)>,
+    catalogue: &Catalogue,
+    changes: &mut Vec<Change>,
+) {
+    let named = &catalogue.recalled.lost_lists;
+    let is_back = |(of, loss): &(&String, &Loss)| {
+        let last = loss.windows.end.minus(1)..loss.windows.end;
+        catalogue.files_in(&last).any(|file| name(file.id) == **of)
+    };
+    let whole = Vec::from_iter(named.iter().filter(is_back).map(|(name, _)| name.clone()));
+    let is_missing = |id: FileId| {
+        (catalogue.kept_from < id.until && id.until <= catalogue.sealed_until)
+            && catalogue.file(id).is_none()
+            && !catalogue.may_lack_files(&id.windows())
+            && !catalogue.has_unlisted()
+            && !named.contains_key(&name(id))
+    };
+    let loss = |(id, windows, sound): (FileId, Range<Window>, BTreeSet<FeederId>)| {
+        let feeders = (0..=FeederId::MAX).take(catalogue.tenures.len()).filter(|it| !sound.contains(it));
+        let feeders = Vec::from_iter(feeders);
+        let loss = Loss { at, feeders, windows, sealed: false, tenures: Vec::new(), contested: false };
+        (!loss.is_withdrawn() && !catalogue.has_named(&loss)).then(|| (name(id), loss))
+    };
+    let copies = catalogue.damage.copies.iter().flat_map(|(holder, ids)| ids.iter().map(|id| (*holder, *id)));
+    let damaged = copies.filter(|(holder, id)| is_missing(*id) && was_needed(*holder, *id, catalogue));
+    let damaged = damaged.map(|(_, id)| {
+        let windows = id.windows();
+        let siblings = catalogue.files_in(&windows).filter(|it| it.id.attempt() == id.attempt());
+        (id, id.windows(), siblings.flat_map(|it| it.feeders.iter().copied()).collect())
+    });
+    let archived = archived.filter(|(id, _)| is_missing(*id));
+    let archived = archived.map(|(id, undone)| (id, lag(id, undone, catalogue), BTreeSet::new()));
+    let lost = archived.chain(damaged).find_map(loss).into_iter().collect();
+    let news = ListNews { lost, whole };
+    changes.extend((news != ListNews::default()).then_some(Change::Lists(news)));
+}
+
+/// Whether the gateway has trimmed its log for this file of an undone time, and no other file has taken its place.
+fn was_needed(gateway: u16, id: FileId, catalogue: &Catalogue) -> bool {
+    let made = |id: FileId| Window::of_ms(id.attempt());
+    let mut undone = catalogue.undone().iter();
+    let Some(undone) = undone.rfind(|it| (it.start.minus(LAG_WINDOWS)..it.end).contains(&made(id))) else {
+        return false;
+    };
+    let replaces = |it: &File| it.id > id && (it.id.number() == SALVAGED || made(it.id) >= undone.end);
+    id.until <= catalogue.trimmable(gateway)
+        && catalogue.can_adopt(id)
+        && !catalogue.abandoned.contains(&id.attempt())
+        && !catalogue.files_in(&id.windows()).any(replaces)
+}
+
+/// The time that an archive may lack if it lacks this file: from the backup's files on, or from the last period that it has.
+fn lag(missing: FileId, undone: &Range<Window>, catalogue: &Catalogue) -> Range<Window> {
+    let earlier = catalogue.files().take_while(|it| it.id.from < missing.from);
+    let sure = earlier.filter_map(|it| match it.id.attempt() < undone.start.minus(LAG_WINDOWS).start_ms() {
+        true => Some(it.id.until),
+        false => has_left(it).then_some(it.id.from),
+    });
+    let first = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(catalogue.kept_from);
+    sure.max().unwrap_or(first).min(missing.from)..missing.until
+}

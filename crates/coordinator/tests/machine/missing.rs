@@ -1,0 +1,119 @@
+//! Files that were sealed after a backup, and that its restore finds nowhere.
+
+use std::ops::Range;
+
+use nordlicht_coordinator::Limits;
+use nordlicht_coordinator::state::Command;
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Change, Edit, File};
+use nordlicht_wire::Window;
+
+use crate::disk::Disk;
+use crate::placement::gateway;
+use crate::restores::Backup;
+use crate::sealing::{archiving, catalogue, world};
+use crate::world::{WALL_US, World};
+
+fn lost(world: &World) -> Vec<Range<Window>> {
+    catalogue(world).named_losses().map(|loss| loss.windows.clone()).collect()
+}
+
+fn give_new_disk(world: &mut World, index: u16) {
+    let mut disk = Disk::default();
+    disk.silent_from = Some(Window(0));
+    world.disks.insert(index, disk);
+}
+
+/// As an aggregator would report an archive with these files.
+fn audit(world: &mut World, files: &[File]) {
+    let unlisted = Vec::from_iter(files.iter().map(|it| File { holders: vec![ARCHIVE], ..it.clone() }));
+    let changes = vec![Change::Audited(ArchiveStock { unlisted, ..ArchiveStock::default() })];
+    let (basis, at) = (catalogue(world).version, ClusterTime(WALL_US + world.now));
+    world.commit(&Command::Catalogue(Edit { basis, at, changes }));
+    world.run(2000);
+}
+
+#[test]
+fn a_damaged_file_that_the_backup_lacks_is_a_loss_until_a_sound_copy_is_back() {
+    for is_other_late in [true, false] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.run(20 * 60_000);
+        let file = catalogue(&world).files().filter(|it| it.holders == [0, 1]).last().unwrap().clone();
+        world.disks.get_mut(&0).unwrap().set_aside(file.id);
+        let late = Vec::from_iter(is_other_late.then(|| gateway(1)));
+        backup.restore(&mut world, &late);
+        world.run(40_000);
+        assert_eq!(lost(&world), Vec::from_iter(is_other_late.then(|| file.id.windows())));
+        assert!(
+            !is_other_late || catalogue(&world).has_lost(*file.feeders.last().unwrap(), &file.id.windows())
+        );
+        world.boot(gateway(1));
+        world.run(10_000);
+        assert!(lost(&world).is_empty() && catalogue(&world).recalled.lost_lists.is_empty());
+    }
+}
+
+#[test]
+fn what_an_archive_lacks_of_the_undone_time_is_a_loss_until_it_is_back() {
+    for lacking_periods in [0, 1, 5] {
+        let mut world = world(3, archiving());
+        let backup = Backup::of(&mut world);
+        world.run(20 * 60_000);
+        let left = Vec::from_iter(catalogue(&world).files().filter(|it| it.holders == [ARCHIVE]).cloned());
+        let end = left.last().unwrap().id.until;
+        let cut = end.minus(300 * lacking_periods);
+        let (held, lacking) = left.split_at(left.partition_point(|it| it.id.until <= cut));
+        backup.restore(&mut world, &[]);
+        assert_eq!(lost(&world), [], "the archive has not been listed");
+        audit(&mut world, held);
+        // Of the last period that it has, it may lack some files too.
+        assert_eq!(lost(&world), Vec::from_iter((lacking_periods > 0).then(|| cut.minus(300)..end)));
+        audit(&mut world, lacking);
+        assert_eq!(lost(&world), []);
+    }
+}
+
+#[test]
+fn an_empty_archive_is_a_loss_though_the_gateways_with_memos_come_after_its_audit() {
+    let mut world = world(3, archiving());
+    let backup = Backup::of(&mut world);
+    world.run(20 * 60_000);
+    let left = Vec::from_iter(catalogue(&world).files().filter(|it| it.holders == [ARCHIVE]).cloned());
+    give_new_disk(&mut world, 0);
+    backup.restore(&mut world, &[gateway(1), gateway(2)]);
+    audit(&mut world, &[]);
+    [1, 2].into_iter().for_each(|index| world.boot(gateway(index)));
+    world.run(10_000);
+    let catalogue = catalogue(&world);
+    let unlisted = Vec::from_iter(left.iter().filter(|it| catalogue.file(it.id).is_none()));
+    assert!(
+        unlisted.len() > 10 && unlisted.iter().all(|it| catalogue.has_lost(it.feeders[0], &it.id.windows()))
+    );
+}
+
+#[test]
+fn files_that_wait_to_be_taken_over_are_a_loss_if_their_gateway_loses_its_disk_and_so_has_the_other() {
+    for is_other_back in [false, true] {
+        let mut world = world(4, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.run(20 * 60_000);
+        let file = catalogue(&world).files().last().unwrap().clone();
+        let [one, other] = [file.holders[0], file.holders[1]];
+        backup.restore(&mut world, &[gateway(other)]);
+        assert!(catalogue(&world).file(file.id).is_none() && !catalogue(&world).is_unchecked(one));
+        give_new_disk(&mut world, one);
+        world.boot(gateway(one));
+        world.run(3000);
+        if !is_other_back {
+            give_new_disk(&mut world, other);
+        }
+        world.boot(gateway(other));
+        world.run(60_000);
+        let lost = (0..12).filter(|it| catalogue(&world).has_lost(*it, &file.id.windows())).count();
+        assert_eq!(
+            (lost, catalogue(&world).file(file.id).is_some()),
+            if is_other_back { (0, true) } else { (12, false) }
+        );
+    }
+}
