@@ -24,6 +24,8 @@ const LONGEST_SHOWN: Duration = Duration::from_millis(400);
 /// For this long after a step of what is asked, a change of the demand may only be the devices' own way of following.
 /// It is acted on, but not remembered.
 const SETTLING: Duration = Duration::from_millis(1500);
+/// A feeder whose newest load is older is unheard.
+const SILENCE: Duration = Duration::from_secs(1);
 const LEAST_STEP: u16 = 50;
 /// Slow classes get up to twice the order that they need in the end.
 const LEAST_QUICK: f32 = 0.5;
@@ -53,6 +55,8 @@ pub struct Measured {
     pub heard: u32,
     /// The most that the whole feeder may be drawing, and feeding in.
     pub load_w: [f32; 2],
+    /// The part of that which stands for offline devices. It goes up to the limit.
+    pub offline_w: [f32; 2],
     /// What devices that the load lacks may add to that.
     pub absent_w: f32,
     /// What its devices had been told to give, summed over those that obeyed.
@@ -78,6 +82,10 @@ pub struct Bounds {
     demand: Option<Demand>,
     /// As the load showed it when most devices were last heard.
     of_all: Option<Demand>,
+    /// The demand at the last load and its offline part, whatever has been forgotten since.
+    last: Option<(Demand, [f32; 2])>,
+    /// The limit has changed since that load.
+    has_new_limit: bool,
     pub overloads: Overloads,
     /// What it was last asked, and when that last moved its order by a step.
     wanted: i16,
@@ -183,7 +191,7 @@ impl Bounds {
             let most_w = self.overloads.most_relief_w(side, now) + LIMIT_TARGET * limit_w;
             new.load_w[side] -= (new.watts(each)[side] - most_w.max(load_w[side] + least_w)).max(0.0);
         }
-        self.demand = Some(new);
+        (self.demand, self.last, self.has_new_limit) = (Some(new), Some((new, measured.offline_w)), false);
         self.of_all =
             self.of_all.filter(|_| are_few).or(measured.is_sure.then_some(Demand { load_w, response }));
     }
@@ -220,7 +228,7 @@ impl Bounds {
         (each, devices): (&Swing, [f32; 2]),
         limit_w: f32,
     ) {
-        let Some(demand_w) = self.demand.map(|demand| demand.watts(each)) else { return };
+        let Some(demand_w) = self.demand_w(now, each, limit_w) else { return };
         let order = |side: usize, devices: f32| {
             let more_w = self.overloads.more_w(side) * f32::from(now.since(self.known) < OLDEST);
             let needed_w = (demand_w[side] + more_w - LIMIT_TARGET * limit_w)
@@ -243,6 +251,41 @@ impl Bounds {
         self.orders = Some([low as i16, high_of_all.max(low.max(0.0)).min(high) as i16]);
     }
 
+    /// A demand that was forgotten still serves for a new limit, if no load comes.
+    fn demand_w(&self, now: Mono, each: &Swing, limit_w: f32) -> Option<[f32; 2]> {
+        self.demand.map(|demand| demand.watts(each)).or_else(|| {
+            let (last, offline_w) = self.last.filter(|_| self.has_new_limit && self.is_unheard(now))?;
+            Some(
+                [0, 1]
+                    .map(|side| last.watts(each)[side] - (offline_w[side] - LIMIT_TARGET * limit_w).max(0.0)),
+            )
+        })
+    }
+
+    pub fn on_limit(&mut self, [old_w, new_w]: [f32; 2]) {
+        self.has_new_limit |= new_w != old_w;
+        // The demand counts offline devices up to the limit.
+        if new_w < 0.9 * old_w {
+            self.forget_demand();
+        }
+    }
+
+    fn is_unheard(&self, now: Mono) -> bool {
+        now.since(self.newest) > SILENCE
+    }
+
+    /// Its bounds, if a controller that starts now would not find them by itself.
+    pub fn to_share(&self, now: Mono) -> Option<[i16; 2]> {
+        self.orders.filter(|orders| self.is_unheard(now) && *orders != [-FULL_ACTIVATION, FULL_ACTIVATION])
+    }
+
+    /// Takes what the holder has shared.
+    pub fn adopt(&mut self, now: Mono, bounds: Option<[i16; 2]>) {
+        if let Some(bounds) = bounds.filter(|_| self.demand.is_none()) {
+            self.inherit(now, bounds);
+        }
+    }
+
     /// Notes the bounds of a command, which were to hold `wanted`.
     pub fn on_told(&mut self, now: Mono, [low, high]: [i16; 2], wanted: [i16; 2]) {
         let [old, new] =
@@ -254,7 +297,24 @@ impl Bounds {
     /// Takes the holder's bounds, if it has no fresh load of its own.
     pub fn inherit(&mut self, now: Mono, [low, high]: [i16; 2]) {
         if self.demand.is_none() || now.since(self.known) > OLDEST {
-            *self = Self { orders: Some([low, high.max(low)]), known: now, ..self.lasting() };
+            let Self { last, has_new_limit, .. } = *self;
+            *self = Self {
+                orders: Some([low, high.max(low)]),
+                known: now,
+                last,
+                has_new_limit,
+                ..self.lasting()
+            };
+        }
+    }
+
+    /// The holder's command has no limit for the feeder. That shows only that its bounds allow what was `wanted`.
+    pub fn allow(&mut self, now: Mono, wanted: [i16; 2]) {
+        if wanted.map(|order| self.apply(order)) != wanted {
+            self.inherit(
+                now,
+                wanted.into_iter().fold(self.orders(), |[low, high], it| [low.min(it), high.max(it)]),
+            );
         }
     }
 

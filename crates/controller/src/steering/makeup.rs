@@ -166,7 +166,7 @@ impl Makeup {
         let whole =
             self.whole.map(|(_, whole)| whole).filter(|_| is_limited || self.heard() < WHOLE * self.most);
         let (gain, surplus, lags) = (self.gauge.gain, self.trust.surplus, self.speeds.learned());
-        Learned { feeder, gain, lags, surplus, response, whole }
+        Learned { feeder, gain, lags, surplus, response, whole, bounds: None }
     }
 
     pub fn adopt(&mut self, now: Mono, learned: &Learned) {

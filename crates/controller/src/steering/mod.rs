@@ -125,10 +125,7 @@ impl Steering {
             feeder.arrivals.on_roll(self.stepped, roll, just_moved);
             (feeder.id, feeder.enrolled) = (id, roll.open());
             let limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
-            // The demand counts offline devices up to the limit.
-            if limit_w < 0.9 * std::mem::replace(&mut feeder.limit_w, limit_w) {
-                feeder.bounds.forget_demand();
-            }
+            feeder.bounds.on_limit([std::mem::replace(&mut feeder.limit_w, limit_w), limit_w]);
             if feeder.enrolled == 0 {
                 feeder.bounds = Default::default();
             }
@@ -189,7 +186,7 @@ impl Steering {
             return Vec::new();
         }
         self.shared = now;
-        self.feeders.iter().filter_map(|it| it.learned(now < self.shares_all_until)).collect()
+        self.feeders.iter().filter_map(|it| it.learned(now, now < self.shares_all_until)).collect()
     }
 
     /// Takes what the holder has shared.
@@ -288,9 +285,12 @@ impl Steering {
         let mut limits = told.limits.iter().peekable();
         for feeder in &mut self.feeders {
             while limits.next_if(|limit| limit.feeder < feeder.id).is_some() {}
-            let bounds = feeder.on_told(at, told.wanted, limits.next_if(|limit| limit.feeder == feeder.id));
-            if is_anothers {
-                feeder.bounds.inherit(at, bounds);
+            let limit = limits.next_if(|limit| limit.feeder == feeder.id);
+            feeder.on_told(at, told.wanted, limit);
+            match limit {
+                _ if !(is_anothers && told.is_armed) => {}
+                Some(limit) => feeder.bounds.inherit(at, [limit.low, limit.high]),
+                None => feeder.bounds.allow(at, told.wanted),
             }
         }
     }

@@ -362,6 +362,37 @@ fn no_room_is_kept_for_replacements_nor_for_good() {
     assert_eq!([push_after_arrivals([15, 0], 10, 160), push_after_arrivals([0, 15], 10, 610)], [388, 388]);
 }
 
+/// An idle feeder whose batteries can draw three times its limit, and whose loads stop at 10 s.
+fn unheard_from_ten_seconds() -> Region {
+    let feeder = Feeder { unheard: (10.0..99.0, 1.0), ..Feeder::of(&[BATTERIES]) };
+    Region { limit_w: 1e6, ..Region::of(vec![feeder, Feeder::of(&[BATTERIES])]) }
+}
+
+#[test]
+fn a_change_of_holder_keeps_the_bounds_of_an_unheard_feeder_on_which_none_acts() {
+    let earlier_event = vec![(15.0, -1000), (17.0, 0), (25.0, -1000)];
+    for response in [vec![(25.0, -1000)], earlier_event] {
+        for (restarts, stop) in [(vec![], 0.0..0.0), (vec![(18.0, 1)], 0.0..0.0), (vec![], 18.0..22.0)] {
+            let (response, holder) = (response.clone(), vec![(20.0, 1)]);
+            let region = Region { response, holder, restarts, stop, ..unheard_from_ten_seconds() };
+            let (low, high) = region.run(35.0).span(26.0..35.0, |it| it.loads[0]);
+            assert!(low > 0.9 && high < 1.0, "{low} to {high} in {region:?}");
+        }
+    }
+}
+
+#[test]
+fn a_new_limit_holds_while_no_load_comes() {
+    for (share, at_s) in [(0.5, 10.1), (0.5, 25.0), (0.95, 25.0), (2.0, 25.0)] {
+        for holder in [vec![], vec![(20.0, 1)], vec![(28.0, 1)]] {
+            let (response, new_limit) = (vec![(3.0, -1000)], Some((at_s, share)));
+            let region = Region { response, holder, new_limit, ..unheard_from_ten_seconds() };
+            let (low, high) = region.run(35.0).span(at_s + 1.5..35.0, |it| it.loads[0] / share);
+            assert!(low > 0.9 && high < 1.0, "{low} to {high} in {region:?}");
+        }
+    }
+}
+
 #[test]
 fn lost_commands_do_not_wind_up_the_boost() {
     let feeder = Feeder { demand_w: vec![(0.0, 3e6)], deaf: 8.0..14.0, ..Feeder::of(&[BATTERIES]) };

@@ -177,6 +177,8 @@ pub struct Region {
     pub seed: u64,
     pub feeders: Vec<Feeder>,
     pub limit_w: f64,
+    /// From this second on, the limit is this share of that.
+    pub new_limit: Option<(f64, f64)>,
     /// From each of these seconds on.
     pub response: Vec<(f64, i16)>,
     pub holder: Vec<(f64, usize)>,
@@ -282,6 +284,7 @@ impl Region {
             seed: 0,
             feeders,
             limit_w: 4e6,
+            new_limit: None,
             response: Vec::new(),
             holder: Vec::new(),
             dispatch_w: 0.0,
@@ -301,11 +304,15 @@ impl Region {
     }
 
     pub fn steering(&self) -> Steering {
-        let limit_w_per_device = (self.limit_w / f64::from(DEVICES)) as u32;
-        let settings = Settings { limit_w_per_device, ..Settings::new(1, Droop::default()) };
         let mut steering = Steering::default();
-        steering.configure(0, &Roster::numbered(&vec![DEVICES; self.feeders.len()], 1), &settings);
+        self.configure(&mut steering, self.limit_w);
         steering
+    }
+
+    fn configure(&self, steering: &mut Steering, limit_w: f64) {
+        let limit_w_per_device = (limit_w / f64::from(DEVICES)) as u32;
+        let settings = Settings { limit_w_per_device, ..Settings::new(1, Droop::default()) };
+        steering.configure(0, &Roster::numbered(&vec![DEVICES; self.feeders.len()], 1), &settings);
     }
 
     pub fn run(&self, seconds: f64) -> Trace {
@@ -323,6 +330,9 @@ impl Region {
             let now = Mono(time.0 - START_US / 2);
             for &(_, index) in self.restarts.iter().filter(|(second, _)| ticks(*second) == tick) {
                 controllers[index] = self.steering();
+            }
+            if let Some((_, share)) = self.new_limit.filter(|(second, _)| ticks(*second) == tick) {
+                controllers.iter_mut().for_each(|steering| self.configure(steering, share * self.limit_w));
             }
             let (outage, seconds) = &self.outage;
             let is_out = seconds.contains(&second);

@@ -146,6 +146,8 @@ pub struct Learned {
     pub response: ByClass,
     /// Its last whole window, if it is limited, or many of its devices have gone unheard since.
     pub whole: Option<FeederPower>,
+    /// Its lowest and highest order, while its loads don't come. Commands name those only while they act.
+    pub bounds: Option<[i16; 2]>,
 }
 
 /// How far a dispatch has got.

@@ -90,12 +90,11 @@ impl Feeder {
         at(self.bounds.apply(order)) - at(self.bounds.apply(0))
     }
 
-    pub fn on_told(&mut self, now: Mono, wanted: [i16; 2], limit: Option<&Limit>) -> [i16; 2] {
+    pub fn on_told(&mut self, now: Mono, wanted: [i16; 2], limit: Option<&Limit>) {
         let [low, high] = limit.map_or([-FULL_ACTIVATION, FULL_ACTIVATION], |it| [it.low, it.high]);
         self.told = wanted.map(|order| order.max(low).min(high));
         self.bounds.on_told(now, [low, high], wanted);
         self.limited = if self.bounds.acts() { Some(now) } else { self.limited };
-        [low, high]
     }
 
     /// Lets a step pass, in which its last order held, or none is known.
@@ -160,11 +159,13 @@ impl Feeder {
         // Devices that are cut off have the same demand as those heard, and give no relief. But they may be off, so they
         // never make room, and are made up for only until the others draw nothing.
         let (others_w, most_w) = (each_w * (devices - self.devices), LIMIT_TARGET * self.limit_w);
-        let load_w = [linked_w + others_w.clamp(0.0, most_w), -linked_w + (-others_w).clamp(0.0, most_w)];
+        let offline_w = SIGNS.map(|sign| (sign * others_w).clamp(0.0, most_w));
+        let load_w = [linked_w + offline_w[0], -linked_w + offline_w[1]];
         let measured = Measured {
             at,
             heard: load.devices,
             load_w,
+            offline_w,
             absent_w,
             response,
             given_w,
@@ -262,10 +263,16 @@ impl Feeder {
     }
 
     /// `None` if it has learned nothing, unless that is news.
-    pub fn learned(&self, is_news: bool) -> Option<Learned> {
-        let it = self.makeup.learned(self.id, self.past.now().0, self.bounds.acts());
-        (is_news || it.surplus != 0.0 || it.gain.is_some() || it.whole.is_some() || it.lags.is_some())
-            .then_some(it)
+    pub fn learned(&self, now: Mono, is_news: bool) -> Option<Learned> {
+        let bounds = self.bounds.to_share(now);
+        let it = Learned { bounds, ..self.makeup.learned(self.id, self.past.now().0, self.bounds.acts()) };
+        (is_news
+            || bounds.is_some()
+            || it.surplus != 0.0
+            || it.gain.is_some()
+            || it.whole.is_some()
+            || it.lags.is_some())
+        .then_some(it)
     }
 
     pub fn adopt(&mut self, now: Mono, learned: &Learned) {
@@ -280,6 +287,7 @@ impl Feeder {
             }
             self.bounds.forget_demand();
         }
+        self.bounds.adopt(now, learned.bounds);
     }
 
     /// Of one device, if a report or a load has told of any.

@@ -1,0 +1,13 @@
+# lowered-limit-ignored-without-loads
+
+**Found by** a tester of devices and clients.
+
+**Showed:** a feeder's limit was halved while its loads didn't arrive. The order was confirmed, and the controller went on pushing the feeder to 186% of the new limit.
+
+**Cause:** a limit that fell by over a tenth made controllers forget the feeder's demand, and the old bounds stood until the next load.
+
+**Fix:** they keep the last load's demand aside. If the limit changes and no load has come for a second, the bounds follow from that. Offline devices count in it only up to the new limit.
+
+**Test:** `a_new_limit_holds_while_no_load_comes`, and the tester's case.
+
+**Left:** a holder that has started since the feeder's last load has only the bounds of the holder before it. It applies a new limit at the next load.
