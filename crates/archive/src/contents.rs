@@ -86,7 +86,10 @@ impl Search<'_> {
         let is_own = |id: FileId| match self.manifest {
             Some((Life(Some(founded)), manifest)) => {
                 let is_newer = id.until > manifest.complete_until && id.attempt() >= founded.ms();
-                unlisted.contains(&List::number(id.from)) || is_newer && !self.is_shared
+                // The cluster that a restore was to replace may have run on, and its manifests are outranked.
+                let is_beside = manifest.undone.times.iter().any(|it| id.attempt() >= it.start.start_ms())
+                    && id.attempt() >= founded.ms();
+                unlisted.contains(&List::number(id.from)) || (is_newer || is_beside) && !self.is_shared
             }
             _ => true,
         };

@@ -503,6 +503,25 @@ fn a_rehearsal_and_the_real_cluster_leave_each_other_alone() {
 }
 
 #[test]
+fn a_rebuild_takes_or_names_the_files_of_a_cluster_that_has_run_on_beside_a_restored_one() {
+    let mut real = Life::with(&[1, 2]);
+    real.settle();
+    let mut restored = Life::restored(&real.store, real.catalogue.clone(), Window(15_000));
+    restored.settle();
+    restored.seal(&[6]);
+    restored.settle();
+    real.seal(&[3]);
+    assert!(!real.tend(10).is_recorded);
+    let Rebuilt { catalogue, faults, .. } = real.store.rebuild();
+    assert!(real.ids().iter().all(|id| catalogue.file(*id).is_some()) && faults.is_empty());
+
+    let other_bounds = Window(17_000)..Window(19_000);
+    real.store.upload(other_bounds.clone(), 2);
+    let Rebuilt { catalogue, faults, .. } = real.store.rebuild();
+    assert!(faults.len() == 1 && faults[0].contains("overlaps") && catalogue.has_lost(0, &other_bounds));
+}
+
+#[test]
 fn a_cluster_that_has_nothing_new_to_record_still_shows_that_it_outlives_a_rehearsal() {
     let mut real = Life::with(&[1, 2]);
     real.settle();

@@ -3,6 +3,7 @@
 mod records;
 
 use std::borrow::Cow;
+use std::ops::RangeInclusive;
 
 use csv::ByteRecord;
 use encoding_rs::{Encoding, UTF_8};
@@ -159,8 +160,8 @@ impl Header {
         let mut named = Vec::new();
         while reader.read(&mut record).unwrap_or(false) {
             let line = lines.at(offset(&record));
-            if self.has_swallowed_a_row(&record) {
-                named.push(format!("line {line}: {OPEN_QUOTE}"));
+            if let Some(cause) = self.swallowed_row(&record) {
+                named.push(format!("line {line}: {cause}"));
             } else if self.row(&record).is_ok() {
                 named.push(format!("line {line}: this row stands above the header"));
             }
@@ -171,27 +172,42 @@ impl Header {
         named
     }
 
-    /// Whether a line of a quoted text would have a device, and a feeder, none or a row's shape, if it were a row. The
-    /// first line has the fields before it too.
-    fn has_swallowed_a_row(&self, record: &ByteRecord) -> bool {
-        let is_row = |line: &[u8], first_column: usize| {
+    /// The refusal, if a line of a quoted text would have a device, and a feeder, none or a row's shape, if it were a row.
+    /// The first line has the fields before it too, and the last those after it.
+    fn swallowed_row(&self, record: &ByteRecord) -> Option<String> {
+        let judge = |line: &[u8], first_column: usize, after: RangeInclusive<usize>| {
+            let fields = || line.split(|byte| *byte == self.delimiter);
             let [device, feeder] = [self.places[0].or(Some(0)), self.places[1]].map(|place| {
-                let field =
-                    line.split(|byte| *byte == self.delimiter).nth(place?.checked_sub(first_column)?)?;
+                let field = fields().nth(place?.checked_sub(first_column)?)?;
                 Some(number("", String::from_utf8_lossy(field).trim().trim_matches('"'), u32::MAX))
             });
             // An address such as `12, High Street, York` has spaces where a row with a mistyped feeder has none.
-            let fields = || line.split(|byte| *byte == self.delimiter);
+            let lacking = self.width.checked_sub(first_column + fields().count());
             let has_its_shape =
-                first_column + fields().count() == self.width && !fields().any(|it| it.starts_with(b" "));
-            line.contains(&self.delimiter)
-                && matches!(device, Some(Ok(Some(_))))
-                && (has_its_shape || !matches!(feeder, Some(Err(_))))
+                lacking.is_some_and(|it| after.contains(&it)) && !fields().any(|it| it.starts_with(b" "));
+            match feeder {
+                _ if !(line.contains(&self.delimiter) && matches!(device, Some(Ok(Some(_))))) => None,
+                Some(Err(_)) => has_its_shape.then(|| {
+                    format!(
+                        "{:?} in its quoted text may be a mistyped row; close the quotation mark before it, or if it \
+                         belongs to the text, put a space after its first {:?}",
+                        clipped(&String::from_utf8_lossy(line)),
+                        char::from(self.delimiter)
+                    )
+                }),
+                _ => Some(OPEN_QUOTE.to_owned()),
+            }
         };
         let is_break = |byte: &u8| b"\r\n".contains(byte);
-        record.iter().enumerate().filter(|(_, field)| field.iter().any(is_break)).any(|(column, field)| {
-            let mut lines = field.split(is_break);
-            lines.next().is_some_and(|line| is_row(line, column)) || lines.any(|line| is_row(line, 0))
+        let mut texts = record.iter().enumerate().filter(|(_, field)| field.iter().any(is_break));
+        texts.find_map(|(column, field)| {
+            let filled = (column..record.len()).rfind(|it| !record[*it].trim_ascii().is_empty());
+            let after = filled.unwrap_or(column) - column..=record.len() - 1 - column;
+            let last = field.split(is_break).count() - 1;
+            field.split(is_break).enumerate().find_map(|(number, line)| match number {
+                0 => judge(line, column, 0..=0),
+                _ => judge(line, 0, if number == last { after.clone() } else { 0..=0 }),
+            })
         })
     }
 
@@ -199,8 +215,8 @@ impl Header {
         if record.iter().skip(self.width).any(|field| !field.trim_ascii().is_empty()) {
             return Err(format!("it has {} fields, and the header has {}", record.len(), self.width));
         }
-        if self.has_swallowed_a_row(record) {
-            return Err(OPEN_QUOTE.to_owned());
+        if let Some(cause) = self.swallowed_row(record) {
+            return Err(cause);
         }
         let is_action = |field: &[u8]| {
             [&b"move"[..], b"revoke", b"reinstate"]
@@ -334,12 +350,27 @@ mod tests {
     }
 
     #[test]
+    fn an_address_that_may_be_a_mistyped_row_is_refused_with_a_remedy_that_works() {
+        let file = "device,feeder,address\n1,2,\"Meier\n12,High Street,York\"\n3,4,\n";
+        let named = parse(file.as_bytes()).unwrap_err().lines;
+        assert!(named[0].contains("\"12,High Street,York\"") && named[0].contains("a space"), "{named:?}");
+        assert_eq!(parse(file.replace("12,", "12, ").as_bytes()).unwrap().lines, [2, 4]);
+    }
+
+    #[test]
+    fn an_address_is_no_row_if_the_fields_after_it_would_make_that_too_wide() {
+        let file = b"device,address,feeder\n1,\"Meier\n12,High Street,York\",2\n3,,4\n";
+        assert_eq!(parse(file).unwrap().lines, [2, 4]);
+    }
+
+    #[test]
     fn no_row_is_passed_over_in_silence() {
         for (file, line) in [
             ("Bauer,1,0\nname,device,feeder\nMeier,2,0\n", 1),
             ("name,device,feeder\n\"Bauer,1,0\n\"Meier\",2,0\n", 2),
             ("device,feeder,note\n1.0,0,\"north\n2.0,0,\n", 2),
             ("device,feeder,note\n1,0,\"north\n2,O,south\"\n3,0,\n", 2),
+            ("device,feeder,note,town\n1,0,\"north,York\n2,O,south\",York\n3,0,,\n", 2),
             ("device,feeder,\"note\n1,0,x\"\n2,0,\n", 1),
             ("device,note,feeder\n1,\"north,0\n2,\"south\",0\n", 2),
             ("\"Roll-out\n1,0\n\"\ndevice,feeder\n2,0\n", 1),

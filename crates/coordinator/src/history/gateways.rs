@@ -124,6 +124,10 @@ impl<'a> States<'a> {
         self.all.iter().filter(|(_, state)| state.is_running).map(|(gateway, state)| (*gateway, state))
     }
 
+    pub fn staying(&self) -> impl Iterator<Item = (u16, &State<'a>)> {
+        self.all.iter().filter(|(gateway, _)| self.stays(**gateway)).map(|(gateway, state)| (*gateway, state))
+    }
+
     pub fn all_present(&self) -> impl Iterator<Item = (u16, &State<'a>, &'a GatewayReport)> {
         self.all.iter().filter_map(|(gateway, state)| Some((*gateway, state, state.present?)))
     }
@@ -165,6 +169,10 @@ impl<'a> States<'a> {
         let is_other =
             |it: &u16| self.site(*it) == self.site(holders[0]) && self.site(*it) != self.site(gateway);
         self.several_sites && holders.iter().all(is_other)
+    }
+
+    pub fn runs(&self, gateway: u16) -> bool {
+        self.all.get(&gateway).is_some_and(|state| state.is_running)
     }
 
     pub fn is_lost(&self, gateway: u16) -> bool {

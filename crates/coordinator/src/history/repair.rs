@@ -69,7 +69,7 @@ impl Repair {
     ) {
         let catalogue = &cluster.catalogue;
         // With an archive, the limit deletes no reading.
-        self.room.start_round(now, limits.bytes.filter(|_| limits.archive_after.is_none()));
+        self.room.start_round(now, limits.bytes.filter(|_| limits.archive_after.is_none()), catalogue);
         self.review(now, catalogue, states);
         for (gateway, state, _) in states.all_present() {
             let (Some(progress), Some(disk)) = (state.progress, catalogue.disks.get(&gateway)) else {
@@ -157,7 +157,9 @@ impl Repair {
         let led = leaders(file, &cluster.catalogue, states);
         let is_short = if file.is_archived() { is_leaving_unread(file, states) } else { !is_spread };
         if (is_short || is_astray(file, &led)) && (is_urgent || self.was_calm && !self.is_urgent) {
-            match self.order_copy(file, (&staying, is_short), &led, cluster, states) {
+            // The archive is its other copy, so any gateway will do.
+            let staying = if file.is_archived() && is_short { &[] } else { &staying[..] };
+            match self.order_copy(file, (staying, is_short), &led, cluster, states) {
                 Order::Impossible => {}
                 order => {
                     self.is_urgent |= is_urgent;
@@ -195,15 +197,15 @@ impl Repair {
                     false => led.contains(target),
                 }
         });
+        let fit = |target: u16, state: &State| {
+            let same_site = staying.iter().any(|it| states.site(*it) == state.site);
+            (same_site, !led.contains(&target), self.room.fullness(target, file.seal.bytes))
+        };
         let ranked = able.filter_map(|(target, state, _)| {
-            let (load, same_site) =
-                (self.load(target), staying.iter().any(|it| states.site(*it) == state.site));
+            let load = self.load(target);
             let is_busy = load.copies >= MOST_COPIES || load.bytes_in >= MOST_COPY_BYTES;
-            let is_apart = !led.contains(&target);
             Some((
-                same_site,
-                is_apart,
-                self.room.excess(target, file.seal.bytes),
+                fit(target, state),
                 is_busy,
                 load.bytes_in,
                 !spare_bytes(state),
@@ -211,10 +213,18 @@ impl Repair {
                 source_for(target)?,
             ))
         });
-        match ranked.min() {
+        let best = ranked.min();
+        // A replacement that has just been added or started would leave the others their room.
+        let unready = states.staying().filter(|(it, state)| {
+            let (own, is_ready) = (fit(*it, state), spare_bytes(state) > 0 || file.holders.contains(it));
+            !is_ready && best.is_some_and(|(fit, ..)| own < fit && own.2 < fit.2)
+        });
+        let unready = Vec::from_iter(unready.map(|(gateway, _)| gateway));
+        match best {
             None => Order::Impossible,
-            Some((true, true, ..)) if staying.len() >= 2 => Order::Impossible,
-            Some((_, _, _, true, ..)) => Order::Later,
+            Some(((true, true, _), ..)) if staying.len() >= 2 => Order::Impossible,
+            Some((_, true, ..)) => Order::Later,
+            Some(_) if self.room.awaits(&unready) => Order::Later,
             Some((.., target, _)) if !self.room.take(target, file.seal.bytes) => Order::Later,
             Some((.., target, source)) => {
                 let job = CopyJob { file: file.id, seal: file.seal, source };
@@ -238,10 +248,10 @@ fn is_in_order(file: &File, catalogue: &Catalogue, states: &States) -> bool {
         && !is_astray(file, &leaders(file, catalogue, states))
 }
 
-/// Only gateways that drain have it. Its object may have gone bad, and is read again only when its time has come.
+/// Of the gateways that run, only those that drain have it. Its object may have gone bad, and is read again only when its time has come.
 fn is_leaving_unread(file: &File, states: &States) -> bool {
     file.holders.iter().any(|it| states.present(*it).is_some())
-        && !file.holders.iter().any(|it| states.stays(*it))
+        && !file.holders.iter().any(|it| states.stays(*it) && states.runs(*it))
 }
 
 /// It waits until its `leaders` have shed what they have too many.

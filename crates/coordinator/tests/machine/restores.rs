@@ -127,6 +127,22 @@ fn nothing_is_sealed_after_a_restore_until_one_of_two_gateways_that_may_be_cut_o
 }
 
 #[test]
+fn the_undone_time_is_in_doubt_while_one_log_is_gone_and_another_has_not_been_heard() {
+    for (away, is_gone) in [(1, true), (3, true), (3, false)] {
+        let mut world = world(4, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.disks.retain(|it, _| *it != 0 || !is_gone);
+        backup.restore(&mut world, &[gateway(away)]);
+        let doubted =
+            |world: &World| (0..12).filter(|it| catalogue(world).is_unvouched(*it, &backup.after())).count();
+        assert_eq!(doubted(&world) == 12, is_gone, "gateway {away} is away");
+        world.boot(gateway(away));
+        world.run(10_000);
+        assert_eq!((doubted(&world), catalogue(&world).losses.len()), (0, 0));
+    }
+}
+
+#[test]
 fn the_log_of_a_gateway_that_is_added_again_keeps_no_window_open_beyond_the_horizon() {
     let mut world = World::start(founding(4, 2, 12, 3));
     world.run(60_000);

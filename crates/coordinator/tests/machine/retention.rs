@@ -94,6 +94,53 @@ fn a_gateway_or_a_disk_that_is_replaced_pushes_no_history_out() {
 }
 
 #[test]
+fn a_replacement_leaves_the_other_gateways_their_room_for_the_next_period() {
+    for is_new_gateway in [true, false] {
+        let mut world = world(Limits { bytes: Some(50_000), ..Limits::default() });
+        world.run(29 * MINUTE_MS + 50_000);
+        let held = |world: &World, gateway| -> u64 {
+            let own = catalogue(world).files().filter(|it| it.holders.contains(&gateway));
+            own.map(|it| it.seal.bytes).sum()
+        };
+        let before = [0, 1, 2].map(|it| held(&world, it));
+        assert!(before.iter().all(|it| (40_000..47_600).contains(it)), "{before:?}");
+        // Nothing more is sealed meanwhile.
+        world.disks.values_mut().for_each(|disk| disk.cannot_tidy = true);
+        // The second finds the bytes that were counted for the first.
+        for (old, heir) in if is_new_gateway { [(2, 3), (1, 4)] } else { [(2, 2), (1, 1)] } {
+            let [node, new] = [old, heir].map(|it| Role::Gateway.node(it));
+            if is_new_gateway {
+                world.order(Order::AddNode { node: new, info: info(90 + heir, old) }).unwrap();
+                world.order(Order::DrainNode { node }).unwrap();
+                world.run(1000);
+            }
+            world.disks.remove(&heir);
+            world.boot(new);
+            let disk = world.disks.get_mut(&heir).unwrap();
+            (disk.cannot_tidy, disk.is_full) = (true, true);
+            world.run(1500);
+            world.disks.get_mut(&heir).unwrap().is_full = false;
+            world.run(1500);
+            assert_eq!([0, heir].map(|it| held(&world, it)), [before[0], before[usize::from(old)]]);
+        }
+    }
+}
+
+#[test]
+fn repair_does_not_wait_long_for_an_emptier_gateway_that_takes_nothing() {
+    let mut world = world(Limits { bytes: Some(12_000), ..Limits::default() });
+    world.run(13 * MINUTE_MS + 50_000);
+    world.disks.remove(&2);
+    world.boot(Role::Gateway.node(2));
+    let disk = world.disks.get_mut(&2).unwrap();
+    (disk.cannot_tidy, disk.is_full) = (true, true);
+    let files = Vec::from_iter(catalogue(&world).files().map(|file| file.id));
+    world.run(15_000);
+    let holders = Vec::from_iter(files.iter().map(|id| catalogue(&world).file(*id).unwrap().holders.clone()));
+    assert!(!files.is_empty() && holders.iter().all(|it| *it == [0, 1]), "{holders:?}");
+}
+
+#[test]
 fn files_leave_the_gateways_only_once_the_archive_has_them() {
     let mut world = world(Limits { age: None, bytes: Some(10_000), archive_after: minutes(13) });
     world.disks.values_mut().for_each(|disk| disk.archive_is_down = true);

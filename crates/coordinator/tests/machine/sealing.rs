@@ -220,6 +220,23 @@ fn the_last_gateway_that_has_an_archived_file_hands_it_on_before_it_is_removed()
 }
 
 #[test]
+fn a_removal_does_not_wait_for_the_other_holder_of_an_archived_file_to_return() {
+    let limits = Limits { archive_after: Some(Duration::from_secs(86_400)), ..Limits::default() };
+    let thresholds = Thresholds { period_windows: 300, limits, ..Thresholds::default() };
+    let mut world = World::start_with(founding(4, 2, 12, 3), thresholds);
+    world.devices = Devices::Running;
+    world.run(13 * MINUTE_MS);
+    let file =
+        catalogue(&world).files().find(|it| it.is_archived() && it.holders.contains(&1)).unwrap().clone();
+    let other = *file.holders.iter().find(|it| **it != 1).unwrap();
+    world.kill(gateway(other));
+    world.run(5000);
+    world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+    assert!((0..12).any(|_| is_removed(&mut world, false)));
+    assert!(world.disks.iter().any(|(it, disk)| !file.holders.contains(it) && disk.files.contains(&file.id)));
+}
+
+#[test]
 fn the_other_holder_uploads_for_a_gateway_that_cannot_reach_the_store() {
     let mut world = world(3, archiving());
     disk(&mut world, 0).archive_is_down = true;
@@ -417,8 +434,8 @@ fn the_first_holders_answer_for_the_backlog_of_devices_that_ran_before_the_found
 }
 
 #[test]
-fn two_logs_that_are_lost_with_the_coordinators_may_have_had_any_feeder_unless_they_shared_a_site() {
-    for (lost, feeders) in [([0, 1], 12), ([0, 3], 0)] {
+fn two_logs_that_are_lost_with_the_coordinators_may_have_had_any_feeder_even_in_one_site() {
+    for lost in [[0, 1], [0, 3]] {
         let mut world = world(4, Limits::default());
         let (backup, ends) = (world.state.clone(), ClusterTime(WALL_US + world.now));
         world.run(MINUTE_MS);
@@ -429,7 +446,7 @@ fn two_logs_that_are_lost_with_the_coordinators_may_have_had_any_feeder_unless_t
         world.run(20_000);
         let undone = ends.window()..ends.window().plus(1);
         let named = |world: &World| (0..12).filter(|it| catalogue(world).has_lost(*it, &undone)).count();
-        assert_eq!(named(&world), feeders);
+        assert_eq!(named(&world), 12);
 
         let [disk, _] = disks;
         world.disks.insert(lost[0], disk);

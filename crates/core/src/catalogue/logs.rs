@@ -162,7 +162,7 @@ impl Unvouched {
 impl Catalogue {
     /// Whether some acked readings of these windows may be with none but a gateway that has yet to be compared with.
     pub fn is_unvouched(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        self.unvouched.iter().any(|it| it.touches(feeder, windows))
+        self.unvouched.iter().any(|it| it.touches(feeder, windows)) || self.relies_on_strays(windows)
     }
 
     /// A log has come back as long as it was known to be. Nobody knows whether it was longer.

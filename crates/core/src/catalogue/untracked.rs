@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, FormerLog, SPAN_WINDOWS, Tenure, Unvouched};
+use super::{Catalogue, FormerLog, Recalled, SPAN_WINDOWS, Tenure, Unvouched};
 use crate::ClusterTime;
 use crate::ranges::{hull, overlap};
 
@@ -43,9 +43,11 @@ fn open_from(ends: Window) -> Window {
     ends.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
 }
 
-fn may_be_a_pair(sites: &BTreeMap<u16, String>, one: u16, other: u16) -> bool {
+/// Two of one site become a pair while the other sites are away, and nothing that is left need show that. Entries from
+/// before the memos are replayed without that rule.
+fn may_be_a_pair(recalled: &Recalled, sites: &BTreeMap<u16, String>, one: u16, other: u16) -> bool {
     let is_one_site = || sites.values().all(|site| Some(site) == sites.get(&one));
-    one != other && (sites.get(&one) != sites.get(&other) || is_one_site())
+    one != other && (recalled.is_kept || sites.get(&one) != sites.get(&other) || is_one_site())
 }
 
 impl Catalogue {
@@ -182,7 +184,9 @@ impl Catalogue {
         let Some(own) = own else { return Vec::new() };
         // One that had left may have had a single other copy. But of two that had, the later has named any loss.
         let have_left = |other: &u16| [*other, gateway].iter().all(|it| self.recalled.left.contains(it));
-        let partners = lost.iter().filter(|(it, _)| may_be_a_pair(sites, **it, gateway) && !have_left(it));
+        let partners = lost
+            .iter()
+            .filter(|(it, _)| may_be_a_pair(&self.recalled, sites, **it, gateway) && !have_left(it));
         let tenures = Vec::from_iter(partners.map(|(_, (windows, other))| Tenure {
             windows: own.start.max(windows.start)..own.end.min(windows.end),
             holders: Vec::new(),
@@ -196,11 +200,11 @@ impl Catalogue {
     /// An untracked log that has come back may have the last copy of what a lost one had, until it has been compared or
     /// sealed. Notes that for the `chosen` pairs of a lost log and such a witness.
     pub(super) fn rely_on_untracked(&mut self, chosen: impl Fn(u16, u16) -> bool) {
-        let Untracked { logs, sites, lost, unchecked, .. } = &self.untracked;
+        let Untracked { logs, lost, unchecked, .. } = &self.untracked;
         let back = logs.iter().filter(|(it, _)| !unchecked.contains(it) && !lost.contains_key(it));
         let mut doubts = Vec::new();
         for (&witness, own) in back.filter(|_| self.recalled.is_kept) {
-            for (&gateway, (gone, _)) in lost.iter().filter(|(it, _)| may_be_a_pair(sites, **it, witness)) {
+            for (&gateway, (gone, _)) in lost {
                 let windows = own.start.max(gone.start)..own.end.min(gone.end);
                 let feeders = Vec::from_iter((0..=FeederId::MAX).take(self.tenures.len()));
                 let doubt = Unvouched { gateway, witness, feeders, windows, is_torn: true };
@@ -208,6 +212,13 @@ impl Catalogue {
             }
         }
         doubts.into_iter().for_each(|doubt| self.add_unvouched(doubt));
+    }
+
+    /// Whether a log that has not been heard since the restore may have the last copy of what a lost one had.
+    pub(super) fn relies_on_strays(&self, windows: &Range<Window>) -> bool {
+        let Untracked { logs, lost, .. } = &self.untracked;
+        lost.values().any(|(gone, _)| overlap(gone, windows))
+            && self.strays(windows).any(|it| overlap(&logs[&it], windows))
     }
 
     /// The gateway has come back with a log that it had lost.
