@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::catalogue::{Catalogue, Change, CheckedDisk, DiskStamp, FileId, Holes, SPAN_WINDOWS};
+use nordlicht_core::catalogue::{Catalogue, Change, CheckedDisk, DiskStamp, FileId, Holes};
 use nordlicht_wire::Window;
 
 pub struct Told {
@@ -11,6 +11,7 @@ pub struct Told {
     /// Its retention has gone this far.
     pub kept_from: Window,
     pub had_log: bool,
+    pub had_memo: bool,
     pub was_open_from: Option<Window>,
     pub holes: Vec<Holes>,
 }
@@ -31,12 +32,18 @@ impl Inventories {
     pub fn add_to(&mut self, now: Window, catalogue: &Catalogue, changes: &mut Vec<Change>) {
         let mut more = Vec::new();
         for change in changes.iter_mut() {
-            let &mut Change::Checked { gateway, stamp, log_from, ref mut log, .. } = change else { continue };
-            let Some(Told { damaged: files, kept_from, had_log, was_open_from, holes, .. }) =
+            let &mut Change::Checked { gateway, stamp, log_from, ref mut log_is_whole, ref mut log, .. } =
+                change
+            else {
+                continue;
+            };
+            let Some(Told { damaged: files, kept_from, had_log, had_memo, was_open_from, holes, .. }) =
                 self.told.get(&gateway).filter(|it| it.stamp == stamp)
             else {
                 continue;
             };
+            // A backup from before its first readings can't tell a new disk from its own, which has a memo.
+            *log_is_whole &= *had_log || *had_memo || !catalogue.is_unchecked(gateway);
             // It may have begun a backlog since the catalogue last heard of it.
             if let (Some(restart), Some(from)) = (&mut log.restart, was_open_from) {
                 restart.open_from = restart.open_from.min(*from);
@@ -57,7 +64,7 @@ impl Inventories {
             }
             more.extend(holes.iter().cloned().map(|holes| Change::Holes { gateway, holes }));
             if *had_log
-                && (!catalogue.disks.contains_key(&gateway) || may_have_gone_on(gateway, now, catalogue))
+                && (!catalogue.disks.contains_key(&gateway) || catalogue.may_have_gone_on(gateway, now))
             {
                 more.push(Change::Untracked { gateway });
             }
@@ -68,12 +75,4 @@ impl Inventories {
             changes.insert(0, Change::Expire { before: self.kept_from });
         }
     }
-}
-
-/// Whether it is late after a restore, and another gateway is, with which it may have acked until `now`.
-fn may_have_gone_on(gateway: u16, now: Window, catalogue: &Catalogue) -> bool {
-    let strays = Vec::from_iter(catalogue.strays(&(now..Window::NEVER)));
-    strays.len() > 1
-        && strays.contains(&gateway)
-        && catalogue.undone().last().is_some_and(|it| it.end < now.minus(SPAN_WINDOWS))
 }

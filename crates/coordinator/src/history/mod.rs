@@ -126,7 +126,15 @@ impl History {
                 self.memos.on_inventory(from.index, &memos);
                 self.inventories.on_inventory(
                     from.index,
-                    Told { stamp, damaged, kept_from, had_log, was_open_from, holes },
+                    Told {
+                        stamp,
+                        damaged,
+                        kept_from,
+                        had_log,
+                        had_memo: !memos.is_empty(),
+                        was_open_from,
+                        holes,
+                    },
                 );
                 self.gateways.on_inventory(from.index, stamp, files);
             }

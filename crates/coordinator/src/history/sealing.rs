@@ -218,6 +218,10 @@ fn next_step(
     if catalogue.strays(&(from..Window::NEVER)).filter(|it| !surveys.contains_key(it)).count() > 1 {
         return None;
     }
+    // An archive that has yet to answer may have such files, if their sealers are gone.
+    if catalogue.unaudited.end == Window::NEVER && catalogue.lacks_a_pair(&(from..Window::NEVER)) {
+        return None;
+    }
     let first = surveys.values().map(|survey| survey.log_from).min()?.min(settled).max(from);
     let first = first.minus(first.0 % SPAN_WINDOWS);
     // Only sealing restores the second copy of what is too old for a move to have taken along.

@@ -1,18 +1,20 @@
-//! Files that were sealed after a backup, and that its restore finds nowhere.
+//! Files and logs of the time after a backup that its restore finds late, or nowhere.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::Command;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Change, Edit, File};
+use nordlicht_core::message::admin::Order;
 use nordlicht_wire::Window;
 
 use crate::disk::Disk;
 use crate::placement::gateway;
 use crate::restores::Backup;
 use crate::sealing::{archiving, catalogue, world};
-use crate::world::{WALL_US, World};
+use crate::world::{Devices, WALL_US, World, founding};
 
 fn lost(world: &World) -> Vec<Range<Window>> {
     catalogue(world).named_losses().map(|loss| loss.windows.clone()).collect()
@@ -116,4 +118,59 @@ fn files_that_wait_to_be_taken_over_are_a_loss_if_their_gateway_loses_its_disk_a
             if is_other_back { (0, true) } else { (12, false) }
         );
     }
+}
+
+#[test]
+fn gateways_that_had_saved_nothing_by_the_backup_are_a_loss_only_if_their_disks_are_gone() {
+    for are_gone in [false, true] {
+        let mut world = World::start(founding(4, 2, 12, 3));
+        world.devices = Devices::Running;
+        world.run(20_000);
+        // The scripted logs grow from their first report on.
+        let cluster = Arc::make_mut(&mut world.state).cluster.as_mut().unwrap();
+        Arc::make_mut(&mut cluster.catalogue).disks.values_mut().for_each(|disk| disk.log_saved = 0);
+        let backup = Backup::of(&mut world);
+        world.run(20_000);
+        [2, 3].into_iter().filter(|_| are_gone).for_each(|index| give_new_disk(&mut world, index));
+        backup.restore(&mut world, &[]);
+        assert_eq!((0..12).all(|it| catalogue(&world).has_lost(it, &backup.after())), are_gone);
+        assert_eq!(lost(&world).is_empty(), !are_gone);
+    }
+}
+
+#[test]
+fn an_old_log_is_not_sealed_before_the_audit_if_those_are_gone_that_may_have_archived_its_time() {
+    let mut world = world(3, archiving());
+    let backup = Backup::of(&mut world);
+    let sealed_until = catalogue(&world).sealed_until;
+    world.kill(gateway(2));
+    world.run(20 * 60_000);
+    [0, 1].into_iter().for_each(|index| give_new_disk(&mut world, index));
+    backup.restore(&mut world, &[]);
+    world.boot(gateway(2));
+    world.run(60_000);
+    assert!(catalogue(&world).sealed_until <= sealed_until.plus(300), "only what the backup may lag by");
+    audit(&mut world, &[]);
+    world.run(60_000);
+    assert!(catalogue(&world).sealed_until > sealed_until.plus(6000));
+}
+
+#[test]
+fn the_last_gateway_that_is_unheard_may_have_acked_until_the_other_was_removed() {
+    let mut world = world(5, Limits::default());
+    let backup = Backup::of(&mut world);
+    backup.restore(&mut world, &[gateway(3), gateway(4)]);
+    world.run(60_000);
+    let moment = |world: &World| {
+        let window = ClusterTime(WALL_US + world.now).window();
+        window..window.plus(1)
+    };
+    let before = moment(&world);
+    world.run(1000);
+    world.order(Order::DrainNode { node: gateway(3) }).unwrap();
+    world.run(1000);
+    world.order(Order::RemoveNode { node: gateway(3) }).unwrap();
+    world.run(20_000);
+    let doubts = |windows| (catalogue(&world).awaits(windows), catalogue(&world).is_unvouched(0, windows));
+    assert_eq!([doubts(&before), doubts(&moment(&world))], [(true, true), (false, false)]);
 }

@@ -31,7 +31,7 @@ impl Backup {
     }
 
     /// A moment of the undone time.
-    fn after(&self) -> Range<Window> {
+    pub fn after(&self) -> Range<Window> {
         self.ends.window().plus(50)..self.ends.window().plus(51)
     }
 
@@ -131,6 +131,7 @@ fn the_undone_time_is_in_doubt_while_one_log_is_gone_and_another_has_not_been_he
     for (away, is_gone) in [(1, true), (3, true), (3, false)] {
         let mut world = world(4, Limits::default());
         let backup = Backup::of(&mut world);
+        world.run(20_000);
         world.disks.retain(|it, _| *it != 0 || !is_gone);
         backup.restore(&mut world, &[gateway(away)]);
         let doubted =

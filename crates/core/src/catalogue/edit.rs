@@ -526,6 +526,7 @@ impl Catalogue {
         let former = former.filter(|it| it.end.position > 0);
         let mut lost = self.lose_witness(gateway, former, holes.is_some());
         let has_handed_on = self.has_handed_on(gateway);
+        self.untrack_strays(gateway, at.window());
         lost.extend(self.lose_untracked(gateway, former));
         let mut handed_on = Window::NEVER;
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {

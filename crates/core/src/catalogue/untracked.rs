@@ -251,6 +251,30 @@ impl Catalogue {
         logs.map(|(gateway, _)| *gateway).filter(|it| self.is_unchecked(*it) && !self.had_left(*it))
     }
 
+    /// Whether it is late after a restore, and another gateway is, with which it may have acked until `now`.
+    pub fn may_have_gone_on(&self, gateway: u16, now: Window) -> bool {
+        let strays = Vec::from_iter(self.strays(&(now..Window::NEVER)));
+        strays.len() > 1
+            && strays.contains(&gateway)
+            && self.undone().last().is_some_and(|it| it.end < now.minus(SPAN_WINDOWS))
+    }
+
+    /// Its log is gone. If it may have gone on, the doubt of that time outlasts it.
+    pub(super) fn untrack_strays(&mut self, gateway: u16, now: Window) {
+        if self.recalled.is_kept && self.may_have_gone_on(gateway, now) {
+            let strays = Vec::from_iter(self.strays(&(now..Window::NEVER)));
+            strays.into_iter().for_each(|stray| self.untrack(stray, now, now));
+        }
+    }
+
+    /// Whether two gateways that may have sealed and archived `windows` together have not shown their logs since the restore.
+    pub fn lacks_a_pair(&self, windows: &Range<Window>) -> bool {
+        let Untracked { lost, unchecked, .. } = &self.untracked;
+        self.untracked_logs(windows).filter(|it| unchecked.contains(it) && !lost.contains_key(it)).count()
+            + lost.values().filter(|(gone, _)| overlap(gone, windows)).count()
+            > 1
+    }
+
     /// The times whose enrolments and changes of nodes a restore has undone, oldest first.
     pub fn undone(&self) -> &[Range<Window>] {
         &self.untracked.undone
