@@ -1,12 +1,14 @@
 # replacement-fills-gateways-to-the-limit
 
-**Open.** It is what is left of [replacing-a-gateway-deletes-history](bug-replacing-a-gateway-deletes-history.md). **Found by** a tester of that fix.
+**Found by** a tester of the fix of [replacing-a-gateway-deletes-history](bug-replacing-a-gateway-deletes-history.md).
 
 **Showed:** with `readings_bytes` and no archive, three gateways were a tenth under the limit, and one was replaced by an empty one. Repair filled the other two to the limit, and the new one to about 60%.
-The next sealed period passed the limit, and retention deleted the oldest: 112 acked readings. That happened in 2 of 4 runs, and the other two ended within 0.2% of the limit.
+The next sealed period passed the limit, and retention deleted the oldest: 112 acked readings. That happened in 2 of 4 runs.
 
-**Cause:** `order_copy` in `coordinator/src/history/repair.rs` tells targets apart only by how far a file would take them over the limit. Below it, their load decides.
+**Cause:** repair told targets apart only by how far a file would take them over the limit. Below it, their load decided. And the new gateway had not yet said that it had room.
 
-**Not tried:** ranking by the bytes that each holds, wherever there is a limit. That should fill the new gateway first.
+**Fix:** above half the limit, the emptiest gateway comes first. Repair waits up to 10 s for an emptier one that has yet to say that it has room, and counts the bytes anew when a gateway has started (`coordinator/src/history/room.rs`).
 
-**Way out:** raise `readings_bytes` before replacing a gateway or its disk, or use an archive.
+**Test:** `a_replacement_leaves_the_other_gateways_their_room_for_the_next_period`, and `repair_does_not_wait_long_for_an_emptier_gateway_that_takes_nothing`.
+
+**Cost:** those 10 s, and among fuller gateways a repair has one target at a time.

@@ -12,4 +12,4 @@
 
 **Cost:** those 10 s, and a repair may have one target where it had several. While files need copies, the leader adds up the catalogue every 5 s.
 
-**Left:** the others are still [filled up to the limit](bug-replacement-fills-gateways-to-the-limit.md), so the next period can push the oldest out. And two copies in two sites still come before old history. So a drain without a successor deletes what no longer fits, like the loss of a gateway.
+**Left:** the others were still [filled up to the limit](bug-replacement-fills-gateways-to-the-limit.md), which is fixed too. Two copies in two sites still come before old history. So a drain without a successor deletes what no longer fits, like the loss of a gateway.

@@ -174,3 +174,18 @@ fn the_last_gateway_that_is_unheard_may_have_acked_until_the_other_was_removed()
     let doubts = |windows| (catalogue(&world).awaits(windows), catalogue(&world).is_unvouched(0, windows));
     assert_eq!([doubts(&before), doubts(&moment(&world))], [(true, true), (false, false)]);
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_restore_salvages_no_unlisted_file() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    world.run(20 * 60_000);
+    let file = catalogue(&world).files().last().unwrap().clone();
+    file.holders.iter().for_each(|it| world.disks.get_mut(it).unwrap().set_aside(file.id));
+    backup.restore(&mut world, &[]);
+    world.run(60_000);
+    // A scripted disk salvages all but the first span.
+    let first_span = file.id.from..file.id.from.plus(50);
+    assert_eq!(lost(&world), [first_span], "known issue: more is lost than the bad blocks");
+}
