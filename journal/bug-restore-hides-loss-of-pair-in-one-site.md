@@ -10,4 +10,4 @@
 
 **Test:** `two_logs_that_are_lost_with_the_coordinators_may_have_had_any_feeder_even_in_one_site`, which demanded the opposite before, and the tester's case.
 
-**Cost:** a restore after the loss of a site with two gateways names the time since the backup as a loss, even if another site has every reading. Pages and exports still give those readings.
+**Cost:** a restore after the loss of a site with two gateways names the time since the backup as a loss, even if another site has every reading. Pages still give those readings, as `stale`, and an export needs `--allow-missing`.
