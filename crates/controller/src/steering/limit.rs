@@ -319,10 +319,11 @@ impl Bounds {
     }
 
     /// A feeder that is not heard keeps its bounds for as long as its devices may be obeying.
-    pub fn expire(&mut self, now: Mono, unheard_vote: bool) {
+    /// Its own votes show that even where most of the region's unheard devices are off.
+    pub fn expire(&mut self, now: Mono, unheard_vote: bool, has_voters: bool) {
         if unheard_vote {
             self.usual.1 = now;
-        } else if now.since(self.known) > SUBSCRIPTION {
+        } else if !has_voters && now.since(self.known) > SUBSCRIPTION {
             *self = self.lasting();
         }
     }

@@ -311,7 +311,7 @@ impl Steering {
         let unheard_vote = self.unheard_alive >= 0.5;
         for feeder in &mut self.feeders {
             feeder.makeup.expire(now, unheard_vote);
-            feeder.bounds.expire(now, unheard_vote);
+            feeder.bounds.expire(now, unheard_vote, feeder.voters.any());
             feeder.returned.expire(now);
             feeder.arrivals.expire(now);
         }

@@ -30,6 +30,10 @@ impl Voters {
         self.count = count.map(|count| self.most.note(now, count, HOLDING)).or(self.count);
     }
 
+    pub fn any(&self) -> bool {
+        self.count.is_some_and(|count| count > 0.0)
+    }
+
     /// What a device draws of itself. A load has put that within a range, and it changes only as far as it must.
     pub fn mean_demand_w(&mut self, at: Mono, [least_w, most_w]: [f32; 2]) -> f32 {
         let (then, old_w) = self.demand.unwrap_or((at, least_w.midpoint(most_w)));

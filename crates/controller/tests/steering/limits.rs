@@ -382,6 +382,19 @@ fn a_change_of_holder_keeps_the_bounds_of_an_unheard_feeder_on_which_none_acts()
 }
 
 #[test]
+fn an_unheard_feeder_that_votes_keeps_its_limit_however_many_devices_are_off_elsewhere() {
+    let live = Feeder::of(&[BATTERIES]);
+    let (unheard, off) =
+        (Feeder { unheard: (10.0..999.0, 1.0), ..live.clone() }, Feeder { off: 0.0..999.0, ..live.clone() });
+    let region = Region::of(vec![unheard, live, off.clone(), off]);
+    for holder in [vec![], vec![(120.0, 1)]] {
+        let region = Region { limit_w: 1e6, response: vec![(3.0, -1000)], holder, ..region.clone() };
+        let (low, high) = region.run(130.0).span(15.0..130.0, |it| it.loads[0]);
+        assert!(low > 0.9 && high < 1.0, "{low} to {high} in {region:?}");
+    }
+}
+
+#[test]
 fn a_new_limit_holds_while_no_load_comes() {
     for (share, at_s) in [(0.5, 10.1), (0.5, 25.0), (0.95, 25.0), (2.0, 25.0)] {
         for holder in [vec![], vec![(20.0, 1)], vec![(28.0, 1)]] {
