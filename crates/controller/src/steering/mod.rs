@@ -48,6 +48,8 @@ const MOST_TAKEN: f32 = 0.2;
 const SURE: f32 = 3.0;
 /// Those who have lost their vote are counted for at most this long.
 const FORMER_VOTERS: Duration = Duration::from_millis(1500);
+/// Devices that leave a feeder's roll have stopped voting on their former seats after this long.
+const LEAVING: Duration = Duration::from_secs(4);
 /// A controller that starts has a report of every feeder within this time.
 const FIRST_REPORTS: Duration = Duration::from_secs(5);
 /// How often the holder passes on what it has learned.
@@ -105,6 +107,8 @@ pub struct Steering {
     /// Until then, counts have voters of a larger share.
     counts_from: Mono,
     meters: Peak,
+    /// Until then, votes may be of devices that have left, or come from two seats. They don't raise that peak.
+    leaving_until: Mono,
     alive: f32,
     /// The share of the devices that no gateway hears which still vote, and so obey.
     unheard_alive: f32,
@@ -114,6 +118,7 @@ impl Steering {
     pub fn configure(&mut self, region: RegionId, roster: &Roster, settings: &Settings) {
         let moved = roster.feeders().iter().fold(0, |sum, roll| roll.moved().saturating_add(sum));
         let just_moved = self.moved.replace(moved).map(|before| moved.saturating_sub(before));
+        let before: u32 = self.feeders.iter().map(|feeder| feeder.enrolled).sum();
         let mut known = std::mem::take(&mut self.feeders).into_iter().peekable();
         for (id, roll) in (0..=FeederId::MAX).zip(roster.feeders()).filter(|(_, roll)| roll.region == region)
         {
@@ -121,6 +126,7 @@ impl Steering {
             let mut feeder = known.next_if(|feeder| feeder.id == id).unwrap_or_default();
             if roll.open() < feeder.enrolled {
                 feeder.makeup.on_departure(self.stepped, feeder.enrolled - roll.open());
+                self.leaving_until = self.stepped + LEAVING;
             }
             feeder.arrivals.on_roll(self.stepped, roll, just_moved);
             (feeder.id, feeder.enrolled) = (id, roll.open());
@@ -131,7 +137,9 @@ impl Steering {
             }
             self.feeders.push(feeder);
         }
-        let voting = Panel::of(self.feeders.iter().map(|feeder| feeder.enrolled).sum()).share(NOMINAL_QUOTA);
+        let enrolled = self.feeders.iter().map(|feeder| feeder.enrolled).sum();
+        self.meters.lower(before.saturating_sub(enrolled) as f32);
+        let voting = Panel::of(enrolled).share(NOMINAL_QUOTA);
         if voting < 0.95 * std::mem::replace(&mut self.voting, voting) {
             self.counts_from = self.stepped + FORMER_VOTERS;
         }
@@ -319,7 +327,9 @@ impl Steering {
         let (heard, enrolled) = (sum(&|it| it.makeup.heard()), sum(&|it| it.enrolled as f32));
         let mut twice = 0.0;
         if let Some(meters) = meters {
-            let alive = self.meters.note(now, meters, makeup::FAILOVER * 3 / 4);
+            let span = makeup::FAILOVER * 3 / 4;
+            let most = if now < self.leaving_until { self.meters.note(now, 0.0, span) } else { meters };
+            let alive = self.meters.note(now, meters.min(most), span).max(meters);
             twice = (heard - alive).max(0.0);
             // Where a sample votes, its error must not pass for devices that no gateway has ever heard.
             let known = sum(&|it| it.makeup.most_heard().min(it.enrolled as f32));

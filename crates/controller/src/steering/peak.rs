@@ -19,6 +19,10 @@ impl Peak {
         Self { highest: [first; PARTS + 1], began: now }
     }
 
+    pub fn lower(&mut self, by: f32) {
+        self.highest = self.highest.map(|it| (it - by).max(0.0));
+    }
+
     /// The highest value of the last `span`, or of up to a quarter more. It stands through a pause of the values.
     pub fn note(&mut self, now: Mono, value: f32, span: Duration) -> f32 {
         if now.since(self.began) >= span / PARTS as u32 {

@@ -140,15 +140,34 @@ fn devices_that_move_to_another_feeder_count_once() {
     }
 }
 
+#[test]
+fn the_votes_of_devices_that_have_left_are_not_put_on_those_that_are_off() {
+    let meters = |report| if report < 25 { 4000.0 } else { 3500.0 };
+    let offsets =
+        Vec::from_iter(offsets_from([3000, 1000, 1000, 1000], [3000, 500, 1000, 1000], meters).skip(28));
+    assert!(offsets.iter().all(|it| (113..=116).contains(it)), "{offsets:?}");
+}
+
+#[test]
+fn nor_are_those_of_devices_that_voted_on_two_seats() {
+    let on_two_seats = |report| if report == 25 { 4500.0 } else { 4000.0 };
+    let offsets = Vec::from_iter(offsets([3000, 500, 1500, 1000], on_two_seats).skip(28));
+    assert!(offsets.iter().all(|it| (99..=102).contains(it)), "{offsets:?}");
+}
+
 /// The offset for a tenth of the reserve after each report, if the feeders get these sizes meanwhile.
 fn offsets(after: [u32; 4], meters: impl Fn(u64) -> f32) -> impl Iterator<Item = i16> {
+    offsets_from([1000; 4], after, meters)
+}
+
+fn offsets_from(before: [u32; 4], after: [u32; 4], meters: impl Fn(u64) -> f32) -> impl Iterator<Item = i16> {
     let (mut steering, settings) = (region(&[BATTERIES]).steering(), Settings::new(1, Droop::default()));
     let (from, until) = (ClusterTime(0), ClusterTime(u64::MAX / 2));
     let dispatch = Dispatch { power_w: 1_200_000, earlier_w: 0, from, until, ramp_s: 0, reserve_w: 1 };
     (0..60).map(move |report| {
         let (now, time) = (Mono(10_000_000 + report * 400_000), ClusterTime(90_000_000 + report * 400_000));
         // An enrolment counts from 2 s after it is ordered.
-        let sizes = |from| if report < from { [1000; 4] } else { after };
+        let sizes = |from| if report < from { before } else { after };
         steering.configure(0, &Roster::numbered(&sizes(20), 1), &settings);
         for (feeder, devices) in (0..).zip(sizes(25)).filter(|(_, devices)| *devices > 0) {
             // The others are enrolled, and never run.
