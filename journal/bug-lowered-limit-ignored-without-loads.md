@@ -1,6 +1,6 @@
 # lowered-limit-ignored-without-loads
 
-**Found by** a tester of devices and clients.
+**Found by** a tester of devices and clients. It is fixed for a holder that has had a load of the feeder, and open for one that has not.
 
 **Showed:** a feeder's limit was halved while its loads didn't arrive. The order was confirmed, and the controller went on pushing the feeder to 186% of the new limit.
 
@@ -11,3 +11,6 @@
 **Test:** `a_new_limit_holds_while_no_load_comes`, and the tester's case.
 
 **Left:** a holder that has started since the feeder's last load has only the bounds of the holder before it. It applies a new limit at the next load.
+`known_lowered_limit_ignored_without_loads` shows it.
+
+**Not tried:** having the holder share the demand too, with the counts of devices that it goes with. Bounds alone don't give the demand once they reach the full order.

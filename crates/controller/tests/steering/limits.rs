@@ -407,6 +407,19 @@ fn a_new_limit_holds_while_no_load_comes() {
 }
 
 #[test]
+#[ignore = "known issue"]
+fn known_lowered_limit_ignored_without_loads() {
+    let (response, restarts, holder) = (vec![(3.0, -1000)], vec![(18.0, 1)], vec![(20.0, 1)]);
+    let region =
+        Region { response, restarts, holder, new_limit: Some((25.0, 0.5)), ..unheard_from_ten_seconds() };
+    let high = region.run(35.0).span(27.0..35.0, |it| it.loads[0] / 0.5).1;
+    assert!(
+        high < 1.0,
+        "known issue: a holder that never had its load keeps a feeder at {high:.2} times its new limit"
+    );
+}
+
+#[test]
 fn lost_commands_do_not_wind_up_the_boost() {
     let feeder = Feeder { demand_w: vec![(0.0, 3e6)], deaf: 8.0..14.0, ..Feeder::of(&[BATTERIES]) };
     let region = Region { response: vec![(5.0, 600)], ..Region::of(vec![feeder; 4]) };
