@@ -14,3 +14,5 @@ Nothing that an aggregator gets tells of that room. A window of power knows only
 Counting every enrolled device instead is the bug [reserve-shrinks-with-devices-off](bug-reserve-shrinks-with-devices-off.md). Without the room, such devices overload the feeder when they return.
 
 **Not tried:** having controllers send the bounds of every feeder, and saving them with the windows.
+
+**Test** of what is open: `reserve_counts_room_kept_for_others` in `audit/known/clusters.py`, for devices that are switched off.

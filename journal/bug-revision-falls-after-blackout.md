@@ -7,3 +7,6 @@
 **Cause, by reading only:** the refusal ends once a feeder's present owner has compared with its copy and published again, though a former holder may still have readings (`settle` in `aggregator/src/feeds.rs`).
 
 **Not tried:** refusing until that gap has closed. It would last for as long as such a holder is away.
+
+**Test:** `audit/known/drills/slow-holder-after-dark.toml`. It needs no starved cores: one gateway's links to the others are delayed by 900 ms, and revision 254 follows 408.
+It also shows if that gateway is cut from the other gateways, or from the coordinators.

@@ -7,3 +7,5 @@
 **Cause, by reading:** they obey, and are in no report. Until they have taken their new seats their votes don't count either.
 
 **Tried:** only [the fix for the dip](bug-move-dips-dispatch-beside-off-devices.md), which ended the former region's shortfall. Counting the awaited devices in a dispatch was not tried.
+
+**Test:** `unheard_moved_devices_add_to_dispatch` in `audit/known/clusters.py`.

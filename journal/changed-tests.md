@@ -4,7 +4,7 @@ A fault test may change only if it was wrong, and its replacement must be as str
 New tests and drills are left out.
 
 Those under the two headings "Looser" are **not as strict** as before. One of them excuses lost data: the simulation's allowance for two readings in one slot.
-One excuses wrong dates after a blackout. Two accept slower control: the estimator's bounds, and the time to meet a dispatch. The rest follow from stricter marks, or end false alarms.
+Two accept slower control: the estimator's bounds, and the time to meet a dispatch. The rest follow from stricter marks, or end false alarms.
 
 ## Strictness that was lost, and is restored
 
@@ -113,7 +113,15 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `archive/tests/upkeep.rs`, `aggregator/tests/aggregator/windows.rs`, `store/tests/lineage.rs` | A catalogue has a checked gateway, a relay's report one more counter, and `holes` an argument. The assertions are the same |
 | The simulation's `fails_in_turn` and `FIRST_TWIN` | The first only takes allowances away. The second renumbers twins |
 | The four cases of `audit/known/copies.py` | They went with their fixes. Two have a Rust test of what is left, which is expected to fail. No real cluster plays them in CI |
-| `audit/upgrade` (no second reader) | It demanded that old firmware apply no command, which was the step from 0.2. Firmware of 0.3 works as it is, so it must now obey, before and after flashing. It also runs `init`, and forces the enrolment that makes a region, as 0.3 demands |
+| `audit/upgrade` | It demanded that old firmware apply no command, which was the step from 0.2. Firmware of 0.3 works as it is, so it must now obey, before and after flashing. It also runs `init`, and forces the enrolment that makes a region, as 0.3 demands. The force covers its other enrolments too, whose guards it never judged |
+| `two_logs_that_are_lost_with_the_coordinators…` | It asserted [a bug](bug-restore-hides-loss-of-pair-in-one-site.md): no loss for two gateways of one site. It now demands one on all 12 feeders, and still that it is withdrawn. So it also pins that fix's cost, a loss that may be false |
+| The two tests of limited reserves in `aggregator/src/balancer.rs` | They expect four fifths of the former watts, still exactly. Four in five of their batteries follow, so the old figures were [the bug](bug-reserve-counts-room-kept-for-others.md) |
+| `old_files_keep_their_medians` | A file of version 4 gives 49,901 mHz where it gave 49,900, since it [keeps the median that it had](bug-upgrade-still-moves-final-medians.md). It is as exact, and also writes the file again |
+| `an_address_of_several_lines_is_no_row` | Its address has one more comma, and so a row's width. That is harder to tell from a row |
+| `controller/tests/steering/{model,dispatch}.rs`, `aggregator/tests/aggregator/world.rs`, the bench of `aggregator/src/feeds.rs`, `coordinator/tests/machine/{precedence,restores}.rs`, `examples/test_device.py` | New fields, arguments and helpers, whose defaults are the former behaviour. The aggregators' model drops history for an aggregator that it doesn't run |
+| The simulation's `sites`, `crowd`, `timed_from` and `drained_by` | Only new plans set them. Seven more seeds are kept |
+| The simulator's late samples | A sample from a hold that has ended [no longer revives its order](bug-late-simulator-judged-wrong-way.md) in the household's model. The judge is unchanged |
+| `known_revision_stays_fallen_until_supplement` | It gated while its fix stood, and is expected to fail since that was undone. It no longer checks a second feeder, which its model tore without telling the catalogue |
 
 ## Twins at a leap
 

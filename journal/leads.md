@@ -15,7 +15,7 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - Fast devices with over half of their readings shed or late would raise `not_following`. Read. See aggregator/src/response.rs, `is_not_following`.
 - Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
 - 1.5 s after it was cut off with a gateway, just as an earlier cut had healed, an aggregator gave 18 old windows without `stale` that lacked a backlog acked up to 1.7 s before. Seen once. See aggregator/src/cut.rs, which has changed since.
-- Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, or [stream-skips-revisions-after-start](bug-stream-skips-revisions-after-start.md).
+- Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, [stream-skips-revisions-after-start](bug-stream-skips-revisions-after-start.md) or [stream-loses-windows-around-a-pause](bug-stream-loses-windows-around-a-pause.md).
 - Windows that a rebuilt cluster counts again for a time that a restore undid may have the wrong `enrolled`, unmarked. Read, before [rebuild-forgets-undone-move](bug-rebuild-forgets-undone-move.md) was fixed. See archive/src/recorder.rs.
 - Cells of history go by a feeder's place in its region. A feeder that is enrolled over a day after a restore may get those of an undone one, unmarked. Read. See aggregator/src/region_view.rs.
 
@@ -39,28 +39,17 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 
 ## Devices and clients, at 736d681 and eed3a47
 
-- Running devices that are enrolled onto a limited feeder obey before they are heard: 223% of the limit for half a second. Seen once. See controller/src/steering/feeder/mod.rs.
-- A dispatch may leave out moved devices that still use their old seat, and give too much. The room kept for them was not tried with a dispatch. Read. See controller/src/steering/mod.rs, `take_stock`.
-- With one device a feeder and a relay dead, each voter stands for two, so a dispatch counts devices that are off. Read. See controller/src/estimator/schedule.rs.
-- With every coordinator down, some moved devices with the earlier firmware stayed on their former seat, and saved little for 50 s. Seen in 3 of 3 runs. See gateway/src/misseated.rs, `decide`.
 - `/v1/devices/{id}` gave `last_refusal: null` for a time in which it had shown `moved`, while a former seat's gateway was down. Seen once. See aggregator/src/http/devices.rs.
-- A stream drops windows that a query has given, if their owners then stay away for over 10 s. Read. See aggregator/src/http/present.rs, `is_safe`.
-- `export commands` only warns of a gap under a minute whose first window has no reading. Read. See export/src/commands.rs, `parts_to_check`.
-- The console's tile says "no order" while commands are unknown. Read. See aggregator/console/panels.js, `newestOrder`.
 
 ## Windows and pages, at 736d681
 
-All but the first are from reading.
+All are from reading.
 
-- `median_hz` of `final` windows differed between two reads, once by 46 mHz, with widely spread meters and wiped aggregators. Seen in two runs. See gateway/src/recount.rs.
-- An owner's `withheld` is ignored while its map is older than the aggregator's. See aggregator/src/feeds.rs, `settle`.
 - If the cut of [backlog-short-after-two-step-move](bug-backlog-short-after-two-step-move.md) outlasts the horizon, short rows may be saved unmarked. Read before that fix. See aggregator/src/recent.rs, `graded`.
-- A gateway that returns with an empty disk, and later with its former one, may [supplement final windows](bug-readded-gateway-supplements-final-windows.md) too. See core/src/catalogue/logs.rs, `regain_log`.
 - A saved reading whose acks were lost for 10 minutes is refused as too old, although it counts. See gateway/src/admission.rs, `sort`.
 
 ## Restores, removals and the archive, at 736d681 and eed3a47
 
-- Both sides of a restore beside a cut-off majority upload under one founding, so `rebuild` may leave out one side's objects. Read. See archive/src/contents.rs, `add`.
 - After such a split, an export failed on an `unknown` gap of 50 s in which the cluster was off. Seen in 2 of 2 runs. See aggregator/src/history/absences.rs, `Survey::idle`.
 - A restore that is rehearsed with write access to the real archive, against the guide, may delete the real manifests and rosters. Read. See archive/src/recorder.rs, `outdated`.
 - A restore under a mistyped `url` uploads there. With the `url` mended those files are named as lost. Seen once. See archive/src/upkeep.rs, `list`.
@@ -68,7 +57,6 @@ All but the first are from reading.
 - All feeders were `stale` for at least 15 s after a restore that undid two removals. Seen in 1 of 3 runs. The memo may have lacked the removals. See coordinator/src/history/memos.rs.
 - Windows gave 503 after a restore that lost two of three gateways, and two power cuts. Seen, and not timed.
 - A backlog was not acked within 60 s after a restore and a power cut, while both holders were away. Seen, without a control.
-- A removal waits for an absent holder of an archived file, probably for up to `repair_after_s`. Seen in 3 of 3 runs, and new since 736d681. See coordinator/src/history/repair.rs, `is_leaving_unread`.
 - With `DIR/cluster.toml` deleted, `emergency-stop --dir` fails, though `admin/` has a copy. Read. See runtime/src/provision/mod.rs, `exists`.
 
 ## The outside check and the known issues
@@ -98,7 +86,7 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 ## Placement and coordinators, at d6a1ee5
 
 - A draining relay may be replaced by one in its partner's site while its neighbour restarts. The pair is parted again after its rest of 25 s. Read. See coordinator/src/placement/relays.rs, `better`.
-- A coordinator had exited by the end of a run of pauses and cuts that never killed it. Seen in 1 of 7 runs, without its log or exit code. The same faults again at eed3a47, and 354 pauses, cuts and kills of coordinators at 736d681, ended none.
+- A coordinator had exited by the end of a run of pauses and cuts that never killed it. Seen in 1 of 7 runs, without its log or exit code. The same faults again at eed3a47, and 354 pauses, cuts and kills of coordinators at 736d681, ended none. It may have been the harness: stopped processes of a background job get SIGHUP when its shell ends.
 - `node add` right after an orderly stop is refused for up to a second, though deployment.md has no wait. Seen. The message says to try again.
 
 ## Fixes of coordinators, at 95beb33
@@ -118,3 +106,38 @@ Those that don't say otherwise are from reading.
 All are from reading.
 
 - Each start asks again for the megawatts of every chunk with over 2% of late readings, for up to a day. See aggregator/src/balance.rs.
+
+## Devices and clients, at 48a1a33
+
+- Six valid readings were refused as `not_enrolled`, from the window in which their device was reinstated. A site with a gateway was cut off then. Seen once, without a control. A gateway with the old roster would explain it. See gateway/src/misseated.rs, `decide`.
+- Devices that were moved or revoked about 40 times in 90 s went round their former seats, and some still had unsaved readings 70 s later. The backlogs shrank slowly. Seen in 3 of 3 runs, and not watched to the horizon. Each round's detour replaces the last. See gateway/src/misseated.rs, `decide`.
+- A limited feeder drew 142% and 111% for about a second, shortly after its devices had reverted. Each was seen once, at a load of about 175.
+- A report gives a response time of 0 if relief or an earlier event already delivers that much. Read. See export/src/report/events.rs, `reaches`.
+- A row with a mistyped device, between two stray quotation marks, is still passed over. Read. See enrolment/src/lib.rs, `has_swallowed_a_row`.
+- A retry that adds `?force=true` has another id, so it may act a second time. Read. See aggregator/src/http/calls.rs, `id_of`.
+- A relay that answers a remaining controller too slowly for any vote to count still counts in `relays_survive`. Read. See controller/src/relays.rs, `is_reached`.
+- Room for moved devices is taken up only at a feeder's next load, so none is kept on an unheard feeder. Read. See controller/src/steering/feeder/mod.rs, `most_reached`.
+
+Not tried: a real concentrator, the console in a browser, Prometheus, reports, bad enrolment files, retries under a renewed token, and devices faster than 200 ms.
+
+## The core, at 48a1a33
+
+All are from reading.
+
+- Stalled fsyncs on both holders for over 11 minutes may add to `final` windows, as [full disks did](bug-full-disks-add-to-final-windows.md). Read before that fix. See gateway/src/recount.rs.
+- So may one full disk, if the copy missed those commits and the devices have rebooted. The buffer is written after its owner has handed over. See gateway/src/offers.rs, `early`.
+- A forced removal, or a damaged block, between a count of one log and its sealing may leave `final` windows too high, as [a replaced disk did](bug-final-counts-readings-of-a-lost-disk.md). Read before that fix. See aggregator/src/chunk.rs, `merge`.
+- A retry across the upgrade has another id, and may act twice. See aggregator/src/http/calls.rs, `id_for`.
+
+Not tried: two devices with one id, damage under a running gateway, the archive, restores, link delays, and more than 560 devices.
+
+## Restores and the operator's tools, at 48a1a33
+
+- Just after two gateways had returned late to a restore, 4 windows lacked one of 6 acked readings, and were not `stale`. Seen once. The check allowed no time for publishing. Later runs allowed 1.5 s, and didn't show it.
+- A gateway that got a new disk in the undone time passes for whole once its log is trimmed. If the other holder of its files was away then, and is removed after the restore, no loss may be named. Read. See coordinator/src/history/gateways.rs, `has_gone_on`.
+- A removal that waits to hand on an archived file goes through while its gateway restarts. A bad object would then be the last copy. Read. See coordinator/src/state/redundancy.rs, `check_archived`.
+- With seven coordinators in the backup and three in an outdated config, the other four can be a majority beyond a cut. Read. See coordinator/src/raft/guard.rs, `may_drop_voters`.
+- Blocks in logs of 0.3 have outer medians that are odd by chance. A count of them after the upgrade may take that for readings further out. Read. See core/src/frequency.rs, `places`.
+- With a `readings_bytes` under one period, files expired right after a blackout, and their windows stayed `stale`. Seen once, with a size that only a cluster for drills takes unforced.
+
+Not tried: the systemd units, TLS and `rotate api`, the master keys, a real S3 store, and retention by age in real time.

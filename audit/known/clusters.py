@@ -1,9 +1,11 @@
 """The cases that an operator's steps show, on a real cluster with Python devices."""
 
 import os
+import shutil
+import statistics
 import time
 from pathlib import Path
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from device import Device
 from testbed import wait_for
@@ -174,7 +176,7 @@ def restore_strands_moved_devices(binary: Path, folder: Path) -> str | None:
     cluster, fleet = started(binary, folder, [2, 2], OldFirmware)
     logs = [next(cluster.home(name).rglob("raft.log")) for name in cluster.named("coordinator")]
     backup = logs[0].read_bytes()
-    cluster.move(0, 1)
+    cluster.move(range(1), 1)
     moved = next(it for it in fleet.links.values() if it.id == 0)
     wait_for("the new seat", lambda: moved.seat and moved.seat.feeder == 1)
     fleet.collect(25)
@@ -192,8 +194,8 @@ def restore_strands_moved_devices(binary: Path, folder: Path) -> str | None:
     return f"the moved device holds {len(moved.unacked)} readings, unacked" if len(fleet.saved[0]) == before else None
 
 
-def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str | None:
-    """A power cut of 12 minutes leaves a commit on the owner's disk alone. It is removed, and then added again."""
+def supplemented_final_windows(binary: Path, folder: Path, unmounted: bool) -> str | None:
+    """A power cut of 12 minutes leaves a commit on the owner's disk alone. That disk returns once windows are final."""
     cluster, fleet = started(binary, folder, [8], drill=True)
     feeder = cluster.get("/v1/placement")["feeders"][0]
     owner, copy = (f"gateway:{feeder[part]}" for part in ("owner", "copy"))
@@ -204,10 +206,14 @@ def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str
     cluster.stop()
     fleet.is_on = False
     cluster.set_wall_clocks(-48)
-    cluster.start_nodes(*(name for name in cluster.nodes if name != owner))
+    data, disk = cluster.home(owner) / "data", cluster.home(owner) / "disk"
+    if unmounted:
+        data.rename(disk)
+    cluster.start_nodes(*(name for name in cluster.nodes if unmounted or name != owner))
     fleet = Fleet(cluster, 8, boot=2)
     fleet.collect(50)
-    cluster.order("node", "remove", owner, "--force")
+    if not unmounted:
+        cluster.order("node", "remove", owner, "--force")
 
     def final_count() -> int:
         windows = cluster.get(f"/v1/feeders/windows?step=200ms&{span}")["windows"]
@@ -218,8 +224,13 @@ def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str
         return 0 if any(it["stale"] for it in pages) else sum(len(it["readings"]) for it in pages)
 
     counted = wait_for("final windows", final_count)
+    if unmounted:
+        cluster.end_nodes(SIGTERM, owner)
+        shutil.rmtree(data)
+        disk.rename(data)
     cluster.start_nodes(owner)
-    cluster.order("node", "add", owner)
+    if not unmounted:
+        cluster.order("node", "add", owner)
     for _ in range(30):
         time.sleep(1)
         if (paged := wait_for("whole pages", paged_count)) != counted:
@@ -227,7 +238,56 @@ def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str
     return None
 
 
+def readded_gateway_supplements_final_windows(binary: Path, folder: Path) -> str | None:
+    """The owner is removed, and then added again."""
+    return supplemented_final_windows(binary, folder, unmounted=False)
+
+
+def remounted_disk_supplements_final_windows(binary: Path, folder: Path) -> str | None:
+    """The owner starts on an empty folder, and then with its disk."""
+    return supplemented_final_windows(binary, folder, unmounted=True)
+
+
+def reserve_counts_room_kept_for_others(binary: Path, folder: Path) -> str | None:
+    """Of 50 batteries of 3 kW on a feeder of 20 kW, 30 are switched off. Then 90% of the reserve is dispatched."""
+    cluster, fleet = started(binary, folder, [50])
+    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
+    fleet.collect(25)
+    fleet.switch_off(range(20, 50))
+    fleet.collect(75)
+    asked_w = 0.9 * wait_for("a reserve", lambda: cluster.get("/v1/regions/0")["reserve_up_w"])
+    cluster.order("dispatch", "0", "--mw", f"{asked_w / 1e6:.6f}", "--for-s", "600")
+    fleet.collect(50)
+    seen_w = []
+    for _ in range(25):
+        fleet.collect(1)
+        seen_w.append(fleet.given_w(0))
+    if not (given_w := statistics.median(seen_w)):
+        raise NoVerdict("the devices had no commands")
+    return f"a dispatch of {asked_w:.0f} W was accepted, and gets {given_w} W" if given_w < 0.8 * asked_w else None
+
+
+def unheard_moved_devices_add_to_dispatch(binary: Path, folder: Path) -> str | None:
+    """Eight devices that reach no gateway are moved to another region. Both regions have a dispatch of 30 kW."""
+    cluster, fleet = started(binary, folder, [24, 24], regions=2)
+    for region in "01":
+        cluster.order("dispatch", region, "--mw", "0.03", "--for-s", "600")
+    fleet.collect(40)
+    fleet.barred = {(device, cluster.port(name)) for device in range(8) for name in cluster.named("gateway")}
+    time.sleep(15)
+    cluster.move(range(8), 1, "--force")
+    excesses = []
+    for _ in range(40):
+        time.sleep(0.5)
+        if (given_w := fleet.given_w(1)) > 36_000:
+            excesses.append(given_w)
+    return f"their new region gave up to {max(excesses)} W for {len(excesses) / 2} s" if len(excesses) > 4 else None
+
+
 CASES = [
+    named(unheard_moved_devices_add_to_dispatch),
+    named(remounted_disk_supplements_final_windows),
+    named(reserve_counts_room_kept_for_others),
     named(readded_gateway_supplements_final_windows),
     named(restore_strands_moved_devices),
     named(mute_relay_counts_as_survivor),

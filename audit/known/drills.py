@@ -82,6 +82,7 @@ def late(report: Json, _out: Path) -> str | None:
 
 
 CASES = [
+    drill("revision-falls-after-blackout", "audit/known/drills/slow-holder-after-dark.toml", breaks("revisions_rise")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
     drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", no_commands(7, 16)),
