@@ -23,5 +23,7 @@ weeks. That was not done.
 A second look found the argument sound, and tried one more way: stepping forward when a late device proves the time to be behind. That frees its slots, but every device that has been welcomed
 is then behind by the step until its next hello, so its votes are stale for up to 20 s and the fleet falls to its defaults. That trades unacked readings, refused with a reason, for a loss of control. It was not built.
 
-Seeds 11304762 and 11504207 show another way in: one gateway has lost its segment and the other's disk is dead as time resumes, so no log disproves the wall clocks. Waiting for every gateway would keep control off while one is away.
-They are `known_time_wrong_after_blackout` in `rig/deterministic/tests/twins.rs`. With misdated readings allowed, both passed every other check.
+Seeds 11304762, 11504207, 21207602 and 23003037 show another way in: one gateway has lost its segment and the other's disk is dead as time resumes, so no log disproves the wall clocks. Waiting for every gateway would keep control off while one is away.
+They are `known_time_wrong_after_blackout` in `rig/deterministic/tests/twins.rs`. With misdated readings allowed, the first two passed every other check.
+
+In seed 23101817 time resumes 9 s behind. The backlog of a feeder that kept its time waits until its dates have come again, and so outlasts the run. With 6 s more the seed passes.

@@ -40,12 +40,11 @@ fn a_seed_replays_exactly() {
 
 /// The seed showed it once, and no schedule of its faults has since.
 #[test]
-#[ignore = "known issue"]
-fn known_empty_window_stays_stale() {
+fn no_empty_window_stays_stale() {
     const SEED: u64 = 7312213;
     let schedules = (SEED..SEED + 8).into_par_iter();
     let failures: Vec<_> = schedules.filter_map(|seed| play(Plan::draw(SEED), seed).err()).collect();
-    assert!(failures.is_empty(), "known issue: {failures:?}");
+    assert!(failures.is_empty(), "{failures:?}");
 }
 
 /// A returning gateway's seven supplements go before the sealing that restores a copy.

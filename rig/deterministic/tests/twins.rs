@@ -167,7 +167,7 @@ fn a_misdated_reading_gets_no_slot_of_an_acked_one() {
 #[test]
 #[ignore = "known issue"]
 fn known_time_wrong_after_blackout() {
-    let found = [11304762, 11504207, 21207602].map(|seed| run(seed).err());
+    let found = [11304762, 11504207, 21207602, 23003037].map(|seed| run(seed).err());
     assert!(
         found.iter().flatten().all(|it| it.contains("a slot was used twice")),
         "another fault: {found:?}"
