@@ -8,5 +8,5 @@
 
 **Not tried:** refusing until that gap has closed. It would last for as long as such a holder is away.
 
-**Test:** `audit/known/drills/slow-holder-after-dark.toml`. It needs no starved cores: one gateway's links to the others are delayed by 900 ms, and revision 254 follows 408.
-It also shows if that gateway is cut from the other gateways, or from the coordinators.
+**Test:** `audit/known/drills/slow-holder-after-dark.toml`. It needs no starved cores: one gateway's links to the others are delayed by 900 ms, and revision 254 follows 408, marked `stale`.
+It also shows if that gateway is cut from the other gateways, or from the coordinators. 736d681 has it too.
