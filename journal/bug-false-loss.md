@@ -47,4 +47,12 @@ It then holds all else that only it has, whether its log has come back or never 
 They are named as lost if it had the last copy, and so is whatever the other log has lost. A second fsync before each ack would end the first case alone.
 If the second disk goes before the new copy has caught up, the loss is named, even if what it lacked turns out to be nothing that was acked.
 
+**Weighed, and not built:**
+
+| Remedy | Why not |
+|---|---|
+| The second fsync | It lengthens every commit, and leaves the other two cases |
+| Naming only the time that the log was last known to be taking readings of | The damaged block may be of a backlog that began later, whose loss would then be hidden |
+| Holding the length of the damaged stretch against the blocks that only the other log has | It could prove that nothing is lost, but needs a new exchange between gateways |
+
 **Test:** `false_loss` in `audit/known/clusters.py`.

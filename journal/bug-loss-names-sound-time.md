@@ -12,4 +12,7 @@ so not by a supplement that has other readings too.
 **Not built:** keeping the stretches within one loss. A list of them is a new stored form, in the log, the memos and the archive's manifest. The tenures that some losses keep could stand in for it,
 if every mark and the API's list went by them. An error there would hide a loss, where this one only marks too much. Losses of files keep no tenures, and would still be merged.
 
+That change would need three more. `Catalogue::has_named` must compare the stretches, or a loss that a memo tells of between two of them would be dropped. `Manifest::final_losses` must keep them, or a restore would name the whole range again.
+And a mark is looked up for each feeder and window, so the tenures need an index. Two bad blocks of a sealed file would still be one range, since `Remains` stores only one.
+
 **Test:** `loss_names_sound_time` in `audit/known/clusters.py`, for the two blocks only.

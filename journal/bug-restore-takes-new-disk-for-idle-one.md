@@ -11,3 +11,6 @@
 **Test:** `gateways_that_had_saved_nothing_by_the_backup_are_a_loss_only_if_their_disks_are_gone`, and that control.
 
 **Cost:** 0.3 wrote no memos. If a restore is the first start after the upgrade, a gateway that has never saved a reading counts as lost, and two of them as a loss.
+
+Two gateways that never held a reading, and come to a restore with new disks, are named as a loss too, though the real holders have everything. A tester showed that.
+The others' memos say that the two had saved nothing, but not that they saved nothing after the memos were written. Going by them would bring the silent loss back.

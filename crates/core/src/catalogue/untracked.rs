@@ -106,6 +106,8 @@ impl Catalogue {
         let has_files = self.disks.get(&gateway).is_some_and(|it| it.log_sealed_until > self.sealed_until);
         if self.recalled.is_kept && has_files && self.untracked.sites.contains_key(&gateway) {
             self.untracked.unchecked.insert(gateway);
+            // It has served again, so its leaving no longer says that it has handed everything on.
+            Arc::make_mut(&mut self.recalled).left.remove(&gateway);
         }
     }
 
