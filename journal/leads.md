@@ -51,7 +51,7 @@ All are from reading.
 ## Restores, removals and the archive, at 736d681 and eed3a47
 
 - After such a split, an export failed on an `unknown` gap of 50 s in which the cluster was off. Seen in 2 of 2 runs. See aggregator/src/history/absences.rs, `Survey::idle`.
-- A restore that is rehearsed with write access to the real archive, against the guide, may delete the real manifests and rosters. Read. See archive/src/recorder.rs, `outdated`.
+- A restore that is rehearsed with write access to the real archive, against the guide, may delete the real manifests and rosters. Read. It [can't be told](bug-rehearsed-restore-stops-real-fleet.md) from a real restore, and a rebuild then gets its roster. See archive/src/recorder.rs, `outdated`.
 - A restore under a mistyped `url` uploads there. With the `url` mended those files are named as lost. Seen once. See archive/src/upkeep.rs, `list`.
 - If every gateway of a backup has been replaced since, expired files may be named as lost. Read. See coordinator/src/history/inventories.rs.
 - All feeders were `stale` for at least 15 s after a restore that undid two removals. Seen in 1 of 3 runs. The memo may have lacked the removals. See coordinator/src/history/memos.rs.
@@ -141,3 +141,14 @@ Not tried: two devices with one id, damage under a running gateway, the archive,
 - With a `readings_bytes` under one period, files expired right after a blackout, and their windows stayed `stale`. Seen once, with a size that only a cluster for drills takes unforced.
 
 Not tried: the systemd units, TLS and `rotate api`, the master keys, a real S3 store, and retention by age in real time.
+
+## The last fixes of control and answers, at 33200b7
+
+- Revoking 10 of 30 running devices during a dispatch of 30 kW, with a relay dead, gave 43 kW for 2 s. 48a1a33 gave 35 kW, and then stayed at 23 kW. One run each.
+- In that run, switching off 10 devices that had voted through the dead relay left 22 kW of 30 for the 10 s that were watched, on both builds.
+- Exchanging running devices between limited feeders cut a dispatch to 60% for 11 s, and for 9 s at 48a1a33. Seen.
+- With a relay dead that had most of a feeder's voters, a feeder that is wholly off may keep voters, so that its bounds don't expire. Read. See controller/src/steering/feeder/mod.rs, `count`.
+- A feeder may keep its bounds after it has become too small a sample, since its last count stands. Read. See controller/src/steering/voters.rs.
+- If one moved device stays off and the others leave again, a second batch may stay awaited for 10 minutes. Read. See controller/src/steering/arrivals.rs.
+
+Not tried: a stand-in's retention with drains or a full disk, streams across leaps of time, regions of over 5,000, liars beside a dead relay, and `site_losses` while a coordinator is added or drained.

@@ -1,10 +1,11 @@
 # What became of each bug
 
-These are the bugs that were known in 0.3.0, and those found on the way to 0.4.0, some of them caused by a fix. Each of the 368 entries `bug-NAME.md` is listed once.
+These are the bugs that were known in 0.3.0, and those found on the way to 0.4.0, some of them caused by a fix. Each of the 373 entries `bug-NAME.md` is listed once.
 Those that are tried and failed, or not reached, are the README's [known issues](../README.md#known-issues).
 
-## Not reached (4)
+## Not reached (9)
 
+`arrived-devices-stay-awaited`, `enrolment-dips-dispatch`, `exchanged-off-devices-cut-dispatch`, `moved-voters-overload-feeder`, `raised-limit-returns-at-takeover`,
 `remounted-disk-supplements-final-windows`, `restore-salvages-no-unlisted-file`, `revision-falls-after-blackout`, `unheard-moved-devices-add-to-dispatch`
 
 ## Tried and failed (29)

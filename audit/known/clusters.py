@@ -4,6 +4,7 @@ import os
 import shutil
 import statistics
 import time
+from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
@@ -11,7 +12,7 @@ from device import Device
 from testbed import wait_for
 
 from .case import NoVerdict, named
-from .harness import Fleet, started
+from .harness import Cluster, Fleet, started
 
 
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
@@ -248,23 +249,34 @@ def remounted_disk_supplements_final_windows(binary: Path, folder: Path) -> str 
     return supplemented_final_windows(binary, folder, unmounted=True)
 
 
-def reserve_counts_room_kept_for_others(binary: Path, folder: Path) -> str | None:
-    """Of 50 batteries of 3 kW on a feeder of 20 kW, 30 are switched off. Then 90% of the reserve is dispatched."""
-    cluster, fleet = started(binary, folder, [50])
-    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
-    fleet.collect(25)
-    fleet.switch_off(range(20, 50))
-    fleet.collect(75)
-    asked_w = 0.9 * wait_for("a reserve", lambda: cluster.get("/v1/regions/0")["reserve_up_w"])
-    cluster.order("dispatch", "0", "--mw", f"{asked_w / 1e6:.6f}", "--for-s", "600")
-    fleet.collect(50)
+def usual_w(fleet: Fleet) -> float:
+    """The median of what region 0 gives in the next 5 s."""
     seen_w = []
     for _ in range(25):
         fleet.collect(1)
         seen_w.append(fleet.given_w(0))
     if not (given_w := statistics.median(seen_w)):
         raise NoVerdict("the devices had no commands")
+    return given_w
+
+
+def short_dispatch(cluster: Cluster, fleet: Fleet) -> str | None:
+    """Of 90% of the reserve."""
+    asked_w = 0.9 * wait_for("a reserve", lambda: cluster.get("/v1/regions/0")["reserve_up_w"])
+    cluster.order("dispatch", "0", "--mw", f"{asked_w / 1e6:.6f}", "--for-s", "600")
+    fleet.collect(50)
+    given_w = usual_w(fleet)
     return f"a dispatch of {asked_w:.0f} W was accepted, and gets {given_w} W" if given_w < 0.8 * asked_w else None
+
+
+def reserve_counts_room_kept_for_others(binary: Path, folder: Path) -> str | None:
+    """Of 50 batteries of 3 kW on a feeder of 20 kW, 30 are switched off."""
+    cluster, fleet = started(binary, folder, [50])
+    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
+    fleet.collect(25)
+    fleet.switch_off(range(20, 50))
+    fleet.collect(75)
+    return short_dispatch(cluster, fleet)
 
 
 def unheard_moved_devices_add_to_dispatch(binary: Path, folder: Path) -> str | None:
@@ -273,7 +285,8 @@ def unheard_moved_devices_add_to_dispatch(binary: Path, folder: Path) -> str | N
     for region in "01":
         cluster.order("dispatch", region, "--mw", "0.03", "--for-s", "600")
     fleet.collect(40)
-    fleet.barred = {(device, cluster.port(name)) for device in range(8) for name in cluster.named("gateway")}
+    ports = cluster.gateway_ports()
+    fleet.is_barred = lambda device, port: device.id < 8 and port in ports
     time.sleep(15)
     cluster.move(range(8), 1, "--force")
     excesses = []
@@ -284,7 +297,101 @@ def unheard_moved_devices_add_to_dispatch(binary: Path, folder: Path) -> str | N
     return f"their new region gave up to {max(excesses)} W for {len(excesses) / 2} s" if len(excesses) > 4 else None
 
 
+def arrived_devices_stay_awaited(binary: Path, folder: Path) -> str | None:
+    """One file moves 15 running devices to a limited feeder, and enrols 20 there that are off."""
+    cluster, fleet = started(binary, folder, [5, 15])
+    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
+    fleet.collect(15)
+    cluster.enrol_rows(
+        [f"{it},0,,move" for it in range(5, 20)] + [f"{it},0,0,enrol" for it in range(100, 120)], "--force"
+    )
+    fleet.collect(100)
+    return short_dispatch(cluster, fleet)
+
+
+def enrolment_dips_dispatch(binary: Path, folder: Path) -> str | None:
+    """40 devices that are off are enrolled on a limited feeder, whose 20 running ones give a dispatch of 15 kW."""
+    cluster, fleet = started(binary, folder, [20])
+    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
+    fleet.collect(30)
+    cluster.order("dispatch", "0", "--mw", "0.015", "--for-s", "600")
+    fleet.collect(40)
+    cluster.enrol_rows([f"{it},0,0,enrol" for it in range(100, 140)], "--force")
+    dips = []
+    for _ in range(24):
+        time.sleep(0.5)
+        if 0 < (given_w := fleet.given_w(0)) < 12_000:
+            dips.append(given_w)
+    return f"it fell to {min(dips)} W for {len(dips) / 2} s" if len(dips) > 4 else None
+
+
+def raised_limit_returns_at_takeover(binary: Path, folder: Path) -> str | None:
+    """A limited feeder's devices reach no gateway. The standby restarts, the limit is raised, and the holder dies."""
+    cluster, fleet = started(binary, folder, [20, 10])
+    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
+    fleet.collect(40)
+    holder = f"controller:{wait_for('the region', partial(cluster.get, '/v1/regions/0'))['controller']}"
+    if holder not in cluster.nodes:
+        raise NoVerdict("no controller holds the lease")
+    standbys = set(cluster.named("controller")) - {holder}
+    ports = cluster.gateway_ports()
+    fleet.is_barred = lambda device, port: device.id < 20 and port in ports
+    time.sleep(4)
+    cluster.end_nodes(SIGKILL, *standbys)
+    cluster.start_nodes(*standbys)
+    time.sleep(7)
+    cluster.order("feeder-limit", "0", "--watts", "200000", "--force")
+    time.sleep(4)
+    cluster.end_nodes(SIGKILL, holder)
+    time.sleep(3)
+    (meter := folder / "meter").write_text("50.25")
+    for device in fleet.links.values():
+        device.battery.meter = meter
+    time.sleep(8)
+    if not (drawn_w := -3 * sum(order or 0 for order in fleet.orders()[:20])):
+        raise NoVerdict("the devices had no commands")
+    return f"under a limit of 200 kW, the feeder draws {drawn_w} W of 60 kW" if drawn_w < 50_000 else None
+
+
+def exchanged_off_devices_cut_dispatch(binary: Path, folder: Path) -> str | None:
+    """Two limited feeders exchange 10 devices that have never run, during a dispatch of 26 kW."""
+    cluster, fleet = started(binary, folder, [10, 10])
+    cluster.enrol_rows([f"{it},{it % 2},0,enrol" for it in range(100, 120)], "--force")
+    for feeder in "01":
+        cluster.order("feeder-limit", feeder, "--watts", "15000", "--force")
+    fleet.collect(50)
+    cluster.order("dispatch", "0", "--mw", "0.026", "--for-s", "600")
+    fleet.collect(30)
+    cluster.enrol_rows([f"{it},{1 - it % 2},,move" for it in range(100, 120)], "--force")
+    fleet.collect(75)
+    return f"15 s later it gets {given_w} W" if (given_w := usual_w(fleet)) < 21_000 else None
+
+
+def is_on_first(device: Device) -> bool:
+    return device.seat is not None and device.seat.feeder == 0
+
+
+def moved_voters_overload_feeder(binary: Path, folder: Path) -> str | None:
+    """25 batteries are moved to a feeder of 20 kW that has one, and reach no gateway from their new seats."""
+    cluster, fleet = started(binary, folder, [1, 30])
+    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
+    fleet.collect(20)
+    ports = cluster.gateway_ports()
+    fleet.is_barred = lambda device, port: 0 < device.id < 26 and is_on_first(device) and port in ports
+    cluster.move(range(1, 26), 0, "--force")
+    time.sleep(18)
+    cluster.order("setpoint", "0", "--activation=-1", "--for-s", "600")
+    time.sleep(12)
+    drawn_w = -3 * sum(order or 0 for order in fleet.orders()[:26])
+    return f"under a limit of 20 kW, the feeder draws {drawn_w} W" if drawn_w > 26_000 else None
+
+
 CASES = [
+    named(exchanged_off_devices_cut_dispatch),
+    named(moved_voters_overload_feeder),
+    named(arrived_devices_stay_awaited),
+    named(enrolment_dips_dispatch),
+    named(raised_limit_returns_at_takeover),
     named(unheard_moved_devices_add_to_dispatch),
     named(remounted_disk_supplements_final_windows),
     named(reserve_counts_room_kept_for_others),
