@@ -1,11 +1,13 @@
 # moved-voters-overload-feeder
 
-**Open. Found by** a tester of the fix of [move-into-vacated-seats-overloads-feeder](bug-move-into-vacated-seats-overloads-feeder.md), which caused it. 48a1a33 doesn't have it.
+**Found by** a tester of the fix of [move-into-vacated-seats-overloads-feeder](bug-move-into-vacated-seats-overloads-feeder.md), which caused it.
 
-**Shows:** 25 batteries are moved to a limited feeder that has one. They vote from their new seats, and reach no gateway from there. A setpoint then drives the feeder to 250% of its limit.
+**Showed:** 25 batteries are moved to a limited feeder that has one. They vote from their new seats, and reach no gateway from there. A setpoint then drives the feeder to 250% of its limit.
 
 **Cause:** their votes end the wait for them (`controller/src/steering/arrivals.rs`). But `most_reached` in `steering/feeder/mod.rs` counts at most 10 voters for each device that is heard, so 26 get an order that is sized for 10.
 
-**Not reached.** It was found after the last fixes, and no remedy was tried. Counting the voters without that cap may do.
+**Fix:** where all devices vote, a push is sized for at least the feeder's voters.
 
-**Test:** `moved_voters_overload_feeder` in `audit/known/clusters.py`.
+**Test:** `a_push_is_sized_for_all_that_vote_however_few_are_heard`, and the tester's case, which now holds 96%. No tester has tried to break this fix.
+
+**Left:** in a region where only a sample votes, the cap still holds.

@@ -123,7 +123,7 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | The simulator's late samples | A sample from a hold that has ended [no longer revives its order](bug-late-simulator-judged-wrong-way.md) in the household's model. The judge is unchanged |
 | `known_revision_stays_fallen_until_supplement` | It gated while its fix stood, and is expected to fail since that was undone. It no longer checks a second feeder, which its model tore without telling the catalogue |
 | `no_empty_window_stays_stale`, `known_time_wrong_after_blackout` | The first gates, with the same seeds and demand. The second has two more seeds |
-| `readded_gateway_supplements_final_windows` and the harness of `audit/known` (no second reader) | Its steps moved into a helper that its sibling shares. The harness takes several regions, and moves or bars several devices |
+| `readded_gateway_supplements_final_windows` and the harness of `audit/known` | Its steps moved into a helper that its sibling shares. The harness takes several regions, and moves or bars several devices |
 
 ## Twins at a leap
 

@@ -325,34 +325,6 @@ def enrolment_dips_dispatch(binary: Path, folder: Path) -> str | None:
     return f"it fell to {min(dips)} W for {len(dips) / 2} s" if len(dips) > 4 else None
 
 
-def raised_limit_returns_at_takeover(binary: Path, folder: Path) -> str | None:
-    """A limited feeder's devices reach no gateway. The standby restarts, the limit is raised, and the holder dies."""
-    cluster, fleet = started(binary, folder, [20, 10])
-    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
-    fleet.collect(40)
-    holder = f"controller:{wait_for('the region', partial(cluster.get, '/v1/regions/0'))['controller']}"
-    if holder not in cluster.nodes:
-        raise NoVerdict("no controller holds the lease")
-    standbys = set(cluster.named("controller")) - {holder}
-    ports = cluster.gateway_ports()
-    fleet.is_barred = lambda device, port: device.id < 20 and port in ports
-    time.sleep(4)
-    cluster.end_nodes(SIGKILL, *standbys)
-    cluster.start_nodes(*standbys)
-    time.sleep(7)
-    cluster.order("feeder-limit", "0", "--watts", "200000", "--force")
-    time.sleep(4)
-    cluster.end_nodes(SIGKILL, holder)
-    time.sleep(3)
-    (meter := folder / "meter").write_text("50.25")
-    for device in fleet.links.values():
-        device.battery.meter = meter
-    time.sleep(8)
-    if not (drawn_w := -3 * sum(order or 0 for order in fleet.orders()[:20])):
-        raise NoVerdict("the devices had no commands")
-    return f"under a limit of 200 kW, the feeder draws {drawn_w} W of 60 kW" if drawn_w < 50_000 else None
-
-
 def exchanged_off_devices_cut_dispatch(binary: Path, folder: Path) -> str | None:
     """Two limited feeders exchange 10 devices that have never run, during a dispatch of 26 kW."""
     cluster, fleet = started(binary, folder, [10, 10])
@@ -367,31 +339,10 @@ def exchanged_off_devices_cut_dispatch(binary: Path, folder: Path) -> str | None
     return f"15 s later it gets {given_w} W" if (given_w := usual_w(fleet)) < 21_000 else None
 
 
-def is_on_first(device: Device) -> bool:
-    return device.seat is not None and device.seat.feeder == 0
-
-
-def moved_voters_overload_feeder(binary: Path, folder: Path) -> str | None:
-    """25 batteries are moved to a feeder of 20 kW that has one, and reach no gateway from their new seats."""
-    cluster, fleet = started(binary, folder, [1, 30])
-    cluster.order("feeder-limit", "0", "--watts", "20000", "--force")
-    fleet.collect(20)
-    ports = cluster.gateway_ports()
-    fleet.is_barred = lambda device, port: 0 < device.id < 26 and is_on_first(device) and port in ports
-    cluster.move(range(1, 26), 0, "--force")
-    time.sleep(18)
-    cluster.order("setpoint", "0", "--activation=-1", "--for-s", "600")
-    time.sleep(12)
-    drawn_w = -3 * sum(order or 0 for order in fleet.orders()[:26])
-    return f"under a limit of 20 kW, the feeder draws {drawn_w} W" if drawn_w > 26_000 else None
-
-
 CASES = [
     named(exchanged_off_devices_cut_dispatch),
-    named(moved_voters_overload_feeder),
     named(arrived_devices_stay_awaited),
     named(enrolment_dips_dispatch),
-    named(raised_limit_returns_at_takeover),
     named(unheard_moved_devices_add_to_dispatch),
     named(remounted_disk_supplements_final_windows),
     named(reserve_counts_room_kept_for_others),

@@ -180,6 +180,22 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
     }
 }
 
+/// For how many devices the push of feeder 0 is sized, after loads of so many.
+fn pushed_after(bench: &mut Bench, seconds: u64, heard: u32) -> f32 {
+    for _ in 0..10 * seconds {
+        let time = ClusterTime(bench.ms * 1000);
+        let load = Load { time, devices: heard, batteries: heard, obeying: heard, ..Load::default() };
+        bench.region.steering.on_load(Mono(time.0), time, &load);
+        bench.run(100, Some(0));
+    }
+    let (time, asked) =
+        (ClusterTime(bench.ms * 1000), Asked { response: -1000, offset: 0, is_dispatch: false });
+    let low = bench.region.steering.order(Mono(time.0), time, Some(asked)).limits[0].low;
+    bench.region.steering.order(Mono(time.0), time, Some(Asked { response: 0, ..asked }));
+    // Each is taken to have 5 kW, and all may draw 9.7.
+    (-1940.0 / f32::from(low)).round()
+}
+
 /// One file gives feeder 0 five more seats, and ends five seats on each of the feeders in `leaving`, with whether their
 /// devices move. Seats 0 to 4 of feeder 0 never run, and the others do. The new ones are heard if they `arrive`.
 /// Returns for how many devices its push is sized, 3 s and 8 s later.
@@ -203,22 +219,8 @@ fn devices_pushed_after(leaving: &[(u16, bool)], arrive: bool) -> [f32; 2] {
         let update: MapUpdate = postcard::from_bytes(&postcard::to_stdvec(&update).unwrap()).unwrap();
         bench.region.configure(Mono(bench.ms * 1000), &update.apply(None).unwrap().roster, &bench.map);
     };
-    let pushed_after = |bench: &mut Bench, seconds: u64| {
-        for _ in 0..10 * seconds {
-            let time = ClusterTime(bench.ms * 1000);
-            let load = Load { time, devices: 5, batteries: 5, obeying: 5, ..Load::default() };
-            bench.region.steering.on_load(Mono(time.0), time, &load);
-            bench.run(100, Some(0));
-        }
-        let (time, asked) =
-            (ClusterTime(bench.ms * 1000), Asked { response: -1000, offset: 0, is_dispatch: false });
-        let low = bench.region.steering.order(Mono(time.0), time, Some(asked)).limits[0].low;
-        bench.region.steering.order(Mono(time.0), time, Some(Asked { response: 0, ..asked }));
-        // Each is taken to have 5 kW, and all may draw 9.7.
-        (-1940.0 / f32::from(low)).round()
-    };
     configure(&mut bench, &before);
-    assert_eq!(pushed_after(&mut bench, 3), 5.0);
+    assert_eq!(pushed_after(&mut bench, 3, 5), 5.0);
     configure(&mut bench, &after);
     if arrive {
         bench.by_phase.iter_mut().for_each(|seats| seats.retain(|seat| seat.feeder > 0));
@@ -226,7 +228,7 @@ fn devices_pushed_after(leaving: &[(u16, bool)], arrive: bool) -> [f32; 2] {
             bench.by_phase[usize::from(phase_ms(seat))].push(seat);
         }
     }
-    [3, 5].map(|seconds| pushed_after(&mut bench, seconds))
+    [3, 5].map(|seconds| pushed_after(&mut bench, seconds, 5))
 }
 
 #[test]
@@ -246,4 +248,17 @@ fn room_is_kept_for_new_devices_only_until_those_that_run_would_be_heard() {
     for leaving in [&[][..], &[(1, false)]] {
         assert_eq!(devices_pushed_after(leaving, false), [10.0, 5.0]);
     }
+}
+
+#[test]
+fn a_push_is_sized_for_all_that_vote_however_few_are_heard() {
+    let mut bench = Bench::new(2);
+    bench.map.settings.feeder_limits_w.insert(0, 10_000);
+    let mut sizes = [10; FEEDERS as usize];
+    sizes[0] = 26;
+    bench.region.configure(Mono(bench.ms * 1000), &Roster::numbered(&sizes, 1), &bench.map);
+    for seat in (10..26).map(|index| Seat { feeder: 0, index }) {
+        bench.by_phase[usize::from(phase_ms(seat))].push(seat);
+    }
+    assert_eq!(pushed_after(&mut bench, 15, 1), 26.0);
 }

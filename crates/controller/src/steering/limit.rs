@@ -276,7 +276,10 @@ impl Bounds {
 
     /// Its bounds, if a controller that starts now would not find them by itself.
     pub fn to_share(&self, now: Mono) -> Option<[i16; 2]> {
-        self.orders.filter(|orders| self.is_unheard(now) && *orders != [-FULL_ACTIVATION, FULL_ACTIVATION])
+        // After a new limit, full bounds replace those that it has shared before.
+        let is_news =
+            |orders: &[i16; 2]| self.has_new_limit || *orders != [-FULL_ACTIVATION, FULL_ACTIVATION];
+        self.orders.filter(|orders| self.is_unheard(now) && is_news(orders))
     }
 
     /// Takes what the holder has shared.

@@ -34,6 +34,11 @@ impl Voters {
         self.count.is_some_and(|count| count > 0.0)
     }
 
+    /// The devices that are known to vote. A sample shows none for certain.
+    pub fn certain(&self) -> f32 {
+        self.count.filter(|_| !self.is_sample).unwrap_or(0.0)
+    }
+
     /// What a device draws of itself. A load has put that within a range, and it changes only as far as it must.
     pub fn mean_demand_w(&mut self, at: Mono, [least_w, most_w]: [f32; 2]) -> f32 {
         let (then, old_w) = self.demand.unwrap_or((at, least_w.midpoint(most_w)));

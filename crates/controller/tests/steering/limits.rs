@@ -407,6 +407,14 @@ fn a_new_limit_holds_while_no_load_comes() {
 }
 
 #[test]
+fn a_limit_that_is_raised_out_of_reach_stays_so_under_a_holder_that_never_had_the_load() {
+    let (response, restarts, holder) = (vec![(32.0, -1000)], vec![(14.0, 1)], vec![(28.0, 1)]);
+    let region =
+        Region { response, restarts, holder, new_limit: Some((22.0, 10.0)), ..unheard_from_ten_seconds() };
+    assert_eq!(region.run(40.0).span(35.0..40.0, |it| it.orders[0].into()), (-1000.0, -1000.0));
+}
+
+#[test]
 #[ignore = "known issue"]
 fn known_lowered_limit_ignored_without_loads() {
     let (response, restarts, holder) = (vec![(3.0, -1000)], vec![(18.0, 1)], vec![(20.0, 1)]);

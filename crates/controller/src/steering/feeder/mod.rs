@@ -185,7 +185,8 @@ impl Feeder {
         let (most_heard, enrolled) = (self.heard.note(at, heard, SUBSCRIPTION), self.enrolled as f32);
         let newly_heard = (most_heard - std::mem::replace(&mut self.most_heard, most_heard)).max(0.0);
         self.arrivals.on_more_heard(newly_heard);
-        (most_heard.max(self.devices).min(devices) + self.arrivals.unheard(at)).min(enrolled)
+        (most_heard.max(self.devices).min(devices).max(self.voters.certain()) + self.arrivals.unheard(at))
+            .min(enrolled)
     }
 
     /// Whether its firmware is taken never to say that it holds a command. Firmware that reports headroom does say so,
