@@ -4,7 +4,6 @@ import os
 import shutil
 import statistics
 import time
-from functools import partial
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
