@@ -10,14 +10,14 @@ Two accept slower control: the estimator's bounds, and the time to meet a dispat
 
 | Test | Change | Now |
 |---|---|---|
-| `enrolled` and `copies` of `audit/outsider` | An ack could name any feeder that its device ever had. That suited a fix of [moved-device-refused](bug-moved-device-refused.md) which was then dropped | An ack must name the feeder of the reading's time again, and a doctored record shows that the check sees it |
+| `enrolled` and `copies` of `audit/outsider` | An ack could name any feeder that its device ever had. That suited a fix of [moved-device-refused](bugs/moved-device-refused.md) which was then dropped | An ack must name the feeder of the reading's time again, and a doctored record shows that the check sees it |
 | `readings_that_only_a_late_holder_has_join_the_history` | Its coordinators lost power 2.2 s before the rest, so the plain blackout was no longer played | It plays both. It draws no twins, as in 0.3.0: a twin keeps its backlog through the leap of an hour, and is rightly refused it |
-| The simulation's `may_contest` | Any slot could get two readings in a seed with twins and a blackout. The three seeds of [two-readings-one-slot](bug-two-readings-one-slot.md) were in no test | The allowance is cut down to those below, and `tests/twins.rs` keeps the seeds |
+| The simulation's `may_contest` | Any slot could get two readings in a seed with twins and a blackout. The three seeds of [two-readings-one-slot](bugs/two-readings-one-slot.md) were in no test | The allowance is cut down to those below, and `tests/twins.rs` keeps the seeds |
 | `known_loops_miss_rarely` | Seed 2452 passed, gave way to 1317, and was in no test | It gates |
 
 ## Looser, for a fault that stays
 
-The simulation failed whenever a slot got two readings. It now allows that in three cases, all of [two-readings-one-slot](bug-two-readings-one-slot.md).
+The simulation failed whenever a slot got two readings. It now allows that in three cases, all of [two-readings-one-slot](bugs/two-readings-one-slot.md).
 A `contested` loss must then name the slot, just those windows must be `stale`, and no other feeder may be named.
 
 | Case | Before |
@@ -37,13 +37,13 @@ Twins no longer all differ by 5,000 W. Two such contests cancel in a window's su
 |---|---|---|---|
 | The judge's `doubts.rs` | Windows that stay `stale` | A restarted log can't vouch for its end while the other holder is gone for good, and must say so | From 6 s before the crash to 5 s after the restart, on the feeders of the gateway that is gone. A test checks both ends |
 | The judge's `unknowable` | A loss that names feeders which lost nothing | No disk tells whose blocks were torn off two logs | Only after two gateways were damaged together, and only feeders without a third holder |
-| `true_copies` and the judge's `claims.rs` | A gateway that has dropped a sealed file counts as its holder | A false alarm: [judges-false-alarms](bug-judges-false-alarms.md) | The record has no time of deletion, so a false claim between a deletion and the next copy is not seen |
+| `true_copies` and the judge's `claims.rs` | A gateway that has dropped a sealed file counts as its holder | A false alarm: [judges-false-alarms](bugs/judges-false-alarms.md) | The record has no time of deletion, so a false claim between a deletion and the next copy is not seen |
 | The judge's `past.rs` | A sealed file outlasts a torn disk, and a file of the past outlasts an old one | Neither fault of a drill takes those files | |
 | The judge's `archived.rs`, the audit's `retained_files` | Readings in the archive count as two copies, and files that retention may delete are not judged | False alarms | The fsyncs of archived readings are not judged |
-| `lease/tests/handover.txt` | The second standby takes over 20 ms later | Standbys are 40 ms apart: [handover-slips](bug-handover-slips.md) | The transcript is still exact |
-| `relay/tests/relay.rs` | A loan of listeners ends after 43 s instead of 23 | [concentrator-strands-devices](bug-concentrator-strands-devices.md) | The end is still checked |
+| `lease/tests/handover.txt` | The second standby takes over 20 ms later | Standbys are 40 ms apart: [handover-slips](bugs/handover-slips.md) | The transcript is still exact |
+| `relay/tests/relay.rs` | A loan of listeners ends after 43 s instead of 23 | [concentrator-strands-devices](bugs/concentrator-strands-devices.md) | The end is still checked |
 | The same | A meter may be told a lower rank than its own | A region with few members invites more | The number invited is exact, and each vote must be passed on with its true rank |
-| `controller/tests/estimator.rs` | Six bounds on the time to see a step rose by 9 to 13 ms, to at most 39 | The price of [minority-moves-region](bug-minority-moves-region.md) | No bound on liars changed, nor any of 55 ms or more |
+| `controller/tests/estimator.rs` | Six bounds on the time to see a step rose by 9 to 13 ms, to at most 39 | The price of [minority-moves-region](bugs/minority-moves-region.md) | No bound on liars changed, nor any of 55 ms or more |
 | `controller/tests/steering/dispatch.rs` | A dispatch is met from 8.6 s instead of 8 after a takeover, and from 10 s instead of 6 in another test | A controller that has not seen the step can't rule out a dead time | Both tests are new since 0.3.0. The bounds on steps and overshoot are unchanged |
 | `Unpublished` of both judges | A window of the last second before a power cut of over 10 minutes may be missing in a region that saved none of it | It was excused only if no region had saved any, so a cut just after a span's start failed a sound drill | Only windows of which the region has nothing stored or acked |
 | The audit's `copies_of` | A stored reading that was fsynced a second before a refused one was sampled is not that one | A rebooted device can sample the same values into a used slot | The count of stored readings is still exact, and acked readings are not concerned |
@@ -53,13 +53,13 @@ Twins no longer all differ by 5,000 W. Two such contests cancel in a window's su
 | `old_logs_are_sealed_whole_through_power_cuts` | A third copy for a while | It goes only once the other two have been read | Exactly two are awaited, and under two fail at once |
 | The simulation's concentrator | New ports towards the gateways at each start | The real one binds port 0. With a fixed address, seed 3302962 gave a twin an ack that was meant for the former start | The seed is kept. A kernel that hands out the same port again is not modelled |
 | `zeros_in_what_was_saved_shorten_the_log` | A tear is still told at the next start | It is now told until it has been heard | After `forget_tear` the old demand holds, and a new test covers the time before |
-| `a_node_added_later_needs_no_change_to_the_others` | The initial nodes may include a later one | It asserted [init-again-keeps-first-addresses](bug-init-again-keeps-first-addresses.md) | Secrets and links are checked as before |
-| `archive/tests/upkeep.rs`, the two former expected failures after a restore | They have a gateway's evidence | The fixes rest on it | Without any gateway's disk, [restore-from-before-rebuild](bug-restore-from-before-rebuild.md) is still a named loss |
-| The judge's `restored` | Reversions, late edges and overloads after a restore | It starts stopped: [judges-false-alarms](bug-judges-false-alarms.md) | Every later command must disarm, and each region must get one every 2 s. A stop without a restore still fails |
+| `a_node_added_later_needs_no_change_to_the_others` | The initial nodes may include a later one | It asserted [init-again-keeps-first-addresses](bugs/init-again-keeps-first-addresses.md) | Secrets and links are checked as before |
+| `archive/tests/upkeep.rs`, the two former expected failures after a restore | They have a gateway's evidence | The fixes rest on it | Without any gateway's disk, [restore-from-before-rebuild](bugs/restore-from-before-rebuild.md) is still a named loss |
+| The judge's `restored` | Reversions, late edges and overloads after a restore | It starts stopped: [judges-false-alarms](bugs/judges-false-alarms.md) | Every later command must disarm, and each region must get one every 2 s. A stop without a restore still fails |
 | `orders` of `audit/outsider` | A command that some device had before an order doesn't count as obeying it | A late copy of an earlier stop made the `resume` between two stops look like a relapse | Commands that don't obey are judged as before |
-| `short` of `audit/outsider` | A live event may lack what was acked while it lay unread in the reader's socket | A false alarm: [late-reader-blames-stream](bug-late-reader-blames-stream.md) | It must have what was acked 3 s before its `window_end`, and 3 s before the reader last waited for it |
-| The simulator's threads (`rig/simulator/src/layout.rs`) | A fleet of small feeders gets more threads, so its devices run late less often | One thread couldn't send their datagrams: [pause-overloads-gateways](bug-pause-overloads-gateways.md) | Devices, rates, faults and the rule for a void run are the same. The console's pass at full size rests on it |
-| `audit/known/drills/storm-quarter.toml` | It is deleted | It gave no verdict before the fix of [storm-feeds-itself](bug-storm-feeds-itself.md), by its author's word, nor in the second reader's one run after it | The storm that showed the bug recovered in 6 of 6 runs. Two unit tests gate, and no test plays a storm on few cores |
+| `short` of `audit/outsider` | A live event may lack what was acked while it lay unread in the reader's socket | A false alarm: [late-reader-blames-stream](bugs/late-reader-blames-stream.md) | It must have what was acked 3 s before its `window_end`, and 3 s before the reader last waited for it |
+| The simulator's threads (`rig/simulator/src/layout.rs`) | A fleet of small feeders gets more threads, so its devices run late less often | One thread couldn't send their datagrams: [pause-overloads-gateways](bugs/pause-overloads-gateways.md) | Devices, rates, faults and the rule for a void run are the same. The console's pass at full size rests on it |
+| `audit/known/drills/storm-quarter.toml` | It is deleted | It gave no verdict before the fix of [storm-feeds-itself](bugs/storm-feeds-itself.md), by its author's word, nor in the second reader's one run after it | The storm that showed the bug recovered in 6 of 6 runs. Two unit tests gate, and no test plays a storm on few cores |
 | The simulation's twins behind a concentrator | They forget a reading after 9 minutes, where a device keeps it for 10 | One that its concentrator bars is never answered, which failed seed 7200499 | Direct twins keep theirs, except after a leap |
 | The simulation's `copies.rs` | A reading in `readings.replacements` counts as a copy | Every read applies that file | Only its fsynced bytes count |
 | `store/tests/{log,sealed,lineage}.rs` | `readings.running` is not litter. The test of zeros cuts the power first | The running index is new, and places zeros that it covers | `damage_in_the_open_segment_costs_only_its_own_blocks` has that case |
@@ -77,7 +77,7 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `synced_before_ack` and the judge's `storage.rs` | A damaged gateway excuses only its own fsync |
 | The audit's `health.py` | Saving and publishing are demanded after a restore |
 | The judge's `limits.rs` | An overload of over 2 s fails a drill |
-| `backlog_drains` of `audit/deployed`, the simulation's `totals.rs` and `past.rs`, the backup's test | Their excuses are out: [checks-loosened](bug-checks-loosened.md) |
+| `backlog_drains` of `audit/deployed`, the simulation's `totals.rs` and `past.rs`, the backup's test | Their excuses are out: [checks-loosened](bugs/checks-loosened.md) |
 | The simulation's plans | They add twins, failing reads, dead disks and missing segments from random streams of their own, so a kept seed keeps its faults |
 | `coordinator/tests/machine/testdata/repair.txt` | It follows the earlier sealing of a returning gateway's time. The same feeders are named as lost |
 | `coordinator/tests/machine/{sealing,pairs}.rs`, `coordinator/tests/cluster/harness.rs`, `archive/tests/upkeep.rs` | Their set-up, a refusal's kind and the number of objects follow the product |
@@ -90,17 +90,17 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `a_coordinator_returns_after_a_restore`, the orders' `signal` | They wait until coordinators have caught up, and until a SIGSTOP has taken hold |
 | `audit/outsider` after a leap of the clocks | It reads back 4 s more. Two readings of devices that ran late lay before its range, and looked lost. Both were on two disks |
 | The API tests' `pause` | It waits until every thread has stopped |
-| `aggregator/tests/aggregator/tokens.rs` | The aggregator first hears a coordinator, since [other aggregators alone](bug-revoked-token-returns-with-old-map.md) no longer vouch after a start |
+| `aggregator/tests/aggregator/tokens.rs` | The aggregator first hears a coordinator, since [other aggregators alone](bugs/revoked-token-returns-with-old-map.md) no longer vouch after a start |
 | `coordinator/tests/machine/testdata/{late,repair,restart}.txt` | Other holders keep a few files, and there are two more fetches in `late`. Losses and refusals are the same, and every file that had two holders has two |
 | `controller/tests/steering/{dispatch,limits}.rs`, `relay/tests/overload.rs` | One has the same bounds through a helper, one allows less overshoot, and the model charges for shed direct hellos too |
 | `audit/known/clusters.py` | Fixed cases became tests that gate. `rollback_unnoticed` rolls back every server, and its former case gates |
-| The judge's `takeover_ms` | [A halted holder can't carry on](bug-judge-misses-slow-takeover.md) |
+| The judge's `takeover_ms` | [A halted holder can't carry on](bugs/judge-misses-slow-takeover.md) |
 | `timely` and `takeover` of `audit/outsider` | They are `untried` if its devices ran late throughout, where they failed for a missed doctored record. Their counter-examples are the same |
 | `no-revert` of `audit/outsider` | It is `untried` only if every hold met a lag of over 150 ms or an outage. Its doctored record drops a renewal that was owed |
 | `planted/` | `ack-with-one-copy` plants its bug at the copy, since an owner that ignores its copy never becomes steady. `replay.toml` replays at every phase of a renewal |
 | The simulation's oracle | A contested slot no longer excuses an ack from one disk, the acked reading must be kept, and a reading is counted or its window `stale` 2.5 s after its ack |
 | The judge's `check_restored`, and `restart` in its tests | A restored cluster that is silent is not live. So the helper plants its 200 reversions, where it made a silence |
-| `export.rs`, `aggregator/src/cut.rs`, `aggregator/src/http/readings.rs`, `raft/guard/tests.rs` | Each asserted a bug: a missing row, two missing marks, and [gone coordinators](bug-restore-keeps-gone-coordinators.md). Each demands the opposite now. The row may be missing only if the minute ended before the enrolment |
+| `export.rs`, `aggregator/src/cut.rs`, `aggregator/src/http/readings.rs`, `raft/guard/tests.rs` | Each asserted a bug: a missing row, two missing marks, and [gone coordinators](bugs/restore-keeps-gone-coordinators.md). Each demands the opposite now. The row may be missing only if the minute ended before the enrolment |
 | `controller/tests/steering` | 1,000 seeds gate where 200 did, a report's load has noise, and moved devices get no allowance |
 | `coordinator/tests/machine/{logs,restores}.rs`, `store/tests/contests.rs`, `aggregator/src/{currency,headcount}.rs` | They follow new types, with the same assertions and more cases |
 | `torn_tail_unnoticed`, `false_loss`, `megawatts_lost` in `audit/known` | Each shows what its fix has left. The former cases pass, and tests that gate cover them |
@@ -114,13 +114,13 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | The simulation's `fails_in_turn` and `FIRST_TWIN` | The first only takes allowances away. The second renumbers twins |
 | The four cases of `audit/known/copies.py` | They went with their fixes. Two have a Rust test of what is left, which is expected to fail. No real cluster plays them in CI |
 | `audit/upgrade` | It demanded that old firmware apply no command, which was the step from 0.2. Firmware of 0.3 works as it is, so it must now obey, before and after flashing. It also runs `init`, and forces the enrolment that makes a region, as 0.3 demands. The force covers its other enrolments too, whose guards it never judged |
-| `two_logs_that_are_lost_with_the_coordinators…` | It asserted [a bug](bug-restore-hides-loss-of-pair-in-one-site.md): no loss for two gateways of one site. It now demands one on all 12 feeders, and still that it is withdrawn. So it also pins that fix's cost, a loss that may be false |
-| The two tests of limited reserves in `aggregator/src/balancer.rs` | They expect four fifths of the former watts, still exactly. Four in five of their batteries follow, so the old figures were [the bug](bug-reserve-counts-room-kept-for-others.md) |
-| `old_files_keep_their_medians` | A file of version 4 gives 49,901 mHz where it gave 49,900, since it [keeps the median that it had](bug-upgrade-still-moves-final-medians.md). It is as exact, and also writes the file again |
+| `two_logs_that_are_lost_with_the_coordinators…` | It asserted [a bug](bugs/restore-hides-loss-of-pair-in-one-site.md): no loss for two gateways of one site. It now demands one on all 12 feeders, and still that it is withdrawn. So it also pins that fix's cost, a loss that may be false |
+| The two tests of limited reserves in `aggregator/src/balancer.rs` | They expect four fifths of the former watts, still exactly. Four in five of their batteries follow, so the old figures were [the bug](bugs/reserve-counts-room-kept-for-others.md) |
+| `old_files_keep_their_medians` | A file of version 4 gives 49,901 mHz where it gave 49,900, since it [keeps the median that it had](bugs/upgrade-still-moves-final-medians.md). It is as exact, and also writes the file again |
 | `an_address_of_several_lines_is_no_row` | Its address has one more comma, and so a row's width. That is harder to tell from a row |
 | `controller/tests/steering/{model,dispatch}.rs`, `aggregator/tests/aggregator/world.rs`, the bench of `aggregator/src/feeds.rs`, `coordinator/tests/machine/{precedence,restores}.rs`, `examples/test_device.py` | New fields, arguments and helpers, whose defaults are the former behaviour. The aggregators' model drops history for an aggregator that it doesn't run |
 | The simulation's `sites`, `crowd`, `timed_from` and `drained_by` | Only new plans set them. Seven more seeds are kept |
-| The simulator's late samples | A sample from a hold that has ended [no longer revives its order](bug-late-simulator-judged-wrong-way.md) in the household's model. The judge is unchanged |
+| The simulator's late samples | A sample from a hold that has ended [no longer revives its order](bugs/late-simulator-judged-wrong-way.md) in the household's model. The judge is unchanged |
 | `known_revision_stays_fallen_until_supplement` | It gated while its fix stood, and is expected to fail since that was undone. It no longer checks a second feeder, which its model tore without telling the catalogue |
 | `no_empty_window_stays_stale`, `known_time_wrong_after_blackout` | The first gates, with the same seeds and demand. The second has two more seeds |
 | `readded_gateway_supplements_final_windows` and the harness of `audit/known` | Its steps moved into a helper that its sibling shares. The harness takes several regions, and moves or bars several devices |
@@ -128,10 +128,10 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 ## Twins at a leap
 
 For a while, a direct twin of the simulation forgot its readings after a leap of time. A second reader objected that this avoided a failure.
-That was [an error of the oracle](bug-full-disk-gives-twin-second-reading.md), which compared a reading's time with one that had not leapt. It now goes by the devices' times, and twins keep their readings again.
+That was [an error of the oracle](bugs/full-disk-gives-twin-second-reading.md), which compared a reading's time with one that had not leapt. It now goes by the devices' times, and twins keep their readings again.
 
 ## The console
 
-Its tests gate CI with 2,400 feeders again, unchanged. They were expected to fail while [pause-overloads-gateways](bug-pause-overloads-gateways.md) was open.
+Its tests gate CI with 2,400 feeders again, unchanged. They were expected to fail while [pause-overloads-gateways](bugs/pause-overloads-gateways.md) was open.
 
 The tests of red alarms measure a line again if the banner was redrawn under them. Their assertion is the same. A second reader found them as strict: only a missing box is tried again, a line that has gone times out, and ten misses fail the test.

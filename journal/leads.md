@@ -15,8 +15,8 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 - Fast devices with over half of their readings shed or late would raise `not_following`. Read. See aggregator/src/response.rs, `is_not_following`.
 - Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
 - 1.5 s after it was cut off with a gateway, just as an earlier cut had healed, an aggregator gave 18 old windows without `stale` that lacked a backlog acked up to 1.7 s before. Seen once. See aggregator/src/cut.rs, which has changed since.
-- Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, [stream-skips-revisions-after-start](bug-stream-skips-revisions-after-start.md) or [stream-loses-windows-around-a-pause](bug-stream-loses-windows-around-a-pause.md).
-- Windows that a rebuilt cluster counts again for a time that a restore undid may have the wrong `enrolled`, unmarked. Read, before [rebuild-forgets-undone-move](bug-rebuild-forgets-undone-move.md) was fixed. See archive/src/recorder.rs.
+- Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, [stream-skips-revisions-after-start](bugs/stream-skips-revisions-after-start.md) or [stream-loses-windows-around-a-pause](bugs/stream-loses-windows-around-a-pause.md).
+- Windows that a rebuilt cluster counts again for a time that a restore undid may have the wrong `enrolled`, unmarked. Read, before [rebuild-forgets-undone-move](bugs/rebuild-forgets-undone-move.md) was fixed. See archive/src/recorder.rs.
 - Cells of history go by a feeder's place in its region. A feeder that is enrolled over a day after a restore may get those of an undone one, unmarked. Read. See aggregator/src/region_view.rs.
 
 ## Megawatts from the gateways, and medians, at 2eb905f
@@ -45,13 +45,13 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 
 All are from reading.
 
-- If the cut of [backlog-short-after-two-step-move](bug-backlog-short-after-two-step-move.md) outlasts the horizon, short rows may be saved unmarked. Read before that fix. See aggregator/src/recent.rs, `graded`.
+- If the cut of [backlog-short-after-two-step-move](bugs/backlog-short-after-two-step-move.md) outlasts the horizon, short rows may be saved unmarked. Read before that fix. See aggregator/src/recent.rs, `graded`.
 - A saved reading whose acks were lost for 10 minutes is refused as too old, although it counts. See gateway/src/admission.rs, `sort`.
 
 ## Restores, removals and the archive, at 736d681 and eed3a47
 
 - After such a split, an export failed on an `unknown` gap of 50 s in which the cluster was off. Seen in 2 of 2 runs. See aggregator/src/history/absences.rs, `Survey::idle`.
-- A restore that is rehearsed with write access to the real archive, against the guide, may delete the real manifests and rosters. Read. It [can't be told](bug-rehearsed-restore-stops-real-fleet.md) from a real restore, and a rebuild then gets its roster. See archive/src/recorder.rs, `outdated`.
+- A restore that is rehearsed with write access to the real archive, against the guide, may delete the real manifests and rosters. Read. It [can't be told](bugs/rehearsed-restore-stops-real-fleet.md) from a real restore, and a rebuild then gets its roster. See archive/src/recorder.rs, `outdated`.
 - A restore under a mistyped `url` uploads there. With the `url` mended those files are named as lost. Seen once. See archive/src/upkeep.rs, `list`.
 - If every gateway of a backup has been replaced since, expired files may be named as lost. Read. See coordinator/src/history/inventories.rs.
 - All feeders were `stale` for at least 15 s after a restore that undid two removals. Seen in 1 of 3 runs. The memo may have lacked the removals. See coordinator/src/history/memos.rs.
@@ -61,8 +61,8 @@ All are from reading.
 
 ## The outside check and the known issues
 
-- `drills/heatwave.toml` ended with a few hundred readings unacked in [2 of 3 runs](../docs/performance.md#04-against-03), on a host that withheld some CPU time. Not traced. It may be the cost of [holding a backlog's first acks](bug-torn-tail-unnoticed.md).
-- One of 7 collapses of `drills/worst-day.toml` on 2,400 feeders was judged not safe. Its record was not kept, so the violation is unknown. Four more were safe. See [worst-day-collapses](bug-worst-day-collapses.md).
+- `drills/heatwave.toml` ended with a few hundred readings unacked in [2 of 3 runs](../docs/performance.md#04-against-03), on a host that withheld some CPU time. Not traced. It may be the cost of [holding a backlog's first acks](bugs/torn-tail-unnoticed.md).
+- One of 7 collapses of `drills/worst-day.toml` on 2,400 feeders was judged not safe. Its record was not kept, so the violation is unknown. Four more were safe. See [worst-day-collapses](bugs/worst-day-collapses.md).
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.
 
@@ -125,9 +125,9 @@ Not tried: a real concentrator, the console in a browser, Prometheus, reports, b
 
 All are from reading.
 
-- Stalled fsyncs on both holders for over 11 minutes may add to `final` windows, as [full disks did](bug-full-disks-add-to-final-windows.md). Read before that fix. See gateway/src/recount.rs.
+- Stalled fsyncs on both holders for over 11 minutes may add to `final` windows, as [full disks did](bugs/full-disks-add-to-final-windows.md). Read before that fix. See gateway/src/recount.rs.
 - So may one full disk, if the copy missed those commits and the devices have rebooted. The buffer is written after its owner has handed over. See gateway/src/offers.rs, `early`.
-- A forced removal, or a damaged block, between a count of one log and its sealing may leave `final` windows too high, as [a replaced disk did](bug-final-counts-readings-of-a-lost-disk.md). Read before that fix. See aggregator/src/chunk.rs, `merge`.
+- A forced removal, or a damaged block, between a count of one log and its sealing may leave `final` windows too high, as [a replaced disk did](bugs/final-counts-readings-of-a-lost-disk.md). Read before that fix. See aggregator/src/chunk.rs, `merge`.
 - A retry across the upgrade has another id, and may act twice. See aggregator/src/http/calls.rs, `id_for`.
 
 Not tried: two devices with one id, damage under a running gateway, the archive, restores, link delays, and more than 560 devices.

@@ -1,6 +1,6 @@
 # What became of each bug
 
-These are the bugs that were known in 0.3.0, and those found on the way to 0.4.0, some of them caused by a fix. Each of the 373 entries `bug-NAME.md` is listed once.
+These are the bugs that were known in 0.3.0, and those found on the way to 0.4.0, some of them caused by a fix. Each of the 373 entries `bugs/NAME.md` is listed once.
 Those that are tried and failed, or not reached, are the README's [known issues](../README.md#known-issues).
 
 ## Not reached (7)
@@ -29,7 +29,7 @@ No remedy was built, since the entry argues that none keeps every promise, or th
 
 `rehearsed-restore-stops-real-fleet`
 
-So is one part each of the entries on [small wrong answers](bug-small-wrong-answers.md) and [sound feeders](bug-sound-feeders-stale-for-good.md), which count as fixed.
+So is one part each of the entries on [small wrong answers](bugs/small-wrong-answers.md) and [sound feeders](bugs/sound-feeders-stale-for-good.md), which count as fixed.
 
 ## Fixed (336)
 
@@ -113,12 +113,12 @@ The rest (232):
 
 These are fixed too, and are told in the entry that is linked:
 
-[backlog-past-horizon-short-unmarked](bug-horizon-edge-stale.md), [blank-chunk-stale-after-sealing](bug-horizon-edge-stale.md),
-[export-takes-stale-page-over-whole](bug-asked-keeps-missed-commands.md), [failover-still-waives-force](bug-unknown-load-waives-force.md),
-[first-node-in-second-site-passes-orders](bug-revoked-token-works-after-nodes-change.md), [idle-relay-keeps-loop-slow](bug-loop-slow-never-ends.md),
-[many-regions-drop-remade-megawatts](bug-megawatts-lost.md), [minutes-not-recounted-beyond-seconds-age](bug-recount-stops-at-windows-age.md),
-[mistaken-gateway-cannot-be-removed](bug-dead-gateway-cannot-be-removed.md), [reconnected-aggregator-refuses-enrolment](bug-final-window-changes-after-cut.md),
-[report-takes-log-gap-for-no-command](bug-asked-keeps-missed-commands.md), [restart-forgets-owed-megawatts](bug-megawatts-lost.md),
-[reused-feeder-number-hides-undone-feeder](bug-export-omits-undone-feeder.md), [revoked-token-returns-after-most-nodes-restart](bug-revoked-token-returns-with-old-map.md),
-[revoked-token-works-after-missed-restore](bug-revoked-token-returns-with-old-map.md), [revoked-token-works-after-nodes-replaced](bug-revoked-token-works-after-nodes-change.md),
-[two-cut-off-sites-show-zero-unmarked](bug-cut-off-site-shows-zero-unmarked.md), [upgrade-changes-final-medians](bug-two-wrong-values-move-median.md)
+[backlog-past-horizon-short-unmarked](bugs/horizon-edge-stale.md), [blank-chunk-stale-after-sealing](bugs/horizon-edge-stale.md),
+[export-takes-stale-page-over-whole](bugs/asked-keeps-missed-commands.md), [failover-still-waives-force](bugs/unknown-load-waives-force.md),
+[first-node-in-second-site-passes-orders](bugs/revoked-token-works-after-nodes-change.md), [idle-relay-keeps-loop-slow](bugs/loop-slow-never-ends.md),
+[many-regions-drop-remade-megawatts](bugs/megawatts-lost.md), [minutes-not-recounted-beyond-seconds-age](bugs/recount-stops-at-windows-age.md),
+[mistaken-gateway-cannot-be-removed](bugs/dead-gateway-cannot-be-removed.md), [reconnected-aggregator-refuses-enrolment](bugs/final-window-changes-after-cut.md),
+[report-takes-log-gap-for-no-command](bugs/asked-keeps-missed-commands.md), [restart-forgets-owed-megawatts](bugs/megawatts-lost.md),
+[reused-feeder-number-hides-undone-feeder](bugs/export-omits-undone-feeder.md), [revoked-token-returns-after-most-nodes-restart](bugs/revoked-token-returns-with-old-map.md),
+[revoked-token-works-after-missed-restore](bugs/revoked-token-returns-with-old-map.md), [revoked-token-works-after-nodes-replaced](bugs/revoked-token-works-after-nodes-change.md),
+[two-cut-off-sites-show-zero-unmarked](bugs/cut-off-site-shows-zero-unmarked.md), [upgrade-changes-final-medians](bugs/two-wrong-values-move-median.md)

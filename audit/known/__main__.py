@@ -25,14 +25,14 @@ UNTESTED = "No test yet."
 def disagreements() -> list[str]:
     """Between the README's known issues, the journal, the cases and audit/scenarios/limits."""
     section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    lines = {found[1]: found[0] for found in re.finditer(r"(?m)^- \[([a-z0-9-]+)\]\(journal/bug-\1\.md\).*", section)}
+    lines = {found[1]: found[0] for found in re.finditer(r"(?m)^- \[([a-z0-9-]+)\]\(journal/bugs/\1\.md\).*", section)}
     tested, expected = {case.issue for case in CASES}, {name for name in lines if UNTESTED not in lines[name]}
     limits = {*(ROOT / "audit/scenarios/limits").glob("*.toml")} - {ROOT / case.name for case in CASES}
     return [
         *(f"no name and link in: {line}" for line in re.findall(r"(?m)^- .*", section) if line not in lines.values()),
         *(f"{name} is in the README, and has no case" for name in expected - tested),
         *(f"{name} has a case, and the README doesn't list it as tested" for name in tested - expected),
-        *(f"{name} has no journal entry" for name in lines if not (ROOT / f"journal/bug-{name}.md").exists()),
+        *(f"{name} has no journal entry" for name in lines if not (ROOT / f"journal/bugs/{name}.md").exists()),
         *(f"{path} is not in drills.py" for path in limits),
     ]
 

@@ -21,7 +21,7 @@ pub struct Source {
     to: Moment,
     // Gains a file where the export would exit 2, which can take it 30 s. Off, so that a short file never passes
     // for whole. Turn it on once you have read what is missing, and can do without it. See
-    // journal/bug-export-short.md.
+    // journal/bugs/export-short.md.
     /// Write the file even if a part of the range is lost, deleted or out of reach, or can't be checked
     #[arg(long)]
     allow_missing: bool,

@@ -22,7 +22,7 @@ pub enum Command {
         dir: PathBuf,
         // Gains cluster files that are meant but unusual; nothing to measure. Off, since `readings_bytes = 22`,
         // meant as GB, deletes sealed files within seconds. Turn it on after a refusal whose reason you have
-        // checked. See journal/bug-tiny-size-limit.md.
+        // checked. See journal/bugs/tiny-size-limit.md.
         /// Take the file even if it looks like a mistake.
         #[arg(long)]
         force: bool,

@@ -123,7 +123,7 @@ impl RootKeys {
             })?);
             // A key of their own keeps a stolen gateway from listing or deleting the archive; nothing to measure.
             // Off, since only the store's owner can make that key. Set it wherever the store has policies. See
-            // journal/bug-stolen-node-powers.md.
+            // journal/bugs/stolen-node-powers.md.
             self.gateways_archive =
                 ArchiveKey::in_environment(ArchiveKey::GATEWAY_VARIABLES)?.or(self.gateways_archive.take());
         }

@@ -1,11 +1,0 @@
-# unheard-moved-devices-add-to-dispatch
-
-**Open. Found by** a tester of devices and clients.
-
-**Showed:** 8 devices that reached their relays and no gateway were moved during a dispatch of 30 kW. Their new region gave 40 kW for about 10 s. After a move within one region, it gave up to 45 kW for 2 to 4 s.
-
-**Cause, by reading:** they obey, and are in no report. Until they have taken their new seats their votes don't count either.
-
-**Tried:** only [the fix for the dip](bug-move-dips-dispatch-beside-off-devices.md), which ended the former region's shortfall. Counting the awaited devices in a dispatch was not tried.
-
-**Test:** `unheard_moved_devices_add_to_dispatch` in `audit/known/clusters.py`.

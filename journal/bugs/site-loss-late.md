@@ -1,0 +1,37 @@
+# site-loss-late
+
+**Open.** Two causes are known, and neither has a small remedy. The first sighting is not explained.
+
+**Found by** drills on an idle machine and on separate machines, and by random scenario 41004.
+
+| Showed | When | Cause |
+|---|---|---|
+| 123 ms in one edge of 36 of `site-storm`, [on separate machines](../sites-on-machines.md) | 0.8 s after the lost relays were replaced | Probably the return of the voters |
+| 105 to 138 ms in every run of scenario 41004 | During a one-way cut between two sites | A takeover |
+| 105.8, 126.9 and 53.7 ms in three runs of 0.3.0 with a million devices on one machine. Three later runs took at most 63 | 0.9 s after a site was cut off | Not known |
+
+**The return of the voters.** `rig/deterministic/tests/sites.rs` plays the real servers and 6,000 devices in virtual time, in which no work takes any. The slowest of about 15 steps took:
+
+| | Runs | ms |
+|---|---|---|
+| Without a fault | 3 | 69 to 71 |
+| From 0.5 s after a site was lost or cut off | 93 | 71 to 107, and over 90 in 4 |
+
+Of the four slow runs that were traced, three had their step 0.4 to 0.7 s after the relays' replacement. Half of the members then start to vote again.
+The likely reason is that a span with more votes than the schedule expects counts against a move. That is also the guard against liars who crowd, so it was left alone.
+
+**A takeover.** In 41004 the holder reaches fewer relays than its rival, and lets its lease run out. The step comes in the lease's last 60 ms, so its command expires before it reaches a third of the devices.
+They get the successor's, 74 ms later and 315 ms after the cut began. The judge allows a takeover 500 ms only if the holder is disabled, and this one is not. Renewing for each change would keep the region with the worse controller throughout an event.
+
+**The first sighting** is in no rule: none of the traced runs was slow at that moment. The devices then start to resend and to ask other gateways, which may have held up the servers or the simulator.
+A drill is void only by the 99th percentile of the whole run's lag, so it can hide 70 ms of that.
+
+**Tried or weighed:**
+
+| Remedy | Finding |
+|---|---|
+| Voters greet by their seat, and not in groups by phase, so that they return evenly | Tried in 43 runs, and undone. The worst was 96 ms, and 3 were over 90 |
+| Hellos on a thread of their own | Not built. With 650,000 known devices a hello takes 1.6 µs, and routine ones a tenth of the thread. Votes wait for at most one full batch (11 ms) and all waiting look-ups (18 ms), which only a storm brings |
+| Replacing relays a few feeders at a time | Not built. It would leave feeders on one relay for a minute |
+
+**Tests:** `known_site_loss_late` has the 107 ms. `steps_are_on_time_while_a_site_is_lost_or_cut_off` gates CI. `audit/known/drills/site-split-quarter.toml` needs 30 idle cores, and passes in most runs.

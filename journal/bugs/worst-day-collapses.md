@@ -1,0 +1,54 @@
+# worst-day-collapses
+
+**Found by** drills on an idle machine. **Open. One load that feeds itself is mended, and the drill still collapses.**
+
+**Showed:** `drills/worst-day.toml` passed at 45c95cc. At 516b27e, on the same machine, it ended void with 2.6 million reversions, and the relays' load
+still rose 20 s after the last fault.
+
+**Cause, as far as shown:** devices that lack acks greet more, until their relays shed hellos. A device whose hello was shed tries the direct way. A welcome there makes it a listener of its own,
+which costs the relay as much as its whole concentrator, and the device greets both relays four times as often. After a second one it sends its readings direct too. So shedding made more load, and more shedding.
+
+`crates/relay/tests/overload.rs` counts that in virtual time, with real devices and relays. Each of its 20,000 devices stands for a hundred. After 20 s without gateways:
+
+| | A relay's listeners, 40 in calm | Devices that send readings direct |
+|---|---|---|
+| Before | 3,617, and rising | 1,240, and rising |
+| After | At most 310 | At most 51 |
+
+There the load ended with its cause even before the fix, but that model's gateways and links take any load. Real ones pay a datagram for each direct reading, and a drill's simulator pays for each direct copy of a command.
+
+**Fix:** for 4 s after it has shed a hello, a relay sheds direct hellos from feeders whose concentrator it has heard in the last 2.5 s. Devices that already listen directly are still answered. It works with existing firmware.
+
+**Tests:** `an_outage_of_the_gateways_does_not_drive_devices_past_their_concentrators`, and two beside it for a stall of all servers and for a dead concentrator.
+
+**Cost:** while a relay sheds, a new direct device on a feeder with a concentrator waits, and a dead concentrator's devices wait 2.5 s longer.
+
+**Failed:** a budget of 10,000 such hellos at once, and 500 a second. It was judged by `worst-day` with 2.4 million devices and a pause of all relays and gateways, in which the simulator was over a second late with and without it.
+A device ignores a welcome that takes so long, so those runs could tell nothing.
+
+**After the fix,** three alternating runs with 2.4 million devices on 32 idle cores were all void. 516b27e collapsed once, and was live and on time twice. 3c07202 collapsed once, never became steady once,
+and was live and on time once. In both collapses the simulator was over a second late. The full fleet was not run.
+
+**With [cheaper searches](storm-feeds-itself.md),** one of three such runs was live and on time. Two collapsed, again with the simulator a second late, on a busier host. All three were void and safe.
+
+**With [messages before commits](storm-feeds-itself.md),** 2.4 million devices on 1,440 feeders were live and on time in all four runs in which the host kept under 12 CPU-seconds from the machine.
+In two where it kept 160 and 180, one never became steady, and one collapsed. There the simulator had 22 cores of its own, filled them, and was 1.1 s late, which its devices take for a silent gateway.
+On 2,400 feeders 7 of 9 runs collapsed, with the simulator 1 s late. The gateways, which a drill ranks below it, got an eighth of the CPU time. No run has shown a collapse with the simulator on time.
+
+**One of those seven collapses was judged not safe.** Its record was not kept, so the violation is unknown. Four further collapses at 55b8a10, played to find it, were safe.
+
+**Starving the drill gives such a verdict, as `lost`, with no reading gone.** These runs had 250,000 devices, and all processes on one core from 8 s on:
+
+| The one core lasts | Runs | Verdict |
+|---|---|---|
+| Until storage is read back | 2 | Not safe: 200,000 and 349,000 acked readings were on one gateway only |
+| Until 47 s | 2 | Safe, and every reading acked |
+
+In the first two a gateway got under 2% of a core. Every traced reading with one copy was from before `gateway:5` lost its disk, and none had no copy. The second copies had not been made again, which the judge
+demands within 5 s. `status` said `one_copy` throughout. Five smaller runs, four of them with the simulator or any process stopped for up to 4 s at a time, were safe.
+
+That fits the collapse whose gateways got an eighth of the CPU time, but doesn't prove it. A [false alarm of a late simulator](late-simulator-judged-wrong-way.md) needs an event to return within a command's hold, which this drill's don't.
+
+**A second way to that verdict** showed in `site-split` with a quarter of the fleet, on a host that withheld CPU time, with the simulator 1.8 s late. It had one `false_activations`:
+a command that the simulator read 2.4 s after its event had ended. The judge allows a command 500 ms to be read (`LONGEST_TRANSIT`), so a later simulator can raise this falsely.
+The command's time of signing was not kept, so that is likely and not proved. Three more such collapses were safe. The judge was left as strict as it is.
