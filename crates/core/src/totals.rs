@@ -14,6 +14,9 @@ pub struct Totals {
     pub readings: u32,
     /// Distinct devices.
     pub devices: u32,
+    /// Those of them with readings that can't all be one device's: two for one slot, or of two intervals.
+    /// All of their readings are in the other totals.
+    pub conflicts: u32,
     /// The sum of power times the eighths of a window that each reading covers. Divide by 8 for watts.
     pub watt_eighths: i64,
     pub frequency_sum_mhz: u64,
@@ -67,6 +70,7 @@ impl Totals {
     fn add_sums(&mut self, other: &Self) {
         self.readings = self.readings.wrapping_add(other.readings);
         self.devices = self.devices.wrapping_add(other.devices);
+        self.conflicts = self.conflicts.wrapping_add(other.conflicts);
         self.watt_eighths = self.watt_eighths.wrapping_add(other.watt_eighths);
         self.frequency_sum_mhz = self.frequency_sum_mhz.wrapping_add(other.frequency_sum_mhz);
         let (mine, theirs) = (&mut self.breakdown, &other.breakdown);
@@ -153,6 +157,7 @@ impl Counter {
         Totals {
             readings: mhz.len() as u32,
             devices: mhz.len() as u32,
+            conflicts: 0,
             watt_eighths: self.class_watt_eighths.iter().sum(),
             frequency_sum_mhz: mhz.iter().copied().map(u64::from).sum(),
             breakdown: Breakdown { watt_eighths, mode_eighths, spread: Spread::of(mhz) },

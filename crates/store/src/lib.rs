@@ -5,6 +5,7 @@
 
 mod block;
 mod contest;
+mod count;
 mod location;
 mod log;
 pub mod past;
@@ -14,6 +15,7 @@ mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
 pub use contest::{Contest, Contested, Contests};
+pub use count::count;
 pub use log::{Location, Page, Reader, Sought, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span, fingerprint};
 pub use sealed::{

@@ -141,6 +141,7 @@ fn restore(before: Totals, (more, devices, power, frequency): Difference) -> Tot
     Totals {
         readings,
         devices: before.devices.wrapping_add_signed(devices.wrapping_add(more)),
+        conflicts: 0,
         watt_eighths: before.watt_eighths.wrapping_add(power),
         frequency_sum_mhz: predicted_frequency(before, readings).wrapping_add_signed(frequency),
         breakdown: Breakdown::default(),
@@ -280,6 +281,7 @@ mod tests {
             .prop_map(|((readings, devices, watt_eighths, frequency_sum_mhz), breakdown)| Totals {
                 readings,
                 devices,
+                conflicts: 0,
                 watt_eighths,
                 frequency_sum_mhz,
                 breakdown,

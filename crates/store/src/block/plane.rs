@@ -55,7 +55,14 @@ impl<'a> Plane<'a> {
         Ok(Self {
             window: span.windows().start.plus(u64::from(place / 8)),
             slot: (place % 8) as u8,
-            totals: Totals { readings, devices: readings, watt_eighths, frequency_sum_mhz, breakdown },
+            totals: Totals {
+                readings,
+                devices: readings,
+                conflicts: 0,
+                watt_eighths,
+                frequency_sum_mhz,
+                breakdown,
+            },
             fingerprint,
             seats,
         })
