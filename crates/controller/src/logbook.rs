@@ -107,6 +107,7 @@ mod tests {
                     limits: vec![Limit { feeder: 0, low: 0, high: 0 }; limits],
                     basis: Basis::Droop,
                     changed: false,
+                    standing: Default::default(),
                 });
             }
             let (now, mut from, mut starts) = (Window(4000), Window(0), Vec::new());

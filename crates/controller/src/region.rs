@@ -199,6 +199,7 @@ impl Region {
                 limits: limits.to_vec(),
                 basis,
                 changed,
+                standing: Default::default(),
             };
             logbook.enter(issued, map, out);
         }

@@ -1,6 +1,7 @@
 //! Types and messages that the server roles share.
 
 pub mod catalogue;
+pub mod census;
 pub mod deaf_relays;
 pub mod disk;
 pub mod frequency;

@@ -7,8 +7,8 @@ use nordlicht_wire::RegionId;
 use crate::message::control::{ControlMessage, Load};
 use crate::{Message, NodeId, Outbox};
 
-/// A load takes at most 38 bytes, so this many fit the urgent lane.
-pub const LOADS_PER_MESSAGE: usize = 35;
+/// A load takes at most 166 bytes, so this many fit the urgent lane.
+pub const LOADS_PER_MESSAGE: usize = 8;
 
 /// For each node, its regions in rising order.
 pub type Receivers = BTreeMap<NodeId, Vec<RegionId>>;

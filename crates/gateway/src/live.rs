@@ -153,6 +153,7 @@ impl LiveView {
                     power_w,
                     gross_w,
                     largest_w,
+                    ..Load::default()
                 };
                 loads.push((self.regions[usize::from(feeder)], load));
             }

@@ -410,6 +410,7 @@ impl World {
                 limits: Vec::new(),
                 basis: Basis::Droop,
                 changed: true,
+                standing: Default::default(),
             };
             self.signed.insert(time.ms(), seq);
             controller.logbook.enter(issued, &self.map, &mut out);

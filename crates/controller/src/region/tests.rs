@@ -158,6 +158,7 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
                 devices: 10,
                 batteries: 3,
                 power_w: 100_000,
+                ..Load::default()
             };
             bench.region.steering.on_load(Mono(START_MS * 1000), load.time, &load);
         }

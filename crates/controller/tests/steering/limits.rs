@@ -294,6 +294,7 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
             power_w,
             gross_w: 0,
             largest_w: 0,
+            ..Load::default()
         };
         steering.on_load(now, time, &load);
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::digest::Digest;
+use super::power::Headroom;
 use crate::{ClusterTime, Mono};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +99,47 @@ pub struct Load {
     pub power_w: i64,
     pub gross_w: u64,
     pub largest_w: u32,
+    /// The mean age at `time` of the readings of the devices heard.
+    pub age_ms: u16,
+    /// The devices heard that hold a command and have reported. Heat pumps and chargers are slow, and all that say so.
+    pub quick: Holding,
+    pub slow: Holding,
+    /// Those that hold a command, and whose report the gateway lacks.
+    pub unreported: u32,
+    /// The headroom of those that hold none.
+    pub idle: Headroom,
+    pub silent: Silent,
+}
+
+/// Devices that hold a command.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub headroom: Headroom,
+    /// The part of that from devices which say that their report is outdated.
+    pub outdated: Headroom,
+    /// Baseline less power, of the others.
+    pub delivered_w: i64,
+}
+
+/// Devices that are no longer heard, and were in the last two minutes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Silent {
+    pub devices: u32,
+    pub headroom: Headroom,
+    /// What each would draw or feed in if left alone, as far as its last reading and report show.
+    pub draw_w: u64,
+    pub feed_w: u64,
+}
+
+/// What a controller's bounds leave of a region's power. Nobody else works out a reserve.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// What full activation would give, in the order of [`nordlicht_wire::Class::ALL`].
+    pub reserve: [Headroom; 4],
+    /// The feeders whose push is capped for want of a load.
+    pub capped: Vec<FeederId>,
+    /// What the devices can't give of the dispatch. It is never negative.
+    pub shortfall_w: i64,
 }
 
 /// A command that a controller has signed and sent.
@@ -120,6 +162,8 @@ pub struct Issued {
     pub basis: Basis,
     /// False for a renewal of the same activation.
     pub changed: bool,
+    /// Of the whole region, whatever the command's range.
+    pub standing: Standing,
 }
 
 /// Where a command's activation comes from.

@@ -3,6 +3,7 @@
 //! Any message may be lost, delayed or repeated. Its sender's role is authenticated.
 
 pub mod admin;
+pub mod census;
 pub mod control;
 pub mod copy;
 pub mod digest;
@@ -32,6 +33,7 @@ pub enum Message {
     Sealed(sealed::SealedMessage),
     Power(power::PowerMessage),
     Enrolment(roster::EnrolmentMessage),
+    Census(census::CensusMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +58,8 @@ impl Message {
             Self::Enrolment(roster::EnrolmentMessage::Notice { .. }) => Lane::Bulk,
             Self::Enrolment(_) => Lane::Urgent,
             Self::Lease(_) => Lane::Urgent,
-            Self::Copy(_)
+            Self::Census(_)
+            | Self::Copy(_)
             | Self::Windows(_)
             | Self::Query(_)
             | Self::Admin(_)

@@ -1,0 +1,117 @@
+//! A controller's count of the devices that can push.
+//!
+//! A device claims its headroom in each hello, and the welcome gives it a numbered *ticket* from a *roll*. A roll
+//! belongs to one start of one relay, and to a fixed set of one region's feeders. A command names rolls, each up to a
+//! number, and only a device with such a ticket pushes.
+//!
+//! **Invariant:** [`Census::of`] has the claim of every good ticket that [`Census::counted`] names. It holds whatever
+//! was lost or is old, since each return says which tickets it covers, and a roll is named only as far as the returns
+//! of all its feeders cover it. A feeder's two relays copy each other's claims, so one return is enough for a feeder.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_wire::FeederId;
+
+use crate::Mono;
+use crate::message::census::{Claims, Cover, Return};
+
+/// A command has room for so many rolls.
+pub const MAX_ROLLS: usize = 24;
+/// A relay that has sent no returns for this long is passed over, if another has.
+const SILENCE: Duration = Duration::from_millis(350);
+/// A relay that lacks tickets which are one to two of these old doesn't hear the relay that gave them.
+const COPYING: Duration = Duration::from_secs(1);
+
+/// The tickets of a roll that a command counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counted {
+    pub roll: u32,
+    pub up_to: u32,
+}
+
+/// One region's. Give it each relay's returns, and size and sign a command without a call in between.
+#[derive(Default)]
+pub struct Census {
+    /// The last of each feeder and relay, and when it came.
+    returns: BTreeMap<(FeederId, u16), (Mono, Return)>,
+    /// How far each roll had got at the last two marks, the older first.
+    marks: [BTreeMap<u32, u32>; 2],
+    next_mark: Mono,
+    claims: BTreeMap<FeederId, Claims>,
+    counted: Vec<Counted>,
+}
+
+impl Census {
+    /// At least what the feeder's counted devices can push with.
+    pub fn of(&self, feeder: FeederId) -> Claims {
+        self.claims.get(&feeder).copied().unwrap_or_default()
+    }
+
+    pub fn counted(&self) -> &[Counted] {
+        &self.counted
+    }
+
+    pub fn on_returns(&mut self, now: Mono, relay: u16, returns: Vec<Return>) {
+        self.returns.extend(returns.into_iter().map(|it| ((it.feeder, relay), (now, it))));
+        if now >= self.next_mark {
+            self.mark(now);
+        }
+        let all = Vec::from_iter(self.returns.values());
+        // For each roll: the least that a feeder covers of it, and how many do.
+        let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
+        self.claims.clear();
+        for returns in all.chunk_by(|a, b| a.1.feeder == b.1.feeder) {
+            let Return { feeder, claims, covers } = self.unite(now, returns);
+            self.claims.insert(feeder, claims);
+            for cover in covers {
+                let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
+                (least.up_to, *feeders) = (least.up_to.min(cover.up_to), *feeders + 1);
+            }
+        }
+        let mut whole = Vec::from_iter(rolls.into_values().filter(|(it, feeders)| *feeders == it.feeders));
+        whole.sort_by_key(|(cover, _)| Reverse(cover.life_ms));
+        let named = whole.into_iter().take(MAX_ROLLS);
+        self.counted = named.map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
+    }
+
+    fn mark(&mut self, now: Mono) {
+        self.next_mark = now + COPYING;
+        self.returns.retain(|_, (came, it)| {
+            let outlives = |cover: &Cover| now.since(*came) < Duration::from_millis(cover.life_ms.into());
+            now.since(*came) < SILENCE || it.covers.iter().any(outlives)
+        });
+        let mut furthest = BTreeMap::new();
+        for cover in self.returns.values().flat_map(|(_, it)| &it.covers) {
+            let up_to = furthest.entry(cover.roll).or_insert(0);
+            *up_to = cover.up_to.max(*up_to);
+        }
+        self.marks = [std::mem::take(&mut self.marks[1]), furthest];
+    }
+
+    /// The best of a feeder's returns. While its relays don't hear each other, only their sum is sure to have all.
+    fn unite(&self, now: Mono, returns: &[&(Mono, Return)]) -> Return {
+        let is_silent = |came: Mono| now.since(came) >= SILENCE;
+        let heard = || returns.iter().filter(|(came, _)| !is_silent(*came)).map(|(_, it)| it);
+        let is_behind = |it: &Return, other: &Return| {
+            other.covers.iter().any(|cover| {
+                let due = self.marks[0].get(&cover.roll).map_or(0, |due| cover.up_to.min(*due));
+                it.covers.iter().find(|mine| mine.roll == cover.roll).map_or(0, |mine| mine.up_to) < due
+            })
+        };
+        let rank = |(came, it): &&&(Mono, Return)| {
+            (is_silent(*came), heard().any(|other| is_behind(it, other)), Reverse(it.covers.len()))
+        };
+        let mut united = returns.iter().min_by_key(rank).expect("a chunk is not empty").1.clone();
+        for other in heard() {
+            if is_behind(&united, other) {
+                united.claims += other.claims;
+                united.covers.extend(&other.covers);
+                united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
+                united.covers.dedup_by_key(|cover| cover.roll);
+            }
+        }
+        united
+    }
+}
