@@ -8,7 +8,7 @@ from pathlib import Path
 
 from checker.record import SECOND, group
 from device import FOLLOWING, OVERRULING
-from testbed import Json
+from harness import Json
 
 from .orders import BRIEF_ORDER, BRIEF_S, DISARMED, MANUAL, RESTLESS, SETPOINT
 from .play import SPEAKING, STUCK, WITNESS

@@ -11,7 +11,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from device import clock
-from testbed import Cluster, Json
+from harness import Cluster, Json
 
 from .reader import Journal
 

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
-from testbed import Cluster, DeviceProcess, Json, wait_for
+from harness import Demo, DeviceProcess, Json, wait_for
 
 from .orders import BRIEF_ORDER, BRIEF_S, RESTLESS, Operator, RestlessOperator
 from .reader import Journal, Reader
@@ -23,7 +23,7 @@ STUCK, WITNESS = SPEAKING[2], 900_007
 
 
 class Play:
-    def __init__(self, cluster: Cluster, journal: Journal) -> None:
+    def __init__(self, cluster: Demo, journal: Journal) -> None:
         self.cluster, self.journal = cluster, journal
         self.feeder = len(self.placement())
         self.devices: list[DeviceProcess] = []
@@ -150,7 +150,7 @@ class Play:
 
 def play(binary: Path, out: Path, seed: int) -> None:
     with ExitStack() as stack:
-        cluster = Cluster(binary, out, devices=6_000)
+        cluster = Demo(binary, out, devices=6_000)
         stack.callback(shutil.rmtree, cluster.dir / "nodes")
         stack.callback(cluster.stop)
         run = Play(cluster, Journal(out / "api.jsonl"))

@@ -8,7 +8,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from device import clock
-from testbed import Cluster, Json
+from harness import Cluster, Json
 
 
 class Journal:

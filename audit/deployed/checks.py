@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from checker.record import SECOND, group
 from clients.checks import lines
-from testbed import Json
+from harness import Json
 
 from .watch import EXACT, HERE, REGIONS, SPEAKING, THERE, WANDERER
 

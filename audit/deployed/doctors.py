@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from pathlib import Path
 
-from testbed import Json
+from harness import Json
 
 from . import checks
 from .checks import History, Window

@@ -11,9 +11,8 @@ from pathlib import Path
 
 from clients.reader import Journal
 from device import clock
-from testbed import DeviceProcess, wait_for
+from harness import Deployment, DeviceProcess, wait_for
 
-from .deployment import Deployment
 from .watch import EXACT, HERE, REGIONS, SPEAKING, THERE, WANDERER, Clients, brief
 
 SCENARIO = """seed = 5
@@ -176,7 +175,7 @@ def read_back(cluster: Deployment, journal: Journal, start: int, end: int) -> No
 
 def play(binary: Path, out: Path, seed: int, rounds: int) -> None:
     with ExitStack() as stack:
-        cluster, journal = Deployment(binary, out, SCENARIO), Journal(out / "api.jsonl")
+        cluster, journal = Deployment.founded(binary, out, SCENARIO), Journal(out / "api.jsonl")
         stack.callback(cluster.stop)
         cluster.start()
         cluster.start_fleet()

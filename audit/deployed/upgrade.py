@@ -12,9 +12,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
-from testbed import DeviceProcess, Json, wait_for
-
-from .deployment import Deployment
+from harness import Deployment, DeviceProcess, Json, wait_for
 
 SCENARIO = """seed = 5
 duration_s = 1
@@ -166,7 +164,7 @@ class Upgrade:
 
 def upgrade(old: Path, old_firmware: Path, new: Path, out: Path, minutes: float) -> Iterator[str]:
     with ExitStack() as stack:
-        cluster = Deployment(old, out, SCENARIO)
+        cluster = Deployment.founded(old, out, SCENARIO)
         stack.callback(cluster.stop)
         cluster.start()
         cluster.start_fleet()

@@ -12,9 +12,7 @@ from http.client import HTTPException
 from clients.orders import exported_readings
 from clients.reader import Journal
 from device import clock
-from testbed import Json
-
-from .deployment import Deployment
+from harness import Deployment, Json
 
 REGIONS = 6
 EXACT = range(12, 12 + REGIONS)

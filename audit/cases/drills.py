@@ -11,42 +11,47 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from testbed import Json
+from harness import Json
 
-from .case import ROOT, Case, NoVerdict
+from .case import CASES, ROOT, Case, NoVerdict, Stage, Wrong
 
-Sign = Callable[[Json, Path], str | None]
+Sign = Callable[[Json, Path], Wrong | None]
 """Takes a drill's report and its folder."""
 
 
 def drill(issue: str, scenario: str, sign: Sign, cores: int | None = None) -> Case:
     """With `cores`, it runs alone on so many."""
 
-    def play(binary: Path, folder: Path) -> str | None:
+    is_beyond_promises = Path(scenario).parent.name == "limits"
+
+    def play(stage: Stage) -> Wrong | None:
         if cores:
             if len(present := sorted(os.sched_getaffinity(0))) < cores:
                 raise NoVerdict(f"it needs {cores} cores")
             os.sched_setaffinity(0, present[:cores])
-        out = folder / "drill"
-        done = subprocess.run([binary, "drill", ROOT / scenario, "--out", out], capture_output=True, text=True)
+        out = stage.folder / "drill"
+        done = subprocess.run([stage.binary, "drill", ROOT / scenario, "--out", out], capture_output=True, text=True)
         if done.returncode == 2:
             raise RuntimeError(done.stderr)
         if not (out / "report.json").exists():
             raise NoVerdict(f"the drill was not played to its end: {done.stderr[-300:]}")
-        return sign(json.loads((out / "report.json").read_text()), out)
+        report = json.loads((out / "report.json").read_text())
+        if not report["safe"] and not is_beyond_promises:
+            return Wrong(f"the drill is not safe: {report['violations']}", math.inf)
+        return sign(report, out)
 
-    return Case(issue, scenario, play, alone=bool(cores))
+    return Case(issue, Path(scenario).stem, play, cores=cores)
 
 
 def breaks(promise: str) -> Sign:
     """One of audit/check's."""
 
-    def sign(_report: Json, out: Path) -> str | None:
+    def sign(_report: Json, out: Path) -> Wrong | None:
         command = [sys.executable, str(ROOT / "audit/check"), "--jobs", "1", str(out)]
         done = subprocess.run(command, capture_output=True, text=True)
         if not (found := re.search(rf"(?m)^(?:holds +{promise}|BROKEN +{promise}.*\n +(.+))", done.stdout)):
             raise RuntimeError(done.stderr)
-        return found[1]
+        return Wrong(found[1]) if found[1] else None
 
     return sign
 
@@ -54,7 +59,7 @@ def breaks(promise: str) -> Sign:
 def no_commands(from_s: int, until_s: int) -> Sign:
     """Some region's devices apply none in that time."""
 
-    def sign(_report: Json, out: Path) -> str | None:
+    def sign(_report: Json, out: Path) -> Wrong | None:
         run = json.loads((out / "record/run.json").read_text())
         first_s = dict.fromkeys(range(run["regions"]), math.inf)
         for part in (out / "record/devices" / name for name in run["parts"]):
@@ -66,26 +71,38 @@ def no_commands(from_s: int, until_s: int) -> Sign:
                         first_s[region] = min(first_s[region], at_s)
         region, at_s = max(first_s.items(), key=lambda it: it[1])
         end = "the end" if at_s == math.inf else f"{at_s:.1f} s"
-        return f"no device of region {region} applied a command from {from_s} s to {end}" if at_s > until_s else None
+        evidence = f"no device of region {region} applied a command from {from_s} s to {end}"
+        return Wrong(evidence, at_s) if at_s > until_s else None
 
     return sign
 
 
-def unacked(report: Json, _out: Path) -> str | None:
-    return f"{count:,} readings were never acked" if (count := report["readings"]["unacked"]) else None
+def unacked(report: Json, _out: Path) -> Wrong | None:
+    count = report["readings"]["unacked"]
+    return Wrong(f"{count:,} readings were never acked", count / report["readings"]["sampled"]) if count else None
 
 
-def late(report: Json, _out: Path) -> str | None:
+def overloaded(report: Json, _out: Path) -> Wrong | None:
+    if (over_s := report["over_limit_s"]) <= 2:
+        return None
+    if report["simulator_lag_p99_ms"] > 100:
+        raise NoVerdict(f"the simulator ran {report['simulator_lag_p99_ms']} ms late")
+    return Wrong(f"a feeder was over its limit for {over_s} s, with batteries to spare", over_s)
+
+
+def late(report: Json, _out: Path) -> Wrong | None:
     if report["void"]:
         raise NoVerdict(f"the simulator ran {report['simulator_lag_p99_ms']} ms late")
-    return None if report["on_time"] else f"loop p99 {report['loop_p99_ms']} ms, lag p99 {report['lag_p99_ms']} ms"
+    evidence = f"loop p99 {report['loop_p99_ms']} ms, lag p99 {report['lag_p99_ms']} ms"
+    return None if report["on_time"] else Wrong(evidence, float(report["loop_p99_ms"]))
 
 
-CASES = [
-    drill("revision-falls-after-blackout", "audit/known/drills/slow-holder-after-dark.toml", breaks("revisions_rise")),
+CASES += [
+    drill("slow-gateway-ends-limit", "audit/cases/drills/slow-gateway-ends-limit.toml", overloaded),
+    drill("revision-falls-after-blackout", "audit/cases/drills/slow-holder-after-dark.toml", breaks("revisions_rise")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
-    drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", no_commands(7, 16)),
-    drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),
-    drill("worst-day-collapses", "audit/known/drills/worst-day-eighth.toml", unacked, cores=4),
+    drill("slow-start-after-clock-step", "audit/cases/drills/seal-not-saved.toml", no_commands(7, 16)),
+    drill("site-loss-late", "audit/cases/drills/site-split-quarter.toml", late, cores=30),
+    drill("worst-day-collapses", "audit/cases/drills/worst-day-eighth.toml", unacked, cores=4),
 ]

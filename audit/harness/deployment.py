@@ -1,37 +1,85 @@
-"""A cluster's folder, and the processes that run from it."""
+"""A cluster whose nodes a test starts and ends one by one."""
 
+import itertools
 import json
 import shutil
 import signal
 import subprocess
 import time
 import tomllib
-import urllib.request
 from pathlib import Path
+from typing import Self
 
-from testbed import Cluster, Json, wait_for
+from device import save
 
-ROLES = ("coordinator", "gateway", "relay", "controller", "aggregator")
+from .cluster import Cluster, Json
+from .waiting import wait_for
+
+ROLES = {"coordinator": 3, "gateway": 3, "relay": 2, "controller": 2, "aggregator": 2}
+"""In the order of their start, with the number of nodes that `Deployment.init` gives each."""
 
 
 class Deployment(Cluster):
-    """A brief drill founds it, since only a drill can give it a past. Its simulated fleet then runs on as the load."""
+    """Make one with `init` or `founded`, and then `start` it."""
 
-    def __init__(self, binary: Path, folder: Path, scenario: str) -> None:
-        self.binary, self.folder, self.dir = binary, folder, folder / "founding" / "cluster"
-        self.http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    def __init__(self, binary: Path, folder: Path, home: str) -> None:
+        super().__init__(binary, folder, home)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.simulator: subprocess.Popen[bytes] | None = None
+
+    @classmethod
+    def init(
+        cls, binary: Path, folder: Path, sizes: list[int], regions: int = 1, drill: bool = False, tables: str = ""
+    ) -> Self:
+        """From `nordlicht init`, for a network namespace of its own, where every port is free.
+
+        Devices are numbered through the feeders, which are dealt out to the regions. Node N of each role is in site N,
+        which is 127.0.N+1.0/24, and has an address of its own there. Devices and operators have 127.0.0.1.
+        """
+        cluster, ports = cls(binary, folder, "cluster"), itertools.count(12_000)
+        text = f"drill = {str(drill).lower()}\n[fleet]\nregions = {regions}\nfeeders = {len(sizes)}\nsizes = {sizes}\n"
+        text += tables
+        for place, (role, count) in enumerate(ROLES.items(), 1):
+            for number in range(count):
+                text += f'[[node]]\nid = "{role}:{number}"\nsite = "site-{number}"\n'
+                for end in ["peer"] + ["public"] * (role in ("gateway", "relay", "aggregator")):
+                    text += f'{end} = "127.0.{number + 1}.{place}:{next(ports)}"\n'
+        (folder / "cluster.toml").write_text(text)
+        cluster.cli("init", str(folder / "cluster.toml"))
+        return cluster.described_by(folder / "cluster.toml")
+
+    @classmethod
+    def founded(cls, binary: Path, folder: Path, scenario: str) -> Self:
+        """By a brief drill, since only a drill can give it a past. Its simulated fleet can run on as the load."""
+        cluster = cls(binary, folder, "founding/cluster")
         (folder / "founding.toml").write_text(scenario)
-        drill = [str(binary), "drill", str(folder / "founding.toml"), "--out", str(self.dir.parent), "--keep-data"]
+        drill = [str(binary), "drill", str(folder / "founding.toml"), "--out", str(cluster.dir.parent), "--keep-data"]
         with (folder / "founding.log").open("w") as log:
             subprocess.run(drill, stdout=log, stderr=log, check=False)
-        self.nodes: dict[str, Json] = {
-            n["id"]: n for n in tomllib.loads((self.dir / "cluster.toml").read_text())["node"]
-        }
+        return cluster.described_by(cluster.dir / "cluster.toml")
+
+    def described_by(self, file: Path) -> Self:
+        self.nodes: dict[str, Json] = {node["id"]: node for node in tomllib.loads(file.read_text())["node"]}
         self.apis = {name: f"http://{self.nodes[name]['public']}" for name in self.named("aggregator")}
         self.api = self.apis["aggregator:0"]
         self.token = self.cli("token", "--role", "admin").strip()
+        return self
+
+    def host(self, name: str) -> str:
+        return str(self.nodes[name]["peer"].rpartition(":")[0])
+
+    def port(self, name: str) -> int:
+        """The one for devices."""
+        return int(self.nodes[name]["public"].rpartition(":")[2])
+
+    def gateway_ports(self) -> set[int]:
+        return {self.port(name) for name in self.named("gateway")}
+
+    def set_wall_clocks(self, minutes: int) -> None:
+        """From the true time. Only a cluster for drills heeds it."""
+        for name in self.nodes:
+            (folder := self.home(name) / "drill").mkdir(exist_ok=True)
+            save(folder / "faults.json", json.dumps({"wall_step_us": minutes * 60_000_000}))
 
     def named(self, role: str) -> list[str]:
         return [name for name in self.nodes if name.startswith(role)]

@@ -1,0 +1,117 @@
+"""Plays each case. A fixed bug must stay fixed, and a known issue may not get worse. See README.md."""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from enum import Enum
+from functools import partial
+from pathlib import Path
+
+from harness import Fleet
+
+from . import known
+from .case import CASES, Case, NoVerdict, Stage
+
+LIMIT_S = 600
+STARVED_S = 0.25
+"""Devices that are held up for longer than a window make faults of their own."""
+
+
+class Outcome(Enum):
+    RIGHT = "right"
+    KNOWN = "known issue"
+    NOT_SHOWN = "did not show"
+    VOID = "VOID"
+    WRONG = "WRONG"
+    WORSE = "WORSE"
+    FIXED = "FIXED"
+    NO_VERDICT = "NO VERDICT"
+    BROKEN = "BROKEN"
+
+    @property
+    def fails(self) -> bool:
+        return self.value.isupper()
+
+
+def play_here(case: Case, stage: Stage) -> tuple[Outcome, str]:
+    worst = known.worst(case)
+    try:
+        wrong = case.play(stage)
+    except (NoVerdict, TimeoutError) as error:
+        return Outcome.NO_VERDICT if worst is None else Outcome.NOT_SHOWN, str(error)
+    except Exception as error:
+        return Outcome.BROKEN, traceback.format_exc() + str(getattr(error, "stderr", None) or "")
+    if not wrong and known.always_shows(case):
+        return Outcome.FIXED, "Make it an ordinary test, and take it off docs/known-issues.md."
+    if not wrong:
+        return Outcome.RIGHT if worst is None else Outcome.NOT_SHOWN, ""
+    if worst is not None and wrong.size <= worst:
+        return Outcome.KNOWN, f"{wrong.evidence} (size {wrong.size:.3g} of at most {worst:g})"
+    if case.needs_its_turns and Fleet.longest_stall_s > STARVED_S:
+        return Outcome.VOID, f"{wrong.evidence}; but the devices were held up for {Fleet.longest_stall_s:.2f} s"
+    if worst is None:
+        return Outcome.WRONG, wrong.evidence
+    return Outcome.WORSE, f"{wrong.evidence} (size {wrong.size:.3g}, where {worst:g} is known)"
+
+
+def play_apart(binary: Path, case: Case) -> Outcome:
+    """With a network of its own, so every port is free, and process ids of its own, so nothing outlives it."""
+    apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    apart += ["--map-root-user"] * (os.getuid() != 0) + ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
+    began, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"case-{case.name}-"))
+    command = [*apart, sys.executable, "-B", "-m", "cases", str(binary), case.name, "--here", str(folder)]
+    try:
+        done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=LIMIT_S)
+        name, text = ("BROKEN", done.stderr) if done.returncode else json.loads(done.stdout)
+    except subprocess.TimeoutExpired:
+        name, text = "NO_VERDICT", f"it was ended after {LIMIT_S} s"
+    if (outcome := Outcome[name]).fails:
+        text += f"\nIts files are in {folder}"
+    else:
+        shutil.rmtree(folder, ignore_errors=True)
+    title = case.name if case.name == case.issue else f"{case.issue}: {case.name}"
+    lines = [f"{outcome.value:<14}{title} ({time.monotonic() - began:.0f} s)", *text.strip().splitlines()]
+    print("\n    ".join(lines), flush=True)
+    return outcome
+
+
+def play_all(binary: Path, cases: list[Case], jobs: int) -> dict[Case, Outcome]:
+    """A case that came to no verdict beside the others gets one more try, alone. A verdict is never replayed."""
+    together = [case for case in cases if not case.cores]
+    with ThreadPoolExecutor(jobs) as pool:
+        outcomes = dict(zip(together, pool.map(partial(play_apart, binary), together), strict=True))
+    again = [case for case in together if outcomes[case] in (Outcome.VOID, Outcome.NO_VERDICT)]
+    return outcomes | {case: play_apart(binary, case) for case in again + [case for case in cases if case.cores]}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="run", description=__doc__)
+    parser.add_argument("binary", type=lambda text: Path(text).resolve(strict=True))
+    parser.add_argument("names", nargs="*", help="issues or cases; by default all that judge no speed")
+    cores = len(os.sched_getaffinity(0))
+    parser.add_argument("--jobs", type=int, default=max(1, cores // 2), help="by default one for every two cores")
+    parser.add_argument("--here", type=Path, help=argparse.SUPPRESS)
+    args = parser.parse_intermixed_args()
+    if args.here:
+        outcome, text = play_here(next(it for it in CASES if it.name == args.names[0]), Stage(args.binary, args.here))
+        print(json.dumps([outcome.name, text]), flush=True)
+        os._exit(0)  # The fleet's thread and the nodes end with the namespace.
+    if unknown := set(args.names) - {name for case in CASES for name in (case.issue, case.name)}:
+        parser.error(f"no such issue or case: {', '.join(unknown)}")
+    named = [case for case in CASES if {case.issue, case.name} & set(args.names)]
+    outcomes = Counter(play_all(args.binary, named or [it for it in CASES if not it.cores], args.jobs).values())
+    problems = [] if named else known.disagreements()
+    print(*problems, "Cases: " + ", ".join(f"{count} {it.value}" for it, count in outcomes.items()), sep="\n")
+    return int(bool(problems) or any(outcome.fails for outcome in outcomes))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,115 @@
+"""An emergency stop can be given, and lasts until an operator who knows of it resumes."""
+
+import subprocess
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP
+
+from harness import Appliance, Fleet, wait_for
+
+from .case import NoVerdict, Stage, Wrong, case
+
+
+def undone_stop(fleet: Fleet) -> Wrong | None:
+    fleet.collect(50)
+    following = sum(bool(order) for order in fleet.orders())
+    return Wrong(f"a confirmed stop is undone, and {following} devices follow the old setpoint") if following else None
+
+
+@case
+def retried_resume_lifts_stop(stage: Stage) -> Wrong | None:
+    """A resume goes to an aggregator that has just died. Another operator stops the fleet. The resume is retried."""
+    cluster, fleet = stage.started([20])
+    cluster.order("setpoint", "all", "--activation", "0.5", "--for-s", "600")
+    cluster.order("emergency-stop")
+    bare = {"Idempotency-Key": "5c1d0f6e9b7a"}
+    versioned = {"Idempotency-Key": "9b7a5c1d0f6e", "If-Match": f'"{cluster.status()["map_version"]}"'}
+    cluster.end_nodes(SIGKILL, "aggregator:0")
+    for headers in bare, versioned:
+        assert cluster.post("/v1/resume", headers) is None
+    cluster.order("emergency-stop")
+    time.sleep(1)
+    for headers in bare, versioned:
+        if cluster.post("/v1/resume", headers, cluster.apis["aggregator:1"]) == 200:
+            return Wrong(f"the retry with {', '.join(headers)} got 200, after a later, confirmed stop")
+    return undone_stop(fleet)
+
+
+@case
+def black_hole_leader(stage: Stage) -> Wrong | None:
+    """The links of the Raft leader's site lose packets of over 1,450 bytes, and no ICMP says so.
+
+    The other two sites are sound, so they must go on acking, and take a stop. With 2,400 feeders a failover is a large
+    entry, and enough devices run that a gateway's messages fill a packet.
+    """
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
+    cluster, fleet = stage.started([2] * 60 + [1] * 2340, appliances=[Appliance() for _ in range(120)])
+    leader = wait_for("a leader", lambda: [it for it in cluster.cli("status").splitlines() if it.endswith("leader")])
+    inside = cluster.host(leader[0].split()[0]).rpartition(".")[0] + ".0/24"
+    outside = "{ " + ", ".join({f"127.0.{site}.0/24" for site in (1, 2, 3)} - {inside}) + " }"
+    stage.drop(*(f"ip saddr {a} ip daddr {b} meta length > 1450" for a, b in [(inside, outside), (outside, inside)]))
+    time.sleep(25)
+    acked = fleet.acked_within(5)
+    try:
+        cluster.cli("emergency-stop")
+    except subprocess.CalledProcessError as error:
+        return Wrong(f"{acked} of 120 devices get acks, and the stop is refused: {error.stderr[:120]}")
+    time.sleep(1)
+    following = sum(order is not None for order in fleet.orders())
+    evidence = f"{acked} of 120 devices get acks, and {following} follow after a stop"
+    return Wrong(evidence) if following or acked < 120 else None
+
+
+@case
+def rollback_unnoticed(stage: Stage) -> Wrong | None:
+    """The disks of all servers go back to before a stop, while the devices stay on.
+
+    A file that is put back within 2 s looks like an original, as one in a snapshot of a whole disk does.
+    """
+    cluster, fleet = stage.started([10, 10])
+    folders = [cluster.home(name) / "data" for name in cluster.nodes]
+    began = time.monotonic()
+    cluster.order("setpoint", "all", "--activation", "0.5", "--for-s", "600")
+    time.sleep(0.3)
+    snapshot = {file: file.read_bytes() for data in folders for file in data.rglob("*") if file.is_file()}
+    cluster.order("emergency-stop")
+    cluster.stop()
+    for file, content in snapshot.items():
+        file.write_bytes(content)
+    if time.monotonic() - began > 1.8:
+        raise NoVerdict("the files were put back too late to look like originals")
+    time.sleep(3)
+    cluster.start()
+    return undone_stop(fleet)
+
+
+@case
+def stale_nodes_vouch(stage: Stage) -> Wrong | None:
+    """Only a relay and two coordinators know of a stop. Then one coordinator's disk goes back, and the others die.
+
+    A folder that is moved aside and back keeps its times, as one in a snapshot of a whole disk does.
+    """
+    cluster, fleet = stage.started([10, 10])
+    rolled_back, unaware, lost = cluster.named("coordinator")
+    data, snapshot = cluster.home(rolled_back) / "data", stage.folder / "snapshot"
+    cluster.order("setpoint", "all", "--activation", "0.5", "--for-s", "600")
+    cluster.end_nodes(SIGKILL, rolled_back)
+    data.rename(snapshot)
+    cluster.start_nodes(rolled_back)
+    cluster.wait_until_healthy()
+    fleet.collect(15)
+    cluster.end_nodes(SIGKILL, rolled_back)
+    fleet.collect(25)
+    cluster.end_nodes(SIGKILL, unaware)
+    paused = [process for name, process in cluster.running.items() if name not in (lost, "relay:0")]
+    for process in paused:
+        process.send_signal(SIGSTOP)
+    cluster.start_nodes(rolled_back)
+    cluster.order("emergency-stop")
+    cluster.end_nodes(SIGKILL, rolled_back, lost, "relay:0")
+    cluster.wipe(rolled_back)
+    snapshot.rename(data)
+    time.sleep(3)
+    for process in paused:
+        process.send_signal(SIGCONT)
+    cluster.start_nodes(rolled_back, unaware)
+    return undone_stop(fleet)

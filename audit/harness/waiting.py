@@ -1,0 +1,39 @@
+"""Waiting for a condition, and watching a value."""
+
+import itertools
+import subprocess
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+def wait_for(what: str, probe: Callable[[], T | None], deadline_s: float = 90) -> T:
+    """Polls until the probe gives something true. A failed request or command counts as not yet."""
+    end, cause = time.monotonic() + deadline_s, None
+    while time.monotonic() < end:
+        try:
+            if found := probe():
+                return found
+        except (OSError, subprocess.CalledProcessError) as error:
+            cause = error
+        time.sleep(0.1)
+    raise TimeoutError(f"waited {deadline_s} s for {what}") from cause
+
+
+class Trace:
+    """A value, sampled every 20 ms for so many seconds."""
+
+    def __init__(self, probe: Callable[[], float], seconds: float) -> None:
+        self.times: list[float] = []
+        self.values: list[float] = []
+        began = time.monotonic()
+        while (at := time.monotonic() - began) < seconds:
+            self.times.append(at)
+            self.values.append(probe())
+            time.sleep(0.02)
+
+    def seconds_with(self, test: Callable[[float], bool]) -> float:
+        spans = zip(itertools.pairwise(self.times), self.values, strict=False)
+        return sum(later - at for (at, later), value in spans if test(value))

@@ -1,1 +1,0 @@
-"""A test for each known issue, which is expected to fail."""
