@@ -24,3 +24,6 @@ the other, A returned while B was cut off, confirmed a stop with C, and is then 
 them apart, and then a lost site would keep control off after any restart.
 
 `stale_nodes_vouch` in `audit/known/clusters.py` plays the second run, and is expected to fail.
+
+**Ended in 0.5.** The proof shows that the two runs can't be told apart, and not that both must start armed. Such a start now serves, with the stop on.
+[stops.md](../stops.md) has the rule, and what it leaves.

@@ -91,6 +91,8 @@ pub struct Coordinator<B = Worker> {
     replaced_at: u64,
     ceiling: Epoch,
     shown: Shown,
+    /// Up to when it has been part of a majority, or has heard most nodes without a break since.
+    watched_until: Option<Mono>,
     grantor: Grantor,
     promised: Promised,
     timekeeper: Timekeeper,
@@ -151,6 +153,7 @@ impl<B: Background> Coordinator<B> {
             replaced_at: 0,
             ceiling: Epoch(0),
             shown: Shown::default(),
+            watched_until: None,
             grantor: Grantor::new(now, boot),
             promised: Promised::new(now),
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
@@ -281,6 +284,9 @@ impl<B: Background> Coordinator<B> {
         if voters.majority(|voter| self.peers.recent(now, voter).map(|gossip| gossip.caught_up)) == Some(true)
         {
             self.timekeeper.in_majority = time;
+            self.watched_until = Some(now);
+        } else if self.has_watched(now) && self.hears_most_nodes(now, &cluster.map) {
+            self.watched_until = Some(now);
         }
         let used = self.grantor.used().max(self.late_floor);
         if state.epochs.runs_low(used) && self.reserve_pace.take(now, state.epochs.ceiling.0) {

@@ -121,7 +121,7 @@ impl Driver {
                 next_tick = now + TICK + TICK_SLACK / 2;
                 self.coordinator.on_wall_clock(now, self.node.wall());
                 self.coordinator.tick(now, &mut self.out);
-                self.replica.set_seen(self.coordinator.seen());
+                self.replica.set_seen(self.coordinator.seen(), self.coordinator.has_watched(now));
                 self.coordinator.disk_failed = self.replica.stalled_for() >= DISK_FAILED;
             }
             if let Some(mark) = self

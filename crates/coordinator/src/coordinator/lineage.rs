@@ -3,17 +3,33 @@
 use std::net::SocketAddr;
 
 use nordlicht_core::message::member::{MemberMessage, Place};
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
 
 use super::Coordinator;
 use crate::background::Background;
 use crate::peers::Gossip;
+use crate::raft::TOGETHER;
 use crate::state::{Beginning, Command, Restore};
 
 impl<B: Background> Coordinator<B> {
     /// Whether the map's addresses of the coordinators may be out of date.
     pub fn seeks_coordinators(&self) -> bool {
         self.cluster().is_none_or(|cluster| cluster.map.settings.restored_to.is_some())
+    }
+
+    /// Whether it would know of an order that the other coordinators have confirmed without it: it is part of a
+    /// majority, or most nodes have kept showing it their maps since it last was.
+    pub fn has_watched(&self, now: Mono) -> bool {
+        self.watched_until.is_some_and(|until| now.since(until) < TOGETHER)
+    }
+
+    pub(super) fn hears_most_nodes(&self, now: Mono, map: &ClusterMap) -> bool {
+        let nodes = map
+            .nodes
+            .iter()
+            .filter(|(node, it)| node.role != Role::Coordinator && it.state != NodeState::Down);
+        let heard = nodes.clone().filter(|(node, _)| self.liveness.is_running(now, **node) == Some(true));
+        2 * heard.count() > nodes.count()
     }
 
     pub(super) fn beginning(&self, now: Mono, at: ClusterTime, mut restore: Option<Restore>) -> Beginning {

@@ -27,7 +27,7 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const ANSWER_LIFE: Duration = Duration::from_millis(500);
 
 /// Disks that lost power together last saved their marks within this of each other.
-const TOGETHER_US: u64 = 1_200_000;
+pub const TOGETHER: Duration = Duration::from_millis(1200);
 /// Coordinators that start together should come to the same term.
 const TERM_STEP_MS: u64 = 250;
 /// The vote that begins a history names no coordinator. Raft never stands again on a node that meets a later vote for
@@ -72,6 +72,8 @@ pub struct LogStatus {
     /// Its log was put there by somebody else, so it may be a backup.
     pub copied: Option<Copied>,
     pub digest: Option<Digest>,
+    /// It [has watched](crate::Coordinator::has_watched) the cluster since it was last part of a majority.
+    pub has_watched: bool,
 }
 
 impl LogStatus {
@@ -98,6 +100,7 @@ impl LogStatus {
             named: contents.cluster.is_some(),
             copied: contents.copied,
             digest: None,
+            has_watched: false,
         }
     }
 
@@ -117,7 +120,7 @@ pub struct Bar {
     pub last_log: Option<LogId>,
     /// No other coordinator is running, so a new history begins.
     pub begins: bool,
-    /// Too few logs are originals, and an operator has put copies in place.
+    /// The logs may lack confirmed orders: they are an operator's copies, or nothing shows that one is no snapshot.
     pub restore: Option<Restore>,
     /// Nobody knows of a cluster.
     pub is_blank: bool,
@@ -192,8 +195,14 @@ impl Guard {
             let has_all = configured[0].iter().all(|it| poll.known.contains_key(it));
             poll.has_waited && (has_all || is_majority(poll.count(voters, |_| true), voters))
         });
-        let restore = match sets.iter().try_for_each(|voters| poll.suffices(voters, newest)) {
-            Ok(()) => None,
+        let proof =
+            sets.iter().try_fold(Proof::Whole, |proof, voters| Ok(proof.min(poll.prove(voters, newest)?)));
+        let restore = match proof {
+            Ok(Proof::Whole) => None,
+            Ok(Proof::Lacking) => {
+                let last_index = newest.last_log.map_or(0, |id| id.index);
+                Some(Restore { ends: newest.in_majority, last_index, coordinators: None })
+            }
             // Some of the backup's voters have been replaced since. A coordinator that came first may have written that
             // into its log already, where the state doesn't have it yet.
             Err(_)
@@ -223,6 +232,14 @@ impl Guard {
             is_blank,
         })
     }
+}
+
+/// Of the claim that a log has every entry that was committed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Proof {
+    /// Waiting would keep a majority from confirming a stop, so it goes on with the stop on.
+    Lacking,
+    Whole,
 }
 
 /// The coordinators that have answered, and this one.
@@ -257,14 +274,14 @@ impl Poll<'_> {
     }
 
     /// Whether the `newest` log has every entry that was committed.
-    fn suffices(&self, voters: &BTreeSet<Index>, newest: &LogStatus) -> Result<(), Wait> {
+    fn prove(&self, voters: &BTreeSet<Index>, newest: &LogStatus) -> Result<Proof, Wait> {
         let answered = self.count(voters, |_| true);
         if meets_every_majority(self.count(voters, LogStatus::is_trusted), voters) {
-            return Ok(());
+            return Ok(Proof::Whole);
         }
         if answered == voters.len() {
             let is_new = !self.is_founded() && self.all().all(|log_status| !log_status.damaged);
-            return (self.is_sound(voters) || is_new).then_some(()).ok_or(Wait::TooFewOriginals);
+            return (self.is_sound(voters) || is_new).then_some(Proof::Whole).ok_or(Wait::TooFewOriginals);
         }
         if !self.has_waited || !is_majority(answered, voters) {
             return Err(Wait::TooFew);
@@ -276,16 +293,26 @@ impl Poll<'_> {
             return Err(Wait::Behind);
         }
         // A bare majority must be able to serve if its disks stopped together. One that stopped earlier may be a
-        // snapshot, of a time before entries that only it shared, unless it was seen to go and nodes have run since.
+        // snapshot, from before entries that it shared only with one that is away.
         let last_majority = self.all().map(|log_status| log_status.in_majority.0).max().unwrap_or(0);
-        let is_believed = |voter: &&Index| {
-            let was_down = self.seen.in_use > 0 && newest.down.contains(voter);
-            let stopped_last = |it: &LogStatus| it.in_majority.0 + TOGETHER_US >= last_majority;
-            self.known.get(voter).is_some_and(|it| it.is_original() && (stopped_last(it) || was_down))
+        let suffices = |may_be_early: &dyn Fn(&Index) -> bool| {
+            let stopped_last =
+                |it: &LogStatus| it.in_majority.0 + TOGETHER.as_micros() as u64 >= last_majority;
+            let is_believed = |voter: &&Index| {
+                self.known
+                    .get(voter)
+                    .is_some_and(|it| it.is_original() && (stopped_last(it) || may_be_early(voter)))
+            };
+            meets_every_majority(voters.iter().filter(is_believed).count(), voters)
         };
-        meets_every_majority(voters.iter().filter(is_believed).count(), voters)
-            .then_some(())
-            .ok_or(Wait::TooFew)
+        if suffices(&|_| false) {
+            return Ok(Proof::Whole);
+        }
+        // If it was seen to go, its age is no surprise. But it may have been back while nobody here was watching.
+        if !suffices(&|voter| self.seen.in_use > 0 && newest.down.contains(voter)) {
+            return Err(Wait::TooFew);
+        }
+        Ok(if self.all().any(|it| it.has_watched) { Proof::Whole } else { Proof::Lacking })
     }
 
     /// A folder that has merely moved is a copy too, so one that is away is waited for unless the copies are

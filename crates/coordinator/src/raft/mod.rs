@@ -3,6 +3,7 @@
 
 mod agreement;
 mod file;
+mod fitness;
 mod frozen;
 mod guard;
 mod machine;
@@ -24,10 +25,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use file::Contents as LogContents;
+pub use guard::TOGETHER;
 use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 pub use origin::Provenance;
@@ -81,6 +83,8 @@ pub type Leadership = (u64, Option<u16>);
 #[derive(Default)]
 struct Findings {
     seen: Seen,
+    /// When the coordinator last said that it [has watched](crate::Coordinator::has_watched).
+    watched: Option<Instant>,
     start: Start,
     end: Option<End>,
     differs: bool,
@@ -140,8 +144,9 @@ impl Replica {
         move |command| _ = inputs.upgrade().map(|inputs| inputs.try_send(Input::Propose(command)).is_ok())
     }
 
-    pub fn set_seen(&self, seen: Seen) {
-        lock(&self.findings).seen = seen;
+    pub fn set_seen(&self, seen: Seen, has_watched: bool) {
+        let mut findings = lock(&self.findings);
+        (findings.seen, findings.watched) = (seen, has_watched.then(Instant::now));
     }
 
     /// Settled before any leader is known.

@@ -29,8 +29,10 @@ const RESEND_DATAGRAM: Duration = Duration::from_millis(50);
 /// Twice this for a piece: a stream loses nothing unless it breaks, and a repeat queues behind the original.
 const RESEND_STREAM: Duration = Duration::from_millis(500);
 /// For a call that waits on the other's disk.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// It takes a stream, and fills a packet of the usual MTU.
+const PROBE: &[u8] = &[0; 2000];
 
 #[derive(Serialize, Deserialize)]
 pub enum Packet {
@@ -59,6 +61,8 @@ pub enum Call {
         meta: SnapshotMeta,
     },
     Transfer(TransferLeaderRequest<Types>),
+    /// It is answered with the same bytes.
+    Probe(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +73,7 @@ pub enum Answer {
     Piece { received: usize },
     Install(SnapshotResponse<Types>),
     Transfer(TransferLeaderResponse<Types>),
+    Probe(Bytes),
 }
 
 /// Sends bytes to another coordinator, without blocking.
@@ -81,6 +86,8 @@ pub struct Exchange {
     pending: Mutex<BTreeMap<(Index, u64), oneshot::Sender<Answer>>>,
     /// When a piece of a snapshot last arrived.
     last_piece: Mutex<Option<Instant>>,
+    /// How many pieces of snapshots and entries have arrived.
+    pub pieces: AtomicU64,
 }
 
 impl Exchange {
@@ -92,6 +99,7 @@ impl Exchange {
             next_id: AtomicU64::new(boot),
             pending: Mutex::default(),
             last_piece: Mutex::default(),
+            pieces: AtomicU64::new(0),
         }
     }
 
@@ -115,12 +123,18 @@ impl Exchange {
         None
     }
 
+    /// Whether large messages get there and back.
+    pub async fn probe(&self, to: Index) -> bool {
+        self.call(to, Call::Probe(Bytes::from_static(PROBE)), WRITE_TIMEOUT).await.is_some()
+    }
+
     pub fn answer(&self, to: Index, id: u64, answer: Answer) {
         (self.post)(to as u16, encode(&Packet::Answer(id, answer)));
     }
 
     pub fn on_answer(&self, from: Index, id: u64, answer: Answer) {
         if let Some(waiter) = self.pending().remove(&(from, id)) {
+            self.pieces.fetch_add(matches!(answer, Answer::Piece { .. }).into(), Ordering::Relaxed);
             // The caller may have given up.
             let _ = waiter.send(answer);
         }
@@ -173,6 +187,10 @@ impl Client {
     }
 }
 
+/// A vote or an append waits for the other's fsync, and so may outlast `hard_ttl`, which openraft derives from the
+/// election timeout and the heartbeat. Keeping to it would take timeouts as long as the slowest disk, and make every
+/// failover that slow. So the version of openraft is pinned to one that lets calls finish, and the tests with slow
+/// disks fail on one that doesn't.
 impl RaftNetworkV2<Types> for Client {
     type SnapshotData = Bytes;
 

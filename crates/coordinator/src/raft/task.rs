@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -9,14 +10,15 @@ use bytes::Bytes;
 use nordlicht_core::message::admin::MAX_ROWS_PER_PART;
 use nordlicht_core::{Mono, NodeId, Role, lock};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, EntryPayload, Membership, SnapshotPolicy};
+use openraft::{Config, EntryPayload, Membership, RaftMetrics, SnapshotPolicy};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::agreement::{Digest, Standing, standing};
 use super::file::Contents;
-use super::guard::{Bar, Guard, LogStatus, Phase, Verdict, Wait};
+use super::fitness::Fitness;
+use super::guard::{Bar, Guard, LogStatus, Phase, TOGETHER, Verdict, Wait};
 use super::machine::{Machine, Snapshot};
 use super::origin::{REMEDY, file_time_us};
 use super::record::{NAME, Origin, Record};
@@ -25,7 +27,7 @@ use super::store::SET_ASIDE;
 use super::store::Store;
 use super::transfer::{Arriving, wants_snapshot};
 use super::{
-    End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, SnapshotMeta, Vote, members,
+    End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, SnapshotMeta, Types, Vote, members,
 };
 use crate::Start;
 use crate::state::State;
@@ -84,6 +86,10 @@ pub struct Task {
     /// Each may end with another coordinator's log status.
     jobs: JoinSet<Option<(Index, LogStatus)>>,
     member_change: JoinSet<()>,
+    /// Only while it leads.
+    fitness: Option<Fitness>,
+    /// Each ends with the voter, if it has answered.
+    probes: JoinSet<Option<Index>>,
     arriving: Arriving,
     /// The staged rows and the coordinators at the last chores.
     landmarks: Option<(usize, Vec<NodeId>)>,
@@ -130,6 +136,8 @@ impl Task {
             raft: None,
             jobs: JoinSet::new(),
             member_change: JoinSet::new(),
+            fitness: None,
+            probes: JoinSet::new(),
             arriving: Arriving::default(),
             landmarks: None,
             is_snapshot_due: false,
@@ -176,7 +184,13 @@ impl Task {
             _ => Phase::Joining,
         };
         let digest = self.digest.borrow().filter(|_| phase == Phase::Trusted);
-        LogStatus { digest, ..self.store.read(|contents| LogStatus::of(contents, phase, file_time_us())) }
+        let has_watched =
+            phase == Phase::Trusted && lock(&self.findings).watched.is_some_and(|at| at.elapsed() < TOGETHER);
+        LogStatus {
+            digest,
+            has_watched,
+            ..self.store.read(|contents| LogStatus::of(contents, phase, file_time_us()))
+        }
     }
 
     /// None once the coordinator has caught up.
@@ -247,6 +261,7 @@ impl Task {
             tracing::error!("Raft stopped, and starts again: {fatal}");
             return self.restart(false).await;
         }
+        self.lead_only_if_fit(&raft, &metrics);
         let Some(cluster) = state.cluster.as_ref().filter(|_| self.guard.is_none()) else { return };
         self.member_change.try_join_next();
         if raft.is_leader()
@@ -271,6 +286,24 @@ impl Task {
             self.is_snapshot_due = false;
             self.spawn(async move { raft.trigger().snapshot().await.ok() });
         }
+    }
+
+    fn lead_only_if_fit(&mut self, raft: &Raft, metrics: &RaftMetrics<Types>) {
+        let (now, term, leads) = (self.now(), metrics.vote.leader_id.term, metrics.state.is_leader());
+        self.fitness.take_if(|it| !leads || it.term != term);
+        let answers = Vec::from_iter(std::iter::from_fn(|| self.probes.try_join_next()).flatten().flatten());
+        let trouble = leads.then(|| {
+            let fitness = self.fitness.get_or_insert_with(|| Fitness::new(term, now));
+            answers.into_iter().for_each(|voter| fitness.on_reached(now, voter));
+            let committed = metrics.cluster_committed.map(|id| id.index);
+            fitness.on_log(now, metrics.last_log_index, committed, self.exchange.pieces.load(Relaxed));
+            fitness.trouble(now, self.me, metrics.membership_config.membership().get_joint_config())
+        });
+        let (trouble, config) = (trouble.flatten(), raft.runtime_config());
+        if let Some(trouble) = trouble.filter(|_| config.is_heartbeat_enabled()) {
+            tracing::warn!("this leader gives way, since {trouble}");
+        }
+        config.heartbeat(trouble.is_none());
     }
 
     async fn consult_guard(&mut self) {
@@ -313,6 +346,11 @@ impl Task {
             return self.end(End::Readable);
         }
         let (own, mut digests) = (self.log_status(), std::mem::take(&mut self.digests));
+        let others = BTreeSet::from_iter(own.voters.iter().flatten().copied().filter(|it| *it != self.me));
+        for &voter in others.iter().filter(|_| self.fitness.is_some()) {
+            let exchange = self.exchange.clone();
+            self.probes.spawn(async move { exchange.probe(voter).await.then_some(voter) });
+        }
         let (Some(digest), [voters]) = (own.digest, &own.voters[..]) else { return };
         digests.insert(self.me, digest);
         let standing = standing(self.me, self.leadership.borrow().1.map(Index::from), voters, &digests);
@@ -324,7 +362,7 @@ impl Task {
             tracing::error!("taking the others' state, and keeping this log as {SET_ASIDE}");
             return self.restart(true).await;
         }
-        self.ask_log_statuses(voters.iter().copied().filter(|voter| *voter != self.me).collect());
+        self.ask_log_statuses(others);
     }
 
     fn ask_log_statuses(&mut self, others: BTreeSet<Index>) {
@@ -373,7 +411,7 @@ impl Task {
         }
         if let Some(restore) = &bar.restore {
             tracing::warn!(
-                "most coordinators' logs are copies or missing, so the cluster starts with the emergency stop on"
+                "the coordinators' logs may lack confirmed orders, so the cluster starts with the emergency stop on"
             );
             if let (Some(_), Some(last), Some(vote)) = (&restore.coordinators, own.last_log, bar.vote)
                 && own.last_log == bar.last_log
@@ -447,6 +485,9 @@ impl Task {
                 Ok(Packet::Answer(id, answer)) => self.exchange.on_answer(from, id, answer),
                 Ok(Packet::Call(id, _, Call::LogStatus)) => {
                     self.exchange.answer(from, id, Answer::LogStatus(self.log_status()))
+                }
+                Ok(Packet::Call(id, _, Call::Probe(bytes))) => {
+                    self.exchange.answer(from, id, Answer::Probe(bytes))
                 }
                 Ok(Packet::Call(_, origin, _))
                     if self.store.read(|own| Origin::differ(own.origin, origin)) => {}
@@ -527,7 +568,7 @@ impl Task {
                     Answer::Install(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
                 }
                 Call::Transfer(request) => Answer::Transfer(raft.handle_transfer_leader(request).await.ok()?),
-                Call::LogStatus | Call::Piece { .. } | Call::Unpack(_) => return None,
+                Call::LogStatus | Call::Probe(_) | Call::Piece { .. } | Call::Unpack(_) => return None,
             };
             exchange.answer(from, id, answer);
             Some(())

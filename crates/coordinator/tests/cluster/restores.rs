@@ -155,6 +155,46 @@ fn a_stale_coordinator_and_its_nodes_do_not_vouch_for_an_emptied_one() {
     cluster.assert_stopped_since(since);
 }
 
+/// A goes down, and B sees that. While B and the nodes are cut off, A returns and confirms a stop with C. Then C is lost,
+/// and A's disk goes back.
+fn a_snapshot_hides_a_stop(is_cold: bool) {
+    let mut cluster = Cluster::start();
+    let [a, b, c] = [0, 1, 2];
+    cluster.stop_coordinator(a);
+    let snapshot = fs::read(cluster.log_path(a)).unwrap();
+    cluster.wait_until(a, NodeState::Down);
+    std::thread::sleep(ELECTIONS);
+    let unaware = [Role::Coordinator.node(b), MEMBERS[0], MEMBERS[1]];
+    unaware.into_iter().for_each(|node| cluster.isolate(node, true));
+    cluster.start_coordinator(a);
+    cluster.order(STOP);
+    std::thread::sleep(ELECTIONS);
+    cluster.stop_member(MEMBERS[2]);
+    fs::remove_file(cluster.dir.data_path(MEMBERS[2]).join("map-version")).unwrap();
+    [a, c].into_iter().for_each(|index| cluster.stop_coordinator(index));
+    fs::write(cluster.log_path(a), as_written_now(snapshot)).unwrap();
+    let since = Instant::now();
+    if is_cold {
+        cluster.stop_coordinator(b);
+        cluster.start_coordinator(b);
+    }
+    unaware.into_iter().for_each(|node| cluster.isolate(node, false));
+    cluster.start_coordinator(a);
+    cluster.assert_stopped_since(since);
+    cluster.start_members();
+    assert!(!cluster.order(RESUME).settings.emergency_stop);
+}
+
+#[test]
+fn a_start_with_a_disk_that_may_be_a_snapshot_is_stopped() {
+    a_snapshot_hides_a_stop(true);
+}
+
+#[test]
+fn a_coordinator_that_was_cut_off_does_not_vouch_for_a_snapshot() {
+    a_snapshot_hides_a_stop(false);
+}
+
 #[test]
 fn two_disks_that_are_not_mounted_are_waited_for() {
     let mut cluster = Cluster::start();

@@ -16,6 +16,8 @@ use super::Fate;
 pub struct Faults {
     /// Where several match, a loss beats a delay, and delays add up.
     pub cuts: Vec<Cut>,
+    /// All of its bulk traffic with other nodes is lost, as behind a firewall that drops TCP.
+    pub streams_lost: bool,
     /// Added to every sync, before anything is saved.
     pub fsync_delay_ms: u64,
     /// Writes and new files fail with ENOSPC.

@@ -225,7 +225,7 @@ impl Links {
     pub fn send<'a>(self: &Arc<Self>, messages: impl IntoIterator<Item = (NodeId, &'a Message)>) {
         let (mut urgent, mut bulk, mut delayed) = (Vec::new(), Vec::new(), Vec::new());
         for (to, message) in messages {
-            match (self.fate(to, Direction::Out), message.lane()) {
+            match (self.fate(to, Direction::Out, message), message.lane()) {
                 (Fate::Lose, _) => {}
                 (Fate::Pass, Lane::Bulk) => bulk.push((to, message)),
                 (Fate::Pass, Lane::Urgent) => urgent.push((to, encode(message), message.can_wait())),
@@ -246,7 +246,7 @@ impl Links {
     /// Nothing is sent to where the node is known to be.
     pub fn send_at(&self, to: NodeId, address: SocketAddr, message: &Message) {
         let is_listed = lock(&self.peers).get(&to).is_some_and(|peer| peer.listed && peer.address == address);
-        if !is_listed && self.fate(to, Direction::Out) != Fate::Lose {
+        if !is_listed && self.fate(to, Direction::Out, message) != Fate::Lose {
             let mut datagrams = SendBatch::default();
             datagrams.push(address, lock(&self.sealer).seal(to, &encode(message), true));
             self.socket.send(&mut datagrams);
@@ -346,7 +346,7 @@ impl Links {
             self.counters.dropped_not_in_map.add(1);
             return None;
         }
-        match self.fate(from, Direction::In) {
+        match self.fate(from, Direction::In, &message) {
             Fate::Pass => return Some(message),
             Fate::Lose => {}
             Fate::Delay(delay) => self.later(delay, encoded.len(), move |links| {
@@ -391,9 +391,12 @@ impl Links {
             }
     }
 
-    fn fate(&self, peer: NodeId, direction: Direction) -> Fate {
+    fn fate(&self, peer: NodeId, direction: Direction, message: &Message) -> Fate {
         let drill = self.drill.as_ref().filter(|_| peer != self.me);
-        let fate = drill.map_or(Fate::Pass, |drill| drill.fate(Some(peer), direction));
+        let fate = drill.map_or(Fate::Pass, |drill| match message.lane() {
+            Lane::Bulk if drill.faults().streams_lost => Fate::Lose,
+            _ => drill.fate(Some(peer), direction),
+        });
         if fate == Fate::Lose {
             self.counters.dropped_by_drill.add(1);
         }

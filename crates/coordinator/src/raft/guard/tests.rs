@@ -83,6 +83,20 @@ fn a_disk_that_stopped_early_counts_only_if_the_others_saw_it_go() {
 }
 
 #[test]
+fn a_disk_that_may_have_been_back_unseen_starts_the_cluster_stopped() {
+    let early = LogStatus { in_majority: ClusterTime(NOW_US - 5_000_000), last_log: None, ..original() };
+    let is_stopped = |phase, has_watched, third: &[LogStatus]| {
+        let witness = LogStatus { down: [0].into(), phase, has_watched, ..original() };
+        let logs = [&[early.clone(), witness], third].concat();
+        bar(&logs, Seen { in_use: 9, ever: 9 }).unwrap().restore.is_some()
+    };
+    assert!(is_stopped(Phase::Waiting, false, &[]), "both have just started");
+    assert!(is_stopped(Phase::Trusted, false, &[]), "the other was paused or cut off");
+    assert!(!is_stopped(Phase::Trusted, true, &[]));
+    assert!(!is_stopped(Phase::Waiting, false, &[original()]));
+}
+
+#[test]
 fn most_disks_empty_or_unreadable_wait_for_an_operator() {
     let marked = LogStatus { whole: true, ..empty() };
     let unreadable = LogStatus { damaged: true, ..empty() };

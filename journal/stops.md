@@ -1,0 +1,53 @@
+# A confirmed stop holds, and can always be given
+
+## The problem
+
+Four ways were known to undo a stop that had been confirmed, or to keep one from being given. Each had a case on real processes.
+
+| Case | What happened |
+|---|---|
+| [old-resume-lifts-stop](bugs/old-resume-lifts-stop.md) | A resume was retried after a later stop, and lifted it |
+| [stale-nodes-vouch](bugs/stale-nodes-vouch.md) | A coordinator's disk went back, and nobody who was heard knew of the stop |
+| [rollback-unnoticed](bugs/rollback-unnoticed.md) | Every server's disk went back |
+| A black hole for large packets | The leader committed nothing and stayed, so the stop was refused for the 80 s that were watched |
+
+## A retry that adds `force`
+
+`force` was part of a request's id, so that a remembered "needs force" would not be the answer to the forced retry. But then a forced retry of an order that had
+succeeded acted again. Leaving `force` out of the id needs a record of whether each refusal was of a forced request, in the stored state. Instead the two ids differ by one
+bit, and a success of either counts for both. That stores nothing new.
+
+## A start that can't prove its orders
+
+A went down, and C is lost later. A returns, and has a majority with B. Its disk may be a snapshot, and lack a stop that it confirmed with C in between.
+
+| Option | Why not |
+|---|---|
+| Wait for C | No stop can be confirmed and no order given, though a majority runs. It was tried in 0.4 |
+| Start stopped only if no coordinator is running | B may have been paused or cut off in place of killed, and then knows just as little. `a_coordinator_that_was_cut_off_does_not_vouch_for_a_snapshot` plays that |
+| Always start stopped | Two coordinators that fail one after the other would need a `resume`, though B and every node saw all that happened |
+| **Start stopped, unless B has run and heard most nodes ever since it lost its majority** | Chosen |
+
+Nodes send their heartbeats to every coordinator, with their map's version. So if A and C had worked together, B would have been shown a later map.
+What is left needs all of this at once: A and C run cut off from B and from most nodes, confirm a stop there, C is lost for good, A's disk goes back without a trace,
+and no node or device that has had the stop is heard again.
+
+## A leader that gives way
+
+openraft counts answered heartbeats as a working majority. They are datagrams of under 100 bytes, and an entry of over 1,350 bytes takes a stream.
+
+| Option | Why not |
+|---|---|
+| Hand over when entries don't commit | A handover needs a follower that has the whole log, which is just what fails |
+| Restart Raft on such a leader | It would stop granting leases until it had caught up |
+| Stop the heartbeats when entries don't commit | Not enough alone. Behind a firewall that drops TCP, no large proposal reaches the leader, so its log is idle and looks well, while `enrol` hangs and no gateway's report arrives |
+| **That, and also when no majority answers a large probe** | Chosen. It costs 2 KB each way, once a second for each voter |
+
+The followers elect within 300 ms of the silence, and the new leader's first entry outdates the old one's log. The 3 s are the limit that a call to another's disk already had.
+Pieces that arrive count as progress, so a slow link deposes nobody. If no coordinator reaches another by TCP, the lead changes every 3 s, and small entries such as a stop still commit.
+
+## Calls that outlast `hard_ttl`
+
+openraft gives a vote the shortest election timeout, 150 ms, and may cut it off then. It has no other setting for that. Keeping to it would elect nobody on disks with slower fsyncs,
+and a longer election timeout would slow every failover. The pinned version lets calls finish, so the calls stay as they are. `a_voter_whose_fsync_outlasts_an_election_timeout_can_still_elect` and
+`entries_commit_on_disks_whose_fsync_outlasts_a_heartbeat` guard an upgrade.
