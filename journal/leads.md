@@ -115,7 +115,6 @@ All are from reading.
 - A limited feeder drew 142% and 111% for about a second, shortly after its devices had reverted. Each was seen once, at a load of about 175.
 - A report gives a response time of 0 if relief or an earlier event already delivers that much. Read. See export/src/report/events.rs, `reaches`.
 - A row with a mistyped device, between two stray quotation marks, is still passed over. Read. See enrolment/src/lib.rs, `has_swallowed_a_row`.
-- A retry that adds `?force=true` has another id, so it may act a second time. Read. See aggregator/src/http/calls.rs, `id_of`.
 - A relay that answers a remaining controller too slowly for any vote to count still counts in `relays_survive`. Read. See controller/src/relays.rs, `is_reached`.
 - Room for moved devices is taken up only at a feeder's next load, so none is kept on an unheard feeder. Read. See controller/src/steering/feeder/mod.rs, `most_reached`.
 

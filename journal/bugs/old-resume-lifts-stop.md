@@ -22,3 +22,8 @@ refuse a resume that follows at once.
 
 **Left:** a client that sends neither `Given-At` nor `If-Match` is dated when its request reaches the machine. So a proxy that holds it, or
 its own retry after the stop, still lifts the stop. Only requiring a header would end that, and every documented client would break.
+
+**Ended in 0.5.** The header is required, and a resume without one gets 428. A version or time that lies in the future would lift any stop too, and gets 400.
+That breaks clients that sent neither, and no other way exists: a retry of a request that never arrived equals a new order. Dating requests by the kernel's record
+of their arrival is deleted, with its `unsafe`. The Rust client dated each call anew, so a caller's own retry had the same fault. It now takes a `Ticket`, which holds
+the key and the moment of the decision. The tests are `a_resume_or_arming_that_does_not_say_what_it_lifts_is_refused` and `a_ticket_lifts_no_later_stop_and_acts_once_even_if_force_is_added`.

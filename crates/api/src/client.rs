@@ -23,6 +23,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use self::bearer::Bearer;
 pub use self::bearer::{local_user, mint, usual_expiry_ms};
+pub use self::order::Ticket;
 pub use crate::error::Error;
 use crate::failover::{self, Pulse};
 use crate::reply::*;

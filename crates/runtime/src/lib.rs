@@ -19,7 +19,6 @@ mod memory;
 mod node;
 mod provision;
 mod space;
-mod tcp;
 mod udp;
 mod wake;
 
@@ -39,7 +38,6 @@ pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, RotationStep, provision};
-pub use tcp::since_last_data;
 pub use udp::{DeviceSocket, RecvBatch, SendBatch};
 pub use wake::{Waker, wait_readable};
 

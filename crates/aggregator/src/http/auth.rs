@@ -31,7 +31,7 @@ pub struct Caller<const ROLE: usize> {
     /// An order is void if another on its subject has been given since this map version.
     pub seen: Option<u64>,
     /// A resume or an arming is void if a stop or a disarming has come since.
-    pub given: ClusterTime,
+    pub given: Option<ClusterTime>,
     /// An order is carried out even if it looks like a mistake.
     pub force: bool,
     pub connection: Connection,
@@ -73,16 +73,37 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         let seen = request.headers.get(header::IF_MATCH).map(map_version).transpose()?;
         let force = request.extensions.get::<Forced>().is_some();
         let connection = request.extensions.get::<Connection>().expect("the server adds it").clone();
-        let waited_us = connection.waited().as_micros() as u64;
-        let arrived = ClusterTime(view.time_at(api.node.now()).0.saturating_sub(waited_us));
-        let given =
-            request.headers.get(GIVEN_AT).map(time).transpose()?.map_or(arrived, |it| it.min(arrived));
+        let given = request.headers.get(GIVEN_AT).map(time).transpose()?;
         let bearer = bearer.trim().to_owned();
         Ok(Self { api: api.clone(), view, token, bearer, key, seen, given, force, connection })
     }
 }
 
 impl<const ROLE: usize> Caller<ROLE> {
+    /// Refuses a resume or an arming that would lift any stop at all. Only its sender knows when it was decided: it may
+    /// have waited in a proxy, or be the retry of a request that never arrived.
+    pub async fn says_what_it_lifts(&self) -> Result<(), Failure> {
+        if self.seen.is_none() && self.given.is_none() {
+            let advice = "a resume or an arming must say what it lifts: send `If-Match` with the `map_version` of \
+                          the /v1/status that you decided on, or `Given-At` with the `Cluster-Time` of that reply";
+            return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, advice));
+        }
+        // Another aggregator may have told the caller of a version or a time that is a moment ahead of this one.
+        let is_past = |view: &View| {
+            self.seen <= Some(view.map.version) && self.given <= Some(view.time_at(self.api.node.now()))
+        };
+        self.see(is_past).await;
+        match self.api.view()? {
+            view if is_past(&view) => Ok(()),
+            view if view.doubts_settings() => {
+                Err(Failure::unavailable("this aggregator may lack the last orders"))
+            }
+            _ => {
+                Err(Failure::invalid("`If-Match` or `Given-At` lies in the future, and would lift any stop"))
+            }
+        }
+    }
+
     /// Returns once the token has expired or been revoked.
     pub async fn dishonoured(&self) -> Failure {
         let mut views = self.api.views.clone();

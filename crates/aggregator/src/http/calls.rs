@@ -7,7 +7,7 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use nordlicht_core::message::admin::{AdminMessage, Precondition, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{AdminMessage, FORCED_TWIN, Precondition, Refusal, Reply, Request};
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Role, lock};
@@ -161,7 +161,10 @@ impl<const ROLE: usize> Caller<ROLE> {
     }
 
     pub fn id_of(&self, request: &Request) -> u64 {
-        self.id_for(&postcard::to_stdvec(&(request, self.force)).expect("requests encode"))
+        // A refused enrolment has lost its rows, so the forced one stages them anew.
+        let restages = self.force && matches!(request, Request::Stage { .. });
+        let id = self.id_for(&postcard::to_stdvec(&(request, restages)).expect("requests encode"));
+        if self.force { id ^ FORCED_TWIN } else { id }
     }
 
     pub async fn ask_coordinators_as(
@@ -249,7 +252,7 @@ impl<const ROLE: usize> Caller<ROLE> {
         (view, seen): (&View, u64),
     ) -> Option<Result<Reply, Refusal>> {
         let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
-        let precondition = Precondition { seen, until, force: self.force, given: Some(self.given) };
+        let precondition = Precondition { seen, until, force: self.force, given: self.given };
         let (id, token, request) = (call.id, self.bearer.clone(), request.clone());
         let message = Message::Admin(AdminMessage::Request { id, token, request, precondition });
         match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await? {

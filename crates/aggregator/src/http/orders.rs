@@ -42,6 +42,9 @@ pub fn routes() -> Routes {
 }
 
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
+    if order.lifts() {
+        caller.says_what_it_lifts().await?;
+    }
     let id = caller.id_of(&Request::Order(order.clone()));
     let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await? };
     settle(caller, id, checked.map(|()| order)).await
@@ -82,7 +85,7 @@ fn node(id: &str) -> Result<NodeId, Failure> {
     id.parse().map_err(Failure::invalid)
 }
 
-/// Lets a region's devices follow commands. `id` may be `all`. Operator.
+/// Lets a region's devices follow commands. `id` may be `all`. It needs `If-Match` or `Given-At`. Operator.
 #[utoipa::path(post, path = "/v1/regions/{id}/arm", responses((status = OK, body = Done)))]
 async fn arm(caller: Operator, Path(id): Path<String>) -> Outcome {
     give(caller, Order::Arm { region: region(&id)?, armed: true }).await
@@ -127,7 +130,7 @@ async fn emergency_stop(caller: Operator) -> Outcome {
     give(caller, Order::EmergencyStop { stop: true }).await
 }
 
-/// Lifts the emergency stop. Regions that were disarmed stay so. Operator.
+/// Lifts the emergency stop. Regions that were disarmed stay so. It needs `If-Match` or `Given-At`. Operator.
 #[utoipa::path(post, path = "/v1/resume", responses((status = OK, body = Done)))]
 async fn resume(caller: Operator) -> Outcome {
     give(caller, Order::EmergencyStop { stop: false }).await

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -11,7 +11,6 @@ use futures_util::TryFutureExt;
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use nordlicht_core::lock;
 use nordlicht_runtime::{ApiTls, NodeConfig};
 use rustix::process::{Resource, Rlimit};
 use rustls::pki_types::pem::PemObject;
@@ -130,18 +129,16 @@ struct Service {
 
 impl Service {
     async fn shake_hands(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
-        let Some(tls) = tls else { return self.serve(stream, Duration::ZERO).await };
+        let Some(tls) = tls else { return self.serve(stream).await };
         if let Ok(Ok(stream)) = timeout(HEAD_PATIENCE, tls.accept(stream)).await {
-            let handshake = self.connection.waited();
-            self.serve(stream, handshake).await;
+            self.serve(stream).await;
         }
     }
 
-    async fn serve(self, stream: impl AsyncRead + AsyncWrite + Unpin, handshake: Duration) {
-        let (router, handshake) = (TowerToHyperService::new(self.router), Mutex::new(handshake));
+    async fn serve(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let router = TowerToHyperService::new(self.router);
         let answer = service_fn(|mut request| {
-            let held_up = std::mem::take(&mut *lock(&handshake));
-            request.extensions_mut().insert(self.connection.with_request(held_up));
+            request.extensions_mut().insert(self.connection.clone());
             router.call(request).map_ok(|response| self.admission.deliver(response))
         });
         let mut http = hyper::server::conn::http1::Builder::new();

@@ -24,35 +24,67 @@ struct Late {
     refusal: Error,
 }
 
+/// What makes several calls one order: its idempotency key, and when it was decided. Make it when the order comes in,
+/// and keep it for every retry.
+#[derive(Clone, Debug)]
+pub struct Ticket {
+    key: String,
+    decided: Instant,
+}
+
+impl Ticket {
+    /// For an order that is decided now.
+    pub fn now() -> Self {
+        Self::with_key(format!("{:032x}", rand::random::<u128>()))
+    }
+
+    /// The same, with the caller's key, in printable ASCII. Orders with the same key, content and token's name act once.
+    pub fn with_key(key: impl Into<String>) -> Self {
+        Self { key: key.into(), decided: Instant::now() }
+    }
+}
+
 impl Client {
-    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
-    /// no copy of the request that is still on its way can undo a later order. A resume or an arming is refused if a
-    /// stop or a disarming has come since this was called, however long either was held up.
+    /// [`Self::post_as`], for an order that is decided now and won't be repeated.
     pub fn post<T: DeserializeOwned + Send + 'static>(
         &self,
         path: &str,
         media_type: &str,
         body: &[u8],
     ) -> Result<T, Error> {
-        let (key, body, is_file) = (rand::random::<u64>(), Arc::<[u8]>::from(body), media_type == "text/csv");
+        self.post_as(&Ticket::now(), path, media_type, body)
+    }
+
+    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
+    /// no copy of the request that is still on its way can undo a later order. A resume or an arming is refused if a
+    /// stop or a disarming has come since the ticket was made, however long either was held up.
+    pub fn post_as<T: DeserializeOwned + Send + 'static>(
+        &self,
+        ticket: &Ticket,
+        path: &str,
+        media_type: &str,
+        body: &[u8],
+    ) -> Result<T, Error> {
+        let (body, is_file) = (Arc::<[u8]>::from(body), media_type == "text/csv");
         let (began, patience) = (Instant::now(), if is_file { 4 * SLOW } else { SLOW / 2 });
         // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
         let mut seen = if is_file { self.map_version()? } else { 0 };
         let (mut given, mut datings) = (0, 0);
         while began.elapsed() < patience {
             let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
+            let Ticket { key, decided } = ticket.clone();
             let send = move |client: &Self, url: &str| {
                 let response = client.bearer.authorise((Method::POST, &path), patience, |bearer| {
                     let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
                     let request = request
                         .header("authorization", bearer)
-                        .header("idempotency-key", key)
+                        .header("idempotency-key", &key)
                         .header("if-match", format!("\"{seen}\""))
                         .header(GIVEN_AT, given);
                     request.config().timeout_global(Some(patience)).build().send(&body[..])
                 });
                 match response {
-                    Ok(response) if response.status() == 412 => Ok(Err(Late::of(response, began))),
+                    Ok(response) if response.status() == 412 => Ok(Err(Late::of(response, decided))),
                     response => decode(checked(response)?).map(Ok),
                 }
             };
@@ -92,9 +124,9 @@ impl Client {
 
 impl Late {
     /// The reply's time was read before now, so going back from it errs on the early side.
-    fn of(response: Response<Body>, began: Instant) -> Self {
+    fn of(response: Response<Body>, decided: Instant) -> Self {
         let given =
-            number(&response, CLUSTER_TIME).unwrap_or(0).saturating_sub(began.elapsed().as_millis() as u64);
+            number(&response, CLUSTER_TIME).unwrap_or(0).saturating_sub(decided.elapsed().as_millis() as u64);
         Self { map_version: number(&response, "etag"), given, refusal: super::refusal(response) }
     }
 }

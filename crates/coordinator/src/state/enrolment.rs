@@ -98,7 +98,10 @@ impl State {
     /// The `unheard` gateways have no notice of it, and may go on acking in pairs.
     pub(super) fn finish_enrolment(&mut self, index: u64, id: u64, at: ClusterTime, unheard: &[u16]) {
         let Some(queued) = self.enrolments.front().filter(|it| it.signed.id == id) else { return };
-        if unheard.is_empty() || queued.signed.precondition.force {
+        if self.outcome(id).is_some() {
+            // Its twin with or without force was before it in the queue.
+            self.enrolments.pop_front();
+        } else if unheard.is_empty() || queued.signed.precondition.force {
             self.carry_out(index, at, queued.signed.clone(), false);
             self.enrolments.pop_front();
         } else {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 pub use epochs::Epochs;
 pub use history::{Beginning, History};
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
-use nordlicht_core::message::admin::{AuditEntry, Order, Precondition, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{AuditEntry, FORCED_TWIN, Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::message::member::Place;
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
@@ -404,7 +404,10 @@ impl State {
 
     /// What became of an operator's request.
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
-        self.outcomes.iter().rev().find(|(known, _)| *known == id).map(|(_, outcome)| &**outcome)
+        let mut outcomes = self.outcomes.iter().rev().map(|(known, outcome)| (*known, &**outcome));
+        outcomes
+            .find(|(known, it)| *known == id || *known == id ^ FORCED_TWIN && it.is_ok())
+            .map(|(_, it)| it)
     }
 
     pub fn settings_version(&self) -> u64 {

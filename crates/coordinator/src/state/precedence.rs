@@ -27,9 +27,8 @@ impl State {
 
     /// Whether an order that `order` yields to may have been given since `given`.
     fn overtakes(&self, order: &Order, given: ClusterTime) -> bool {
-        let halts = [Order::EmergencyStop { stop: true }, Order::Arm { region: None, armed: false }];
         // Entries are dated by the coordinator that proposed them, so their times are not quite in order.
-        halts.iter().any(|halt| order.yields_to(halt))
+        order.lifts()
             && (self.oldest_of_many().is_some_and(|oldest| oldest.at >= given)
                 || self.audit.iter().any(|entry| entry.at >= given && order.yields_to(&entry.order)))
     }

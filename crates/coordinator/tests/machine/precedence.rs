@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use nordlicht_coordinator::state::{Beginning, Command, Restore, State};
-use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{
+    AdminMessage, FORCED_TWIN, Order, Precondition, Refusal, Reply, Request,
+};
 use nordlicht_core::token::{Token, TokenRole, dated_id};
 use nordlicht_core::{ClusterTime, Message, Outbox, Role};
 use nordlicht_wire::SigningKey;
@@ -58,6 +60,21 @@ fn an_objection_is_the_outcome_only_if_it_comes_first() {
     assert!(matches!(state.outcome(1), Some(Ok(_))));
     assert!(!give(&mut state, 2, RESUME, 2, 2));
     assert_eq!(state.outcome(2), Some(&Err(refusal)));
+}
+
+#[test]
+fn a_retry_that_adds_force_acts_only_if_the_order_has_not() {
+    let mut state = founded();
+    assert!(give(&mut state, 1, STOP, 1, 1) && give(&mut state, 2, RESUME, 2, 2));
+    assert!(give(&mut state, 1 ^ FORCED_TWIN, STOP, 3, 3));
+    assert_eq!(state.audit.len(), 2);
+
+    state.apply(
+        state.map_version() + 1,
+        &Command::Refuse { id: 4, refusal: Refusal::NeedsForce("odd".into()) },
+    );
+    assert!(give(&mut state, 4 ^ FORCED_TWIN, STOP, 4, 4) && give(&mut state, 4, STOP, 5, 5));
+    assert_eq!(state.audit.len(), 3);
 }
 
 #[test]

@@ -79,6 +79,8 @@ impl Default for Precondition {
     }
 }
 
+/// The ids of a request and of the same with `force` differ by this bit. If either has succeeded, so has the other.
+pub const FORCED_TWIN: u64 = 1 << 63;
 pub const MAX_ROWS_PER_PART: usize = 50_000;
 pub const MAX_ROWS_PER_ENROLMENT: usize = 20_000_000;
 pub const MAX_AUDIT_PAGE: u32 = 1000;
@@ -170,6 +172,11 @@ impl Order {
             (Subject::Region(None), Subject::Region(_)) | (Subject::Region(_), Subject::Region(None)) => true,
             (one, other) => one == other,
         }
+    }
+
+    /// Whether it is a resume or an arming.
+    pub fn lifts(&self) -> bool {
+        matches!(self, Self::EmergencyStop { stop: false } | Self::Arm { armed: true, .. })
     }
 
     /// Whether `other` wins over this order, if it was given later: a stop over a resume, and disarming over arming.

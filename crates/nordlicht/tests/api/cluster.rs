@@ -154,7 +154,8 @@ impl Cluster {
         let mut stream = TcpStream::connect(self.client.urls()[0].trim_start_matches("http://")).unwrap();
         let bearer =
             if token.is_empty() { String::new() } else { format!("Authorization: Bearer {token}\r\n") };
-        write!(stream, "{request} HTTP/1.0\r\n{bearer}\r\n").unwrap();
+        let (line, headers) = request.split_at(request.find('\r').unwrap_or(request.len()));
+        write!(stream, "{line} HTTP/1.0{headers}\r\n{bearer}\r\n").unwrap();
         stream.set_read_timeout(Some(DEADLINE)).unwrap();
         stream
     }

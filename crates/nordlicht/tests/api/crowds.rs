@@ -39,8 +39,11 @@ fn no_crowd_locks_others_out() {
     ];
     for text in crowds {
         let _crowd: Vec<_> = (0..1200).map(|_| connect(&cluster, &text)).collect();
-        assert_eq!(cluster.http("POST /v1/emergency-stop", &operator).0, 200, "{text}");
-        assert_eq!(cluster.http("POST /v1/resume", &cluster.token("operator")).0, 200, "{text}");
+        let (code, done) = cluster.http("POST /v1/emergency-stop", &operator);
+        assert_eq!(code, 200, "{text}");
+        let version = &serde_json::from_str::<serde_json::Value>(&done).unwrap()["map_version"];
+        let resume = format!("POST /v1/resume\r\nIf-Match: \"{version}\"");
+        assert_eq!(cluster.http(&resume, &cluster.token("operator")).0, 200, "{text}");
         assert_eq!(cluster.http("GET /v1/regions/windows", &viewer).0, 200, "{text}");
         assert_eq!(status(&mut cluster.send("GET /v1/regions/live", &viewer)), 200, "{text}");
     }

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 use std::process::Stdio;
 use std::time::Duration;
 
-use nordlicht_api::client::Client;
+use nordlicht_api::client::{Client, Error, Ticket};
 use nordlicht_api::reply::{Done, Settings};
 use nordlicht_core::Role;
 
@@ -39,14 +39,51 @@ fn post(cluster: &Cluster, token: &str, path: &str, key: &str, body: &str) -> u1
     reply[9..12].parse().unwrap()
 }
 
+/// A resume or an arming for [`Cluster::http`], decided on the settings of this moment.
+fn lifting(cluster: &Cluster, order: &str) -> String {
+    let status = eventually("a status", || cluster.client.only(1).status().ok());
+    format!("POST /v1/{order}\r\nIf-Match: \"{}\"", status.map_version)
+}
+
+#[test]
+fn a_resume_or_arming_that_does_not_say_what_it_lifts_is_refused() {
+    let cluster = Cluster::start();
+    let token = cluster.token("operator");
+    for (halt, lift, _) in PAIRS {
+        give(&cluster.client.only(1), halt);
+        assert_eq!(post(&cluster, &token, lift, "a", ""), 428);
+        for future in [format!("If-Match: \"{}\"", u64::MAX), "Given-At: 99999999999999".into()] {
+            let status = || cluster.http(&format!("POST /v1/{lift}\r\n{future}"), &token).0;
+            assert_eq!(eventually("an answer", || Some(status()).filter(|it| *it != 503)), 400);
+        }
+        assert!(!follows(&cluster));
+    }
+}
+
+#[test]
+fn a_ticket_lifts_no_later_stop_and_acts_once_even_if_force_is_added() {
+    let cluster = Cluster::start();
+    let send =
+        |ticket, path: &str, body: &[u8]| cluster.client.post_as::<Done>(ticket, path, "text/plain", body);
+    let (early, limit) = (Ticket::now(), Ticket::with_key("limit"));
+    give(&cluster.client, "emergency-stop");
+    let refusal = send(&early, "/v1/resume", b"").unwrap_err();
+    assert!(matches!(refusal, Error::Refused { status: 412, .. }), "{refusal}");
+    for path in ["/v1/default-limit", "/v1/default-limit?force=true"] {
+        eventually("the limit", || send(&limit, path, br#"{"w_per_device": 5000}"#).ok());
+    }
+    assert_eq!(cluster.run("audit").lines().count(), 2);
+}
+
 #[test]
 fn a_stop_wins_over_a_request_that_waits_at_a_paused_aggregator() {
     let cluster = Cluster::start();
     let (token, other) = (cluster.token("operator"), cluster.client.only(1));
     for (halt, lift, _) in PAIRS {
         give(&other, halt);
+        let request = lifting(&cluster, lift);
         let paused = cluster.pause(Role::Aggregator.node(0));
-        let (mut waiting, mut reply) = (cluster.send(&format!("POST /v1/{lift}"), &token), String::new());
+        let (mut waiting, mut reply) = (cluster.send(&request, &token), String::new());
         std::thread::sleep(MOMENT);
         give(&other, halt);
         drop(paused);
@@ -54,9 +91,7 @@ fn a_stop_wins_over_a_request_that_waits_at_a_paused_aggregator() {
         // After a long pause it honours no token.
         assert!(["412", "503"].contains(&&reply[9..12]) && !follows(&cluster), "{reply}");
 
-        eventually("a new order", || {
-            (cluster.http(&format!("POST /v1/{lift}"), &token).0 == 200).then_some(())
-        });
+        eventually("a new order", || (cluster.http(&lifting(&cluster, lift), &token).0 == 200).then_some(()));
         eventually("its effect", || follows(&cluster).then_some(()));
     }
 }
@@ -97,7 +132,7 @@ fn a_resume_right_after_a_stop_is_carried_out() {
     let token = cluster.token("operator");
     for _ in 0..10 {
         give(&cluster.client.only(1), "emergency-stop");
-        assert_eq!(cluster.http("POST /v1/resume", &token).0, 200);
+        assert_eq!(cluster.http(&lifting(&cluster, "resume"), &token).0, 200);
         give(&cluster.client.only(1), "emergency-stop");
         cluster.run("resume");
     }

@@ -85,9 +85,10 @@ fn a_resume_at_a_stalled_aggregator_does_not_lift_a_later_stop() {
     let resume = |headers: &str| send(&client.urls()[0], token.trim(), "resume", headers, "").unwrap();
     let seen = stop().map_version;
     cluster.signal(stalled, SIGSTOP);
-    // One client gives up. The other waits on, and has said what it has seen.
-    drop(resume(""));
-    let waiting = resume(&format!("If-Match: \"{seen}\"\r\n"));
+    // One client gives up, and the other waits on.
+    let header = format!("If-Match: \"{seen}\"\r\n");
+    drop(resume(&header));
+    let waiting = resume(&header);
     stop();
     cluster.signal(stalled, SIGCONT);
     assert_eq!(status_of(waiting, Duration::from_secs(60)), Some(412));
