@@ -29,9 +29,9 @@ from pyaegis import Aegis128L, DecryptionError
 Address = tuple[str, int]
 
 MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
-READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x52, 0x60
+READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x54, 0x60
 COMMAND, KEY_LIST, HEADROOM, VOTE = 0x80, 0x90, 0xB0, 0xC0
-LENGTHS = {ACK: 32, ROUTE: 76, WELCOME: 153, KEY_LIST: 135}
+LENGTHS = {ACK: 42, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
 BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
 CIPHER = Aegis128L(tag_size=16)
@@ -109,11 +109,11 @@ class Command:
 
     @staticmethod
     def parse(data: bytes) -> "Command | None":
-        if len(data) < 107 or number(data[1:3]) != 2 or len(data) != 107 + 20 * data[41] + 6 * data[42]:
+        if len(data) < 117 or number(data[1:3]) != 3 or len(data) != 117 + 20 * data[50] + 6 * data[51] + 8 * data[52]:
             return None
-        split = 43 + 20 * data[41]
-        anchors = list(struct.iter_unpack("<QQI", data[43:split]))
-        limits = list(struct.iter_unpack("<Hhh", data[split:-64]))
+        split = 53 + 20 * data[50]
+        anchors = list(struct.iter_unpack("<QQI", data[53:split]))
+        limits = list(struct.iter_unpack("<Hhh", data[split : split + 6 * data[51]]))
         return Command(anchors, limits, *struct.unpack_from("<HHHQQHhhhBBHI", data, 3))
 
     def is_contradicted(self, frequency_mhz: int) -> bool:
@@ -316,7 +316,7 @@ class Device:
                 self.on_welcome(now, header, plaintext)
             elif self.seat is not None and header[1:6] == bytes(self.seat):
                 if kind == ACK:
-                    self.on_ack(now, header)
+                    self.on_ack(now, header, plaintext)
                 elif number(plaintext[:8]) >= self.map_version:
                     self.map_version = number(plaintext[:8])
                     (self.take_gateways if header[0] == ROUTE else self.take_relays)(addresses(plaintext[8:]))
@@ -352,7 +352,7 @@ class Device:
             self.hellos[self.hello_counter] = (relay, now)
             trip_ms = min(max(self.round_trip // MS, int(self.welcomed)), 255)
             header = struct.pack("<BIIIB", HELLO, self.id, self.boot_count, self.hello_counter, trip_ms)
-            self.send(seal(self.control_key, header + self.key_list[:2]), relay)
+            self.send(seal(self.control_key, header + self.key_list[:2], bytes(28)), relay)
 
     def flashed_relay(self, turn: int) -> Address:
         return self.flashed_relays[(self.id + turn) % len(self.flashed_relays)]
@@ -495,17 +495,17 @@ class Device:
         report = struct.pack("<hHH", baseline >> scale, up >> scale, down >> scale)
         self.send(seal(self.telemetry_key, self.counted(HEADROOM + scale, seat), report), self.gateways[0])
 
-    def on_ack(self, now: int, header: bytes) -> None:
+    def on_ack(self, now: int, header: bytes, body: bytes) -> None:
         if header[0] - ACK >= len(VERDICTS):
             return
-        verdict, first, slots = VERDICTS[header[0] - ACK], number(header[6:11]), number(header[11:15])
+        verdict, first, slots = VERDICTS[header[0] - ACK], number(header[6:11]), number(body[:4])
         for offset in range(4):
             reading = self.unacked.get(first + offset)
             if reading is None or not slots >> 8 * offset & 1:
                 continue
             if now - self.acked > SECOND:
                 self.headroom = None
-            self.acked, self.credit = now, header[15]
+            self.acked, self.credit = now, body[9]
             self.is_refused = verdict == "not_enrolled" or (self.is_refused and verdict != "saved")
             self.answered_sent = max(self.answered_sent, reading.sent)
             if verdict == "moved":

@@ -20,6 +20,7 @@ from testbed import Cluster, DeviceProcess, Json, wait_for
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
 NAMES = "reading vote ack join headroom route hello waiting welcome public_key command root list"
+ONE = struct.pack("<IIH", 1, 0, 1024)
 LOW_REGION = "[[grid]]\nat = 0\nregions = [3]\nhz = 49.85\n"
 
 
@@ -119,7 +120,7 @@ class Vectors(unittest.TestCase):
             return sum(datagram[:16] == self.vectors["reading"][:16] for datagram, _ in self.sent)
 
         self.assertEqual(sent_for(range(10)), 1)
-        self.device.on_ack(3 * SECOND, b"\x20" + bytes(5) + (9_000_000_001).to_bytes(5, "little") + b"\1\0\0\0\4")
+        self.device.on_ack(3 * SECOND, b"\x20" + bytes(5) + (9_000_000_001).to_bytes(5, "little"), ONE)
         self.assertEqual(sent_for(range(10, 12)), 2)
 
     def test_the_last_phase_of_a_window_is_sampled_with_ticks_five_ms_apart(self) -> None:
@@ -135,12 +136,12 @@ class Vectors(unittest.TestCase):
             self.device.tick(SECOND + (48 + 200 * window) * MS)
         for window, feeder in (1, 17), (0, 18):  # The last reading's answer is lost.
             first = (9_000_000_000 + window).to_bytes(5, "little")
-            self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + first + b"\1\0\0\0\4")
+            self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + first, ONE)
             self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
 
     def test_it_sends_a_moved_reading_again_after_a_welcome_that_names_no_other_seat(self) -> None:
         self.device.tick(SECOND + 48 * MS)
-        self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + (9_000_000_000).to_bytes(5, "little") + b"\1\0\0\0\4")
+        self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + (9_000_000_000).to_bytes(5, "little"), ONE)
         self.device.hello_counter = 1
         self.device.greet(3 * SECOND)
         self.sent.clear()

@@ -15,9 +15,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for feeder in limits.iter().map(|limit| limit.feeder).chain([command.head.first_feeder]) {
         assert!(command.order_for(feeder).abs() <= FULL_ACTIVATION);
     }
-    if anchors.len() <= MAX_ANCHORS && limits.len() <= MAX_LIMITS {
+    let counted: Vec<_> = command.counted().collect();
+    if counted.len() <= MAX_COUNTED && anchors.len() <= MAX_ANCHORS && limits.len() <= MAX_LIMITS {
         let mut buffer = [0; MAX_DATAGRAM];
-        let signed = Command::sign(&command.head, &anchors, &limits, &KEY, &mut buffer);
+        let signed = Command::sign(&command.head, &anchors, &limits, &counted, &KEY, &mut buffer);
         assert_eq!(signed[..signed.len() - 64], bytes[..bytes.len() - 64], "one command has two forms");
     }
 });

@@ -21,16 +21,25 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
             assert_eq!(nordlicht_wire::FeederRegion::parse(&told.frame()), Ok(told));
             continue;
         }
-        if let Ok(hello) = Hello::peek(frame)
-            && let Some(waited_ms) = hello.waited_ms()
-        {
-            assert_eq!(Hello::counter_after(waited_ms) / 2, (hello.counter / 2).max(1));
-        }
         if let Ok(list) = KeyList::parse(frame) {
             assert!(list.verify(&SigningKey::from_bytes(&[7; 32]).verifying_key()).is_err());
         }
         let mut sealed = seal(frame);
         assert!(openers(&sealed) <= 1, "a frame is of one kind");
+        if let Ok(hello) = Hello::open(&sealed, &KEY)
+            && let Some(waited_ms) = hello.waited_ms()
+        {
+            assert_eq!(Hello::counter_after(waited_ms) / 2, (hello.counter / 2).max(1));
+        }
+        if let Ok(batch) = Batch::open(&sealed, &KEY) {
+            assert_eq!(batch.readings().len(), usize::from(frame[14]));
+            assert!(batch.readings().all(|reading| reading.head.seat == batch.seat));
+        }
+        if let Ok(ack) = Ack::open(&sealed, &KEY) {
+            let windows = (ack.first.0..=ack.end().0).map(Window);
+            let covered = windows.flat_map(|window| (0..8).filter(move |&slot| ack.covers(window, slot)));
+            assert_eq!(covered.count(), ack.slots.count_ones() as usize);
+        }
         if let Ok(reading) = Reading::open(&sealed, &KEY) {
             assert_eq!(Reading::head_of(&Reading::run(&sealed)[0]), reading.head);
             assert_eq!(Reading::open(&reading.seal(&KEY), &KEY).map(|again| again.head), Ok(reading.head));
@@ -56,6 +65,9 @@ fn openers(frame: &[u8]) -> usize {
         Reading::open(frame, &KEY).is_ok(),
         HeadroomReport::open(frame, &KEY).is_ok(),
         Ack::open(frame, &KEY).is_ok(),
+        Batch::open(frame, &KEY).is_ok(),
+        SlowReading::open(frame, &KEY).is_ok(),
+        Rekey::open(frame, &KEY).is_ok(),
         Join::open(frame, &KEY).is_ok(),
         Route::open(frame, &KEY).is_ok(),
         Hello::open(frame, &KEY).is_ok(),

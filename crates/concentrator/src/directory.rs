@@ -197,10 +197,10 @@ mod tests {
                 device: 7,
                 boot: 1,
                 counter: 1,
-                version: 2,
                 bundled: true,
                 round_trip_ms: 0,
                 key_list: 0,
+                ..Hello::default()
             };
             directory.on_frame(
                 Mono(ms * 1000),
@@ -226,7 +226,16 @@ mod tests {
     fn an_ack_for_a_seats_former_link_does_not_reach_the_next() {
         let (mut directory, key, seat) = (Directory::default(), Key([0; 16]), Seat { feeder: 0, index: 7 });
         let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }.seal(&key);
-        let ack = Ack { seat, verdict: Verdict::Saved, first: Window(1), slots: 1, credit: 1 }.seal(&key);
+        let ack = Ack {
+            seat,
+            verdict: Verdict::Saved,
+            first: Window(1),
+            slots: 1,
+            dense: false,
+            fingerprint: 0,
+            credit: nordlicht_wire::Credit::whole(1),
+        }
+        .seal(&key, 0);
         let mut former = Some(1);
         for (second, link) in [(0, 1), (3, 2), (6, 1)] {
             let from = SocketAddr::from(([127, 0, 0, 1], link));

@@ -119,7 +119,11 @@ mod tests {
         }
         for seq in [1, 2, 2, 2, 2] {
             let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);
-            queue.on_command(Mono(0), &mut directory, Command::sign(&head(0, seq), &[], &[], &key, buffer));
+            queue.on_command(
+                Mono(0),
+                &mut directory,
+                Command::sign(&head(0, seq), &[], &[], &[], &key, buffer),
+            );
             queue.send_batch(|signed, to| {
                 sent.push((Command::parse(signed).unwrap().head.fence.seq, to.len()))
             });
@@ -141,7 +145,11 @@ mod tests {
         for region in (0..12).chain(0..12) {
             let head = CommandHead { region, last_feeder: 11, ..head(0, 1) };
             let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);
-            assert!(!queue.on_command(Mono(0), &mut directory, Command::sign(&head, &[], &[], &key, buffer)));
+            assert!(!queue.on_command(
+                Mono(0),
+                &mut directory,
+                Command::sign(&head, &[], &[], &[], &key, buffer)
+            ));
         }
         let mut is_own = Vec::new();
         while !queue.is_empty() {

@@ -8,8 +8,8 @@ use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster, Settings};
 use nordlicht_lease::{Contact, Lease};
 use nordlicht_wire::{
-    Class, Command, CommandHead, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS, RegionId,
-    SigningKey, drift,
+    Class, Command, CommandHead, Counted, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS,
+    RegionId, SigningKey, Switch, drift,
 };
 
 use crate::clocks::Clocks;
@@ -172,10 +172,18 @@ impl Region {
                 accept_us: drift::at_least(lease.until.since(now).as_micros() as u64)
                     .try_into()
                     .expect("a lease is short"),
+                switch: Switch::Armed,
+                switched: 0,
             };
             let mut buffer = [0; MAX_DATAGRAM];
-            let signed =
-                Bytes::copy_from_slice(Command::sign(&head, &anchors, limits, context.key, &mut buffer));
+            let signed = Bytes::copy_from_slice(Command::sign(
+                &head,
+                &anchors,
+                limits,
+                &[Counted { roll: 1, up_to: 0 }],
+                context.key,
+                &mut buffer,
+            ));
             for relay in self.relays(now) {
                 let is_silent = |other| context.relays.contact(now, other) == Contact::None;
                 let is_alone = self

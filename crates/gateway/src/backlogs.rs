@@ -59,21 +59,29 @@ mod tests {
     use nordlicht_wire::{Ack, Seat, Verdict};
 
     use super::*;
-    use crate::receipts::{Receipt, first_window};
+    use crate::receipts::Receipt;
 
     /// Of the acks for these windows, those that go out at once. The present window is 1000.
     fn sent(backlogs: &mut Backlogs, ms: u64, copy: u16, oldest: Option<u64>, windows: &[u64]) -> Vec<u64> {
         let mut acks = Receipts { sources: vec![([127, 0, 0, 1], 1).into()], ..Receipts::default() };
         for first in windows.iter().copied().map(Window) {
-            let ack = Ack { seat: Seat::default(), verdict: Verdict::Saved, first, slots: 1, credit: 1 };
-            acks.fresh.push(Receipt { source: 0, frame: ack.draft() });
+            let ack = Ack {
+                seat: Seat::default(),
+                verdict: Verdict::Saved,
+                first,
+                slots: 1,
+                dense: false,
+                fingerprint: 0,
+                credit: nordlicht_wire::Credit::whole(1),
+            };
+            acks.fresh.push(Receipt { source: 0, frame: ack.draft(0) });
         }
         backlogs.on_saved((Mono(ms * 1000), Window(1000)), copy, oldest.map(Window), &mut acks);
         firsts(&acks)
     }
 
     fn firsts(acks: &Receipts) -> Vec<u64> {
-        acks.fresh.frames.iter().map(|frame| first_window(frame).0).collect()
+        acks.fresh.frames.iter().map(|frame| Ack::first_of(frame).0).collect()
     }
 
     #[test]

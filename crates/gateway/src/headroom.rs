@@ -206,7 +206,8 @@ mod tests {
 
     fn report(headrooms: &mut Headrooms, index: u32, number: (u32, u32), up_w: u32) -> bool {
         let headroom = Headroom { baseline_w: 500, up_w, down_w: 2000 }.into();
-        headrooms.on_report(&HeadroomReport { seat: Seat { feeder: 0, index }, number, headroom }, 10)
+        headrooms
+            .on_report(&HeadroomReport { seat: Seat { feeder: 0, index }, number, edition: 1, headroom }, 10)
     }
 
     /// A battery that feeds in 1 kW.

@@ -210,8 +210,13 @@ mod tests {
     fn fate(told: Option<History>, feeder: usize, window: u64) -> (Option<u16>, Option<Verdict>) {
         let ((seat, term), mut misseated) =
             (told.clone().unwrap_or(history(false))[feeder], Misseated::default());
-        let head =
-            ReadingHead { seat, time_ms: Window(window).start_ms(), interval: Interval::Ms200, boot: 1 };
+        let head = ReadingHead {
+            seat,
+            time_ms: Window(window).start_ms(),
+            interval: Interval::Ms200,
+            boot: 1,
+            report: 1,
+        };
         misseated.add(Mono(0), Stray { device: 7, head, term, from: ([127, 0, 0, 1], 1).into() });
         assert!(misseated.decide(Mono(0), Window(40), 1).unwrap().verdicts.is_empty());
         assert_eq!(misseated.question(Mono(0)), Some((vec![7], 0)));
@@ -251,8 +256,13 @@ mod tests {
             Roll::new(0, table.changed(table.ids_with(&[]), leaving, term.until))
         };
         let whole = Roster::new(1, history(false).into_iter().map(table).collect());
-        let head =
-            ReadingHead { seat, time_ms: Window(window).start_ms(), interval: Interval::Ms200, boot: 1 };
+        let head = ReadingHead {
+            seat,
+            time_ms: Window(window).start_ms(),
+            interval: Interval::Ms200,
+            boot: 1,
+            report: 1,
+        };
         misseated.add(Mono(0), Stray { device: 7, head, term, from: ([127, 0, 0, 1], 1).into() });
         let (mut detours, mut verdict) = (Vec::new(), None);
         for now in (0..50).map(|round| Mono(0) + round * ROUND) {

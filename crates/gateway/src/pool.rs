@@ -23,10 +23,19 @@ pub struct Worker {
     pub counters: Counters,
     /// Frames opened that were not live readings.
     pub credit_spent: u32,
+    /// Keeps the nonces of its acks apart.
+    pub unique: u64,
     pub tallies: Vec<LoadSums>,
 
     pub misseated: Vec<Stray>,
     pub refusals: Vec<(SocketAddr, [u8; Ack::LEN])>,
+}
+
+impl Worker {
+    pub fn next_unique(&mut self) -> u64 {
+        let next = self.unique.wrapping_add(1);
+        std::mem::replace(&mut self.unique, next)
+    }
 }
 
 /// Gives each worker a few jobs at a time, until none is left.

@@ -95,7 +95,7 @@ impl Receipts {
 
     /// Takes out the confirmed acks that begin in these windows, if there are any.
     pub fn split_off(&mut self, windows: Range<Window>) -> Option<Self> {
-        let is_taken = |frame: &[u8; Ack::LEN]| windows.contains(&first_window(frame));
+        let is_taken = |frame: &[u8; Ack::LEN]| windows.contains(&Ack::first_of(frame));
         if !self.fresh.frames.iter().any(is_taken) {
             return None;
         }
@@ -116,11 +116,6 @@ impl Receipts {
     fn are_bundled(&self) -> bool {
         self.sources.len() * 4 <= self.fresh.frames.len()
     }
-}
-
-/// From an ack's clear header, after its kind and seat.
-pub fn first_window(frame: &[u8; Ack::LEN]) -> Window {
-    Window(frame[6..11].iter().rfold(0, |window, byte| window << 8 | u64::from(*byte)))
 }
 
 fn windows(first: Window, slots: u32) -> impl Iterator<Item = Window> {
@@ -185,9 +180,17 @@ mod tests {
         let mut receipts = Receipts::default();
         for (source, index) in (0..).zip(seats) {
             let seat = Seat { feeder: 0, index };
-            let ack = Ack { seat, verdict: Verdict::Saved, first: Window(0), slots: 1, credit: 1 };
+            let ack = Ack {
+                seat,
+                verdict: Verdict::Saved,
+                first: Window(0),
+                slots: 1,
+                dense: false,
+                fingerprint: 0,
+                credit: nordlicht_wire::Credit::whole(1),
+            };
             receipts.sources.push(([127, 0, 0, 1], index as u16).into());
-            receipts.fresh.push(Receipt { source, frame: ack.draft() });
+            receipts.fresh.push(Receipt { source, frame: ack.draft(0) });
         }
         receipts.confirm(|_| false);
         receipts.fresh.runs.iter().map(|(_, run)| run.len()).collect()

@@ -38,6 +38,7 @@ impl Detours {
             let (seat, _) = *self.seats.get(&device).filter(|(_, until)| now < *until)?;
             let (gateways, relays) = (map.gateway_addresses(seat.feeder)?, map.relay_addresses(seat.feeder)?);
             let bare = Place {
+                ticket: None,
                 seat,
                 feeder: seat.feeder,
                 region: NO_REGION,
@@ -79,7 +80,8 @@ mod tests {
         let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
         let [former, newest] = [0, 1].map(|feeder| Seat { feeder, index: 0 });
         let (gateways, relays) = (map.gateway_addresses(1).unwrap(), map.relay_addresses(1).unwrap());
-        let own = Place { seat: newest, feeder: 1, region: 1, rank: 3, version: 1, gateways, relays };
+        let own =
+            Place { seat: newest, feeder: 1, region: 1, rank: 3, version: 1, gateways, relays, ticket: None };
         let told = |detours: &Detours, now, own| {
             detours.apply(now, 7, own, &map).map(|it| (it.seat, it.gateways[0].port(), it.region, it.rank))
         };

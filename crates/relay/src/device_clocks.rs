@@ -10,7 +10,7 @@ use nordlicht_core::member::ClockReport;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, Witnesses};
-use nordlicht_wire::{DeviceId, Hello, Kind, MasterKey, Seat, Vote, frames, phase_ms};
+use nordlicht_wire::{DeviceId, Hello, HelloHead, Kind, MasterKey, Seat, Vote, frames, phase_ms};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Found;
@@ -154,7 +154,7 @@ impl DeviceClocks {
     }
 
     fn on_hello(&mut self, now: Mono, frame: &[u8]) {
-        if let Ok(Hello { device, .. }) = Hello::peek(frame)
+        if let Ok(HelloHead { device, .. }) = Hello::peek(frame)
             && !self.rebooted.contains(&device)
             && let Ok(hello) = Hello::open(frame, &self.key.device_key(device))
             && (hello.waited_ms().is_some() || self.first_hello.is_none())
@@ -213,10 +213,10 @@ mod tests {
                     device,
                     boot: 1,
                     counter,
-                    version: 2,
                     bundled: false,
                     round_trip_ms: 0,
                     key_list: 0,
+                    ..Hello::default()
                 };
                 device_clocks.on_datagram(Mono(1_000_000), &hello.seal(&key.device_key(device)));
             }
@@ -244,10 +244,10 @@ mod tests {
                     device,
                     boot: 1,
                     counter: 1,
-                    version: 2,
                     bundled: false,
                     round_trip_ms,
                     key_list: 0,
+                    ..Hello::default()
                 };
                 device_clocks.on_datagram(Mono(0), &hello.seal(&sealer.device_key(device)));
             }

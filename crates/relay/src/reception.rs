@@ -12,8 +12,8 @@ use nordlicht_core::panel::{Panel, region_sizes};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
-    FeederId, FeederRegion, Hello, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values,
-    Vote, Welcome, Window, frames,
+    FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat,
+    Ticket, Values, Vote, Welcome, Window, frames,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -78,7 +78,6 @@ struct Counters {
     shed_hellos: u64,
     lookups: u64,
     old_key_hellos: u64,
-    fixed_key_hellos: u64,
     votes: u64,
     malformed: u64,
     forged: u64,
@@ -267,7 +266,6 @@ impl Reception {
         let mut deliveries = Vec::with_capacity(region.listed);
         region.feeders.retain(|id| {
             let feeder = self.feeders.get_mut(id).expect("a region lists only feeders that are held");
-            feeder.subscriptions.forget_outdated(now);
             feeder.subscriptions.deliveries(now, *id, &mut deliveries);
             let stays = self.roster.table(*id).is_some() || now.since(feeder.greeted) < LIFETIME;
             if !stays {
@@ -287,7 +285,6 @@ impl Reception {
             shed_hellos,
             lookups,
             old_key_hellos,
-            fixed_key_hellos,
             votes,
             malformed,
             forged,
@@ -300,7 +297,6 @@ impl Reception {
             ("relay_shed_hellos", shed_hellos),
             ("relay_lookups", lookups),
             ("relay_hellos_with_old_keys", old_key_hellos),
-            ("relay_hellos_with_fixed_key", fixed_key_hellos),
             ("relay_votes", votes),
             ("relay_refused_malformed", malformed),
             ("relay_refused_forged", forged),
@@ -315,8 +311,6 @@ impl Reception {
             None => report.gauges.remove("loop_downlink_seconds"),
         };
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
-        let outdated: u32 = self.feeders.values().map(|feeder| feeder.subscriptions.outdated()).sum();
-        report.gauges.insert("devices_with_old_firmware".into(), outdated.into());
         report.gauges.insert("relay_listeners".into(), listeners as f64);
     }
 
@@ -328,7 +322,7 @@ impl Reception {
         mut sheds: bool,
         reply: &mut impl FnMut(&[u8]),
     ) -> Result<(), Rejected> {
-        let Hello { device, bundled, .. } = Hello::peek(frame)?;
+        let HelloHead { device, bundled, .. } = Hello::peek(frame)?;
         let seat = self.directory.seat(device, &self.roster);
         if self.hello_limiter.is_pressed(now)
             && let Some(seat) = seat
@@ -406,6 +400,7 @@ impl Reception {
                 version: map.version,
                 gateways,
                 relays,
+                ticket: Some(Ticket { roll: 1, number: 0, life_s: 60 }),
             })
         } else {
             self.counters.not_enrolled += 1;
@@ -430,11 +425,7 @@ impl Reception {
         self.unique += 1;
         self.hello_limiter.on_welcome(now);
         reply(&welcome.seal(&key, self.unique));
-        if hello.key_list == 0 {
-            self.counters.fixed_key_hellos += u64::from(place.is_some());
-        } else if let Some(list) =
-            self.key_list.filter(|list| place.is_some() && list.number() > hello.key_list)
-        {
+        if let Some(list) = self.key_list.filter(|list| place.is_some() && list.number() > hello.key_list) {
             self.counters.old_key_hellos += 1;
             reply(&list.frame(device));
         }

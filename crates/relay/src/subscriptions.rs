@@ -1,13 +1,11 @@
 //! Where each device of a feeder listens, and the order in which a region's listeners get a command.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::Listener;
-use nordlicht_wire::{FeederId, Hello, SeatId, VERSION};
+use nordlicht_wire::{FeederId, Hello, SeatId};
 use rustc_hash::FxHashMap;
 
 /// A device greets each of its relays at least every 40 s.
@@ -28,8 +26,6 @@ struct Seat {
     greeted: (u32, u32),
     /// One more than its index in `listeners`, or 0.
     listener: u32,
-    /// The [`period`] of its last hello, if that stated an older version of the protocol.
-    outdated_in: Option<NonZeroU32>,
 }
 
 /// A direct device, or a concentrator.
@@ -55,8 +51,6 @@ pub struct Subscriptions {
     /// The seats whose direct hellos were shed since then, each with its address and the time. If the concentrator has
     /// died they need commands, and may not ask again for half a minute.
     stranded: FxHashMap<SeatId, (SocketAddr, Mono)>,
-    /// The seats with old firmware, by their `outdated_in`.
-    outdated: BTreeMap<NonZeroU32, u32>,
 }
 
 /// What a hello did.
@@ -102,14 +96,7 @@ impl Subscriptions {
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
         listener.until =
             listener.until.max(now + if self.rank.is_some() { LIFETIME } else { GUEST_LIFETIME });
-        let outdated_in = (hello.version < VERSION).then(|| period(now));
-        if let Some(count) = seat.outdated_in.and_then(|period| self.outdated.get_mut(&period)) {
-            *count -= 1;
-        }
-        if let Some(period) = outdated_in {
-            *self.outdated.entry(period).or_default() += 1;
-        }
-        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1, outdated_in };
+        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1 };
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
     }
 
@@ -142,16 +129,6 @@ impl Subscriptions {
         let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
         self.concentrator_until > Mono(0)
             && listener.is_none_or(|slot| self.listeners[slot as usize].address != from)
-    }
-
-    /// The seats whose firmware can't follow commands. Only a feeder's first relay counts them.
-    pub fn outdated(&self) -> u32 {
-        if self.rank == Some(0) { self.outdated.values().sum() } else { 0 }
-    }
-
-    /// Stops counting those that no longer greet: they are off, revoked or moved.
-    pub fn forget_outdated(&mut self, now: Mono) {
-        self.outdated.retain(|then, _| then.get() + 1 >= period(now).get());
     }
 
     /// Appends the live listeners.
@@ -200,11 +177,6 @@ impl Subscriptions {
         self.listeners[slot as usize].seats += 1;
         slot
     }
-}
-
-/// A device that runs greets in each, so one that has missed a whole one has gone.
-fn period(now: Mono) -> NonZeroU32 {
-    NonZeroU32::MIN.saturating_add((now.since(Mono(0)).as_secs() / (LIFETIME.as_secs() / 2)) as u32)
 }
 
 /// Splits listeners in two halves, the same way on both relays.

@@ -187,7 +187,14 @@ fn command(ms: u64) -> Bytes {
     };
     let anchors = [9, 1, 2].map(|clock| Anchor { clock, issued: Mono(ms * 1000), slack_us: 1000 });
     let key = SigningKey::from_bytes(&[1; 32]);
-    Bytes::copy_from_slice(Command::sign(&head, &anchors, &[], &key, &mut [0; MAX_DATAGRAM]))
+    Bytes::copy_from_slice(Command::sign(
+        &head,
+        &anchors,
+        &[],
+        &[nordlicht_wire::Counted { roll: 1, up_to: 0 }],
+        &key,
+        &mut [0; MAX_DATAGRAM],
+    ))
 }
 
 /// When no gateway acks, when both relays stand still, and when the first concentrator is dead, in seconds after the
@@ -256,8 +263,16 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
             for Reading { head, .. } in std::mem::take(&mut wires.readings) {
                 let (seat, first, slots) = (head.seat, head.window(), 1 << head.slot());
                 if !is_on(&faults.gateways) && !is_cut(id, is_bundled) {
-                    let ack = Ack { seat, verdict: Verdict::Saved, first, slots, credit: 4 };
-                    device.receive(now, &ack.seal(&Key([1; 16])), &mut wires);
+                    let ack = Ack {
+                        seat,
+                        verdict: Verdict::Saved,
+                        first,
+                        slots,
+                        dense: false,
+                        fingerprint: 0,
+                        credit: nordlicht_wire::Credit::whole(4),
+                    };
+                    device.receive(now, &ack.seal(&Key([1; 16]), 0), &mut wires);
                 }
             }
             send_up(id, &mut wires);

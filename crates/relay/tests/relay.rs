@@ -14,7 +14,7 @@ use nordlicht_core::{
 use nordlicht_relay::{Dispatch, Reception};
 use nordlicht_wire::{
     Anchor, Command, CommandHead, Epoch, FeederRegion, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat,
-    SigningKey, VERSION, Vote, Welcome, phase_ms,
+    SigningKey, Vote, Welcome, phase_ms,
 };
 use proptest::prelude::*;
 
@@ -68,7 +68,7 @@ fn greet(
 ) -> Option<Welcome> {
     let (key, mut welcome) = (KEY.device_key(device), None);
     let hello =
-        Hello { device, boot: 1, counter, version: VERSION, bundled: false, round_trip_ms, key_list: 0 }
+        Hello { device, boot: 1, counter, bundled: false, round_trip_ms, key_list: 0, ..Hello::default() }
             .seal(&key);
     reception.on_datagram(at(0), TIME, (address(port), Duration::ZERO, &hello), |frame| {
         welcome = Welcome::open(frame, &key).ok()
@@ -105,8 +105,16 @@ fn only_a_rising_hello_is_answered_and_it_moves_only_its_own_device() {
 fn coordinators_are_asked_in_turn_about_a_first_hello_and_not_about_the_next() {
     let (mut relay, key) = (reception(0), KEY.device_key(5));
     let hello = |counter, key: &nordlicht_wire::Key| {
-        Hello { device: 5, boot: 1, counter, version: VERSION, bundled: false, round_trip_ms: 0, key_list: 0 }
-            .seal(key)
+        Hello {
+            device: 5,
+            boot: 1,
+            counter,
+            bundled: false,
+            round_trip_ms: 0,
+            key_list: 0,
+            ..Hello::default()
+        }
+        .seal(key)
     };
     let asked = |relay: &mut Reception, ms| {
         let mut out = Outbox::default();
@@ -144,10 +152,11 @@ fn without_coordinators_a_gateway_can_tell_a_devices_seat_if_the_table_bears_it_
             device: 5,
             boot: 1,
             counter,
-            version: VERSION,
+
             bundled: false,
             round_trip_ms: 0,
             key_list: 0,
+            ..Hello::default()
         };
         let mut place = None;
         relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello.seal(&key)), |frame| {
@@ -243,28 +252,6 @@ fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
     assert!((95..155).contains(&asked), "a fortieth of 5,000, not {asked}");
 }
 
-#[test]
-fn old_firmware_is_welcomed_and_counted_until_it_is_replaced_or_has_gone() {
-    let (mut relay, key) = (reception(0), KEY.device_key(5));
-    let counted = [(1, 1), (2, 1), (3, VERSION), (4, 1)].map(|(boot, version)| {
-        let hello =
-            Hello { device: 5, boot, counter: 2, version, bundled: false, round_trip_ms: 0, key_list: 0 };
-        let (mut report, mut welcomes) = (Default::default(), 0);
-        relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello.seal(&key)), |_| welcomes += 1);
-        relay.on_found(at(0), TIME, (5, Some(Seat { feeder: 0, index: 5 })), |_, _| welcomes += 1);
-        relay.add_counters(&mut report);
-        (welcomes, report.gauges["devices_with_old_firmware"])
-    });
-    assert_eq!(counted, [(1, 1.0), (1, 1.0), (1, 0.0), (1, 1.0)]);
-    let later = [45_000, 100_000].map(|ms| {
-        let mut report = Default::default();
-        relay.relist(at(ms));
-        relay.add_counters(&mut report);
-        report.gauges["devices_with_old_firmware"]
-    });
-    assert_eq!(later, [1.0, 0.0]);
-}
-
 fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {
     activating(0, region, Fence { epoch: Epoch(epoch), seq }, issued)
 }
@@ -282,6 +269,7 @@ fn activating(activation: i16, region: u16, fence: Fence, issued: Mono) -> Bytes
     Bytes::copy_from_slice(Command::sign(
         &head,
         &[anchor],
+        &[],
         &[],
         &SigningKey::from_bytes(&[1; 32]),
         &mut [0; MAX_DATAGRAM],
@@ -488,10 +476,11 @@ fn every_one_of_many_regions_is_listed_though_a_round_lists_only_one() {
             device,
             boot: 1,
             counter: 1,
-            version: VERSION,
+
             bundled: false,
             round_trip_ms: 0,
             key_list: 0,
+            ..Hello::default()
         };
         relay.on_datagram(
             at(0),

@@ -1,7 +1,9 @@
 //! Splits a datagram into its frames.
 
 use crate::frame::{Kind, Rejected};
-use crate::{Ack, FeederRegion, HeadroomReport, Hello, Join, KeyList, Reading, Route, Vote, Welcome};
+use crate::{
+    Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, Reading, Rekey, Route, Vote, Welcome,
+};
 
 /// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
 #[inline]
@@ -38,11 +40,14 @@ impl Kind {
             4 => (Self::Route, Route::LEN),
             5 => (Self::Hello, Hello::LEN),
             6 => (Self::Welcome, Welcome::LEN),
+            7 => (Self::SlowReading, Reading::LEN),
             8 => (Self::Command, bytes.len()),
             9 => (Self::KeyList, KeyList::FRAME),
+            10 => (Self::Rekey, Rekey::LEN),
             11 => (Self::Headroom, HeadroomReport::LEN),
             12 => (Self::Vote, Vote::LEN),
             13 => (Self::FeederRegion, FeederRegion::LEN),
+            14 => (Self::Batch, Batch::len_of(bytes)?),
             _ => return None,
         })
     }

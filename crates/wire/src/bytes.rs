@@ -4,6 +4,13 @@ use core::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 pub const ADDRESS: usize = 18;
 
+/// A signed number in 24 bits. What is beyond them saturates.
+#[inline(always)]
+pub fn i24(value: i32) -> u32 {
+    const LIMIT: i32 = (1 << 23) - 1;
+    value.clamp(-LIMIT, LIMIT).cast_unsigned() & 0xFF_FFFF
+}
+
 pub struct Writer<'a>(pub &'a mut [u8]);
 
 impl Writer<'_> {
@@ -62,6 +69,11 @@ impl Reader<'_> {
     #[inline(always)]
     pub fn u32(&mut self) -> u32 {
         u32::from_le_bytes(self.array())
+    }
+
+    #[inline(always)]
+    pub fn i24(&mut self) -> i32 {
+        ((self.uint::<3>() as u32) << 8).cast_signed() >> 8
     }
 
     pub fn address(&mut self) -> SocketAddr {

@@ -4,19 +4,22 @@ use ed25519_dalek::{Signature, Signer};
 
 use crate::bytes::{Reader, Writer};
 use crate::{
-    FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, Mono, RegionId, Rejected, SigningKey, VERSION,
+    FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, Mono, RegionId, Rejected, SigningKey, Ticket, VERSION,
     VerifyingKey,
 };
 
 pub const MAX_ANCHORS: usize = 16;
-pub const MAX_LIMITS: usize = 128;
+pub const MAX_LIMITS: usize = 95;
+pub const MAX_COUNTED: usize = 24;
 
-/// It is odd. A command of version 1 had an even length, so such firmware takes none of these for one.
-const HEAD: usize = 43;
+const HEAD: usize = 53;
 const ANCHOR: usize = 20;
 const LIMIT: usize = 6;
+const COUNTED: usize = 8;
 const SIGNATURE: usize = 64;
-const _: () = assert!(HEAD + MAX_ANCHORS * ANCHOR + MAX_LIMITS * LIMIT + SIGNATURE <= MAX_DATAGRAM);
+const _: () = assert!(
+    HEAD + MAX_ANCHORS * ANCHOR + MAX_LIMITS * LIMIT + MAX_COUNTED * COUNTED + SIGNATURE <= MAX_DATAGRAM
+);
 
 /// Numbers the leases of one region. None is issued twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,6 +46,19 @@ pub struct Fence {
     pub seq: u64,
 }
 
+/// Whether operators let a region be controlled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+#[repr(u8)]
+pub enum Switch {
+    #[default]
+    Armed = 0,
+    /// This region is not controlled.
+    Disarmed = 1,
+    /// No region is.
+    Stopped = 2,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CommandHead {
     pub region: RegionId,
@@ -67,6 +83,9 @@ pub struct CommandHead {
     pub hold_ms: u16,
     /// For how long after it was signed its issuer's lease lasts at least, on any clock.
     pub accept_us: u32,
+    pub switch: Switch,
+    /// The stamp of the order that set `switch`. A later order has a higher one. Devices save no stop with a stamp of 0.
+    pub switched: u64,
 }
 
 impl CommandHead {
@@ -105,12 +124,22 @@ pub struct Limit {
     pub high: i16,
 }
 
+/// The tickets of one roll for whose claims a command was sized.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct Counted {
+    pub roll: u32,
+    /// The highest [`Ticket::number`].
+    pub up_to: u32,
+}
+
 /// A well-formed command. Only [`Command::verify`] shows that a controller signed it.
 #[derive(Clone, Copy, Debug)]
 pub struct Command<'a> {
     pub head: CommandHead,
     anchors: &'a [[u8; ANCHOR]],
     limits: &'a [[u8; LIMIT]],
+    counted: &'a [[u8; COUNTED]],
     signed: &'a [u8],
     signature: &'a [u8; SIGNATURE],
 }
@@ -121,10 +150,11 @@ impl<'a> Command<'a> {
         head: &CommandHead,
         anchors: &[Anchor],
         limits: &[Limit],
+        counted: &[Counted],
         key: &SigningKey,
         buffer: &'b mut [u8; MAX_DATAGRAM],
     ) -> &'b [u8] {
-        assert!(anchors.len() <= MAX_ANCHORS && limits.len() <= MAX_LIMITS);
+        assert!(anchors.len() <= MAX_ANCHORS && limits.len() <= MAX_LIMITS && counted.len() <= MAX_COUNTED);
         let mut writer = Writer(buffer);
         writer.uint::<1>(Kind::Command as u8).uint::<2>(VERSION).uint::<2>(head.region);
         writer.uint::<2>(head.first_feeder).uint::<2>(head.last_feeder);
@@ -133,13 +163,17 @@ impl<'a> Command<'a> {
         writer.uint::<2>(head.offset.cast_unsigned()).uint::<2>(head.boost.cast_unsigned());
         writer.uint::<1>(head.classes).uint::<1>(head.quota);
         writer.uint::<2>(head.hold_ms).uint::<4>(head.accept_us);
-        writer.uint::<1>(anchors.len() as u8).uint::<1>(limits.len() as u8);
+        writer.uint::<1>(head.switch as u8).uint::<8>(head.switched);
+        writer.bytes(&[anchors.len(), limits.len(), counted.len()].map(|count| count as u8));
         for anchor in anchors {
             writer.uint::<8>(anchor.clock).uint::<8>(anchor.issued.0).uint::<4>(anchor.slack_us);
         }
         for limit in limits {
             writer.uint::<2>(limit.feeder);
             writer.uint::<2>(limit.low.cast_unsigned()).uint::<2>(limit.high.cast_unsigned());
+        }
+        for counted in counted {
+            writer.uint::<4>(counted.roll).uint::<4>(counted.up_to);
         }
         let len = MAX_DATAGRAM - writer.0.len();
         let signature = key.sign(&buffer[..len]).to_bytes();
@@ -165,13 +199,25 @@ impl<'a> Command<'a> {
             quota: reader.u8(),
             hold_ms: reader.u16(),
             accept_us: reader.u32(),
+            switch: *[Switch::Armed, Switch::Disarmed, Switch::Stopped]
+                .get(usize::from(reader.u8()))
+                .ok_or(Rejected::Malformed)?,
+            switched: reader.uint::<8>(),
         };
-        let (anchors, limits) = (usize::from(reader.u8()) * ANCHOR, usize::from(reader.u8()) * LIMIT);
-        if kind != (Kind::Command as u8, VERSION.into()) || lists.len() != anchors + limits {
+        let [anchors, limits, counted] = [ANCHOR, LIMIT, COUNTED].map(|size| usize::from(reader.u8()) * size);
+        if kind != (Kind::Command as u8, VERSION.into()) || lists.len() != anchors + limits + counted {
             return Err(Rejected::Malformed);
         }
-        let (anchors, limits) = lists.split_at(anchors);
-        Ok(Self { head, anchors: anchors.as_chunks().0, limits: limits.as_chunks().0, signed, signature })
+        let (anchors, rest) = lists.split_at(anchors);
+        let (limits, counted) = rest.split_at(limits);
+        Ok(Self {
+            head,
+            anchors: anchors.as_chunks().0,
+            limits: limits.as_chunks().0,
+            counted: counted.as_chunks().0,
+            signed,
+            signature,
+        })
     }
 
     pub fn verify(&self, key: &VerifyingKey) -> Result<(), Rejected> {
@@ -199,6 +245,20 @@ impl<'a> Command<'a> {
             let mut reader = Reader(bytes);
             Limit { feeder: reader.u16(), low: reader.u16().cast_signed(), high: reader.u16().cast_signed() }
         })
+    }
+
+    #[inline]
+    pub fn counted(&self) -> impl Iterator<Item = Counted> + 'a {
+        self.counted.iter().map(|bytes| {
+            let mut reader = Reader(bytes);
+            Counted { roll: reader.u32(), up_to: reader.u32() }
+        })
+    }
+
+    /// Whether it was sized for the claim that got this ticket.
+    #[inline]
+    pub fn counts(&self, ticket: &Ticket) -> bool {
+        self.counted().any(|it| it.roll == ticket.roll && it.up_to >= ticket.number)
     }
 
     /// The activation for one feeder's devices, after boost and limits.

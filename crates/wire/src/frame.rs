@@ -18,14 +18,17 @@ pub enum Kind {
     Route = 0x40,
     Hello = 0x50,
     Welcome = 0x60,
+    SlowReading = 0x70,
     /// Signed, not sealed. It fills the rest of its datagram.
     Command = 0x80,
     /// Signed, not sealed.
     KeyList = 0x90,
+    Rekey = 0xA0,
     Headroom = 0xB0,
     Vote = 0xC0,
     /// In the clear, and only between a concentrator and a relay.
     FeederRegion = 0xD0,
+    Batch = 0xE0,
 }
 
 impl Kind {
@@ -33,15 +36,20 @@ impl Kind {
     #[inline]
     pub fn seat(self, frame: &[u8]) -> Option<Seat> {
         match self {
-            Self::Hello | Self::Welcome | Self::Command | Self::KeyList | Self::FeederRegion => None,
+            Self::Hello
+            | Self::Welcome
+            | Self::Command
+            | Self::KeyList
+            | Self::Rekey
+            | Self::FeederRegion => None,
             _ => Some(Reader(frame.get(1..6)?).seat()),
         }
     }
 
-    /// The device that the clear header of a hello, welcome or key list names.
+    /// The device that the clear header of a hello, welcome, key list or rekey names.
     pub fn device(self, frame: &[u8]) -> Option<crate::DeviceId> {
         match self {
-            Self::Hello | Self::Welcome | Self::KeyList => Some(Reader(frame.get(1..5)?).u32()),
+            Self::Hello | Self::Welcome | Self::KeyList | Self::Rekey => Some(Reader(frame.get(1..5)?).u32()),
             _ => None,
         }
     }
@@ -73,7 +81,7 @@ pub(crate) fn draft<const N: usize>(first: u8, fill: impl FnOnce(&mut Writer<'_>
 }
 
 #[inline(always)]
-pub(crate) fn seal_draft<const N: usize>(frame: &mut [u8; N], key: &Key) {
+pub(crate) fn seal_draft(frame: &mut [u8], key: &Key) {
     let (header, rest) = frame.split_first_chunk_mut::<HEADER>().expect("a frame has a header");
     let (body, tag) = rest.split_last_chunk_mut::<TAG>().expect("a frame has a tag");
     *tag = Aegis128L::<TAG>::new(&key.0, header).encrypt_in_place(body, &[]);
@@ -96,7 +104,7 @@ pub(crate) fn open<const N: usize>(key: &Key, kind: Kind, frame: &[u8]) -> Resul
 
 /// Decrypts a frame's body into `body`.
 #[inline(always)]
-pub(crate) fn open_body<const N: usize>(key: &Key, frame: &[u8; N], body: &mut [u8]) -> Result<(), Rejected> {
+pub(crate) fn open_body(key: &Key, frame: &[u8], body: &mut [u8]) -> Result<(), Rejected> {
     let (header, rest) = frame.split_first_chunk::<HEADER>().expect("a frame has a header");
     let (sealed, tag) = rest.split_last_chunk::<TAG>().expect("a frame has a tag");
     body.copy_from_slice(sealed);

@@ -69,6 +69,8 @@ pub struct HeadroomReport {
     pub seat: Seat,
     /// The boot count, and then a counter that rises within a boot. They are the nonce, so no clock can repeat it.
     pub number: (u32, u32),
+    /// 1 to 3. The figures hold only for readings whose [`crate::ReadingHead::report`] is the same.
+    pub edition: u8,
     pub headroom: ScaledHeadroom,
 }
 
@@ -79,7 +81,7 @@ impl HeadroomReport {
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
         let ScaledHeadroom { baseline, up, down, unit_w } = self.headroom;
         seal(key, Kind::Headroom as u8 | unit_w.ilog2() as u8, |writer| {
-            writer.seat(self.seat).uint::<4>(self.number.0).uint::<4>(self.number.1).uint::<2>(0u8);
+            writer.seat(self.seat).uint::<4>(self.number.0).uint::<4>(self.number.1).uint::<2>(self.edition);
             writer.uint::<2>(baseline.cast_unsigned()).uint::<2>(up).uint::<2>(down);
         })
     }
@@ -90,7 +92,7 @@ impl HeadroomReport {
         let unit_w = ScaledHeadroom::unit_w(head.u8() & 15).ok_or(Rejected::Malformed)?;
         let headroom =
             ScaledHeadroom { baseline: body.u16().cast_signed(), up: body.u16(), down: body.u16(), unit_w };
-        Ok(Self { seat: head.seat(), number: (head.u32(), head.u32()), headroom })
+        Ok(Self { seat: head.seat(), number: (head.u32(), head.u32()), edition: head.u8(), headroom })
     }
 }
 
@@ -107,6 +109,7 @@ mod tests {
             let sent = HeadroomReport {
                 seat,
                 number: (2, 9),
+                edition: 3,
                 headroom: Headroom { baseline_w, up_w, down_w }.into(),
             };
             assert_eq!(HeadroomReport::open(&sent.seal(&key), &key), Ok(sent));

@@ -1,10 +1,12 @@
 //! The frames and commands that devices exchange with the servers. `docs/protocol.md` is the reference.
 //!
-//! A frame is a 16-byte clear header, a ciphertext and a 16-byte tag. The header is the nonce, and its
-//! first byte gives the frame's length, so a bundle is nothing but frames laid end to end.
+//! A frame is a 16-byte clear header, a ciphertext and a 16-byte tag. The header is the nonce, and
+//! gives the frame's length, so a bundle is nothing but frames laid end to end.
 
 #![no_std]
 
+mod ack;
+mod batch;
 mod bundle;
 mod bytes;
 mod command;
@@ -15,6 +17,7 @@ mod headroom;
 mod key_list;
 mod keys;
 mod reading;
+mod rekey;
 mod route;
 mod session;
 mod slot;
@@ -22,24 +25,29 @@ mod time;
 mod uplink;
 mod vote;
 
+pub use ack::{Ack, Credit, Refusal, Verdict};
+pub use batch::Batch;
 pub use bundle::{Frames, frames};
-pub use command::{Anchor, Command, CommandHead, Epoch, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
+pub use command::{
+    Anchor, Command, CommandHead, Counted, Epoch, Fence, Limit, MAX_ANCHORS, MAX_COUNTED, MAX_LIMITS, Switch,
+};
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use feeder_region::FeederRegion;
 pub use frame::{HEADER, Kind, Rejected, TAG};
 pub use headroom::{Headroom, HeadroomReport, ScaledHeadroom};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey};
-pub use reading::{Ack, Class, Mode, Reading, ReadingHead, Refusal, State, Values, Verdict};
+pub use reading::{Class, Mode, Reading, ReadingHead, SlowReading, State, Values};
+pub use rekey::Rekey;
 pub use route::{Join, Route, Servers};
-pub use session::{Hello, Place, Welcome};
+pub use session::{Claim, Hello, HelloHead, Place, Ticket, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};
 pub use time::{ClusterTime, Mono};
 pub use uplink::{ENVELOPE, unwrap_envelope, wrap_envelope};
 pub use vote::Vote;
 
 /// The version of the device protocol, which hellos and commands state.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// The largest datagram between a device or concentrator and a server.
 pub const MAX_DATAGRAM: usize = 1200;

@@ -1,12 +1,14 @@
-//! Readings and their acks.
+//! What devices measure, and the frames that carry one reading.
 
-use crate::bytes::{Reader, Writer};
-use crate::frame::{draft, open, open_body, seal_draft, sized};
+use crate::bytes::{Reader, Writer, i24};
+use crate::frame::{open_body, seal, seal_draft, sized};
 use crate::{HEADER, Interval, Key, Kind, Rejected, Seat, TAG, WINDOW_MS, Window, phase_ms};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 #[repr(u8)]
 pub enum Class {
+    #[default]
     Battery = 0,
     HeatPump = 1,
     Charger = 2,
@@ -111,6 +113,26 @@ impl Values {
         Self::FREQUENCY_MHZ.contains(&self.frequency_mhz)
             && self.power_w.unsigned_abs() <= Self::MAX_POWER_W as u32
     }
+
+    /// The six bytes that travel. Power beyond their 24 bits saturates, and so stays invalid.
+    #[inline(always)]
+    pub(crate) fn bits(&self) -> u64 {
+        u64::from(self.frequency_mhz) | u64::from(self.state.0) << 16 | u64::from(i24(self.power_w)) << 24
+    }
+
+    #[inline(always)]
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Self {
+        let (frequency_mhz, state) = (reader.u16(), State(reader.u8()));
+        Self { power_w: reader.i24(), frequency_mhz, state }
+    }
+
+    /// What a reading with these values adds to an ack's fingerprint.
+    #[inline]
+    pub fn print(&self, time_ms: u64, interval: Interval) -> u32 {
+        const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
+        let mixed = ((time_ms << 2 | interval as u64).wrapping_mul(ODD) ^ self.bits()).wrapping_mul(ODD);
+        ((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32
+    }
 }
 
 /// The clear header of a reading.
@@ -122,6 +144,8 @@ pub struct ReadingHead {
     pub interval: Interval,
     /// The device's boot count. It keeps nonces apart even if its clock is wrong.
     pub boot: u32,
+    /// The [`crate::HeadroomReport::edition`] whose figures hold for this reading, or 0 if no report's do.
+    pub report: u8,
 }
 
 impl ReadingHead {
@@ -154,8 +178,9 @@ impl ReadingHead {
     #[inline(always)]
     fn read(frame: &[u8]) -> Self {
         let mut reader = Reader(frame);
-        let interval = Interval::from_bits(reader.u8());
-        Self { interval, seat: reader.seat(), time_ms: reader.uint::<6>(), boot: reader.u32() }
+        let flags = reader.u8();
+        let (interval, report) = (Interval::from_bits(flags), flags >> 2 & 3);
+        Self { interval, report, seat: reader.seat(), time_ms: reader.uint::<6>(), boot: reader.u32() }
     }
 }
 
@@ -169,8 +194,12 @@ pub struct Reading {
 impl Reading {
     pub const LEN: usize = HEADER + Self::BODY + TAG;
     const BODY: usize = 6;
-    /// The wire has 24 bits for power. Anything beyond them saturates, and so stays invalid.
-    const POWER_LIMIT: i32 = (1 << 23) - 1;
+
+    /// What it adds to an ack's fingerprint.
+    #[inline]
+    pub fn print(&self) -> u32 {
+        self.values.print(self.head.time_ms, self.head.interval)
+    }
 
     #[inline]
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
@@ -184,7 +213,7 @@ impl Reading {
         seal_draft(frame, key);
     }
 
-    /// The frame in the clear and without its tag, as with [`Ack::draft`].
+    /// The frame in the clear and without its tag, as with [`crate::Ack::draft`].
     #[inline(always)]
     pub fn draft(&self) -> [u8; Self::LEN] {
         let mut frame = [0; Self::LEN];
@@ -195,11 +224,8 @@ impl Reading {
     /// Spares the copy of a fresh draft, which would stall like the cipher.
     #[inline(always)]
     pub fn draft_into(&self, frame: &mut [u8; Self::LEN]) {
-        let Values { power_w, frequency_mhz, state } = self.values;
-        let power = power_w.clamp(-Self::POWER_LIMIT, Self::POWER_LIMIT).cast_unsigned();
-        let mut writer = Writer(frame);
-        self.head.write(writer.uint::<1>(Kind::Reading as u8 | self.head.interval as u8));
-        writer.uint::<2>(frequency_mhz).uint::<1>(state.0).uint::<3>(power);
+        let first = Kind::Reading as u8 | self.head.interval as u8 | (self.head.report & 3) << 2;
+        self.head.write(Writer(frame).uint::<1>(first)).uint::<6>(self.values.bits());
     }
 
     /// The readings and headroom reports at the start of a bundle that name the same feeder. They are equally long.
@@ -219,6 +245,11 @@ impl Reading {
         frame[0] & 0xF0 == Kind::Reading as u8
     }
 
+    #[inline(always)]
+    pub fn is_one_at(frame: &[u8; Self::LEN], interval: Interval) -> bool {
+        frame[0] & 0xF3 == Kind::Reading as u8 | interval as u8
+    }
+
     /// The header, not yet authenticated.
     #[inline]
     pub fn head_of(frame: &[u8; Self::LEN]) -> ReadingHead {
@@ -236,103 +267,32 @@ impl Reading {
     pub fn open_values(frame: &[u8; Self::LEN], key: &Key) -> Result<Values, Rejected> {
         let mut body = [0; Self::BODY];
         open_body(key, frame, &mut body)?;
-        let mut body = Reader(&body);
-        let (frequency_mhz, state) = (body.u16(), State(body.u8()));
-        Ok(Values { power_w: ((body.uint::<3>() as u32) << 8).cast_signed() >> 8, frequency_mhz, state })
+        Ok(Values::read(&mut Reader(&body)))
     }
 }
 
-/// Why a reading will never be counted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Refusal {
-    TooOld,
-    FutureDated,
-    Invalid,
-    NotEnrolled,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Verdict {
-    /// Fsynced on two gateways.
-    Saved,
-    Refused(Refusal),
-    /// From this window on the device has another seat. It keeps the reading, and asks a relay.
-    Moved,
-}
-
-impl Verdict {
-    /// In the order of their codes.
-    const ALL: [Self; 6] = [
-        Self::Saved,
-        Self::Refused(Refusal::TooOld),
-        Self::Refused(Refusal::FutureDated),
-        Self::Refused(Refusal::Invalid),
-        Self::Refused(Refusal::NotEnrolled),
-        Self::Moved,
-    ];
-
-    #[inline]
-    const fn code(self) -> u8 {
-        match self {
-            Self::Saved => 0,
-            Self::Refused(refusal) => 1 + refusal as u8,
-            Self::Moved => 5,
-        }
-    }
-}
-
-/// Gateway to device: the verdict on some of its readings.
-///
-/// It is all header, so two acks with the same nonce are the same ack, whichever gateway sealed them.
+/// The reading of a meter that refreshes less often than once a window. Reserved: no gateway takes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ack {
-    pub seat: Seat,
-    pub verdict: Verdict,
-    pub first: Window,
-    /// Bit `8 * w + s` stands for slot `s` of window `first + w`.
-    pub slots: u32,
-    /// How many old readings the device may send with each live one.
-    pub credit: u8,
+pub struct SlowReading {
+    /// Its interval is [`Interval::Ms200`], for the window in which it was taken.
+    pub reading: Reading,
+    /// An index into [`Self::PACES_MS`].
+    pub pace: u8,
 }
 
-impl Ack {
-    pub const LEN: usize = HEADER + TAG;
-    /// How many consecutive windows one ack can cover.
-    pub const WINDOWS: u64 = 4;
+impl SlowReading {
+    pub const PACES_MS: [u16; 4] = [400, 1000, 2000, 5000];
 
-    #[inline]
-    pub fn covers(&self, window: Window, slot: u8) -> bool {
-        let distance = window.0.wrapping_sub(self.first.0);
-        distance < Self::WINDOWS && self.slots >> (8 * distance as u8 + slot) & 1 != 0
-    }
-
-    #[inline]
-    pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        let mut frame = self.draft();
-        Self::seal_draft(&mut frame, key);
-        frame
-    }
-
-    /// The frame without its tag. Many acks are sealed faster if all are drafted first, because the cipher would
-    /// stall on bytes that have just been written.
-    #[inline]
-    pub fn draft(&self) -> [u8; Self::LEN] {
-        draft(Kind::Ack as u8 | self.verdict.code(), |writer| {
-            writer.seat(self.seat).uint::<5>(self.first.0).uint::<4>(self.slots).uint::<1>(self.credit);
+    pub fn seal(&self, key: &Key) -> [u8; Reading::LEN] {
+        let Reading { head, values } = self.reading;
+        seal(key, Kind::SlowReading as u8 | self.pace & 3 | (head.report & 3) << 2, |writer| {
+            head.write(writer).uint::<6>(values.bits());
         })
     }
 
-    #[inline]
-    pub fn seal_draft(frame: &mut [u8; Self::LEN], key: &Key) {
-        seal_draft(frame, key);
-    }
-
-    #[inline(always)]
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        open::<{ Self::LEN }>(key, Kind::Ack, frame)?;
-        let mut reader = Reader(frame);
-        let verdict = *Verdict::ALL.get(usize::from(reader.u8() & 15)).ok_or(Rejected::Malformed)?;
-        let (seat, first) = (reader.seat(), Window(reader.uint::<5>()));
-        Ok(Self { seat, verdict, first, slots: reader.u32(), credit: reader.u8() })
+        let frame = sized(Kind::SlowReading, frame)?;
+        let head = ReadingHead { interval: Interval::Ms200, ..ReadingHead::read(frame) };
+        Ok(Self { reading: Reading { head, values: Reading::open_values(frame, key)? }, pace: frame[0] & 3 })
     }
 }

@@ -3,31 +3,74 @@
 
 use core::net::SocketAddr;
 
-use crate::bytes::{ADDRESS, Reader};
-use crate::frame::{open, seal};
+use crate::bytes::{ADDRESS, Reader, i24};
+use crate::frame::{open, seal, sized};
 use crate::{
-    ClusterTime, DeviceId, FeederId, HEADER, Key, Kind, Mono, RegionId, Rejected, Seat, TAG, WINDOW_MS,
+    Class, ClusterTime, DeviceId, FeederId, HEADER, Key, Kind, Mono, RegionId, Rejected, Seat, TAG, VERSION,
+    WINDOW_MS,
 };
 
+/// The most that a device gives at a full order. A controller sizes its orders by the sum of these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct Claim {
+    pub class: Class,
+    /// What it would draw at an order of 0.
+    pub baseline_w: i32,
+    /// How much less it would draw, and how much more.
+    pub up_w: u32,
+    pub down_w: u32,
+    /// The energy that it has left for each, or [`Self::UNLIMITED_WH`].
+    pub up_wh: u32,
+    pub down_wh: u32,
+    /// How long the appliance takes to reach an order.
+    pub delay_ms: u16,
+}
+
+impl Claim {
+    /// The most that a figure can be on the wire.
+    pub const MAX: u32 = (1 << 24) - 1;
+    pub const UNLIMITED_WH: u32 = Self::MAX;
+
+    /// Whether it takes longer to act than a command takes to reach it.
+    pub const fn is_slow(&self) -> bool {
+        self.delay_ms > 100
+    }
+}
+
 /// Device to relay. A relay answers only rising (boot, counter) pairs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hello {
     pub device: DeviceId,
     pub boot: u32,
     /// Until the first welcome, it also tells the device's uptime: see [`Self::counter_after`].
     pub counter: u32,
-    /// The [`crate::VERSION`] that the firmware speaks, 1 to 8.
-    pub version: u8,
     /// It travels through a concentrator, which needs one copy of each command for all its devices.
     pub bundled: bool,
     /// The last round trip to a relay, or 0. Commands go out to the slowest links first.
     pub round_trip_ms: u8,
-    /// The number of the [`crate::KeyList`] that the device holds, or 0 if it can take none.
+    /// The number of the [`crate::KeyList`] that the device holds.
     pub key_list: u16,
+    pub claim: Claim,
+    /// For each of its two relays, whether the last hello to it went unanswered.
+    pub missed: [bool; 2],
+    /// The stamp of a saved stop for which the device refuses armed commands, or 0.
+    pub held_by: u64,
+    /// That of its keys: see [`crate::Rekey`]. The flashed ones have 0.
+    pub generation: u16,
+}
+
+/// What the clear header of a hello says about its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HelloHead {
+    pub device: DeviceId,
+    pub bundled: bool,
+    pub round_trip_ms: u8,
 }
 
 impl Hello {
-    pub const LEN: usize = HEADER + TAG;
+    pub const LEN: usize = HEADER + 28 + TAG;
+    const FIRST: u8 = Kind::Hello as u8 | (VERSION - 1) << 1;
 
     /// The counter of a device that has waited this long for its first welcome. The next is for its other relay.
     pub const fn counter_after(uptime_ms: u64) -> u32 {
@@ -40,33 +83,57 @@ impl Hello {
     }
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        seal(key, Kind::Hello as u8 | (self.version - 1) << 1 | u8::from(self.bundled), |writer| {
+        let Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms } = self.claim;
+        seal(key, Self::FIRST | u8::from(self.bundled), |writer| {
             writer.uint::<4>(self.device).uint::<4>(self.boot).uint::<4>(self.counter);
             writer.uint::<1>(self.round_trip_ms).uint::<2>(self.key_list);
+            writer.uint::<1>(class as u8 | u8::from(self.missed[0]) << 2 | u8::from(self.missed[1]) << 3);
+            writer.uint::<3>(i24(baseline_w));
+            for figure in [up_w, down_w, up_wh, down_wh] {
+                writer.uint::<3>(figure.min(Claim::MAX));
+            }
+            writer.uint::<2>(delay_ms).uint::<8>(self.held_by).uint::<2>(self.generation);
         })
     }
 
-    /// The fields, not yet authenticated.
-    pub fn peek(frame: &[u8]) -> Result<Self, Rejected> {
-        let mut reader = Reader(crate::frame::sized::<{ Self::LEN }>(Kind::Hello, frame)?);
-        let flags = reader.u8() & 15;
-        let (version, bundled) = (flags / 2 + 1, flags & 1 != 0);
-        let (device, boot, counter) = (reader.u32(), reader.u32(), reader.u32());
-        Ok(Self {
-            device,
-            boot,
-            counter,
-            version,
-            bundled,
-            round_trip_ms: reader.u8(),
-            key_list: reader.u16(),
-        })
+    /// Not yet authenticated. A hello of another version is malformed.
+    pub fn peek(frame: &[u8]) -> Result<HelloHead, Rejected> {
+        let mut head = Reader(sized::<{ Self::LEN }>(Kind::Hello, frame)?);
+        let (first, device, _) = (head.u8(), head.u32(), head.array::<8>());
+        let head = HelloHead { device, bundled: first & 1 != 0, round_trip_ms: head.u8() };
+        if first & !1 == Self::FIRST { Ok(head) } else { Err(Rejected::Malformed) }
     }
 
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        open::<{ Self::LEN }>(key, Kind::Hello, frame)?;
-        Self::peek(frame)
+        let HelloHead { device, bundled, .. } = Self::peek(frame)?;
+        let plain = open::<{ Self::LEN }>(key, Kind::Hello, frame)?;
+        let (mut head, mut body) = (Reader(&frame[5..]), Reader(&plain[HEADER..]));
+        let (flags, baseline_w) = (body.u8(), body.i24());
+        let [up_w, down_w, up_wh, down_wh] = [(); 4].map(|()| body.uint::<3>() as u32);
+        let class = Class::ALL[usize::from(flags & 3)];
+        Ok(Self {
+            device,
+            bundled,
+            boot: head.u32(),
+            counter: head.u32(),
+            round_trip_ms: head.u8(),
+            key_list: head.u16(),
+            claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms: body.u16() },
+            missed: [flags & 4 != 0, flags & 8 != 0],
+            held_by: body.uint::<8>(),
+            generation: body.u16(),
+        })
     }
+}
+
+/// A relay's receipt for a [`Claim`]. A device pushes only under a command that [counts](crate::Command::counts) it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    /// Names the series in which `number` rises. It is not 0.
+    pub roll: u32,
+    pub number: u32,
+    /// For how long after the hello was sent the claim is kept at least.
+    pub life_s: u8,
 }
 
 /// Where an enrolled device belongs.
@@ -84,6 +151,8 @@ pub struct Place {
     /// The owner, then the gateway that takes over from it.
     pub gateways: [SocketAddr; 2],
     pub relays: [SocketAddr; 2],
+    /// `None` if this relay doesn't count the feeder's devices.
+    pub ticket: Option<Ticket>,
 }
 
 /// Relay to device.
@@ -105,7 +174,7 @@ pub struct Welcome {
 }
 
 impl Welcome {
-    pub const LEN: usize = HEADER + 32 + 17 + 4 * ADDRESS + TAG;
+    pub const LEN: usize = HEADER + 32 + 17 + 4 * ADDRESS + 9 + TAG;
 
     /// The low 80 bits of `unique` must never repeat: count up from a random number drawn at boot.
     pub fn seal(&self, key: &Key, unique: u128) -> [u8; Self::LEN] {
@@ -119,6 +188,9 @@ impl Welcome {
                 writer.uint::<8>(place.version);
                 for address in place.gateways.iter().chain(&place.relays) {
                     writer.address(*address);
+                }
+                if let Some(Ticket { roll, number, life_s }) = place.ticket {
+                    writer.uint::<4>(roll).uint::<4>(number).uint::<1>(life_s);
                 }
             }
         })
@@ -144,6 +216,8 @@ impl Welcome {
                     version: body.uint::<8>(),
                     gateways: [body.address(), body.address()],
                     relays: [body.address(), body.address()],
+                    ticket: Some(Ticket { roll: body.u32(), number: body.u32(), life_s: body.u8() })
+                        .filter(|ticket| ticket.roll != 0),
                 }
             }),
         })

@@ -20,7 +20,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let gateways = addresses("192.0.2.1:7001", "[2001:db8::2]:7002");
     let phase = phase_ms(SEAT);
     let time_ms = 1_800_000_000_000 + u64::from(phase);
-    let head = ReadingHead { seat: SEAT, time_ms, interval: Interval::Ms200, boot: 3 };
+    let head = ReadingHead { seat: SEAT, time_ms, interval: Interval::Ms200, boot: 3, report: 1 };
     let values = Values { power_w: -2500, frequency_mhz: 49_987, state: State::new(Class::Battery, true, 9) };
     let reading = Reading { head, values };
     let vote = Vote {
@@ -31,22 +31,47 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         window: head.window(),
         frequency_mhz: 49_987,
     };
-    let ack =
-        Ack { seat: SEAT, verdict: Verdict::Saved, first: head.window().minus(1), slots: 0x101, credit: 4 };
+    let ack = Ack {
+        seat: SEAT,
+        verdict: Verdict::Saved,
+        first: head.window().minus(1),
+        slots: 0b10,
+        dense: true,
+        fingerprint: reading.print(),
+        credit: Credit::whole(4),
+    };
+    let next = Reading {
+        head: ReadingHead { time_ms: time_ms + WINDOW_MS, ..head },
+        values: Values { power_w: 700, ..values },
+    };
+    let batch = Batch::seal(4, [reading, next], &telemetry, &mut [0; MAX_DATAGRAM]).unwrap().0.to_vec();
+    let slow = SlowReading { reading, pace: 1 };
+    let rekey = Rekey { device: 70_000, generation: 1, telemetry_key: control, control_key: telemetry };
     let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
     let headroom = Headroom { baseline_w: -400, up_w: 3000, down_w: 4500 }.into();
-    let report = HeadroomReport { seat: SEAT, number: (3, 3), headroom };
+    let report = HeadroomReport { seat: SEAT, number: (3, 3), edition: 1, headroom };
     let route = Route { seat: SEAT, version: 12, servers: Servers::Gateways, addresses: gateways };
     let hello = Hello {
         device: 70_000,
         boot: 3,
         counter: 2,
-        version: VERSION,
         bundled: false,
         round_trip_ms: 10,
-        key_list: 0,
+        key_list: 2,
+        claim: Claim {
+            class: Class::Battery,
+            baseline_w: -400,
+            up_w: 3000,
+            down_w: 4500,
+            up_wh: 6000,
+            down_wh: 4000,
+            delay_ms: 20,
+        },
+        ..Hello::default()
     };
     let waiting = Hello { counter: Hello::counter_after(5000), round_trip_ms: 0, ..hello };
+    let held = Hello { counter: 3, missed: [true, false], held_by: 1_800_000_000_000_000, ..hello };
+    let ticket = Ticket { roll: 77, number: 500, life_s: 60 };
     assert_eq!([waiting, hello].map(|it| it.waited_ms()), [Some(5000), None]);
     let relays = addresses("192.0.2.3:7003", "192.0.2.4:7004");
     let welcome = Welcome {
@@ -64,6 +89,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
             version: 12,
             gateways,
             relays,
+            ticket: Some(ticket),
         }),
     };
     let command_head = CommandHead {
@@ -79,22 +105,40 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         quota: 16,
         hold_ms: 2000,
         accept_us: 200_000,
+        switch: Switch::Armed,
+        switched: 1_799_000_000_000_000,
     };
     let anchor = Anchor { clock: 99, issued: Mono(5_100_000), slack_us: 700 };
     let limit = Limit { feeder: 17, low: -200, high: 1000 };
-    let command =
-        Command::sign(&command_head, &[anchor], &[limit], &signing, &mut [0; MAX_DATAGRAM]).to_vec();
+    let command = Command::sign(
+        &command_head,
+        &[anchor],
+        &[limit],
+        &[Counted { roll: 77, up_to: 500 }],
+        &signing,
+        &mut [0; MAX_DATAGRAM],
+    )
+    .to_vec();
 
     assert_eq!(Reading::open(&reading.seal(&telemetry), &telemetry), Ok(reading));
     assert_eq!(Vote::open(&vote.seal(&control), &control), Ok(vote));
-    assert_eq!(Ack::open(&ack.seal(&telemetry), &telemetry), Ok(ack));
+    assert_eq!(Ack::open(&ack.seal(&telemetry, 1), &telemetry), Ok(ack));
     assert_eq!(Join::open(&join.seal(&telemetry), &telemetry), Ok(join));
     assert_eq!(Route::open(&route.seal(&telemetry, 1), &telemetry), Ok(route));
-    assert_eq!(Hello::open(&hello.seal(&control), &control), Ok(hello));
+    assert_eq!(Hello::open(&held.seal(&control), &control), Ok(held));
+    let unnumbered = |it: Reading| Reading { head: ReadingHead { report: 0, ..it.head }, ..it };
+    assert!(Batch::open(&batch, &telemetry).unwrap().readings().eq([reading, next].map(unnumbered)));
+    assert_eq!(SlowReading::open(&slow.seal(&telemetry), &telemetry), Ok(slow));
+    assert!(Rekey::open(&rekey.seal(&Key(bytes_from(0x80))), &Key(bytes_from(0x80))) == Ok(rekey));
     assert_eq!(Welcome::open(&welcome.seal(&control, 1), &control), Ok(welcome));
     let parsed = Command::parse(&command).unwrap();
     assert_eq!((parsed.head, parsed.order_for(17), parsed.order_for(18)), (command_head, -200, -450));
     assert_eq!(parsed.overruled_order_for(17), 100);
+    assert!(
+        parsed.counts(&ticket)
+            && !parsed.counts(&Ticket { number: 501, ..ticket })
+            && !parsed.counts(&Ticket { roll: 76, ..ticket })
+    );
 
     let [root, next] = [0x40, 0x60].map(|first| SigningKey::from_bytes(&bytes_from(first)));
     let keys = [next.verifying_key(), signing.verifying_key()];
@@ -102,30 +146,35 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert_eq!(KeyList::parse(&list.frame(70_000)).and_then(|it| it.verify(&root.verifying_key())), Ok(keys));
 
     vec![
-        (format!("reading: phase {phase}, time {time_ms}, 49987 mHz, state 0x4c, -2500 W"), reading.seal(&telemetry).into()),
+        (format!("reading: phase {phase}, time {time_ms}, 49987 mHz, state 0x4c, -2500 W, report 1; its print is {}", reading.print()), reading.seal(&telemetry).into()),
         ("vote for it: counter 2, no news".into(), vote.seal(&control).into()),
-        ("ack: saved, slot 0 of windows 8999999999 and 9000000000, credit 4".into(), ack.seal(&telemetry).into()),
+        ("ack for it: saved, dense, first 8999999999, slots 2, credit 1024, unique 1".into(), ack.seal(&telemetry, 1).into()),
         ("join: counter 1".into(), join.seal(&telemetry).into()),
-        ("headroom: counter 3, scale 0, baseline -400 W, up 3000 W, down 4500 W".into(), report.seal(&telemetry).into()),
+        ("headroom: counter 3, edition 1, scale 0, baseline -400 W, up 3000 W, down 4500 W".into(), report.seal(&telemetry).into()),
         ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),
-        ("hello: direct, counter 2, round trip 10 ms".into(), hello.seal(&control).into()),
+        ("hello: direct, counter 2, round trip 10 ms, key list 2, a battery with that headroom,\n# 6000 Wh up, 4000 Wh down, delay 20 ms".into(), hello.seal(&control).into()),
         ("hello: the same, 5 s after the boot and before any welcome; counter 52".into(), waiting.seal(&control).into()),
+        ("hello: the first with counter 3, relay 0 missed, held by 1800000000000000".into(), held.seal(&control).into()),
         (
             "welcome: relay_boot 99, relay_clock 5000000, time 1800000000000000, rank 9,\n\
-             # the route's version and gateways, relays 192.0.2.3:7003 and 192.0.2.4:7004"
+             # the route's version and gateways, relays 192.0.2.3:7003 and 192.0.2.4:7004, ticket (77, 500, 60 s)"
                 .into(),
             welcome.seal(&control, 1).into(),
         ),
         ("the command public key".into(), signing.verifying_key().to_bytes().into()),
         (
             "command: feeders 0 to 2399, epoch 7, sequence 100, 50110 mHz, response -500, offset 100, boost -50,\n\
-             # batteries, quota 16, hold 2000, accept 200000, anchor (99, 5100000, 700), limit (17, -200, 1000);\n\
+             # batteries, quota 16, hold 2000, accept 200000, armed at 1799000000000000,\n\
+             # anchor (99, 5100000, 700), limit (17, -200, 1000), counted (77, 500);\n\
              # this device's order is -200, or 100 if it overrules"
                 .into(),
             command,
         ),
         ("the root public key".into(), root.verifying_key().to_bytes().into()),
         ("key list: number 2, the key of seed 60 to 7f, then the command key".into(), list.0.into()),
+        ("batch: counter 4, the reading and one 200 ms later with 700 W".into(), batch),
+        ("slow reading: the reading, of a meter that refreshes once a second".into(), slow.seal(&telemetry).into()),
+        ("rekey: generation 1, the two keys swapped, under the bytes 80 to 8f".into(), rekey.seal(&Key(bytes_from(0x80))).into()),
     ]
 }
 
@@ -138,6 +187,9 @@ fn is_accepted(bytes: &[u8]) -> bool {
     assert!(size_of_val(Reading::run(bytes)) <= bytes.len());
     Reading::open(bytes, &telemetry).is_ok()
         || Ack::open(bytes, &telemetry).is_ok()
+        || Batch::open(bytes, &telemetry).is_ok()
+        || SlowReading::open(bytes, &telemetry).is_ok()
+        || Rekey::open(bytes, &Key(bytes_from(0x80))).is_ok()
         || Join::open(bytes, &telemetry).is_ok()
         || HeadroomReport::open(bytes, &telemetry).is_ok()
         || Route::open(bytes, &telemetry).is_ok()
@@ -180,8 +232,9 @@ fn every_interval_has_one_slot_that_votes_and_covers_its_window() {
         for index in 0..500 {
             let (seat, slots) = (Seat { feeder: 3, index }, 8 / interval.eighths());
             let time_ms = |slot| u64::from(interval.offset_ms(phase_ms(seat), slot));
-            let heads: Vec<_> =
-                (0..slots).map(|it| ReadingHead { seat, time_ms: time_ms(it), interval, boot: 0 }).collect();
+            let heads: Vec<_> = (0..slots)
+                .map(|it| ReadingHead { seat, time_ms: time_ms(it), interval, boot: 0, report: 1 })
+                .collect();
             assert!(heads.iter().map(ReadingHead::slot).eq(0..slots));
             assert_eq!(heads.iter().filter(|head| head.votes()).count(), 1);
         }

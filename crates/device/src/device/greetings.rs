@@ -4,7 +4,7 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    ClusterTime, Hello, Join, KeyList, Place, Rejected, Seat, Servers, VERSION, Welcome, Window, phase_ms,
+    ClusterTime, Hello, Join, KeyList, Place, Rejected, Seat, Servers, Welcome, Window, phase_ms,
 };
 
 use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
@@ -115,10 +115,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 device: *id,
                 boot: self.boot,
                 counter: attempt.counter(relay),
-                version: VERSION,
                 bundled: attempt.bundled,
                 round_trip_ms: greeter.round_trip_ms,
                 key_list: host.command_keys().map_or(0, |keys| keys.number()),
+                ..Hello::default()
             };
             let flashed = greeter.tries.wrapping_add(u32::from(relay == 1 && attempt.awaited == BOTH));
             let server = if attempt.elsewhere { host.flashed_relay(flashed) } else { relays[relay] };

@@ -75,7 +75,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         reporter.reported = headroom;
         let number = (self.boot, self.next_counter());
-        let report = HeadroomReport { seat: self.seat, number, headroom: headroom.into() };
+        let report = HeadroomReport { seat: self.seat, number, edition: 1, headroom: headroom.into() };
         host.send(self.to_gateway(&self.contacts().owner), &report.seal(&self.telemetry_key));
     }
 }

@@ -317,6 +317,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             time_ms: held.time_ms(),
             interval: held.interval(),
             boot: self.boot,
+            report: 1,
         };
         Reading { head, values: held.values() }
     }

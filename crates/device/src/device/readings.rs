@@ -87,8 +87,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if ack.seat != self.seat || !self.schedule.synced {
             return;
         }
-        let (end_ms, mut oldest_ms, mut newest_ms) =
-            (ack.first.plus(Ack::WINDOWS).start_ms(), u64::MAX, None);
+        let (end_ms, mut oldest_ms, mut newest_ms) = (ack.end().start_ms(), u64::MAX, None);
         for index in first_from(&self.backlog, ack.first.start_ms())..self.backlog.count() {
             let held = *self.backlog.at(index);
             if held.time_ms() >= end_ms {
@@ -99,7 +98,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 continue;
             }
             // Only news counts as a sign of life, so a replayed ack changes nothing.
-            (self.last_ack, self.credit, newest_ms) = (now, ack.credit, Some(held.time_ms()));
+            (self.last_ack, self.credit, newest_ms) = (now, (ack.credit.0 >> 8) as u8, Some(held.time_ms()));
             oldest_ms = oldest_ms.min(held.time_ms());
             self.backlog.at_mut(index).mark(Status::Settled);
             match ack.verdict {

@@ -193,6 +193,7 @@ impl Bench {
     pub fn welcome(&self, relay: SocketAddr, hello: &Hello) -> [u8; Welcome::LEN] {
         let (gateways, relays) = ([address(10), address(11)], self.relays.map(address));
         let place = Place {
+            ticket: Some(nordlicht_wire::Ticket { roll: 1, number: 0, life_s: 60 }),
             seat: self.seat,
             feeder: self.moved_to.unwrap_or(self.seat.feeder),
             region: 0,
@@ -224,7 +225,15 @@ impl Bench {
         let anchor = |clock| Anchor { clock, issued: Mono(self.reading_us(clock)), slack_us: 5000 };
         let anchors: Vec<_> = self.coordinators.iter().copied().chain(relays).map(anchor).collect();
         let head = CommandHead { fence: Fence { epoch: Epoch(epoch), seq }, ..self.head };
-        Command::sign(&head, &anchors, &self.limits, key, &mut [0; MAX_DATAGRAM]).to_vec()
+        Command::sign(
+            &head,
+            &anchors,
+            &self.limits,
+            &[nordlicht_wire::Counted { roll: 1, up_to: 0 }],
+            key,
+            &mut [0; MAX_DATAGRAM],
+        )
+        .to_vec()
     }
 
     pub fn next_command(&mut self) -> Vec<u8> {
@@ -251,7 +260,18 @@ impl Bench {
 
     pub fn give(&mut self, verdict: Verdict, reading: &Reading) {
         let (seat, first, slots) = (reading.head.seat, reading.head.window(), 1 << reading.head.slot());
-        self.receive(&Ack { seat, verdict, first, slots, credit: 4 }.seal(&TELEMETRY));
+        self.receive(
+            &Ack {
+                seat,
+                verdict,
+                first,
+                slots,
+                dense: false,
+                fingerprint: 0,
+                credit: nordlicht_wire::Credit::whole(4),
+            }
+            .seal(&TELEMETRY, 0),
+        );
     }
 
     pub fn readings_sent(&self) -> Vec<(SocketAddr, Reading)> {

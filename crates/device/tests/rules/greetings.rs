@@ -29,11 +29,11 @@ fn one_direct_answer_does_not_take_its_readings_off_the_concentrator() {
 fn a_replayed_welcome_changes_nothing() {
     let mut bench = Bench::attached();
     let (relay, _, frame) =
-        bench.wires.sent.iter().rfind(|(.., it)| Hello::peek(it).is_ok()).unwrap().clone();
+        bench.wires.sent.iter().rfind(|(.., it)| Hello::open(it, &CONTROL).is_ok()).unwrap().clone();
     let (due, now) = (bench.device.next_wake(), bench.now);
     // Its time is that of the original, so a device that believed it would set its clock back.
     bench.now = DeviceTime(0);
-    let replay = bench.welcome(relay, &Hello::peek(&frame).unwrap());
+    let replay = bench.welcome(relay, &Hello::open(&frame, &CONTROL).unwrap());
     bench.now = now;
     bench.receive(&replay);
     assert_eq!(bench.device.next_wake(), due);

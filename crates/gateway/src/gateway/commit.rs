@@ -29,7 +29,7 @@ impl Gateway {
             for (owned, ledger, packed) in jobs {
                 owned.vet_recent(&mut worker.counters);
                 let rivals = owned.intake.rival_seats();
-                let receipts = owned.intake.close(time.window(), credit);
+                let receipts = owned.intake.close(time.window(), credit, &mut worker.unique);
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
                 let owed = replication.owed_marks(owned.placement.copy);

@@ -144,7 +144,7 @@ impl Gateway {
             view: None,
             owned: Vec::new(),
             ledgers,
-            workers: vec![Worker::default()],
+            workers: vec![Worker { unique: random as u64, ..Worker::default() }],
             log,
             disk: DiskHealth::default(),
             catching_up: CatchingUp::default(),
@@ -190,7 +190,11 @@ impl Gateway {
 
     /// Lets it use up to four threads under load, the caller's and those of rayon's global pool.
     pub fn set_threads(&mut self, threads: usize) {
-        self.workers.resize_with(threads.clamp(1, MOST_WORKERS), Worker::default);
+        let mut unique = self.workers[0].unique;
+        self.workers.resize_with(threads.clamp(1, MOST_WORKERS), || {
+            unique = unique.wrapping_add((1 << 40) / MOST_WORKERS as u64);
+            Worker { unique, ..Worker::default() }
+        });
     }
 
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {

@@ -1,8 +1,10 @@
 //! Turns what an intake has taken since its last commit into sealed acks.
 
+use std::cell::Cell;
+
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_at;
-use nordlicht_wire::{Ack, Kind, Refusal, Seat, SeatId, Verdict, Window};
+use nordlicht_wire::{Ack, Credit, Kind, Refusal, Seat, SeatId, Verdict, Window};
 
 use super::{Intake, LOOK_AHEAD, SeatState};
 use crate::admission::Quota;
@@ -26,11 +28,19 @@ impl Intake {
     /// Seals the acks for everything taken since the last commit, and starts the next. The caller then takes the
     /// rows, which this has loaded into the cache while the cipher ran.
     #[inline(never)]
-    pub fn close(&mut self, now: Window, credit: u8) -> Receipts {
-        let feeder = self.feeder;
+    pub fn close(&mut self, now: Window, credit: u8, unique: &mut u64) -> Receipts {
+        let (feeder, credit, unique) = (self.feeder, Credit::whole(credit), Cell::from_mut(unique));
         let answer = |Note { seat, source, first, slots }, verdict| {
-            let ack = Ack { seat: Seat { feeder, index: seat }, verdict, first, slots, credit };
-            Receipt { source, frame: ack.draft() }
+            let ack = Ack {
+                seat: Seat { feeder, index: seat },
+                verdict,
+                first,
+                slots,
+                dense: false,
+                fingerprint: 0,
+                credit,
+            };
+            Receipt { source, frame: ack.draft(unique.replace(unique.get().wrapping_add(1))) }
         };
         let draft = |note| answer(note, Verdict::Saved);
         let seal = |seat_states: &[SeatState], frame: &mut [u8; Ack::LEN]| {

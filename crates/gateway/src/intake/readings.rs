@@ -123,7 +123,9 @@ impl Intake {
         let seat_states = &mut self.seat_states[..];
         for (index, frame) in frames.iter().enumerate() {
             let head = ReadingHead { interval, ..Reading::head_of(frame) };
-            if frame[0] != frames[0][0] || head.time_ms.wrapping_sub(slot_ms) >= interval.ms().into() {
+            if !Reading::is_one_at(frame, interval)
+                || head.time_ms.wrapping_sub(slot_ms) >= interval.ms().into()
+            {
                 return (index, None);
             }
             if let Some(later) = frames.get(index + LOOK_AHEAD) {

@@ -102,9 +102,18 @@ impl Intake {
         let seat_state = &mut self.seat_states[head.seat.index as usize];
         if seat_state.quota.answers < MOST_REFUSALS {
             seat_state.quota.answers += 1;
-            let (slots, credit) = (bit(0, head.slot()), context.credit);
-            let ack = Ack { seat: head.seat, verdict, first: head.window(), slots, credit };
-            context.worker.refusals.push((self.sources[source as usize], ack.seal(&seat_state.key)));
+            let (slots, credit) = (bit(0, head.slot()), nordlicht_wire::Credit::whole(context.credit));
+            let ack = Ack {
+                seat: head.seat,
+                verdict,
+                first: head.window(),
+                slots,
+                dense: false,
+                fingerprint: 0,
+                credit,
+            };
+            let frame = ack.seal(&seat_state.key, context.worker.next_unique());
+            context.worker.refusals.push((self.sources[source as usize], frame));
         }
     }
 }

@@ -80,7 +80,7 @@ fn bench() -> Bench {
 
 fn reading(index: u32, age_ms: i64) -> Reading {
     let (seat, time_ms) = (Seat { feeder: 0, index }, NOW_MS.strict_sub_signed(age_ms));
-    let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1 };
+    let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 };
     Reading { head, values: Values { power_w: 100, frequency_mhz: 50_000, state: State(0) } }
 }
 
@@ -141,7 +141,7 @@ impl Bench {
         {
             self.intake.on_vetted(suspect, same, &mut self.worker.counters);
         }
-        let receipts = self.intake.close(NOW, CREDIT);
+        let receipts = self.intake.close(NOW, CREDIT, &mut 0);
         self.intake.rows.clear();
         receipts
     }
@@ -176,7 +176,7 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
         [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid].map(Verdict::Refused)
     );
     assert_eq!(Vec::from_iter(bench.worker.misseated.iter().map(|it| it.device)), [10, 11]);
-    assert!(bench.intake.close(NOW, CREDIT).fresh.frames.is_empty());
+    assert!(bench.intake.close(NOW, CREDIT, &mut 0).fresh.frames.is_empty());
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
     assert_eq!(
@@ -193,7 +193,7 @@ fn a_reading_is_not_acked_as_the_duplicate_of_an_invalid_one() {
     bench
         .take(&[Reading { values: Values { frequency_mhz: 0, ..valid.values }, ..valid }, valid].map(sealed));
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
-    assert!(bench.intake.close(NOW, CREDIT).repeats.is_empty());
+    assert!(bench.intake.close(NOW, CREDIT, &mut 0).repeats.is_empty());
     assert_eq!(bench.intake.rows, [intake::row(&valid.head, valid.values)], "it is saved in its own right");
 }
 
@@ -235,17 +235,17 @@ fn a_slot_is_acked_only_to_the_reading_that_the_log_has() {
     let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     store.append(Encoder::default().encode(0, &bench.intake.rows[..3]));
     store.commit().unwrap();
-    bench.intake.close(NOW, CREDIT);
+    bench.intake.close(NOW, CREDIT, &mut 0);
 
     let other_power = Reading { values: Values { power_w: 101, ..saved[1].values }, ..saved[1] };
     bench.take(&[saved[0], other_power, reading(2, 1999), saved[3]].map(sealed));
-    assert!(bench.intake.close(NOW, CREDIT).repeats.is_empty());
+    assert!(bench.intake.close(NOW, CREDIT, &mut 0).repeats.is_empty());
     for (suspect, same) in
         vet(&store.reader(), vec![(0, std::mem::take(&mut bench.intake.suspects))]).remove(0).1
     {
         bench.intake.on_vetted(suspect, same, &mut bench.worker.counters);
     }
-    let mut receipts = bench.intake.close(NOW, CREDIT);
+    let mut receipts = bench.intake.close(NOW, CREDIT, &mut 0);
     receipts.confirm(|_| false);
     let acks = receipts.fresh.frames.iter().map(|it| opened(it));
     let mut verdicts: Vec<_> = acks.map(|ack| (ack.seat.index, ack.verdict)).collect();
@@ -404,7 +404,8 @@ fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
         (taken + 2, 98 - taken as u64)
     );
 
-    let acks: Vec<Ack> = bench.intake.close(NOW, CREDIT).fresh.frames.iter().map(|it| opened(it)).collect();
+    let acks: Vec<Ack> =
+        bench.intake.close(NOW, CREDIT, &mut 0).fresh.frames.iter().map(|it| opened(it)).collect();
     let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
     assert_eq!((2..100).filter(covered).count(), taken, "nothing shed is acked");
 }

@@ -32,8 +32,13 @@ fn a_device_says_whether_it_is_reporting_silent_refused_or_revoked() {
     let seat = eventually("its seat", || cluster.client.roster(&[]).ok()?.seat(NEW));
     let send = |key_of: u32, ahead_ms: u64| {
         let nodes = cluster.client.nodes().ok()?;
-        let head =
-            ReadingHead { seat, boot: 1, time_ms: nodes.time + ahead_ms, interval: Interval::default() };
+        let head = ReadingHead {
+            seat,
+            boot: 1,
+            time_ms: nodes.time + ahead_ms,
+            interval: Interval::default(),
+            report: 1,
+        };
         let reading = Reading { head, values: Values { frequency_mhz: 50_000, ..Values::default() } };
         for gateway in nodes.nodes.iter().filter(|node| node.role == Role::Gateway) {
             socket.send_to(&reading.seal(&dir.telemetry_key().device_key(key_of)), gateway.public?).unwrap();

@@ -203,7 +203,14 @@ impl Bench {
         };
         let anchors = [1, 2].map(|clock| Anchor { clock, issued: Mono(now_us), slack_us: 0 });
         let buffer = &mut [0; MAX_DATAGRAM];
-        let signed = Command::sign(&head, &anchors, &[], &signing(), buffer);
+        let signed = Command::sign(
+            &head,
+            &anchors,
+            &[],
+            &[nordlicht_wire::Counted { roll: 1, up_to: 0 }],
+            &signing(),
+            buffer,
+        );
         for relay in 0..2 {
             let mut listeners: Vec<_> = self.seen.iter().filter_map(|seen| seen.subscribed[relay]).collect();
             listeners.sort_unstable();
@@ -241,6 +248,7 @@ impl Bench {
                     relay_clock: Mono(true_monotonic_us()),
                     cluster_time: ClusterTime(true_monotonic_us() + CLUSTER_US),
                     place: Some(Place {
+                        ticket: Some(nordlicht_wire::Ticket { roll: 1, number: 0, life_s: 60 }),
                         seat,
                         feeder: seat.feeder,
                         region: 0,
@@ -265,7 +273,17 @@ impl Bench {
                     Verdict::Refused(Refusal::Invalid)
                 };
                 let (first, slots) = (reading.head.window(), 1 << reading.head.slot());
-                Ok(Ack { seat, verdict, first, slots, credit: 20 }.seal(&key).to_vec())
+                Ok(Ack {
+                    seat,
+                    verdict,
+                    first,
+                    slots,
+                    dense: false,
+                    fingerprint: 0,
+                    credit: nordlicht_wire::Credit::whole(20),
+                }
+                .seal(&key, 0)
+                .to_vec())
             }
             _ => {
                 Join::open(frame, &key)?;

@@ -104,7 +104,7 @@ fn reading(seat: Seat, ms: i64, following: bool) -> Reading {
         frequency_mhz: (hz(ms) * 1000.0).round() as u16,
         state: State::new(Class::Battery, following, 7),
     };
-    Reading { head: ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1 }, values }
+    Reading { head: ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 }, values }
 }
 
 impl Stage {

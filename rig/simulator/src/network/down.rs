@@ -1,7 +1,7 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
 use nordlicht_runtime::prefetch;
-use nordlicht_wire::{Kind, frames};
+use nordlicht_wire::{Ack, Kind, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
@@ -89,7 +89,7 @@ impl Downlinks {
         trips: &mut Trips,
     ) {
         let sent_us = leaves_at(now_us, concentrator);
-        for ack in datagram.as_chunks::<ACK_BYTES>().0.iter().take_while(|ack| ack[0] == Kind::Ack as u8) {
+        for ack in datagram.as_chunks::<ACK_BYTES>().0.iter().take_while(|ack| Ack::saves(ack)) {
             concentrator.directory.addressee(Kind::Ack, ack).into_iter().for_each(|home| {
                 prefetch(&lines[home as usize]);
                 prefetch(&ways[home as usize]);

@@ -35,7 +35,10 @@ impl Queued {
     ) -> Self {
         let words = [
             head.time_ms << 16 | u64::from(head.seat.feeder),
-            u64::from(head.boot) << 32 | u64::from(head.seat.index << 8) | head.interval as u64,
+            u64::from(head.boot) << 32
+                | u64::from(head.seat.index << 8)
+                | u64::from(head.report << 2)
+                | head.interval as u64,
             u64::from(values.power_w.cast_unsigned()) << 32
                 | u64::from(values.frequency_mhz) << 16
                 | u64::from(values.state.0) << 8
@@ -52,7 +55,13 @@ impl Queued {
         let (power_w, frequency_mhz, state) =
             ((what >> 32) as i32, (what >> 16) as u16, State((what >> 8) as u8));
         Reading {
-            head: ReadingHead { seat, time_ms: when >> 16, interval, boot: (who >> 32) as u32 },
+            head: ReadingHead {
+                seat,
+                time_ms: when >> 16,
+                interval,
+                boot: (who >> 32) as u32,
+                report: who as u8 >> 2,
+            },
             values: Values { power_w, frequency_mhz, state },
         }
     }

@@ -35,7 +35,7 @@ pub struct WayDown {
 }
 
 /// Kept apart from the device itself, since a gateway's acks and a fault sweep over thousands at once.
-#[repr(align(64))]
+#[repr(align(16))]
 pub struct Line {
     /// The low bits of the tick at which the last frame arrives, on the way up.
     pub last_up: u32,
@@ -59,7 +59,7 @@ pub struct Line {
     pub floods: bool,
 }
 
-const _: () = assert!(size_of::<Line>() == 64);
+const _: () = assert!(size_of::<Line>() == 80);
 
 impl Line {
     pub fn new(link: Link, concentrator: u16, now_us: u64) -> Self {

@@ -10,14 +10,20 @@ use crate::wheel::{TICK_US, Tick};
 
 const MAX_LATER: usize = 255;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Letter {
     ack: [u8; ACK_BYTES],
     /// The low bits of the tick at which it has crossed the link.
     arrives: u32,
 }
 
-/// It is packed, so that a line fits one cache line.
+impl Default for Letter {
+    fn default() -> Self {
+        Self { ack: [0; ACK_BYTES], arrives: 0 }
+    }
+}
+
+/// It is packed, so that a line stays small.
 #[derive(Default)]
 #[repr(Rust, packed(4))]
 pub struct Mailbox {

@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::ensure;
-use nordlicht_wire::{Ack, Vote, Welcome};
+use nordlicht_wire::{Ack, Hello, Welcome};
 pub use offered::Offered;
 
 pub use self::commands::{CommandId, Commands, Parsed, Verifier};
@@ -32,7 +32,7 @@ pub use self::up::Uplinks;
 use crate::protocol::ConcentratorFault;
 
 /// The longest frame on the way up, and down.
-pub const UP_BYTES: usize = Vote::LEN;
+pub const UP_BYTES: usize = Hello::LEN;
 pub const DOWN_BYTES: usize = Welcome::LEN;
 pub const ACK_BYTES: usize = Ack::LEN;
 /// Packets that cuts may delay at once. Further ones are lost.

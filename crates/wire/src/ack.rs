@@ -1,0 +1,144 @@
+//! A gateway's verdicts on readings.
+
+use crate::bytes::Reader;
+use crate::frame::{draft, open, seal_draft};
+use crate::{HEADER, Key, Kind, Rejected, Seat, TAG, Window};
+
+/// Why a reading will never be counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Refusal {
+    TooOld,
+    FutureDated,
+    Invalid,
+    NotEnrolled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Verdict {
+    /// Fsynced on two gateways.
+    Saved,
+    Refused(Refusal),
+    /// From this window on the device has another seat. It keeps the reading, and asks a relay.
+    Moved,
+}
+
+impl Verdict {
+    /// In the order of their codes.
+    const ALL: [Self; 6] = [
+        Self::Saved,
+        Self::Refused(Refusal::TooOld),
+        Self::Refused(Refusal::FutureDated),
+        Self::Refused(Refusal::Invalid),
+        Self::Refused(Refusal::NotEnrolled),
+        Self::Moved,
+    ];
+
+    #[inline]
+    const fn code(self) -> u8 {
+        match self {
+            Self::Saved => 0,
+            Self::Refused(refusal) => 1 + refusal as u8,
+            Self::Moved => 5,
+        }
+    }
+}
+
+/// How many frames of old readings a device may send with each live reading, in 256ths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Credit(pub u16);
+
+impl Credit {
+    pub const fn whole(frames: u8) -> Self {
+        Self(frames as u16 * 256)
+    }
+}
+
+/// Gateway to device: one verdict on some of its readings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ack {
+    pub seat: Seat,
+    pub verdict: Verdict,
+    pub first: Window,
+    /// Bit `8 * w + s` stands for slot `s` of window `first + w`,
+    pub slots: u32,
+    /// or, if this is set, bit `w` for slot 0 of that window.
+    pub dense: bool,
+    /// The wrapping sum of [`crate::Reading::print`] over the readings that it covers.
+    pub fingerprint: u32,
+    pub credit: Credit,
+}
+
+impl Ack {
+    pub const LEN: usize = HEADER + 10 + TAG;
+    /// How many consecutive windows an ack can cover,
+    pub const WINDOWS: u64 = 4;
+    /// and a dense one.
+    pub const DENSE_WINDOWS: u64 = 32;
+    const DENSE: u8 = 8;
+
+    /// The first window that it can't cover.
+    #[inline]
+    pub const fn end(&self) -> Window {
+        self.first.plus(if self.dense { Self::DENSE_WINDOWS } else { Self::WINDOWS })
+    }
+
+    #[inline]
+    pub fn covers(&self, window: Window, slot: u8) -> bool {
+        let slots_per_window = if self.dense { 1 } else { 8 };
+        (self.first..self.end()).contains(&window)
+            && slot < slots_per_window
+            && self.slots >> ((window.0 - self.first.0) as u8 * slots_per_window + slot) & 1 != 0
+    }
+
+    /// The low 40 bits of `unique` keep apart the nonces of all acks with this seat and first window: count up from a
+    /// random number.
+    #[inline]
+    pub fn seal(&self, key: &Key, unique: u64) -> [u8; Self::LEN] {
+        let mut frame = self.draft(unique);
+        Self::seal_draft(&mut frame, key);
+        frame
+    }
+
+    /// The frame in the clear and without its tag. Many acks are sealed faster if all are drafted first, because the
+    /// cipher would stall on bytes that have just been written.
+    #[inline]
+    pub fn draft(&self, unique: u64) -> [u8; Self::LEN] {
+        draft(Kind::Ack as u8 | self.verdict.code() | (Self::DENSE * u8::from(self.dense)), |writer| {
+            writer.seat(self.seat).uint::<5>(self.first.0).uint::<5>(unique);
+            writer.uint::<4>(self.slots).uint::<4>(self.fingerprint).uint::<2>(self.credit.0);
+        })
+    }
+
+    #[inline]
+    pub fn seal_draft(frame: &mut [u8; Self::LEN], key: &Key) {
+        seal_draft(frame, key);
+    }
+
+    /// Whether the clear header says that it is an ack, with the verdict [`Verdict::Saved`].
+    #[inline]
+    pub fn saves(frame: &[u8; Self::LEN]) -> bool {
+        frame[0] & !Self::DENSE == Kind::Ack as u8
+    }
+
+    /// From the clear header.
+    #[inline]
+    pub fn first_of(frame: &[u8; Self::LEN]) -> Window {
+        Window(Reader(&frame[6..]).uint::<5>())
+    }
+
+    #[inline(always)]
+    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
+        let plain = open::<{ Self::LEN }>(key, Kind::Ack, frame)?;
+        let (mut head, mut body) = (Reader(frame), Reader(&plain[HEADER..]));
+        let flags = head.u8();
+        Ok(Self {
+            verdict: *Verdict::ALL.get(usize::from(flags & 7)).ok_or(Rejected::Malformed)?,
+            dense: flags & Self::DENSE != 0,
+            seat: head.seat(),
+            first: Window(head.uint::<5>()),
+            slots: body.u32(),
+            fingerprint: body.u32(),
+            credit: Credit(body.u16()),
+        })
+    }
+}
