@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::admin::Overview;
-use nordlicht_core::message::member::Report;
+use nordlicht_core::message::member::{Report, SettingsHeld};
 use nordlicht_core::vouching::{Unaware, aggregators_can_vouch};
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 
@@ -21,7 +21,6 @@ use crate::View;
 pub const TRUST: Duration = Duration::from_secs(5);
 /// A report from further ahead shows that this node has missed a leap of cluster time, and can't date it.
 const AHEAD_MS: u64 = 1000;
-const ANCHORED: &str = "aggregator_knows_revocations";
 
 #[derive(Default)]
 pub struct Access {
@@ -32,8 +31,7 @@ pub struct Access {
     has_gone_back: bool,
     /// The other aggregators that say the same of themselves.
     anchored: BTreeSet<NodeId>,
-    /// The version of its settings, and the digest of their revocations.
-    ours: Option<(u64, u64)>,
+    ours: Option<SettingsHeld>,
 }
 
 /// Who is known to have heard of a revocation.
@@ -55,26 +53,26 @@ impl Access {
         report: &Report,
         map: &ClusterMap,
     ) {
-        let Some(made_ms) = report.roster().map(|(_, window)| window.start_ms()) else { return };
-        self.ours.take_if(|(version, _)| *version != map.settings.version);
-        let ours = *self.ours.get_or_insert_with(|| (map.settings.version, map.settings.revoked_digest()));
-        if made_ms > time.ms() + AHEAD_MS || report.has_gone_back() || !has_all_of(ours, report.settings()) {
+        let Some(made_ms) = report.roster.map(|it| it.window.start_ms()) else { return };
+        self.ours.take_if(|it| it.version != map.settings.version);
+        let ours = *self.ours.get_or_insert_with(|| SettingsHeld::of(&map.settings));
+        if made_ms > time.ms() + AHEAD_MS || report.has_gone_back || !ours.has_all_of(report.settings) {
             return;
         }
         self.agreed.insert(from, Mono(now.0.saturating_sub(time.ms().saturating_sub(made_ms) * 1000)));
         self.is_anchored = self.is_anchored || self.by_majority(me, map).is_some();
-        match report.gauges.get(ANCHORED) {
-            Some(1.0) => _ = self.anchored.insert(from),
-            Some(_) => _ = self.anchored.remove(&from),
+        match report.knows_revocations {
+            Some(true) => _ = self.anchored.insert(from),
+            Some(false) => _ = self.anchored.remove(&from),
             None => {}
         }
     }
 
     /// `report` is this node's own.
     pub fn add_to(&mut self, report: &mut Report) {
-        self.has_gone_back = report.has_gone_back();
+        self.has_gone_back = report.has_gone_back;
         self.is_anchored &= !self.has_gone_back;
-        report.gauges.insert(ANCHORED.to_owned(), u8::from(self.is_anchored).into());
+        report.knows_revocations = Some(self.is_anchored);
     }
 
     pub fn tokens_until(&self, me: NodeId, map: &ClusterMap) -> Mono {
@@ -107,17 +105,12 @@ impl Access {
     }
 }
 
-/// Whether some settings have the revocations of others. Versions rise through a restore, which may undo revocations.
-fn has_all_of((version, digest): (u64, u64), (other_version, other_digest): (u64, u64)) -> bool {
-    version >= other_version || digest == other_digest
-}
-
 impl View {
     pub fn spread_of(&self, revoked_token: u64) -> Spread {
         let revoked = &self.map.settings.revoked_tokens;
-        let ours = (self.map.settings.version, self.map.settings.revoked_digest());
+        let ours = SettingsHeld::of(&self.map.settings);
         let knows = |node: NodeId| {
-            node == self.me || self.report(node).is_some_and(|report| has_all_of(report.settings(), ours))
+            node == self.me || self.report(node).is_some_and(|report| report.settings.has_all_of(ours))
         };
         let is_missed = |(_, overview): &(Mono, Arc<Overview>)| {
             let (map, changes) = (&*self.map, &overview.node_changes);

@@ -34,7 +34,7 @@ impl View {
 
     /// Whether it may have missed an order. Without the coordinators' word, it goes by that of every controller.
     pub fn doubts_settings(&self) -> bool {
-        let is_newer = |report: &Report| report.settings().0 > self.map.settings.version;
+        let is_newer = |report: &Report| report.settings.version > self.map.settings.version;
         let mut controllers = self.map.with_role(Role::Controller).map(|(node, _)| self.report(node));
         self.time.0 > self.copies.current_at.0 + FRESH.as_micros() as u64
             && (controllers.any(|report| report.is_none())
@@ -124,6 +124,10 @@ impl View {
         let nodes = self.map.nodes.iter().map(|(&node, info)| {
             let (counters, mut gauges) =
                 self.report(node).map(|it| (it.counters.clone(), it.gauges.clone())).unwrap_or_default();
+            if let Some(Report { roster: Some(roster), settings, .. }) = self.report(node) {
+                let versions = [("roster_version", roster.version), ("settings_version", settings.version)];
+                gauges.extend(versions.map(|(name, version)| (name.to_owned(), version as f64)));
+            }
             if node.role == Role::Relay && !gauges.is_empty() {
                 let is_deaf = self.cluster.relays.is_deaf(self.now, node.index);
                 gauges.insert("relay_deaf".to_owned(), u8::from(is_deaf).into());
@@ -142,7 +146,7 @@ impl View {
             reply::Node {
                 role: node.role,
                 id: node.index,
-                pid: gauges.remove("pid").map(|pid| pid as u32),
+                pid: self.report(node).and_then(|it| it.pid),
                 // Without a leader the map stands still.
                 state: if leader.is_none() && self.report(node).is_none() {
                     NodeState::Down

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::message::member::Report;
+use nordlicht_core::message::member::{Report, RosterHeld};
 use nordlicht_core::message::roster::LEAD_WINDOWS;
 use nordlicht_core::vouching::{aggregators_can_vouch, is_most_of_cluster};
 use nordlicht_core::{ClusterMap, Mono, NodeId, Role};
@@ -48,15 +48,17 @@ pub struct Headcount {
 
 impl Headcount {
     pub fn on_report(&mut self, now: Mono, map: &ClusterMap, (me, from): (NodeId, NodeId), report: &Report) {
-        let (ours, Some((theirs, window))) = (map.roster_version, report.roster()) else { return };
-        let warned_since = report.enrolment_ready().filter(|_| from.role != Role::Coordinator);
+        let (ours, Some(RosterHeld { version: theirs, window })) = (map.roster_version, report.roster) else {
+            return;
+        };
+        let warned_since = report.enrolment_ready.filter(|_| from.role != Role::Coordinator);
         self.on_roster(now, from, ours, (theirs, warned_since.map_or(window, |since| since.min(window))));
         if self.widely < Some(window.minus(2)) {
             self.widely = Some(self.widely_confirmed(me, map, window));
         }
         // One that is replaying its log takes back nothing that it has said.
         if from.role == Role::Coordinator && theirs >= ours {
-            self.coordinators.insert(from, (theirs, window, report.enrolment_ready()));
+            self.coordinators.insert(from, (theirs, window, report.enrolment_ready));
         }
         self.coordinators.retain(|node, (version, ..)| *version >= ours && map.nodes.contains_key(node));
         let unready_at = |voter| {
@@ -191,9 +193,9 @@ mod tests {
         for role in [Role::Gateway, Role::Aggregator] {
             let (map, mut headcount, mut report) = (three_sites(), of_three_voters(), Report::default());
             for window in 100..120 {
-                report.set_roster(1, Window(window));
+                report.roster = Some(RosterHeld { version: 1, window: Window(window) });
                 let mut warned = report.clone();
-                warned.set_enrolment_ready(Window(105));
+                warned.enrolment_ready = Some(Window(105));
                 headcount.on_report(Mono(0), &map, (ME, role.node(1)), &warned);
                 headcount.on_report(Mono(0), &map, (ME, role.node(2)), &report);
             }
@@ -208,7 +210,7 @@ mod tests {
         let (mut map, mut headcount, mut report) = (three_sites(), of_three_voters(), Report::default());
         let [voter, learner] = [2, 3].map(|index| Role::Coordinator.node(index));
         map.nodes.insert(learner, map.nodes[&voter].clone());
-        report.set_roster(1, Window(100));
+        report.roster = Some(RosterHeld { version: 1, window: Window(100) });
         [voter, learner].into_iter().for_each(|from| headcount.on_report(Mono(0), &map, (ME, from), &report));
         assert_eq!(headcount.completeness(Window(100)).until, Window(9));
     }
@@ -217,8 +219,8 @@ mod tests {
     fn it_takes_most_coordinators_every_other_aggregator_or_most_gateways_to_vouch() {
         let (map, mut headcount) = (three_sites(), of_three_voters());
         let mut hear = |nodes: &[NodeId], window| {
-            let mut report = Report::default();
-            report.set_roster(1, Window(window));
+            let roster = Some(RosterHeld { version: 1, window: Window(window) });
+            let report = Report { roster, ..Report::default() };
             nodes.iter().for_each(|from| headcount.on_report(Mono(0), &map, (ME, *from), &report));
             headcount.completeness(Window(window)).until
         };
@@ -239,9 +241,8 @@ mod tests {
         let mut map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
         let mut headcount = of_three_voters();
         let mut hear_from = |map: &ClusterMap, theirs: &ClusterMap, from, window, ready: Option<u64>| {
-            let mut report = Report::default();
-            report.set_roster(theirs.roster_version, Window(window));
-            ready.into_iter().for_each(|since| report.set_enrolment_ready(Window(since)));
+            let roster = Some(RosterHeld { version: theirs.roster_version, window: Window(window) });
+            let report = Report { roster, enrolment_ready: ready.map(Window), ..Report::default() };
             headcount.on_report(Mono(0), map, (ME, Role::Coordinator.node(from)), &report);
             headcount.completeness(Window(window)).until
         };

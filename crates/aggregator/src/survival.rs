@@ -17,7 +17,7 @@ impl View {
 
     fn site_loss(&self, site: &str, copies: &Copies) -> SiteLoss {
         // Without a majority of working disks, the map can't mark such a coordinator as down.
-        let can_write = |report: &Report| report.gauges.get("coordinator_disk_failed") != Some(&1.0);
+        let can_write = |report: &Report| !report.disk_failed;
         let is_left = |node: NodeId| {
             let is_elsewhere =
                 |info: &nordlicht_core::NodeInfo| info.site != site && info.state != NodeState::Down;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nordlicht_core::member::{HEARTBEAT, REPORT};
-use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::message::member::{MemberMessage, Report, RosterHeld, SettingsHeld};
 use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
 use nordlicht_runtime::{Initial, Node, NodeConfig};
 use nordlicht_wire::Epoch;
@@ -239,15 +239,13 @@ impl Driver {
             report.gauges.extend(us.map(|us| (name.to_owned(), us as f64 / 1e6)));
         }
         self.node.add_counters(&mut report);
-        report.set_revoked_tokens(&cluster.map);
+        report.settings = SettingsHeld::of(&cluster.map.settings);
+        report.disk_failed = self.coordinator.disk_failed;
         let is_heard = |it| self.coordinator.has_heard(self.node.now(), it, Report::UNHEARD_AFTER);
         report.set_heard_coordinators(&cluster.map, is_heard);
         if let Some(time) = self.coordinator.time(self.node.now()) {
-            report.set_roster(cluster.roster.version, time.window());
-            self.coordinator
-                .enrolment_ready()
-                .into_iter()
-                .for_each(|since| report.set_enrolment_ready(since));
+            report.roster = Some(RosterHeld { version: cluster.roster.version, window: time.window() });
+            report.enrolment_ready = self.coordinator.enrolment_ready();
         }
         for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
             self.out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));

@@ -11,7 +11,9 @@ use fetch::Fetcher;
 use nordlicht_wire::{FeederId, Window};
 
 use crate::message::lease::Stamp;
-use crate::message::member::{Echo, Heartbeat, MemberMessage, Report, Waiting, Warning};
+use crate::message::member::{
+    Echo, Heartbeat, MemberMessage, Report, RosterHeld, SettingsHeld, Waiting, Warning,
+};
 use crate::message::roster::RosterAnswer;
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster, Witnesses};
 
@@ -239,11 +241,11 @@ impl Member {
             self.tell_coordinators(&MemberMessage::Report(brief.clone()), out);
         }
         let Some(map) = self.map().cloned() else { return };
-        report.set_revoked_tokens(&map);
+        report.settings = SettingsHeld::of(&map.settings);
         if let (Some(roster), Some(time)) = (self.roster(), self.time(now)) {
-            report.set_roster(roster.version, time.window());
+            report.roster = Some(RosterHeld { version: roster.version, window: time.window() });
         }
-        self.warned_since().into_iter().for_each(|since| report.set_enrolment_ready(since));
+        report.enrolment_ready = self.warned_since();
         let has_counters = now >= self.next_counters;
         if has_counters {
             self.next_counters = now + (REPORT - GATEWAY_REPORT / 2);

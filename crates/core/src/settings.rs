@@ -56,10 +56,10 @@ impl Settings {
         self.revoked_tokens.len() + self.lapsed_tokens
     }
 
-    /// Tells one set of revoked tokens from another, whatever their histories. It fits a gauge.
+    /// Tells one set of revoked tokens from another, whatever their histories.
     pub fn revoked_digest(&self) -> u64 {
         let mix = |digest: u64, id: &u64| (digest.rotate_left(23) ^ id).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        self.revoked_tokens.iter().fold(self.revoked_tokens.len() as u64, mix) >> 12
+        self.revoked_tokens.iter().fold(self.revoked_tokens.len() as u64, mix)
     }
 
     pub fn feeder_limit_w(&self, feeder: FeederId, enrolled: u32) -> u64 {

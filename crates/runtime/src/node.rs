@@ -210,8 +210,8 @@ impl Handle {
     pub fn add_counters(&self, report: &mut Report) {
         self.links.add_counters(report);
         self.space.add_to(report);
-        self.last_version.iter().for_each(|last| report.set_gone_back(last.has_gone_back()));
+        report.has_gone_back = self.last_version.iter().any(|last| last.has_gone_back());
         crate::counters::add_to(report, "log", "lines_dropped", crate::logging::lines_dropped());
-        report.gauges.insert("pid".to_owned(), std::process::id().into());
+        report.pid = Some(std::process::id());
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nordlicht_aggregator::Spread;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
-use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::message::member::{MemberMessage, Report, RosterHeld, SettingsHeld};
 use nordlicht_core::vouching::Changes;
 use nordlicht_core::{Message, NodeId, Role};
 
@@ -15,11 +15,12 @@ use crate::world::World;
 fn report(world: &World, (version, revoked): (u64, &[u64])) -> Report {
     let mut theirs = (*world.map).clone();
     (theirs.settings.version, theirs.settings.revoked_tokens) = (version, revoked.iter().copied().collect());
-    let mut report = Report::default();
-    report.set_revoked_tokens(&theirs);
-    report.set_roster(1, world.window());
-    report.gauges.insert("aggregator_knows_revocations".to_owned(), 1.0);
-    report
+    Report {
+        settings: SettingsHeld::of(&theirs.settings),
+        roster: Some(RosterHeld { version: 1, window: world.window() }),
+        knows_revocations: Some(true),
+        ..Report::default()
+    }
 }
 
 /// Whether aggregator 0 honours tokens after 6 s in which it hears only these nodes.
@@ -52,7 +53,7 @@ fn aggregators_that_have_restarted_do_not_vouch_for_each_other() {
     assert!(honours_with(&mut world, &coordinator, agreeing) && honours_with(&mut world, &other, agreeing));
     let restarted = |world: &World| {
         let mut report = agreeing(world);
-        report.gauges.insert("aggregator_knows_revocations".to_owned(), 0.0);
+        report.knows_revocations = Some(false);
         report
     };
     assert!(!honours_with(&mut world, &other, restarted));
@@ -74,7 +75,7 @@ fn nodes_that_had_a_later_map_before_their_start_vouch_for_nothing() {
     for has_gone_back in [false, true] {
         let report = |world: &World| {
             let mut report = report(world, (0, &[]));
-            report.set_gone_back(has_gone_back);
+            report.has_gone_back = has_gone_back;
             report
         };
         assert_eq!(honours_with(&mut World::new(Retention::default()), &most, report), !has_gone_back);
@@ -121,8 +122,8 @@ fn reports_that_waited_out_a_pause_count_for_nothing() {
     let before = world.window();
     world.now = world.now + Duration::from_secs(10);
     for (made, counts) in [(before, false), (world.window().plus(50), false), (world.window(), true)] {
-        let mut report = Report::default();
-        report.set_roster(1, made);
+        let roster = Some(RosterHeld { version: 1, window: made });
+        let report = Report { roster, ..Report::default() };
         world.deliver(Role::Coordinator.node(0), 0, Message::Member(MemberMessage::Report(report)));
         assert_eq!(world.now < world.view(0).tokens_until, counts);
     }

@@ -19,7 +19,7 @@ use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::{LeaseMessage, Promises, Stamp, Voters};
-use nordlicht_core::message::member::{Echo, GatewayReport, Gathered, MemberMessage, Report};
+use nordlicht_core::message::member::{Echo, GatewayReport, Gathered, MemberMessage, Report, RosterHeld};
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
@@ -419,8 +419,8 @@ impl World {
         out.0.into_iter().for_each(|(to, message)| self.deliver(holder, to.index.into(), message));
         (self.promises.known.end, self.promises.map_version) = (time.window(), self.map.version);
         for index in 0..2 {
-            let mut report = Report::default();
-            report.set_roster(self.roster.version, time.window());
+            let roster = Some(RosterHeld { version: self.roster.version, window: time.window() });
+            let report = Report { roster, ..Report::default() };
             if self.coordinator_reports {
                 self.deliver(
                     Role::Coordinator.node(0),
@@ -466,7 +466,7 @@ impl World {
             ..GatewayReport::default()
         });
         let mut report = Report { gateway: own, ..Report::default() };
-        report.set_roster(self.gateways_roster, self.window());
+        report.roster = Some(RosterHeld { version: self.gateways_roster, window: self.window() });
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
             let publish = WindowsMessage::Publish(Publish { boot: 0, seq, regions, watermark });

@@ -13,10 +13,10 @@ use super::lease::Stamp;
 use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::{DiskStamp, LogMark};
 use crate::map_update::{MapId, MapUpdate};
-use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Role, Witnesses};
+use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Role, Settings, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "a report takes only 344 bytes")]
+#[allow(clippy::large_enum_variant, reason = "a report takes only a few hundred bytes")]
 pub enum MemberMessage {
     /// Every node to every coordinator, ten times a second.
     Heartbeat(Heartbeat),
@@ -193,12 +193,27 @@ pub struct Echo {
 }
 
 /// What a node tells the coordinators and aggregators about itself, a few times a second.
+///
+/// Counters and gauges are for people. Whatever another node acts on has a field of its own.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     /// Totals since the node started. Each appears in `/metrics` as `nordlicht_<name>_total`.
     pub counters: BTreeMap<String, u64>,
     /// Each appears in `/metrics` as `nordlicht_<name>`.
     pub gauges: BTreeMap<String, f64>,
+    pub pid: Option<u32>,
+    /// None until it has the time and a roster.
+    pub roster: Option<RosterHeld>,
+    /// Since then it has been warned of an enrolment, or as a coordinator been ready to apply it. The enrolment may
+    /// count from soon after, however late it is committed.
+    pub enrolment_ready: Option<Window>,
+    pub settings: SettingsHeld,
+    /// It had a later map before its start, so it may have forgotten a revocation.
+    pub has_gone_back: bool,
+    /// An aggregator's: whether a majority has confirmed since its start that it lacks no revocation.
+    pub knows_revocations: Option<bool>,
+    /// A coordinator's: its disk takes no writes.
+    pub disk_failed: bool,
     pub gateway: Option<GatewayReport>,
     pub aggregator: Option<super::history::AggregatorReport>,
     /// A controller's: the relays of its regions, and whether each answers it.
@@ -210,57 +225,36 @@ pub struct Report {
 impl Report {
     /// A hiccup on the link doesn't count.
     pub const UNHEARD_AFTER: Duration = Duration::from_secs(2);
-    const ENROLMENT_READY: &str = "enrolment_ready_window";
-    const REVOKED_TOKENS: &str = "revoked_tokens";
-    const GONE_BACK: &str = "map_has_gone_back";
-    const SETTINGS: [&str; 2] = ["settings_version", "revoked_tokens_digest"];
-    const ROSTER: [&str; 2] = ["roster_version", "report_window"];
 
     pub fn set_heard_coordinators(&mut self, map: &ClusterMap, is_heard: impl Fn(u16) -> bool) {
         let all = map.with_role(Role::Coordinator).map(|(node, _)| node.index);
         self.unheard_coordinators = all.filter(|it| !is_heard(*it)).collect();
     }
+}
 
-    /// Tells aggregators which roster the sender had in which window, so that they notice one that they lack.
-    pub fn set_roster(&mut self, version: u64, window: Window) {
-        self.gauges
-            .extend(Self::ROSTER.map(str::to_owned).into_iter().zip([version as f64, window.0 as f64]));
+/// Which roster a node had in which window. Aggregators notice by it that they lack one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterHeld {
+    pub version: u64,
+    pub window: Window,
+}
+
+/// Which settings and revocations a node has heard of. Aggregators notice by it that they lack some.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SettingsHeld {
+    pub version: u64,
+    /// Tells one set of revoked tokens from another, whatever their histories.
+    pub revoked_digest: u64,
+}
+
+impl SettingsHeld {
+    pub fn of(settings: &Settings) -> Self {
+        Self { version: settings.version, revoked_digest: settings.revoked_digest() }
     }
 
-    pub fn roster(&self) -> Option<(u64, Window)> {
-        let [version, window] = Self::ROSTER.map(|name| self.gauges.get(name));
-        Some((*version? as u64, Window(*window? as u64)))
-    }
-
-    /// Since `window` the sender has been warned of an enrolment, or as a coordinator been ready to apply it. That may
-    /// count from soon after, however late it is committed.
-    pub fn set_enrolment_ready(&mut self, window: Window) {
-        self.gauges.insert(Self::ENROLMENT_READY.to_owned(), window.0 as f64);
-    }
-
-    pub fn enrolment_ready(&self) -> Option<Window> {
-        self.gauges.get(Self::ENROLMENT_READY).map(|window| Window(*window as u64))
-    }
-
-    /// Tells aggregators which settings and revocations the sender has heard of, so that they notice those that they lack.
-    pub fn set_revoked_tokens(&mut self, ClusterMap { settings, .. }: &ClusterMap) {
-        self.gauges.insert(Self::REVOKED_TOKENS.to_owned(), settings.revocations() as f64);
-        let values = [settings.version, settings.revoked_digest()].map(|value| value as f64);
-        self.gauges.extend(Self::SETTINGS.map(str::to_owned).into_iter().zip(values));
-    }
-
-    /// The sender had a later map before its start, so it may have forgotten a revocation.
-    pub fn set_gone_back(&mut self, has_gone_back: bool) {
-        self.gauges.insert(Self::GONE_BACK.to_owned(), u8::from(has_gone_back).into());
-    }
-
-    pub fn has_gone_back(&self) -> bool {
-        self.gauges.get(Self::GONE_BACK) == Some(&1.0)
-    }
-
-    /// The version of its settings, and their [`crate::Settings::revoked_digest`].
-    pub fn settings(&self) -> (u64, u64) {
-        Self::SETTINGS.map(|name| self.gauges.get(name).map_or(0, |value| *value as u64)).into()
+    /// Whether these have the revocations of the `other`. Versions rise through a restore, which may undo revocations.
+    pub fn has_all_of(self, other: Self) -> bool {
+        self.version >= other.version || self.revoked_digest == other.revoked_digest
     }
 }
 
