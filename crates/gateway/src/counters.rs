@@ -19,6 +19,8 @@ macro_rules! counters {
 }
 
 counters! {
+    /// Frames of readings that were decrypted, whatever then became of them.
+    frames_opened,
     readings_accepted,
     readings_acked,
     duplicates_accepted,

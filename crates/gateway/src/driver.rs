@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use nordlicht_core::disk::{Disk, WatchedDisk};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::ArchiveJob;
-use nordlicht_core::{Outbox, Role};
+use nordlicht_core::{Mono, Outbox, Role};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
 use nordlicht_store::{Archive, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
@@ -22,19 +22,9 @@ use crate::pool::MOST_WORKERS;
 use crate::sealed::{Task, Worker, upload};
 use crate::storage::{Done, Read, Write, Writer};
 use crate::stored::Stored;
-use crate::turns::{self, Step};
+use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Gateway, Ledgers, Replies};
 
-/// A wake-up costs as much as 200 readings. So while they flow, the gateway sleeps and takes them in batches:
-/// for as long as a socket takes to fill by a quarter, within these limits.
-const SHORTEST_NAP: Duration = Duration::from_micros(200);
-const LONGEST_NAP: Duration = Duration::from_millis(6);
-const IDLE_WAIT: Duration = Duration::from_millis(10);
-/// The socket and deferred work take turns of about this length. If the socket's turn runs over, as in a flood,
-/// deferred work gets as long.
-const SLICE: Duration = Duration::from_micros(500);
-/// For how long datagrams may queue before the gateway takes only new readings.
-const HURRIED_AFTER: Duration = Duration::from_millis(15);
 const SOCKETS: usize = 8;
 const RECEIVE_SLOTS: usize = 32 * SOCKETS;
 /// Beyond this, reads are dropped, and whoever asked asks again.
@@ -119,82 +109,102 @@ fn serve(
     socket: &DeviceSocket,
     (disk, power): (&DiskThreads, &SyncSender<PowerJob>),
 ) -> Result<()> {
-    let (fds, room): (Vec<_>, _) = (socket.fds().collect(), socket.receive_buffer()?);
-
-    let (mut received, mut replies) = (RecvBatch::new(RECEIVE_SLOTS), SendBatch::default());
-    let (mut out, mut map_version, mut leave_by, mut dropped_reads) = (Outbox::default(), 0, None, 0);
-    let (mut arrived, mut nap, mut emptied) = (0, SHORTEST_NAP, node.now());
-    let (mut ran, handle) = (thread_time(), node.handle());
+    let fds = Vec::from_iter(socket.fds());
+    let (mut turns, mut map_version, mut leave_by) = (Turns::new(node.now(), thread_time()), 0, None);
+    let io = &mut Io {
+        node,
+        socket,
+        disk,
+        room: socket.receive_buffer()?,
+        received: RecvBatch::new(RECEIVE_SLOTS),
+        replies: SendBatch::default(),
+        out: Outbox::default(),
+        dropped_reads: 0,
+    };
     while !gateway.has_lost_its_log() {
         gateway.take_power_jobs().into_iter().for_each(|job| drop(power.try_send(job)));
-        let before = std::mem::replace(&mut ran, thread_time());
-        gateway.ran(ran - before);
-        let start = node.now();
-        let mut now = start;
-        while socket.recv(&mut received) > 0 {
-            gateway.on_datagrams(now, received.joined(Reading::LEN), &mut replies);
-            (now, arrived) = (node.now(), arrived + received.most_bytes());
-            if !received.is_full() || now.since(start) >= SLICE {
-                break;
-            }
-        }
-        let mut more = received.is_full();
-        if !more {
-            emptied = now;
-        }
-        gateway.set_hurried(now.since(emptied) > HURRIED_AFTER);
-        let add_counters = |report: &mut Report| {
-            node.add_counters(report);
-            socket.add_counters(report);
-            report.counters.insert("gateway_reads_dropped".to_owned(), dropped_reads);
-        };
-        gateway.tick(now, add_counters, &mut out);
-        node.flush(&mut out);
-
-        let slice = now.since(start).max(SLICE);
-        let step = |step, now| match step {
-            Step::Work => {
-                let worked = gateway.work(now, &mut replies, &mut out);
-                socket.send(&mut replies);
-                worked
-            }
-            Step::Message => node
-                .try_recv()
-                .map(|(from, message)| gateway.on_message(now, from, message, &mut out))
-                .is_some(),
-            Step::DiskResults => {
-                disk.done.try_iter().map(|done| gateway.on_done(now, done, &mut out)).count() > 0
-            }
-        };
-        more |= turns::take(slice, || handle.now(), step);
-        now = node.now();
+        let rest = turns.take(gateway, io);
         if let Some(map) = gateway.map().filter(|map| map.version != map_version) {
             map_version = map.version;
-            node.set_peers(map);
+            io.node.set_peers(map);
         }
-        if node.stopping() {
+        if io.node.stopping() {
             if leave_by.is_none() {
-                gateway.leave(&mut out);
+                gateway.leave(&mut io.out);
             }
-            if now >= *leave_by.get_or_insert(now + LEAVING) {
+            if io.now() >= *leave_by.get_or_insert(io.now() + LEAVING) {
                 return Ok(());
             }
         }
-        node.flush(&mut out);
-        dropped_reads += disk.submit(gateway.take_disk_work())?;
-
-        if !more {
-            if arrived > 0 {
-                let slack = room as f64 / (4 * std::mem::take(&mut arrived)) as f64;
-                nap = nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_NAP);
-                thread::sleep(nap);
-            } else {
-                node.wait(IDLE_WAIT, &fds);
-            }
-            gateway.rested(node.now().since(now));
+        io.node.flush(&mut io.out);
+        io.dropped_reads += disk.submit(gateway.take_disk_work())?;
+        match rest {
+            Rest::None => {}
+            Rest::Nap(nap) => thread::sleep(nap),
+            Rest::Wait(longest) => io.node.wait(longest, &fds),
         }
     }
     Ok(())
+}
+
+struct Io<'a> {
+    node: &'a mut Node,
+    socket: &'a DeviceSocket,
+    disk: &'a DiskThreads,
+    /// The bytes that one socket holds.
+    room: usize,
+    received: RecvBatch,
+    replies: SendBatch,
+    out: Outbox,
+    dropped_reads: u64,
+}
+
+impl Host for Io<'_> {
+    fn now(&self) -> Mono {
+        self.node.now()
+    }
+
+    fn thread_time(&self) -> Duration {
+        thread_time()
+    }
+
+    fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
+        if self.socket.recv(&mut self.received) == 0 {
+            return Received { fill: 0.0, is_full: self.received.is_full() };
+        }
+        gateway.on_datagrams(now, self.received.joined(Reading::LEN), &mut self.replies);
+        let fill = self.received.most_bytes() as f64 / self.room as f64;
+        Received { fill, is_full: self.received.is_full() }
+    }
+
+    fn tick(&mut self, gateway: &mut Gateway, now: Mono) {
+        let add_counters = |report: &mut Report| {
+            self.node.add_counters(report);
+            self.socket.add_counters(report);
+            report.counters.insert("gateway_reads_dropped".to_owned(), self.dropped_reads);
+        };
+        gateway.tick(now, add_counters, &mut self.out);
+        self.node.flush(&mut self.out);
+    }
+
+    fn step(&mut self, gateway: &mut Gateway, step: Step, now: Mono) -> bool {
+        let out = &mut self.out;
+        match step {
+            Step::Work => {
+                let worked = gateway.work(now, &mut self.replies, out);
+                self.socket.send(&mut self.replies);
+                worked
+            }
+            Step::Message => self
+                .node
+                .try_recv()
+                .map(|(from, message)| gateway.on_message(now, from, message, out))
+                .is_some(),
+            Step::DiskResults => {
+                self.disk.done.try_iter().map(|done| gateway.on_done(now, done, out)).count() > 0
+            }
+        }
+    }
 }
 
 /// The reads in their order, each in its newest form. It holds up to `most` beside those in the `queue`.

@@ -36,12 +36,13 @@ mod searches;
 pub mod storage;
 pub mod stored;
 mod strays;
-mod turns;
+pub mod turns;
 mod unshared;
 mod vetting;
 mod vouching;
 mod withheld;
 
+pub use counters::Counters;
 pub use gateway::Gateway;
 pub use ledger::Ledgers;
 pub use live::{PowerFiles, PowerJob};

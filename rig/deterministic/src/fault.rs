@@ -32,6 +32,8 @@ pub enum Fault {
     },
     /// Everywhere: this percentage of datagrams is lost, and as many are repeated or held back.
     BadWeather(u32),
+    /// Each datagram from the field reaches its gateway so many times, within 600 ms.
+    Flood(u32),
     SlowDisk(u16, Micros),
     FullDisk(u16),
     FailingSyncs(u16),

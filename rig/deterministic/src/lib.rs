@@ -8,13 +8,16 @@ mod constants;
 mod copies;
 mod fault;
 mod fleet;
+mod gateway;
 mod heard;
 mod log;
 mod network;
 mod oracle;
+mod overload;
 mod party;
 mod plan;
 mod reached;
+mod recovery;
 mod server;
 mod substation;
 mod twin;
@@ -22,8 +25,10 @@ mod world;
 
 pub use fault::{Damage, Fault, Ways};
 pub use oracle::Tally;
+pub use overload::{Overload, Trouble};
 pub use party::Party;
 pub use plan::Plan;
+pub use recovery::Recovery;
 pub use twin::TwinPlan;
 
 /// Microseconds of true time since the run began.

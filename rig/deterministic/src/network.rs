@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_core::{Lane, Message};
+use nordlicht_core::{Lane, Message, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -90,7 +90,10 @@ impl Network {
             return;
         }
         let (lost, repeated, held) = (strikes(1), strikes(1), strikes(1));
-        for late in [repeated.then_some(true), (!lost).then_some(held)].into_iter().flatten() {
+        let is_telemetry = Party::Devices.includes(from) && Party::Role(Role::Gateway).includes(to);
+        let flood = self.faults.iter().find_map(|it| if let Fault::Flood(n) = it { Some(*n) } else { None });
+        let repeats = u32::from(repeated) + flood.filter(|_| is_telemetry).map_or(0, |times| times - 1);
+        for late in (0..repeats).map(|_| true).chain((!lost).then_some(held)) {
             let extra = if late { self.rng.random_range(0..600 * MS) } else { 0 };
             self.deliver(self.now + delay + extra, Packet { from, to, payload: payload.clone() });
         }

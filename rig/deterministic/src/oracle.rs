@@ -14,7 +14,7 @@ use nordlicht_wire::{
     CommandHead, DeviceId, Epoch, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
 };
 
-use crate::constants::{FEEDER_SIZES, REGIONS};
+use crate::constants::REGIONS;
 use crate::copies::Copies;
 use crate::heard::{ALLOWED, Heard};
 use crate::plan::Plan;
@@ -295,13 +295,13 @@ impl Oracle {
     }
 
     /// Checks what an aggregator shows of a feeder's window while faults are in force.
-    pub fn on_shown(&mut self, now: Micros, shown: &Aggregate, crowd: u32) {
+    pub fn on_shown(&mut self, now: Micros, shown: &Aggregate, feeders: &[u32]) {
         let readings =
             self.readings.range((shown.id, shown.window(), 0, 0)..(shown.id, shown.window().plus(1), 0, 0));
         let twice = readings
             .filter(|(id, sampled)| sampled.copies.doubled || self.contested.contains(id))
             .count() as u64;
-        let enrolled = u64::from(crowd * FEEDER_SIZES[usize::from(shown.id)]);
+        let enrolled = u64::from(feeders[usize::from(shown.id)]);
         let truthful = shown.revision <= twice
             && shown.enrolled == enrolled
             && shown.coverage <= shown.devices as f64 / enrolled as f64

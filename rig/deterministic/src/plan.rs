@@ -42,8 +42,10 @@ pub struct Plan {
     pub nodes: Vec<NodeId>,
     /// Node `n` of each role is in site `n` mod this. Without it, each is a site of its own.
     pub sites: Option<u16>,
-    /// Each feeder has so many times its usual devices. Only for plans without a past.
-    pub crowd: u32,
+    /// How many devices each feeder has. A plan with a past needs the usual ones.
+    pub feeders: Vec<u32>,
+    /// For a gateway's processor and socket, each device stands for so many. With 0, no work takes time.
+    pub weight: u64,
     /// From each time on, the true frequency in mHz.
     pub steps: Vec<(Micros, u16)>,
     /// Kinds of meter, with their shares.
@@ -374,7 +376,8 @@ impl Plan {
         Self {
             nodes,
             sites: None,
-            crowd: 1,
+            feeders: FEEDER_SIZES.into(),
+            weight: 0,
             steps,
             meters: draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5)),
             bundled: Vec::new(),

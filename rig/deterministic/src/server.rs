@@ -10,29 +10,25 @@ use nordlicht_controller::Controller;
 use nordlicht_coordinator::state::Founding;
 use nordlicht_coordinator::timekeeper::{MARK_EVERY, TimeMark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
-use nordlicht_core::disk::{MemoryDisk, Snapshot, WatchedDisk};
+use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
-use nordlicht_gateway::sealed::{Task, Worker, upload};
-use nordlicht_gateway::storage::{Done, Write, Writer};
-use nordlicht_gateway::stored::Stored;
-use nordlicht_gateway::{Gateway, Ledgers, Replies};
 use nordlicht_relay::{DeviceClocks, Dispatch, Reception, Relay};
-use nordlicht_store::{Archive, Block, Sealed, Store};
+use nordlicht_store::Block;
 use nordlicht_wire::SigningKey;
 use rand::Rng;
 
 use crate::clock::Clock;
-use crate::constants::{COMMAND_SEED, CONTROL, TELEMETRY, WALL_AT_START_US};
+use crate::constants::{COMMAND_SEED, CONTROL, WALL_AT_START_US};
 use crate::copies::Tail;
-use crate::fault::Fault;
+use crate::gateway::GatewayProcess;
 use crate::network::{Network, Packet, Payload};
 use crate::party::End;
 use crate::{MS, Micros};
 
 /// What a paused process's sockets hold.
-const MOST_QUEUED: usize = 4000;
+pub const MOST_QUEUED: usize = 4000;
 
 pub enum Machine {
     Gateway(Box<GatewayProcess>),
@@ -40,16 +36,6 @@ pub enum Machine {
     Controller(Box<Controller>),
     Relay(Box<(Relay, Reception, Dispatch, DeviceClocks)>),
     Coordinator(Box<Coordinator>),
-}
-
-pub struct GatewayProcess {
-    gateway: Gateway,
-    writer: Writer,
-    stored: Stored,
-    worker: Worker,
-    /// Writes that wait for the disk, and when it gets to them.
-    queued: Vec<Write>,
-    disk_free: Micros,
 }
 
 pub struct Server {
@@ -70,6 +56,8 @@ pub struct Server {
     pub inbox: VecDeque<Packet>,
     pub out: Outbox,
     clock: Clock,
+    /// See [`crate::Plan::weight`].
+    weight: u64,
     pub wall_us: u64,
     next_tick: Micros,
     next_mark: Micros,
@@ -77,14 +65,14 @@ pub struct Server {
 
 struct Datagrams<'a>(End, &'a mut Network);
 
-impl Replies for Datagrams<'_> {
+impl Datagrams<'_> {
     fn reply(&mut self, to: SocketAddr, frame: &[u8]) {
         self.1.send(self.0, End::at(to), Payload::Datagram(frame.to_vec()));
     }
 }
 
 impl Server {
-    pub fn new(id: NodeId, rng: &mut impl Rng) -> Self {
+    pub fn new(id: NodeId, weight: u64, rng: &mut impl Rng) -> Self {
         let (machine, disk, old_disk, mark, applied, told) = Default::default();
         let (has_power, paused, inbox, out, next_tick, next_mark) = Default::default();
         // One coordinator's wall clock may be an hour out.
@@ -106,6 +94,7 @@ impl Server {
             inbox,
             out,
             clock,
+            weight,
             wall_us,
             next_tick,
             next_mark,
@@ -128,32 +117,14 @@ impl Server {
     /// A gateway whose log can't be opened stays down, and is started again later.
     pub fn start(&mut self, founding: &Arc<Founding>, thresholds: Thresholds, network: &mut Network) {
         (self.clock, self.told) = (Clock::draw(&mut network.rng), None);
-        let (me, random): (NodeId, u128) = (self.id, network.rng.random());
-        let boot = random as u64;
+        let (me, boot): (NodeId, u64) = (self.id, network.rng.random());
         let coordinators = founding.nodes.keys().copied().filter(|it| it.role == Role::Coordinator).collect();
         self.machine = Some(match me.role {
             Role::Gateway => {
-                let disk = Arc::new(WatchedDisk::new(Arc::new(self.disk.clone())));
-                let Ok(store) = Store::open(disk.clone()) else { return };
-                let (reader, writer) = (store.reader(), Writer::new(store.with_random(boot)));
-                let Ok(ledgers) = Ledgers::load(&reader) else { return };
-                let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.found());
-                let (queued, disk_free) = Default::default();
-                let stored = Stored { log: reader.clone(), sealed: Sealed::new(disk.clone()) };
-                let worker = Worker::new(
-                    disk,
-                    stored.sealed.clone(),
-                    reader,
-                    Some(Archive(Arc::new(network.archive.clone()))),
-                );
-                Machine::Gateway(Box::new(GatewayProcess {
-                    gateway,
-                    writer,
-                    stored,
-                    worker,
-                    queued,
-                    disk_free,
-                }))
+                let started =
+                    GatewayProcess::start(me, coordinators, &self.disk, (self.clock, self.weight), network);
+                let Some(process) = started else { return };
+                Machine::Gateway(Box::new(process))
             }
             Role::Aggregator => {
                 let store = Arc::new(HistoryStore::new(Arc::new(self.disk.clone())));
@@ -187,6 +158,9 @@ impl Server {
     pub fn receive(&mut self, packet: Packet, network: &mut Network) {
         let (now, out) = (self.now(network.now), &mut self.out);
         let Some(machine) = &mut self.machine else { return };
+        if let Machine::Gateway(process) = machine {
+            return process.enqueue(packet);
+        }
         if self.paused {
             self.inbox.extend((self.inbox.len() < MOST_QUEUED).then_some(packet));
             return;
@@ -194,7 +168,7 @@ impl Server {
         let replies = &mut Datagrams(End::Node(self.id), network);
         match (packet.from, packet.payload, machine) {
             (End::Node(from), Payload::Message(message), machine) => match machine {
-                Machine::Gateway(process) => process.gateway.on_message(now, from, *message, out),
+                Machine::Gateway(_) => {}
                 Machine::Aggregator(aggregator) => match (*message, &mut self.history) {
                     (Message::History(message), Some((_, writer, _))) => {
                         writer.on_message(now, from, message, out)
@@ -208,9 +182,6 @@ impl Server {
                     relay.on_message(now, from, *message, || dispatch, out);
                 }
             },
-            (from, Payload::Datagram(bytes), Machine::Gateway(process)) => {
-                process.gateway.on_datagrams(now, [(from.address(), bytes.as_slice())].into_iter(), replies);
-            }
             (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
                 let (relay, reception, _, device_clocks) = &mut **parts;
                 if let (Some(map), Some(roster), Some(time)) =
@@ -233,11 +204,15 @@ impl Server {
         if self.paused || network.now < self.next_tick {
             return;
         }
-        self.next_tick = network.now + if self.id.role == Role::Aggregator { 16 * MS } else { 4 * MS };
+        self.next_tick = match self.id.role {
+            Role::Gateway => 0,
+            Role::Aggregator => network.now + 16 * MS,
+            _ => network.now + 4 * MS,
+        };
         let (now, out) = (self.now(network.now), &mut self.out);
         match &mut self.machine {
             None => {}
-            Some(Machine::Gateway(process)) => process.tick(self.id, now, network, out),
+            Some(Machine::Gateway(process)) => process.run(network, out),
             Some(Machine::Aggregator(aggregator)) => {
                 aggregator.tick(now, out);
                 let Some((store, writer, next_view)) = &mut self.history else { return };
@@ -309,41 +284,6 @@ impl Server {
                     (self.mark, self.next_mark) = (mark, network.now + MARK_EVERY.as_micros() as u64);
                 }
             }
-        }
-    }
-}
-
-impl GatewayProcess {
-    fn tick(&mut self, id: NodeId, now: Mono, network: &mut Network, out: &mut Outbox) {
-        self.gateway.rested(std::time::Duration::from_millis(4));
-        self.gateway.tick(now, |_| {}, out);
-        while self.gateway.work(now, &mut Datagrams(End::Node(id), network), out) {}
-        let (writes, reads, tasks) = self.gateway.take_disk_work();
-        if self.queued.is_empty() && !writes.is_empty() {
-            let slow = |fault: &Fault| match *fault {
-                Fault::SlowDisk(gateway, delay) if gateway == id.index => Some(delay),
-                _ => None,
-            };
-            self.disk_free = network.now + network.faults.iter().find_map(slow).unwrap_or(MS);
-        }
-        self.queued.extend(writes);
-        if !self.queued.is_empty() && network.now >= self.disk_free {
-            let done = self.writer.write(self.queued.drain(..));
-            self.gateway.on_done(now, done, out);
-        }
-        let mut outcomes: Vec<_> = tasks
-            .into_iter()
-            .filter_map(|task| match task {
-                Task::Upload(file) => {
-                    Some(upload(Some(&Archive(Arc::new(network.archive.clone()))), &self.stored.sealed, file))
-                }
-                task => self.worker.perform(task),
-            })
-            .collect();
-        outcomes.extend(self.worker.step());
-        let reads = reads.into_iter().filter_map(|read| read.perform(&self.stored));
-        for done in reads.chain(outcomes.into_iter().map(Done::Files)) {
-            self.gateway.on_done(now, done, out);
         }
     }
 }

@@ -33,7 +33,7 @@ fn plan(site: u16, is_cut: bool, late_ms: u64) -> Plan {
     Plan {
         nodes: nodes.collect(),
         sites: Some(3),
-        crowd: 50,
+        feeders: Plan::draw(3).feeders.iter().map(|size| 50 * size).collect(),
         steps,
         meters: vec![(1.0, MeterKind::DEFAULT)],
         bundled: (0..6).collect(),

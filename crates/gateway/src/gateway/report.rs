@@ -7,9 +7,15 @@ use nordlicht_core::{ClusterTime, Mono, Role};
 use nordlicht_wire::FeederId;
 
 use super::Gateway;
+use crate::counters::Counters;
 use crate::offers::Scope;
 
 impl Gateway {
+    /// One of its counters, over all threads.
+    pub fn count(&self, of: impl Fn(&Counters) -> u64) -> u64 {
+        self.workers.iter().map(|worker| &worker.counters).chain([&self.counters]).map(of).sum()
+    }
+
     pub(super) fn watermark(&mut self, now: Mono, time: ClusterTime) -> Watermark {
         let mut silent = self.replication.unreachable(now);
         silent.extend(self.replication.stalled(now));

@@ -146,6 +146,7 @@ impl Intake {
             else {
                 continue;
             };
+            worker.counters.frames_opened += 1;
             let Ok(values) = Reading::open_values(frame, &seat_state.key) else {
                 worker.counters.rejected_forged += 1;
                 self.contacts.on_refused(seat, Cause::WrongKey);

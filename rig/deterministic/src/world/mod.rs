@@ -11,11 +11,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use nordlicht_api::reply::Aggregate;
-use nordlicht_coordinator::state::Founding;
+use nordlicht_coordinator::state::{Command as Entry, Founding};
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::settings::Droop;
-use nordlicht_core::{Message, NodeId, NodeInfo, NodeState, Role, Roster, Settings};
+use nordlicht_core::{ClusterTime, Message, NodeId, NodeInfo, NodeState, Placement, Role, Roster, Settings};
 use nordlicht_scenario::Meter;
 use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
@@ -24,7 +24,7 @@ use rand::rngs::SmallRng;
 use timeliness::Owed;
 use totals::{Told, shown};
 
-use crate::constants::{COMMAND_SEED, FEEDER_SIZES, REGIONS, WALL_AT_START_US};
+use crate::constants::{COMMAND_SEED, REGIONS, WALL_AT_START_US};
 use crate::fleet::{Home, Surroundings, factory_id};
 use crate::log::Log;
 use crate::network::{Network, Packet, Payload};
@@ -72,7 +72,7 @@ impl World {
             let site = plan.sites.map_or(id.to_string(), |sites| (id.index % sites).to_string());
             (id, NodeInfo { peer, public: Some(peer), site, state: NodeState::Up })
         };
-        let sizes = FEEDER_SIZES.map(|size| plan.crowd * size);
+        let sizes = plan.feeders.clone();
         let (roster, settings) = (
             Roster::named(&sizes, REGIONS, |numbers| numbers.map(factory_id).collect()),
             Settings { limit_w_per_device: LIMIT_W, ..Settings::new(REGIONS, Droop::default()) },
@@ -94,7 +94,7 @@ impl World {
         };
         Self {
             twins: plan.twins.iter().map(twin).collect(),
-            servers: plan.nodes.iter().map(|id| Server::new(*id, &mut rng)).collect(),
+            servers: plan.nodes.iter().map(|id| Server::new(*id, plan.weight, &mut rng)).collect(),
             homes: feeders
                 .zip(0..)
                 .map(|(feeder, id)| {
@@ -120,7 +120,20 @@ impl World {
         }
     }
 
-    pub fn run(mut self) -> Result<Tally, String> {
+    /// Where the feeders will be when the cluster is founded.
+    pub fn first_placements(mut self) -> Vec<Placement> {
+        let found =
+            Entry::Found { founding: self.founding, at: ClusterTime(WALL_AT_START_US), follows: false };
+        self.log.append(&found);
+        self.log.cluster().map.placements.clone()
+    }
+
+    pub fn run(self) -> Result<Tally, String> {
+        self.run_watched(|_| {})
+    }
+
+    /// `watch` sees the world after each step.
+    pub fn run_watched(mut self, mut watch: impl FnMut(&Self)) -> Result<Tally, String> {
         let changes = self.plan.faults.iter().flat_map(|(during, _)| [during.start, during.end]);
         let changes: BTreeSet<Micros> = changes.chain([0]).map(|at| at.next_multiple_of(STEP)).collect();
         let obeying = self.plan.healed + TO_OBEY;
@@ -139,6 +152,7 @@ impl World {
                 self.servers.iter_mut().for_each(|server| server.old_disk = server.disk.snapshot());
             }
             self.step(now <= obeying);
+            watch(&self);
             self.oracle.heard.count(now, &self.network.faults);
             if now <= obeying {
                 self.time_edge();
@@ -151,7 +165,7 @@ impl World {
                 self.shown(|current| current.minus(4))
                     .iter()
                     .flat_map(|(_, all)| all)
-                    .for_each(|it| self.oracle.on_shown(now, it, self.plan.crowd));
+                    .for_each(|it| self.oracle.on_shown(now, it, &self.plan.feeders));
             }
             self.demand_caught_up();
             self.demand_acked_counted();
@@ -357,7 +371,7 @@ impl World {
             let placed = &self.log.cluster().map.placements[usize::from(feeder)];
             window < catalogue.sealed_until || [placed.owner, placed.copy].contains(&(gateway as u16))
         });
-        let is_whole = |all: &[Aggregate]| all.len() == 201 * FEEDER_SIZES.len() / usize::from(REGIONS);
+        let is_whole = |all: &[Aggregate]| all.len() == 201 * self.plan.feeders.len() / usize::from(REGIONS);
         let owners = |region| shown.iter().filter(|(of, _)| *of == region).count();
         let whole =
             (0..REGIONS).all(|region| owners(region) >= 2) && shown.iter().all(|(_, all)| is_whole(all));

@@ -1,0 +1,29 @@
+//! What each kind of a gateway's work costs, in nanoseconds of one core, and what its socket holds.
+//!
+//! The parts of a live reading are from a profile of gateways with bundled devices on a Xeon, and add up to the
+//! 295 ns that it showed. journal/simulated-overload.md says which of the others were measured.
+
+/// A frame's share of the kernel's work, and sorting it by its header.
+pub const RECEIVE: u64 = 30;
+/// Decrypting a frame, and taking its reading into the intake.
+pub const OPEN: u64 = 105;
+/// Encoding a reading, and the rest of its commit.
+pub const COMMIT: u64 = 107;
+/// Taking a reading from another gateway's block.
+pub const COPY: u64 = 10;
+/// Sealing and sending an ack.
+pub const ACK: u64 = 86;
+/// Deriving a device's key, opening its frame and sealing a route.
+pub const ROUTE: u64 = 300;
+/// Comparing a duplicate with the log, on a thread of its own.
+pub const SEARCH: u64 = 1000;
+/// Uniting a reading with those that the log has, on the log's thread.
+pub const UNITE: u64 = 300;
+
+/// In calm, one ack covers two readings.
+pub const LIVE_READING: u64 = RECEIVE + OPEN + COMMIT + COPY + ACK / 2;
+
+/// The frames that 64 MB of kernel buffers hold, in full datagrams.
+pub const SOCKET_FRAMES: u64 = 900_000;
+/// The frames that one call takes from them.
+pub const BATCH_FRAMES: u64 = 8000;
