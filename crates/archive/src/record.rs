@@ -15,9 +15,9 @@ use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: [u8; 3] = [0xD7, b'N', b'A'];
-const FORMAT: u8 = 3;
-/// That of 0.3, which has no lists, and no life in its names.
-const FORMER_FORMAT: u8 = 2;
+const FORMAT: u8 = 4;
+/// That of 0.3, which has no lists, and no life in its names. Each since has only added fields with defaults.
+const OLDEST_FORMAT: u8 = 2;
 /// Each list has the files that begin in these six hours.
 const LIST_WINDOWS: u64 = 108_000;
 
@@ -180,7 +180,7 @@ pub trait Record: Sized {
         };
         let body = bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
         match body.and_then(|(body, _)| body.strip_prefix(&MAGIC)?.split_first()) {
-            Some((&(FORMER_FORMAT | FORMAT), body)) => Ok(Self::decode(body)),
+            Some((&(OLDEST_FORMAT..=FORMAT), body)) => Ok(Self::decode(body)),
             Some(_) => Err(io::Error::other(format!("{name} is of a later release"))),
             None => Ok(None),
         }

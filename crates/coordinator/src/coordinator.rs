@@ -26,7 +26,7 @@ use crate::peers::{Gossip, PeerMessage, Peers};
 use crate::planner::{Input, Round};
 use crate::requests::{Context, Requests, Spread};
 use crate::shown::{Seen, Shown};
-use crate::state::{Cluster, Command, Founding, Restore, State, Step};
+use crate::state::{Cluster, Command, Format, Founding, Restore, State, Step};
 use crate::timekeeper::{TimeMark, Timekeeper};
 use crate::warnings::Warnings;
 use crate::watch::Liveness;
@@ -466,7 +466,7 @@ impl<B: Background> Coordinator<B> {
                 self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
             }
             (MemberMessage::MayAdopt, Some(_)) => {
-                let expected = !state.upgraded || state.unadopted.contains(&from);
+                let expected = state.format == Format::V1 || state.unadopted.contains(&from);
                 let founded = state.epochs.founded().unwrap_or_default();
                 out.send(from, Message::Member(MemberMessage::Adoption { founded, expected }));
             }
@@ -592,8 +592,7 @@ impl<B: Background> Coordinator<B> {
                 coordinator: self.me.index,
                 boot: self.boot,
                 at,
-                upgraded: true,
-                has_histories: true,
+                format: Format::V4,
                 restored_to: None,
                 beginning: self.start.begins.then(|| self.beginning(now, at, self.start.restore.clone())),
             },
@@ -627,7 +626,7 @@ impl<B: Background> Coordinator<B> {
         if let Some(step) = self.enrolment_step(now, time, cluster, voters, out) {
             self.proposals.push(step);
         }
-        if let Some(version) = self.node_changes.newly_known(&self.state, &cluster.map)
+        if let Some(version) = self.node_changes.newly_known(&cluster.map)
             && self.known_pace.take(now, version)
         {
             self.proposals.push(Command::NodesKnown { version });

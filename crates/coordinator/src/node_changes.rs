@@ -76,10 +76,9 @@ impl NodeChanges {
     }
 
     /// The version up to which no aggregator can have missed an open one.
-    pub fn newly_known(&self, state: &State, map: &ClusterMap) -> Option<u64> {
+    pub fn newly_known(&self, map: &ClusterMap) -> Option<u64> {
         let shown = map.with_role(Role::Aggregator).map(|(node, _)| self.shown.get(&node)).min().flatten();
-        // The upgrade has restarted every aggregator, and none keeps a map on its disk.
-        let oldest = shown.copied().unwrap_or(0).max(state.last_of_format_2);
+        let oldest = shown.copied().unwrap_or(0);
         let known = self.open.iter().take_while(|(version, it)| **version <= oldest || it.1 == Kind::Kept);
         known.last().map(|(version, _)| *version)
     }

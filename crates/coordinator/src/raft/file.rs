@@ -12,10 +12,10 @@ use openraft::entry::RaftEntry;
 
 use super::origin::{Copied, Home};
 use super::record::{HEAD, NAME, Origin, Record};
-use super::{Entry, Index, LogId, SnapshotMeta, Vote, v1, v2};
+use super::{Entry, Index, LogId, SnapshotMeta, Vote, legacy};
 use crate::timekeeper::TimeMark;
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const SECTOR: usize = 4096;
 const SMALLEST_SECTOR: usize = 512;
 
@@ -155,8 +155,7 @@ impl Contents {
         let unwritten = bytes.len().saturating_sub(written.next_multiple_of(SMALLEST_SECTOR));
         let ending = loop {
             let record = match split_record(&mut bytes, unwritten) {
-                Ok(body) if format == 1 => v1::read(body).transpose()?.ok_or(Ending::Damaged),
-                Ok(body) if format == 2 => v2::read(body).transpose()?.ok_or(Ending::Damaged),
+                Ok(body) if format < FORMAT => legacy::read(format, body).transpose()?.ok_or(Ending::Damaged),
                 Ok(body) => postcard::from_bytes(body).map_err(|_| Ending::Damaged),
                 Err(ending) => Err(ending),
             };

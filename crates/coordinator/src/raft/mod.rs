@@ -4,8 +4,8 @@
 mod agreement;
 mod file;
 mod fitness;
-mod frozen;
 mod guard;
+mod legacy;
 mod machine;
 mod members;
 mod origin;
@@ -18,8 +18,6 @@ mod task;
 #[cfg(test)]
 mod tests;
 mod transfer;
-mod v1;
-mod v2;
 
 use std::collections::BTreeMap;
 use std::io;

@@ -20,7 +20,7 @@ use super::record::NAME;
 use super::rpc::{Call, Packet};
 use super::store::SET_ASIDE;
 use super::{Entry, Index, LogId, Options, Provenance, Replica, SnapshotMeta, Store, Types, Vote};
-use crate::state::{Beginning, Command, Founding, State};
+use crate::state::{Beginning, Command, Format, Founding, State};
 
 const AT: ClusterTime = ClusterTime(1_800_000_000_000_000);
 
@@ -50,15 +50,7 @@ fn order(id: u64, order: Order) -> Command {
 }
 
 fn boot(coordinator: u16, boot: u64, beginning: Option<Beginning>) -> Command {
-    Command::Boot {
-        coordinator,
-        boot,
-        at: AT,
-        upgraded: true,
-        has_histories: true,
-        restored_to: None,
-        beginning,
-    }
+    Command::Boot { coordinator, boot, at: AT, format: Format::V4, restored_to: None, beginning }
 }
 
 /// A coordinator is removed, too early and then in time, in the middle of an enrolment and a new history.

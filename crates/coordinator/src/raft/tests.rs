@@ -151,8 +151,8 @@ fn a_last_write_of_which_only_the_first_sectors_arrived_is_torn_and_no_damage() 
 #[test]
 fn a_file_of_a_later_release_is_refused() {
     let mut bytes = Vec::new();
-    Record::Format(4).write(&mut bytes);
-    assert!(Contents::decode(&bytes).unwrap_err().to_string().starts_with(&format!("{NAME} has format 4")));
+    Record::Format(5).write(&mut bytes);
+    assert!(Contents::decode(&bytes).unwrap_err().to_string().starts_with(&format!("{NAME} has format 5")));
 }
 
 proptest! {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::draft::{Draft, draft};
 use super::uploads::{Part, gone};
-use super::{Cluster, Signed, State, summary};
+use super::{Cluster, Format, Signed, State, summary};
 use crate::placement;
 
 /// More orders are ignored, and their senders repeat them.
@@ -134,7 +134,8 @@ impl State {
     fn draft(&self, cluster: &Cluster) -> Result<&Draft, Refusal> {
         let Queued { parts, draft: made, .. } = self.enrolments.front().ok_or_else(gone)?;
         let regions = cluster.map.settings.regions.len();
-        let make = || draft(&cluster.roster, regions, parts.as_ref().ok_or_else(gone)?, self.upgraded);
+        let make =
+            || draft(&cluster.roster, regions, parts.as_ref().ok_or_else(gone)?, self.format > Format::V1);
         made.get_or_init(make).as_ref().map_err(Refusal::clone)
     }
 }
@@ -161,7 +162,7 @@ pub fn enrol(
     let note = summary::in_words(kinds, made);
     let (enrolled, moved, revoked) = (enrolled.count + reinstated.count, moved.count, revoked.count);
     let changed = enrolled + moved + revoked;
-    let from = first_window(&old, at, (changed + draft.unchanged).into(), state.upgraded);
+    let from = first_window(&old, at, (changed + draft.unchanged).into(), state.format > Format::V1);
     if changed > 0 {
         let rolls = (0..=FeederId::MAX).zip(&draft.feeders).map(|(feeder, (region, change))| match change {
             Some((ids, leaving)) => {
@@ -174,7 +175,7 @@ pub fn enrol(
         cluster.roster = Arc::new(Roster::indexed(map.version, rolls.collect(), draft.index.clone()));
         map.roster_version = map.version;
         add_regions(&mut map.settings, draft.regions);
-        if state.upgraded && old.feeders().iter().all(|roll| roll.seats() == 0) {
+        if state.format > Format::V1 && old.feeders().iter().all(|roll| roll.seats() == 0) {
             // Their sizes were not known, and nothing has to be copied yet.
             map.placements.clear();
         }

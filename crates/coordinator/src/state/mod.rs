@@ -30,6 +30,7 @@ pub use redundancy::{check_archived, check_machines, check_strays, runs, strays}
 pub use restore::Restore;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
+pub use upgrade::Format;
 
 use crate::placement;
 
@@ -54,12 +55,9 @@ pub enum Command {
         coordinator: u16,
         boot: u64,
         at: ClusterTime,
-        /// False in entries of format 1.
+        /// That of the coordinator's release.
         #[serde(default)]
-        upgraded: bool,
-        /// False in entries of formats 1 and 2.
-        #[serde(default)]
-        has_histories: bool,
+        format: Format,
         /// Only in entries of format 2: when the backup ends that the coordinators started from.
         #[serde(default)]
         restored_to: Option<ClusterTime>,
@@ -228,23 +226,17 @@ pub struct State {
     enrolments: VecDeque<enrolment::Queued>,
     #[serde(default)]
     pub put_off: Option<enrolment::PutOff>,
-    /// False while the entries of format 1 are replayed, which must have the effect that they had then.
+    /// The highest that a coordinator has booted with. Older entries must have the effect that they had then.
     #[serde(default)]
-    pub upgraded: bool,
-    /// The same for the entries of format 2.
-    #[serde(default)]
-    pub has_histories: bool,
+    pub format: Format,
     /// The nodes whose data folders may still be those of 0.2, which name no owner.
     #[serde(default)]
     pub unadopted: BTreeSet<NodeId>,
     #[serde(default)]
     pub history: History,
     /// Every aggregator knows of the nodes that were added and removed up to this version.
-    #[serde(skip)]
+    #[serde(default)]
     pub nodes_known: u64,
-    /// The map's version before the upgrade, or 0. No snapshot has it, so no entry's effect may depend on it.
-    #[serde(skip)]
-    pub last_of_format_2: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -271,14 +263,9 @@ impl State {
             }
             Command::Found { .. } => {}
             Command::Boot { coordinator, boot, .. } if self.epochs.floor(coordinator, boot).is_some() => {}
-            Command::Boot { coordinator, boot, at, upgraded, has_histories, restored_to, ref beginning } => {
+            Command::Boot { coordinator, boot, at, format, restored_to, ref beginning } => {
                 self.epochs.boot(coordinator, boot, at);
-                if has_histories && !std::mem::replace(&mut self.has_histories, true) {
-                    self.last_of_format_2 = self.map_version();
-                }
-                if upgraded && !std::mem::replace(&mut self.upgraded, true) {
-                    upgrade::upgrade(self, index);
-                }
+                upgrade::upgrade(self, index, format);
                 let entered = self.cluster.as_ref().and_then(|cluster| cluster.map.settings.restored_to);
                 if let Some(restored_to) = restored_to.filter(|_| restored_to != entered) {
                     restore::stop(self, index, at, restored_to);
@@ -315,7 +302,7 @@ impl State {
                     return self.carry_out(index, at, signed, false);
                 };
                 self.queue_enrolment(signed, upload, parts);
-                if !self.upgraded {
+                if self.format == Format::V1 {
                     self.finish_enrolment(index, id, at, &[]);
                 }
             }
@@ -327,7 +314,7 @@ impl State {
             Command::CannotDate { id, ref silent } => self.put_off_undated(index, id, silent),
             Command::Enrol { id, at, ref unheard } => self.finish_enrolment(index, id, at, unheard),
         }
-        if !self.has_histories {
+        if self.format < Format::V3 {
             upgrade::as_in_format_2(self, index, command);
         }
     }
@@ -335,7 +322,7 @@ impl State {
     fn found(&mut self, position: u64, at: ClusterTime, founding: &Founding, follows: bool) {
         let version = if follows { self.history.leap(position, 0, at.0) } else { position };
         let mut cluster = Cluster::found(version, at, founding);
-        if self.has_histories {
+        if self.format >= Format::V3 {
             Arc::make_mut(&mut cluster.catalogue).expect_backlogs();
         }
         self.epochs.found(at, cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect());
@@ -369,7 +356,7 @@ impl State {
             self.history.step.correct(at),
             token,
             &order,
-            precondition.force || !self.upgraded,
+            precondition.force || self.format == Format::V1,
             always_keeps_sites,
         );
         if let Ok((_, note)) = &outcome {
@@ -380,26 +367,13 @@ impl State {
         self.remember(id, outcome.map(|(reply, _)| reply));
     }
 
-    /// As a snapshot has it. What the catalogue has recalled follows the rest, and then `nodes_known`, as far as they are set.
+    /// As a snapshot has it.
     pub fn encode<W: std::io::Write>(&self, out: W) -> W {
-        let recalled = self.cluster.as_ref().map(|it| it.catalogue.recalled.clone()).unwrap_or_default();
-        let encoded = match self.nodes_known {
-            0 if recalled == Arc::default() => postcard::to_io(self, out),
-            0 => postcard::to_io(&(self, recalled), out),
-            known => postcard::to_io(&(self, recalled, known), out),
-        };
-        encoded.expect("plain data always encodes")
+        postcard::to_io(self, out).expect("plain data always encodes")
     }
 
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (mut state, mut rest) = postcard::take_from_bytes::<Self>(bytes)?;
-        if let Some(cluster) = state.cluster.as_mut().filter(|_| !rest.is_empty()) {
-            (Arc::make_mut(&mut cluster.catalogue).recalled, rest) = postcard::take_from_bytes(rest)?;
-        }
-        if !rest.is_empty() {
-            state.nodes_known = postcard::from_bytes(rest)?;
-        }
-        Ok(state)
+        postcard::from_bytes(bytes)
     }
 
     /// What became of an operator's request.

@@ -9,7 +9,7 @@ use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 
-use super::{Cluster, State, enrolment, redundancy};
+use super::{Cluster, Format, State, enrolment, redundancy};
 
 const MAX_NODES: usize = 4096;
 const MAX_REVOKED_TOKENS: usize = 10_000;
@@ -36,14 +36,14 @@ pub fn obey(
             state.uploads.remove(upload);
             done = enrolment::enrol(state, &mut cluster, at, force)?;
         }
-        Order::AddNode { node, ref info } => add_node(&mut cluster, node, info, state.upgraded)?,
+        Order::AddNode { node, ref info } => add_node(&mut cluster, node, info, state.format > Format::V1)?,
         Order::DrainNode { node } => {
             let keeps_sites = if force { Ok(()) } else { redundancy::check_drain(&cluster, node) };
             drain_node(&mut cluster, node, force).and(keeps_sites)?;
         }
         Order::RemoveNode { node } => {
             let votes = state.epochs.voters.members().chain(state.raft_voters.iter().copied());
-            let is_checked = node.role == Role::Gateway && (!force || state.has_histories);
+            let is_checked = node.role == Role::Gateway && (!force || state.format >= Format::V3);
             let keeps_copies = match is_checked.then(|| redundancy::check_removal(&cluster, node)) {
                 Some(Err(Refusal::NeedsForce(_))) if force => Ok(()),
                 checked => checked.unwrap_or(Ok(())),
@@ -58,7 +58,7 @@ pub fn obey(
                 Arc::make_mut(&mut cluster.catalogue).remove(version, at, node.index);
             } else if node.role == Role::Aggregator {
                 let is_down = state.cluster.iter().any(|it| it.map.nodes[&node].state == NodeState::Down);
-                let may_lose = force && (is_down || !state.upgraded);
+                let may_lose = force && (is_down || state.format == Format::V1);
                 redundancy::disown(Arc::make_mut(&mut cluster.map), node, is_down, may_lose)?;
             }
         }

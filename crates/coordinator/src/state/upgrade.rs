@@ -1,17 +1,45 @@
-//! What a state that was built from format 1 still lacks, and what entries of format 2 did otherwise.
+//! What a state that was built from an earlier format still lacks, and what entries of format 2 did otherwise.
 //!
 //! Coordinators took their snapshots at different entries, so each has replayed a different part of the old log by
-//! today's rules. They agree again because this runs at the same entry on all: the first boot of this release.
+//! today's rules. They agree again because this runs at the same entry on all: the first boot of a later release.
 
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, LOSSES_KEPT};
 use nordlicht_core::{ClusterTime, NodeId, Owners, Role};
+use serde::{Deserialize, Serialize};
 
 use super::{Command, State};
 
+/// A format of the log, and with it the rules by which its entries were applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Format {
+    #[default]
+    V1,
+    V2,
+    V3,
+    V4,
+}
+
+/// A coordinator has booted whose release writes `format`. That entry has this `version`.
+pub fn upgrade(state: &mut State, version: u64, format: Format) {
+    let from = state.format;
+    state.format = from.max(format);
+    if from < Format::V2 && format >= Format::V2 {
+        to_format_2(state, version);
+    }
+    if from < Format::V4 && format >= Format::V4 {
+        to_format_4(state);
+    }
+}
+
+fn to_format_4(state: &mut State) {
+    // The upgrade has restarted every aggregator, and none keeps a map on its disk.
+    state.nodes_known = state.map_version();
+}
+
 /// Sets each field that format 1 lacked from fields that it had, whatever the replay has left there.
-pub fn upgrade(state: &mut State, version: u64) {
+fn to_format_2(state: &mut State, version: u64) {
     let Some(cluster) = &mut state.cluster else { return };
     state.epochs.voters.settings = 0;
     let map = Arc::make_mut(&mut cluster.map);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, State};
+use nordlicht_coordinator::state::{Command, Format, State};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::{ClusterTime, Mono, NodeId, Placement, Role, Roster};
 use nordlicht_wire::Seat;
@@ -337,13 +337,12 @@ fn nor_do_nodes_that_were_added_before_the_upgrade() {
     let nodes = Vec::from_iter(world.map().nodes.keys().copied());
     nodes.iter().for_each(|node| world.kill(*node));
     world.state = State::default().into();
-    let (at, upgraded, has_histories) = (ClusterTime(WALL_US), true, false);
+    let at = ClusterTime(WALL_US);
     world.commit(&Command::Boot {
         coordinator: 0,
         boot: 1,
         at,
-        upgraded,
-        has_histories,
+        format: Format::V2,
         restored_to: None,
         beginning: None,
     });

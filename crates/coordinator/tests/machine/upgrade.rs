@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, Founding, Plan, State};
+use nordlicht_coordinator::state::{Command, Format, Founding, Plan, State};
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::admin::{Order, Precondition};
 use nordlicht_core::message::member::MemberMessage;
@@ -42,13 +42,11 @@ struct OldLog(State, u64);
 impl OldLog {
     fn found(founding: Arc<Founding>) -> Self {
         let (mut log, at) = (Self(State::default(), 0), ClusterTime(WALL_US));
-        let (upgraded, has_histories) = (true, false);
         log.add(Command::Boot {
             coordinator: 0,
             boot: 1,
             at,
-            upgraded,
-            has_histories,
+            format: Format::V2,
             restored_to: None,
             beginning: None,
         });

@@ -87,8 +87,7 @@ pub struct Catalogue {
     pub unasked: Option<Range<Window>>,
     /// Oldest first.
     pub losses: Vec<Loss>,
-    /// The stored form has no place for it, so a snapshot and an [`Update`] carry it beside the rest.
-    #[serde(skip)]
+    #[serde(default)]
     pub recalled: Arc<Recalled>,
 }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, Holdings, Period, Recalled, all_time};
+use super::{Catalogue, Holdings, Period, all_time};
 
 /// So that no answer holds a coordinator up for more than a millisecond or two.
 const FILES_IN_AN_UPDATE: usize = 2000;
@@ -19,7 +19,7 @@ pub struct Update {
     after: Cursor,
     periods: Vec<(Window, Arc<Period>)>,
     /// With the last page: all of the catalogue but its periods.
-    rest: Option<(Catalogue, Arc<Recalled>)>,
+    rest: Option<Catalogue>,
 }
 
 impl Update {
@@ -40,8 +40,7 @@ impl Catalogue {
             files - period.files.len() < FILES_IN_AN_UPDATE
         });
         let periods: Vec<_> = page.map(|(cursor, period)| (cursor.1, Arc::clone(period))).collect();
-        let rest = (periods.len() == changed.len())
-            .then(|| (Self { periods: Arc::default(), ..self.clone() }, self.recalled.clone()));
+        let rest = (periods.len() == changed.len()).then(|| Self { periods: Arc::default(), ..self.clone() });
         (self.version >= after.0).then_some(Update { after, periods, rest })
     }
 }
@@ -81,8 +80,8 @@ impl Replica {
             self.cursor = Cursor(period.version, from);
             Arc::make_mut(&mut next.periods).insert(from, period);
         }
-        if let Some((rest, recalled)) = rest {
-            *next = Catalogue { periods: std::mem::take(&mut next.periods), recalled, ..rest };
+        if let Some(rest) = rest {
+            *next = Catalogue { periods: std::mem::take(&mut next.periods), ..rest };
             next.forget_expired();
             self.cursor = Cursor(next.version, Window::NEVER);
             self.whole = Some(Arc::new((next.clone(), OnceLock::new())));

@@ -6,14 +6,26 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use openraft::Membership;
+use serde::{Deserialize, Serialize};
 
-use super::frozen::{Converted, by_name, frozen, snapshot};
-use super::{Index, LogId, SnapshotMeta, Vote};
+use super::{Converted, by_name, frozen, snapshot};
+use crate::raft::{Index, LogId, SnapshotMeta, Vote};
+use crate::state;
 
 pub fn read(body: &[u8]) -> Converted {
     match postcard::from_bytes(body).ok()? {
-        Record::Snapshot(meta, data) => snapshot::<State>(meta, &data),
+        Record::Snapshot(meta, data) => Some(snapshot(meta, postcard::from_bytes::<State>(&data).ok()?)),
         record => Some(by_name(record)),
+    }
+}
+
+/// Whether the rules of format 2 are in force.
+#[derive(Deserialize)]
+struct Format(bool);
+
+impl Serialize for Format {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0 { state::Format::V2 } else { state::Format::V1 }.serialize(serializer)
     }
 }
 
@@ -38,7 +50,7 @@ frozen! {
 
     enum Command {
         Found { founding: Box<Founding>, at: u64 },
-        Boot { coordinator: u16, boot: u64, at: u64, upgraded: bool, restored_to: Option<u64> },
+        Boot { coordinator: u16, boot: u64, at: u64, format: Format, restored_to: Option<u64> },
         Reserve { used: u64 },
         BeginVoters { after_version: u64, next: Vec<u16> },
         SettleVoters { version: u64 },
@@ -73,7 +85,7 @@ frozen! {
         outcomes: Vec<(u64, Result<Reply, Refusal>)>,
         uploads: BTreeMap<u64, (u64, Vec<Vec<Row>>)>,
         enrolments: Vec<Queued>,
-        upgraded: bool,
+        format: Format,
         unadopted: Vec<NodeId>,
     }
     struct Queued { signed: Signed, parts: Option<Vec<Vec<Row>>> }
@@ -229,33 +241,11 @@ frozen! {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
-
     use nordlicht_core::catalogue;
     use nordlicht_core::message::admin;
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
-    use serde::Serialize;
-    use serde::de::DeserializeOwned;
 
+    use super::super::converted;
     use super::*;
-    use crate::state;
-
-    /// Converts whatever decodes of many small numbers, and returns how many first bytes, and so variants, there were.
-    fn converted<Old: Serialize + DeserializeOwned, New: DeserializeOwned>() -> usize {
-        let (mut rng, mut variants) = (StdRng::seed_from_u64(1), HashSet::new());
-        for first in (0..16).cycle().take(4000) {
-            let small =
-                |_| if rng.random_ratio(1, 50) { rng.random_range(2..16) } else { rng.random_range(0..2) };
-            let bytes = Vec::from_iter([first].into_iter().chain((0..400).map(small)));
-            if let Ok(old) = postcard::from_bytes::<Old>(&bytes) {
-                by_name::<New>(old)
-                    .unwrap_or_else(|error| panic!("{}, {bytes:?}: {error}", std::any::type_name::<Old>()));
-                variants.insert(first);
-            }
-        }
-        variants.len()
-    }
 
     #[test]
     fn todays_types_hold_every_variant_and_field() {
@@ -265,7 +255,7 @@ mod tests {
         assert_eq!(converted::<Row, admin::Row>(), 4);
         assert_eq!(converted::<Reply, admin::Reply>(), 4);
         assert_eq!(converted::<Refusal, admin::Refusal>(), 9);
-        assert_eq!(converted::<Catalogue, catalogue::Catalogue>(), 16);
+        assert_eq!(converted::<Catalogue, catalogue::Catalogue>(), 32);
         assert_eq!(converted::<State, state::State>(), 2);
     }
 }

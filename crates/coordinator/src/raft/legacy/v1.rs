@@ -9,12 +9,12 @@ use nordlicht_wire::Window;
 use openraft::Membership;
 use serde::{Deserialize, Serialize};
 
-use super::frozen::{Converted, by_name, frozen, snapshot};
-use super::{Index, LogId, SnapshotMeta, Vote};
+use super::{Converted, by_name, frozen, snapshot};
+use crate::raft::{Index, LogId, SnapshotMeta, Vote};
 
 pub fn read(body: &[u8]) -> Converted {
     match postcard::from_bytes(body).ok()? {
-        Record::Snapshot(meta, data) => snapshot::<State>(meta, &data),
+        Record::Snapshot(meta, data) => Some(snapshot(meta, postcard::from_bytes::<State>(&data).ok()?)),
         record => Some(by_name(record)),
     }
 }
