@@ -16,10 +16,15 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
     let mut rows = Vec::new();
     if block.rows(&mut rows).is_ok() {
+        // The fuzzer's planes have made-up fingerprints, and may repeat each other.
+        let block = Encoder::default().encode(block.feeder(), &rows);
+        rows.sort();
+        rows.dedup();
         let (half, mut union) = (rows.len() / 2, Union::default());
         union.add(&Encoder::default().encode(block.feeder(), &rows[..half]));
         let mut rest = Vec::new();
         union.add_new(&block).unwrap().inspect(|new| new.rows(&mut rest).unwrap());
+        rest.sort();
         assert_eq!(rest, rows[half..]);
     }
 });

@@ -6,11 +6,11 @@ use nordlicht_wire::{Interval, State, Values, Window};
 /// A block's prefix, with the right length and checksum, and then `body`, whose length chooses the version.
 pub fn sealed_block(body: &[u8]) -> Vec<u8> {
     let checked = [&((Block::PREFIX + body.len()) as u32).to_le_bytes(), body].concat();
-    [&b"\xD7NB"[..], &[1 + body.len() as u8 % 2][..], &crc32c::crc32c(&checked).to_le_bytes(), &checked[..]]
+    [&b"\xD7NB"[..], &[1 << (body.len() % 3)][..], &crc32c::crc32c(&checked).to_le_bytes(), &checked[..]]
         .concat()
 }
 
-/// A good block of whatever rows `bytes` spell, and those rows.
+/// A good block of whatever rows `bytes` spell, and those rows, sorted.
 pub fn block_of(bytes: &[u8]) -> (Block, Vec<Row>) {
     let row = |&[window, offset, interval, s0, s1, s2, p0, p1, p2, p3, f0, f1, state]: &[u8; 13]| Row {
         window: Window(u64::from(window % 50)),
@@ -24,9 +24,8 @@ pub fn block_of(bytes: &[u8]) -> (Block, Vec<Row>) {
         },
     };
     let mut rows: Vec<Row> = bytes.as_chunks().0.iter().map(row).collect();
-    let identity = |row: &Row| (row.window, row.slot(), row.seat);
-    rows.sort_by_key(identity);
-    rows.dedup_by_key(|row| identity(row));
+    rows.sort();
+    rows.dedup();
     (Encoder::default().encode(1, &rows), rows)
 }
 

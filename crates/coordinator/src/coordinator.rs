@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
-use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, MemberMessage, Place};
 use nordlicht_core::message::sealed::SealedMessage;
@@ -236,11 +235,6 @@ impl<B: Background> Coordinator<B> {
             }
             Message::Enrolment(message) if self.floor.is_some() && self.leader == Some(self.me.index) => {
                 self.notices.on_message(now, from, &message, &self.state, out)
-            }
-            Message::Copy(CopyMessage::AskTenures) if self.floor.is_some() && from.role == Role::Gateway => {
-                self.cluster()
-                    .into_iter()
-                    .for_each(|it| out.send(from, crate::tenures::answer(it, from.index)))
             }
             Message::Admin(message) => {
                 let parting_relays =

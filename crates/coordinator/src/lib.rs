@@ -25,7 +25,6 @@ mod requests;
 mod seats;
 mod shown;
 pub mod state;
-mod tenures;
 mod threads;
 pub mod timekeeper;
 mod warnings;

@@ -17,10 +17,12 @@ pub struct Totals {
     /// Those of them with readings that can't all be one device's: two for one slot, or of two intervals.
     /// All of their readings are in the other totals.
     pub conflicts: u32,
+    /// The eighths of a window that the readings cover: 8 for a device that has sent all of its own.
+    pub eighths: u32,
     /// The sum of power times the eighths of a window that each reading covers. Divide by 8 for watts.
     pub watt_eighths: i64,
     pub frequency_sum_mhz: u64,
-    /// It leaves out readings that were stored in format 1: see [`Self::has_breakdown`].
+    /// Windows that release 0.2 has counted have none: see [`Self::has_breakdown`].
     pub breakdown: Breakdown,
 }
 
@@ -71,6 +73,7 @@ impl Totals {
         self.readings = self.readings.wrapping_add(other.readings);
         self.devices = self.devices.wrapping_add(other.devices);
         self.conflicts = self.conflicts.wrapping_add(other.conflicts);
+        self.eighths = self.eighths.wrapping_add(other.eighths);
         self.watt_eighths = self.watt_eighths.wrapping_add(other.watt_eighths);
         self.frequency_sum_mhz = self.frequency_sum_mhz.wrapping_add(other.frequency_sum_mhz);
         let (mine, theirs) = (&mut self.breakdown, &other.breakdown);
@@ -104,20 +107,6 @@ impl Planes {
             0 if is_first_slot_alone => self.first_slot = self.sums.breakdown.spread,
             0 => self.first_slot = Spread::merged([self.first_slot, plane.breakdown.spread]),
             _ => {}
-        }
-    }
-
-    /// One reading has taken the place of another. The spread can't take a reading back, and stays.
-    pub fn replace(&mut self, old: Totals, new: Totals) {
-        let Totals { watt_eighths, frequency_sum_mhz, breakdown, .. } = &mut self.sums;
-        *watt_eighths += new.watt_eighths - old.watt_eighths;
-        *frequency_sum_mhz =
-            (*frequency_sum_mhz + new.frequency_sum_mhz).saturating_sub(old.frequency_sum_mhz);
-        let (old, new) = (old.breakdown, new.breakdown);
-        for index in 0..3 {
-            breakdown.watt_eighths[index] += new.watt_eighths[index] - old.watt_eighths[index];
-            let eighths = &mut breakdown.mode_eighths[index];
-            *eighths = (*eighths + new.mode_eighths[index]).saturating_sub(old.mode_eighths[index]);
         }
     }
 
@@ -158,6 +147,7 @@ impl Counter {
             readings: mhz.len() as u32,
             devices: mhz.len() as u32,
             conflicts: 0,
+            eighths: self.mode_eighths.iter().sum(),
             watt_eighths: self.class_watt_eighths.iter().sum(),
             frequency_sum_mhz: mhz.iter().copied().map(u64::from).sum(),
             breakdown: Breakdown { watt_eighths, mode_eighths, spread: Spread::of(mhz) },

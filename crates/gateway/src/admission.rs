@@ -5,7 +5,7 @@ use nordlicht_core::roster::SeatTable;
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
 
 use crate::counters::Counters;
-use crate::vetting::Trust;
+use crate::vouching::Vouched;
 
 /// A younger reading is live: it needs no credit, it counts for control, and its ack is not yet due.
 const LIVE_MS: u64 = 400;
@@ -56,7 +56,7 @@ pub struct Admission<'a> {
     /// Duplicates from then on are shed.
     repeats_end_ms: u64,
     table: &'a SeatTable,
-    trust: Trust<'a>,
+    vouched: &'a Vouched,
 }
 
 impl<'a> Admission<'a> {
@@ -66,7 +66,7 @@ impl<'a> Admission<'a> {
         credit: u8,
         repeats: Repeats,
         table: &'a SeatTable,
-        trust: Trust<'a>,
+        vouched: &'a Vouched,
     ) -> Self {
         let oldest_ms = time.window().minus(HORIZON_WINDOWS).start_ms();
         let latest_ms = if time_is_sure { time.ms() + FUTURE_MS } else { u64::MAX };
@@ -82,7 +82,7 @@ impl<'a> Admission<'a> {
                 Repeats::All => (time.ms() + 1).saturating_sub(LIVE_MS),
             },
             table,
-            trust,
+            vouched,
         }
     }
 
@@ -115,7 +115,7 @@ impl<'a> Admission<'a> {
         } else if !held && limited() {
             // What a gateway with an older roster has saved must not be saved again on another seat.
             let is_seated = is_seated(self.table, head);
-            if is_seated && !self.trust.roster.covers(head.seat.index, head.window()) {
+            if is_seated && !self.vouched.covers(head.seat.index, head.window()) {
                 return shed(&mut counters.shed_roster_unsure);
             }
             (!is_seated).then_some(Sort::Misseated)
@@ -131,8 +131,6 @@ impl<'a> Admission<'a> {
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
         } else if self.is_live(head) {
             Some(Sort::Live)
-        } else if !self.trust.covers_free(head.window()) {
-            shed(&mut counters.shed_uncompared)
         } else if quota.old < self.allowance + 16 {
             Some(Sort::Old)
         } else {

@@ -31,9 +31,8 @@ enum FullComparison {
     Due,
     /// In the batch with this number.
     InFlight(u64),
+    /// Or it is the next owner's task.
     Done,
-    /// It is the next owner's task, and says nothing of this ledger.
-    Left,
 }
 
 #[derive(Default)]
@@ -47,12 +46,7 @@ pub struct Agreement {
 impl Agreement {
     /// Whether this gateway has nothing left to compare.
     pub fn is_settled(&self) -> bool {
-        matches!(self.full, FullComparison::Done | FullComparison::Left) && self.unsettled.is_empty()
-    }
-
-    /// The windows in which the two may hold different readings. None is all of them.
-    pub fn unsettled(&self) -> Option<&BTreeSet<Window>> {
-        (self.full == FullComparison::Done).then_some(&self.unsettled)
+        self.full == FullComparison::Done && self.unsettled.is_empty()
     }
 
     pub fn unsettle(&mut self, windows: impl IntoIterator<Item = Window>) {
@@ -69,7 +63,7 @@ impl Agreement {
     }
 
     pub fn leave_to_next_owner(&mut self) {
-        *self = Self { full: FullComparison::Left, ..Self::default() };
+        *self = Self { full: FullComparison::Done, ..Self::default() };
     }
 
     /// Adds the unsettled windows that batch `number` is to compare again. The copy has yet to answer `owed` marks in bulk.

@@ -46,8 +46,6 @@ counters! {
     shed_joins,
     /// Repeated, overtaken, for another gateway's feeder, or part of a flood.
     shed_headroom_reports,
-    /// From before this gateway's start, in a window that it has yet to compare with its copy or a former holder.
-    shed_uncompared,
     /// An enrolment that this gateway has yet to hear of may have ended the seat.
     shed_roster_unsure,
     /// Dated a little ahead. The device's retry will be in time.

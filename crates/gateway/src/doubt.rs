@@ -9,8 +9,6 @@ use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
 
 const REPEAT: Duration = Duration::from_millis(400);
-/// The longest that an owner which may have lost readings takes them from its copy alone.
-const COPY_FIRST_FOR: Duration = Duration::from_secs(5);
 
 pub struct Doubt {
     me: NodeId,
@@ -20,18 +18,16 @@ pub struct Doubt {
     /// The id of each peer's own last doubt.
     theirs: BTreeMap<u16, u64>,
     due: Mono,
-    /// When the present doubt was first told.
-    since: Option<Mono>,
 }
 
 impl Doubt {
     pub fn new(me: NodeId, boot: u64) -> Self {
-        let (heard, theirs, due, since) = Default::default();
-        Self { me, id: boot, damaged: false, heard, theirs, due, since }
+        let (heard, theirs, due) = Default::default();
+        Self { me, id: boot, damaged: false, heard, theirs, due }
     }
 
     pub fn on_damage(&mut self) {
-        (self.id, self.damaged, self.due, self.since) = (self.id.wrapping_add(1), true, Mono(0), None);
+        (self.id, self.damaged, self.due) = (self.id.wrapping_add(1), true, Mono(0));
         self.heard.clear();
     }
 
@@ -50,11 +46,6 @@ impl Doubt {
         self.damaged && !self.heard.contains(&peer)
     }
 
-    /// Whether the gateway has only just started, or found damage.
-    pub fn is_fresh(&self, now: Mono) -> bool {
-        self.since.is_none_or(|since| now.since(since) < COPY_FIRST_FOR)
-    }
-
     pub fn on_answer(&mut self, peer: u16, id: u64) {
         if id == self.id {
             self.heard.insert(peer);
@@ -65,7 +56,7 @@ impl Doubt {
         if now < self.due {
             return;
         }
-        (self.due, self.since) = (now + REPEAT, self.since.or(Some(now)));
+        self.due = now + REPEAT;
         for (peer, _) in map.with_role(Role::Gateway) {
             if peer != self.me && !self.heard.contains(&peer.index) {
                 out.send(peer, Message::Copy(CopyMessage::Doubt { id: self.id, damaged: self.damaged }));

@@ -294,7 +294,7 @@ impl DiskThreads {
         let (writes, queue) = mpsc::channel::<Vec<Write>>();
         let log = thread::Builder::new().name("log".to_owned()).spawn(move || {
             while let Ok(first) = queue.recv() {
-                deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
+                writer.write(first.into_iter().chain(queue.try_iter().flatten()), &deliver);
             }
         })?;
         Ok(Self {
@@ -352,10 +352,7 @@ mod tests {
     fn offers_that_are_repeated_faster_than_they_are_compared_do_not_pile_up() {
         let (reads, queue) = mpsc::channel();
         for (id, peer) in (0..300).zip([1, 2].into_iter().cycle()) {
-            for purpose in [
-                Purpose::HandOver { id, boot: 0, map_version: 0, is_early: false },
-                Purpose::Seal { attempt: 7 },
-            ] {
+            for purpose in [Purpose::HandOver { id, boot: 0, map_version: 0 }, Purpose::Seal { attempt: 7 }] {
                 reads
                     .send(Read::Compare { from: Role::Gateway.node(peer), purpose, spans: Vec::new() })
                     .unwrap();

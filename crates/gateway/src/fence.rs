@@ -1,8 +1,7 @@
 //! Ends a former owner's commits, so that the coordinators can know when a replaced pair has stopped acking.
 //!
 //! A copy that learns of a move goes on confirming its former owner's commits while that hands over. It stops for good
-//! once they pause, or when the handover should have ended. It also stops at a slot that it has already: the two
-//! owners may have taken different readings for that, and only one of them may be acked.
+//! once they pause, or when the handover should have ended.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,7 +43,6 @@ impl Fence {
         feeder: FeederId,
         (pair, epoch): ([u16; 2], u64),
         placed: Option<&Placement>,
-        overlaps: impl FnOnce() -> bool,
     ) -> bool {
         if placed.is_none_or(|it| it.epoch <= epoch || [it.owner, it.copy] == pair) {
             self.last_commit.insert(feeder, now);
@@ -52,10 +50,6 @@ impl Fence {
         }
         let is_open = |it: &&mut Parting| now.since(it.last_commit) < QUIET && now < it.ends;
         let Some(parting) = self.partings.get_mut(&feeder).filter(is_open) else { return false };
-        if overlaps() {
-            parting.ends = now;
-            return false;
-        }
         parting.last_commit = now;
         true
     }
@@ -72,7 +66,7 @@ mod tests {
     use super::*;
 
     /// When gateway 1, the copy until 1 s and then the owner, confirms commits that gateway 0 sends at these times.
-    fn confirmed(times_ms: impl IntoIterator<Item = u64>, overlap_ms: u64) -> Vec<u64> {
+    fn confirmed(times_ms: impl IntoIterator<Item = u64>) -> Vec<u64> {
         let [old, new] = [(1, 0, 1), (2, 1, 2)].map(|(epoch, owner, copy)| Placement {
             epoch,
             owner,
@@ -80,18 +74,14 @@ mod tests {
             relays: [0; 2],
         });
         let mut fence = Fence::default();
-        assert!(fence.admits(Mono(900_000), 7, ([0, 1], 1), Some(&old), || true));
+        assert!(fence.admits(Mono(900_000), 7, ([0, 1], 1), Some(&old)));
         fence.on_move(Mono(1_000_000), 7);
-        times_ms
-            .into_iter()
-            .filter(|ms| fence.admits(Mono(ms * 1000), 7, ([0, 1], 1), Some(&new), || *ms == overlap_ms))
-            .collect()
+        times_ms.into_iter().filter(|ms| fence.admits(Mono(ms * 1000), 7, ([0, 1], 1), Some(&new))).collect()
     }
 
     #[test]
     fn a_former_owner_is_confirmed_through_a_handover_but_not_after_a_pause_or_for_ever() {
-        assert_eq!(confirmed((1100..9000).step_by(400), 0).last(), Some(&3900));
-        assert_eq!(confirmed([1300, 2000, 2100], 0), [1300]);
-        assert_eq!(confirmed([1100, 1200, 1300], 1200), [1100], "its retry would be acked as a duplicate");
+        assert_eq!(confirmed((1100..9000).step_by(400)).last(), Some(&3900));
+        assert_eq!(confirmed([1300, 2000, 2100]), [1300]);
     }
 }

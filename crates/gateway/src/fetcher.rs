@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn an_offer_counts_as_fetched_only_from_its_source_and_if_the_pages_add_up_to_it() {
         let (mut fetcher, mut out) = (Fetcher::new(0), Outbox::default());
-        let mark = SpanMark { feeder: 4, span: 9, readings: 30, fingerprint: 1, checksums: None };
+        let mark = SpanMark { feeder: 4, span: 9, readings: 30, fingerprint: 1 };
         for (id, readings) in [(1, 20), (2, 30)] {
             assert!(fetcher.want_span(3, mark));
             fetcher.ask(Mono(0), &mut out);

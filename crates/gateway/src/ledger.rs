@@ -1,14 +1,19 @@
-//! Which readings of the last ten minutes this gateway holds: one bit for each, and totals for each window.
+//! Which readings of the last ten minutes this gateway holds: one bit for each slot, and totals for each window.
+//!
+//! A clear bit shows that a reading is new. A set bit doesn't show that it is known, since a slot can have two. Only
+//! the log can tell that, and where it finds a new one, the ledger counts that window again.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
+use itertools::Itertools;
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Mark;
-use nordlicht_core::totals::{Counter, Planes};
+use nordlicht_core::totals::Planes;
 use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
-use nordlicht_store::{Block, Plane, Reader, Row, Span};
+use nordlicht_store::{Block, Encoder, Gain, Plane, Reader, Row, Span};
 use nordlicht_wire::{FeederId, Interval, ReadingHead, Seat, SeatId, Window};
 
 use crate::intervals::{Codes, Intervals};
@@ -57,6 +62,8 @@ pub struct Entry {
     /// The words of one slot.
     width: usize,
     intervals: Codes,
+    /// The seats with two readings in a slot, or with two intervals.
+    conflicts: BTreeSet<SeatId>,
     planes: Planes,
     fingerprint: u64,
     /// The newest totals known to have been on two disks.
@@ -114,24 +121,65 @@ impl Entry {
 
     pub fn totals(&self) -> Totals {
         let devices = match self.slots() {
-            1 => self.planes.sums().readings,
+            1 if self.conflicts.is_empty() => self.planes.sums().readings,
             _ => (0..self.width).map(|index| self.seen(index).count_ones()).sum(),
         };
-        self.planes.totals(devices)
+        Totals { conflicts: self.conflicts.len() as u32, ..self.planes.totals(devices) }
     }
 
-    fn add(&mut self, plane: &Plane) {
+    /// A slot's bits and the window's intervals, as far as room has been made for them.
+    #[inline]
+    fn slot(&mut self, slot: u8) -> (&mut [u64], Intervals<'_>) {
+        let Self { words, width, intervals, .. } = self;
+        let start = words.len().min(usize::from(slot) * *width);
+        let (earlier, rest) = words.split_at_mut(start);
+        (
+            rest.get_mut(..*width).unwrap_or_default(),
+            intervals.with(earlier.get(..*width).unwrap_or_default()),
+        )
+    }
+
+    fn set_bits(&mut self, plane: &Plane) {
+        let Some((last, _)) = plane.words().last() else { return };
+        if self.overlaps(plane) {
+            let twice = Vec::from_iter(plane.seats().filter(|seat| self.has(plane.slot, *seat)));
+            self.conflicts.extend(twice);
+        }
+        let held = self.bits_mut(plane.slot, (last + 1) * 64);
+        plane.words().for_each(|(index, bits)| held[index] |= bits);
+    }
+
+    /// Takes one of `intervals` for each of the plane's seats, whose bits must be set.
+    fn note_intervals(&mut self, plane: &Plane, intervals: impl Iterator<Item = Interval>) {
+        self.intervals.make_room(self.width * 64);
+        let (mut known, mut mixed) = (self.slot(plane.slot).1, Vec::new());
+        for (seat, interval) in plane.seats().zip(intervals) {
+            mixed.extend((!known.allow(seat, interval)).then_some(seat));
+            known.note(seat, interval);
+        }
+        self.conflicts.extend(mixed);
+    }
+
+    fn has(&self, slot: u8, seat: SeatId) -> bool {
+        self.word(slot, seat as usize / 64) >> (seat % 64) & 1 != 0
+    }
+
+    fn overlaps(&self, plane: &Plane) -> bool {
+        plane.words().any(|(index, bits)| bits & self.word(plane.slot, index) != 0)
+    }
+
+    fn add_sums(&mut self, plane: &Plane) {
         self.planes.add(plane.slot, plane.totals);
         self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
     }
 }
 
-/// How many of a block's readings were new.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum News {
-    All,
-    Some,
-    None,
+/// What a ledger has made of a block.
+pub struct Merged {
+    /// The readings for free slots, which it has counted.
+    pub new: Option<Block>,
+    /// Whether there are others. The log has to compare those.
+    pub overlaps: bool,
 }
 
 /// One feeder's windows.
@@ -177,13 +225,7 @@ impl Ledger {
     #[inline]
     pub fn slot(&mut self, window: Window, slot: u8) -> (&mut [u64], Intervals<'_>) {
         let (Ok(index), place) = self.find(window) else { return Default::default() };
-        let Entry { words, width, intervals, .. } = &mut self.spans[index].1[place];
-        let start = words.len().min(usize::from(slot) * *width);
-        let (earlier, rest) = words.split_at_mut(start);
-        (
-            rest.get_mut(..*width).unwrap_or_default(),
-            intervals.with(earlier.get(..*width).unwrap_or_default()),
-        )
+        self.spans[index].1[place].slot(slot)
     }
 
     /// Makes room for readings like this one, from so many seats.
@@ -226,10 +268,11 @@ impl Ledger {
         let Some(Entry { planes, fingerprint, .. }) = self.get(window) else {
             return Mark { window, ..Mark::default() };
         };
-        let sums = planes.sums();
-        let folded = (sums.watt_eighths as u32)
-            .wrapping_add((sums.frequency_sum_mhz as u32).wrapping_mul(0x9E37_79B9));
-        Mark { window, readings: sums.readings, fingerprint: *fingerprint, sums: folded }
+        Mark { window, readings: planes.sums().readings, fingerprint: *fingerprint }
+    }
+
+    pub fn has_conflict(&self, window: Window, seat: SeatId) -> bool {
+        self.get(window).is_some_and(|entry| entry.conflicts.contains(&seat))
     }
 
     /// The windows from `first` on that hold readings.
@@ -263,43 +306,27 @@ impl Ledger {
     /// Adds the sums of a block whose bits were claimed one by one.
     pub fn add_own(&mut self, block: &Block) {
         for plane in block.planes() {
-            self.entry(plane.window).add(&plane);
+            self.entry(plane.window).add_sums(&plane);
         }
     }
 
-    /// The log has got another reading for a slot.
-    pub fn replace(&mut self, old: &Row, new: &Row) {
-        if self.get(old.window).is_some() {
-            let [old_totals, new_totals] = [old, new].map(|row| Counter::one(row.interval, &row.values));
-            self.entry(old.window).planes.replace(old_totals, new_totals);
+    /// Adds a block that shares no reading with the ledger.
+    fn add(&mut self, block: &Block) {
+        let intervals = block.intervals();
+        let has_short = !intervals.is_empty();
+        let mut intervals = intervals.into_iter().chain(std::iter::repeat(Interval::Ms200));
+        for plane in block.planes() {
+            let entry = self.entry(plane.window);
+            entry.set_bits(&plane);
+            entry.add_sums(&plane);
+            if has_short || !entry.intervals.is_empty() {
+                entry.note_intervals(&plane, &mut intervals);
+            }
         }
     }
 
-    /// Whether any of the block's slots is taken.
-    pub fn overlaps(&self, block: &Block) -> bool {
-        block.planes().any(|plane| {
-            let entry = self.get(plane.window);
-            entry.is_some_and(|entry| {
-                plane.words().any(|(index, bits)| bits & entry.word(plane.slot, index) != 0)
-            })
-        })
-    }
-
-    /// The windows in which the block has a seat at another interval than the ledger, so that their slots overlap.
-    pub fn mixed_intervals(&mut self, block: &Block) -> Vec<Window> {
-        let may_mix = |plane: Plane<'_>| {
-            self.get(plane.window)
-                .is_some_and(|it| it.slots() > 0 && (plane.slot > 0 || !it.intervals.is_empty()))
-        };
-        let mut rows = Vec::new();
-        if block.planes().any(may_mix) && block.rows(&mut rows).is_ok() {
-            rows.retain(|row| !self.slot(row.window, row.slot()).1.allow(row.seat, row.interval));
-        }
-        rows.iter().map(|row| row.window).collect()
-    }
-
-    /// Adds a block from a disk or a peer, each reading once.
-    pub fn merge(&mut self, block: &Block) -> News {
+    /// Adds those readings of a block from a disk or a peer whose slots are free.
+    pub fn merge(&mut self, block: &Block) -> Merged {
         let (mut overlaps, mut adds) = (false, false);
         for plane in block.planes() {
             let entry = self.entry(plane.window);
@@ -308,40 +335,36 @@ impl Ledger {
                 (overlaps, adds) = (overlaps | (bits & held != 0), adds | (bits & !held != 0));
             }
         }
-        if adds {
-            block.short_intervals(|window, seat, interval| {
-                let entry = self.entry(window);
-                entry.intervals.make_room((seat as usize + 1).max(entry.width * 64));
-                entry.intervals.with(&[]).note(seat, interval);
-            });
-        }
-        if !overlaps {
-            for plane in block.planes() {
-                let Some((last, _)) = plane.words().last() else { continue };
-                let held = self.entry(plane.window).bits_mut(plane.slot, (last + 1) * 64);
-                plane.words().for_each(|(index, bits)| held[index] |= bits);
-            }
-            self.add_own(block);
-            News::All
-        } else if adds {
-            self.merge_rows(block);
-            News::Some
-        } else {
-            News::None
-        }
+        let is_free = |row: &Row| self.get(row.window).is_none_or(|entry| !entry.has(row.slot(), row.seat));
+        let new = match (adds, overlaps) {
+            (false, _) => None,
+            (true, false) => Some(block.clone()),
+            (true, true) => select([block], is_free),
+        };
+        Merged { new: new.inspect(|new| self.add(new)), overlaps }
     }
 
-    #[cold]
-    fn merge_rows(&mut self, block: &Block) {
-        let mut rows: Vec<Row> = Vec::new();
-        if block.rows(&mut rows).is_err() {
-            return;
+    /// Counts the windows of a gain anew. With `others` it must have all their readings, and no bit may be only claimed.
+    pub fn recount<'a>(&mut self, gain: &'a Gain, others: impl IntoIterator<Item = &'a Block>) {
+        for &window in &gain.windows {
+            let entry = self.entry(window);
+            *entry = Entry { published: entry.published, ..Entry::default() };
         }
-        rows.retain(|row| {
-            Bit::of(self.make_room(row.window, row.slot(), row.seat as usize + 1), row.seat).claim()
-        });
-        self.add_own(&nordlicht_store::Encoder::default().encode(block.feeder(), &rows));
+        let is_wanted = |block: &&Block| gain.windows.range(block.windows()).next().is_some();
+        let blocks = gain.blocks.iter().chain(others).filter(is_wanted);
+        select(blocks, |row| gain.windows.contains(&row.window)).inspect(|all| self.add(all));
     }
+}
+
+/// The distinct `chosen` readings of blocks of one feeder and one span. A block that doesn't decode has none.
+#[cold]
+fn select<'a>(blocks: impl IntoIterator<Item = &'a Block>, chosen: impl Fn(&Row) -> bool) -> Option<Block> {
+    let (mut rows, mut feeder) = (Vec::new(), 0);
+    for block in blocks {
+        (feeder, _) = (block.feeder(), block.rows(&mut rows));
+    }
+    rows.retain(chosen);
+    (!rows.is_empty()).then(|| Encoder::default().encode(feeder, &rows))
 }
 
 /// Every feeder's ledger. From `floor` on they cover everything on this gateway's disk or on its way there.
@@ -357,13 +380,21 @@ impl Ledgers {
         let mut ledgers = Self::default();
         let Some(spans) = reader.spans() else { return Ok(ledgers) };
         ledgers.floor = settled_before(spans.end.windows().start.minus(Span::WINDOWS + 5));
-        let mut cursor = Some(0);
+        let (mut cursor, mut overlapping) = (Some(0), BTreeSet::new());
         while let Some(at) = cursor {
             let page = reader.scan(&[], ledgers.floor..spans.end.windows().start, at, LOAD_PAGE_BYTES)?;
             for block in &page.blocks {
-                ledgers.of(block.feeder()).merge(block);
+                if ledgers.of(block.feeder()).merge(block).overlaps {
+                    overlapping.extend(block.planes().map(|plane| (block.feeder(), plane.window)));
+                }
             }
             cursor = page.next;
+        }
+        let by_span = overlapping.into_iter().chunk_by(|(feeder, window)| (*feeder, Span::of(*window)));
+        for ((feeder, span), windows) in &by_span {
+            let blocks = reader.scan(&[feeder], span.windows(), 0, usize::MAX)?.blocks;
+            let windows = windows.map(|(_, window)| window).collect();
+            ledgers.of(feeder).recount(&Gain { feeder, windows, blocks }, []);
         }
         Ok(ledgers)
     }
@@ -423,7 +454,54 @@ impl Ledgers {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_store::{Store, count};
+    use nordlicht_wire::Values;
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
+
+    /// Many share a slot, or mix intervals.
+    fn crowded_block(rng: &mut SmallRng) -> Block {
+        let row = |_| Row {
+            window: Window(rng.random_range(3000..3004)),
+            seat: 40 * rng.random_range(0..8),
+            offset_ms: 100 * rng.random_range(0..2),
+            interval: Interval::from_bits(rng.random_ratio(1, 4).into()),
+            values: Values { power_w: rng.random_range(0..2), frequency_mhz: 50_000, ..Values::default() },
+        };
+        Encoder::default().encode(0, &Vec::from_iter((0..5).map(row)))
+    }
+
+    #[test]
+    fn a_ledger_counts_what_its_log_holds_while_uniting_lags_and_after_a_restart() {
+        for seed in 0..200 {
+            let (rng, mut ledger) = (&mut SmallRng::seed_from_u64(seed), Ledger::default());
+            let mut store = Store::open(Arc::new(MemoryDisk::new())).unwrap();
+            let all = Vec::from_iter((0..12).map(|_| crowded_block(rng)));
+            let mut gains = Vec::new();
+            for blocks in all.chunks(3).chain([&[][..]]) {
+                let merged = Vec::from_iter(blocks.iter().map(|block| ledger.merge(block)));
+                gains.iter().for_each(|gain| ledger.recount(gain, blocks));
+                let overlapping = blocks.iter().zip(&merged).filter(|(_, it)| it.overlaps);
+                let to_unite = Vec::from_iter(overlapping.map(|(block, _)| block.clone()));
+                merged.into_iter().flat_map(|it| it.new).for_each(|new| store.append(new));
+                gains = store.unite(&to_unite).unwrap();
+            }
+            store.commit().unwrap();
+            let marks = |ledger: &Ledger| Vec::from_iter((3000..3004).map(|it| ledger.mark(Window(it))));
+            let loaded = Ledgers::load(&store.reader()).unwrap();
+            assert_eq!(marks(&ledger), marks(&loaded.all()[0]), "seed {seed}");
+            for counted in count(all).unwrap() {
+                for ledger in [&ledger, &loaded.all()[0]] {
+                    assert_eq!(ledger.get(counted.window).unwrap().totals(), counted.totals, "seed {seed}");
+                }
+            }
+        }
+    }
 
     #[test]
     fn each_witness_has_its_own_last_window() {

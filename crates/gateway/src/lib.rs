@@ -30,7 +30,6 @@ mod publisher;
 mod receipts;
 mod recount;
 mod replication;
-mod rivals;
 pub mod sealed;
 mod searches;
 pub mod storage;

@@ -1,15 +1,17 @@
 //! The state machine's view of its log: what it has asked to be written, and what is on disk.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{DiskStamp, SPAN_WINDOWS};
 use nordlicht_core::message::member::LogReport;
+use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_store::Block;
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
-use crate::storage::{FoundLog, LogState, Origin, Ticket, Write};
+use crate::storage::{FoundLog, LogState, Ticket, Write};
 
 /// With more than this waiting for the disk, the gateway takes no more readings or copies.
 const MOST_UNSAVED_BYTES: usize = 128 << 20;
@@ -19,6 +21,13 @@ const MOST_BYTES_TO_UNITE: usize = 256 << 10;
 pub const USUAL_AGE_WINDOWS: u64 = 15;
 /// A backlog is taken to go on for at least this long after its last reading.
 pub const BACKLOG_LASTS: Duration = Duration::from_secs(5);
+
+/// A block on its way to the disk.
+struct Unsaved {
+    block: Block,
+    commit: Ticket,
+    is_to_unite: bool,
+}
 
 pub struct Log {
     pub writes: Vec<Write>,
@@ -30,33 +39,36 @@ pub struct Log {
     oldest: [Window; 2],
     turned: Mono,
     next: Ticket,
-    /// Bytes since the last commit was asked for, if anything waits for the next.
-    open: Option<usize>,
-    /// Commits in progress: their ticket, start and bytes.
-    pending: VecDeque<(Ticket, Mono, usize)>,
-    unsaved_bytes: usize,
-    /// Those of them that are to be united, by commit.
-    to_unite: BTreeMap<Ticket, usize>,
+    /// Whether anything waits for the next commit to be asked for.
+    is_open: bool,
+    /// Commits in progress, each with when it began to wait for the disk.
+    pending: VecDeque<(Ticket, Mono)>,
+    unsaved: BTreeMap<FeederId, VecDeque<Unsaved>>,
+    /// Of those that are appended, and of those that are united.
+    unsaved_bytes: [usize; 2],
+    uniting_since: Option<Mono>,
     last_commit_ms: u32,
 }
 
 impl Log {
-    pub fn new(FoundLog { state, runs, was_torn, open_from, .. }: FoundLog) -> Self {
-        let (writes, open, pending, unsaved_bytes, last_commit_ms) = Default::default();
-        Self {
-            writes,
+    pub fn new(FoundLog { state, runs, was_torn, open_from, to_unite }: FoundLog) -> Self {
+        let mut log = Self {
+            writes: Vec::new(),
             state,
             report: LogReport { found: runs, was_torn, saved: state.mark, ..LogReport::default() },
             was_open_from: open_from,
             oldest: [Window::NEVER; 2],
             turned: Mono(0),
             next: Ticket(1),
-            open,
-            pending,
-            unsaved_bytes,
-            to_unite: BTreeMap::new(),
-            last_commit_ms,
-        }
+            is_open: false,
+            pending: VecDeque::new(),
+            unsaved: BTreeMap::new(),
+            unsaved_bytes: [0; 2],
+            uniting_since: None,
+            last_commit_ms: 0,
+        };
+        to_unite.into_iter().for_each(|block| log.unite(block));
+        log
     }
 
     /// Cluster time had come so far when the log was trimmed.
@@ -88,41 +100,57 @@ impl Log {
         self.report.found.iter().any(|end| end.position > 0)
     }
 
+    /// The log has none of the block's readings.
     pub fn append(&mut self, block: Block) {
-        self.count(&block);
-        self.writes.push(Write::Append(block));
+        self.writes.push(Write::Append(block.clone()));
+        self.add(Unsaved { block, commit: self.next, is_to_unite: false });
     }
 
-    pub fn unite(&mut self, origin: Origin, block: Block) {
-        self.count(&block);
-        *self.to_unite.entry(self.next).or_default() += block.bytes().len();
-        match self.writes.last_mut() {
-            Some(Write::Unite(last, blocks)) if *last == origin => blocks.push(block),
-            _ => self.writes.push(Write::Unite(origin, vec![block])),
-        }
+    /// The log may have some.
+    pub fn unite(&mut self, block: Block) {
+        self.writes.push(Write::Unite(block.clone()));
+        self.add(Unsaved { block, commit: self.next, is_to_unite: true });
     }
 
-    fn count(&mut self, block: &Block) {
-        let bytes = block.bytes().len();
-        self.oldest[0] = self.oldest[0].min(block.windows().start);
-        *self.open.get_or_insert(0) += bytes;
-        self.unsaved_bytes += bytes;
+    fn add(&mut self, new: Unsaved) {
+        (self.is_open, self.oldest[0]) = (true, self.oldest[0].min(new.block.windows().start));
+        self.unsaved_bytes[usize::from(new.is_to_unite)] += new.block.bytes().len();
+        self.unsaved.entry(new.block.feeder()).or_default().push_back(new);
+    }
+
+    pub fn unsaved(&self, feeder: FeederId) -> impl Iterator<Item = &Block> {
+        self.unsaved.get(&feeder).into_iter().flatten().map(|it| &it.block)
+    }
+
+    /// The windows in which uniting may yet find readings that the feeder's ledger lacks.
+    pub fn uniting(&self, feeder: FeederId) -> Range<Window> {
+        let blocks = self.unsaved.get(&feeder).into_iter().flatten().filter(|it| it.is_to_unite);
+        blocks.map(|it| it.block.windows()).reduce(|a, b| hull(&a, &b)).unwrap_or_default()
     }
 
     /// The commit after which everything so far is on disk.
     pub fn barrier(&self) -> Ticket {
-        if self.open.is_some() { self.next } else { Ticket(self.next.0 - 1) }
+        if self.is_open { self.next } else { Ticket(self.next.0 - 1) }
     }
 
     /// Asks for a commit, if anything waits for one or the last one failed.
     pub fn commit(&mut self, now: Mono) {
-        if let Some(bytes) = self.open.take() {
-            self.pending.push_back((self.next, now, bytes));
+        if std::mem::take(&mut self.is_open) {
+            self.pending.push_back((self.next, now));
             self.next.0 += 1;
         } else if !self.state.failed {
             return;
         }
         self.writes.push(Write::Commit(self.barrier()));
+    }
+
+    pub fn on_uniting(&mut self, now: Mono) {
+        self.uniting_since = Some(now);
+    }
+
+    pub fn on_united(&mut self, now: Mono) {
+        let took = self.uniting_since.take().map_or(Duration::ZERO, |since| now.since(since));
+        self.pending.iter_mut().for_each(|(_, since)| *since = now.min(*since + took));
     }
 
     pub fn on_written(&mut self, now: Mono, state: LogState) {
@@ -132,25 +160,51 @@ impl Log {
             "what was on disk is gone from the log"
         );
         self.state = state;
-        self.to_unite.retain(|ticket, _| *ticket > state.committed);
-        while let Some((_, started, bytes)) =
-            self.pending.pop_front_if(|(ticket, ..)| *ticket <= state.committed)
-        {
-            self.unsaved_bytes -= bytes;
-            self.last_commit_ms = now.since(started).as_millis() as u32;
+        self.unsaved.retain(|_, blocks| {
+            while let Some(saved) = blocks.pop_front_if(|it| it.commit <= state.committed) {
+                self.unsaved_bytes[usize::from(saved.is_to_unite)] -= saved.block.bytes().len();
+            }
+            !blocks.is_empty()
+        });
+        while let Some((_, since)) = self.pending.pop_front_if(|(ticket, _)| *ticket <= state.committed) {
+            self.last_commit_ms = now.since(since).as_millis() as u32;
         }
     }
 
     pub fn is_behind(&self) -> bool {
-        self.unsaved_bytes > MOST_UNSAVED_BYTES
+        self.unsaved_bytes.iter().sum::<usize>() > MOST_UNSAVED_BYTES
     }
 
     pub fn has_room_for_repairs(&self) -> bool {
-        !self.is_behind() && self.to_unite.values().sum::<usize>() <= MOST_BYTES_TO_UNITE
+        !self.is_behind() && self.unsaved_bytes[1] <= MOST_BYTES_TO_UNITE
     }
 
+    /// How long commits wait for the disk. Uniting is left out, since moving feeders away would only make more of it.
     pub fn commit_ms(&self, now: Mono) -> u32 {
-        let waited = self.pending.front().map_or(0, |(_, started, _)| now.since(*started).as_millis() as u32);
+        let until = self.uniting_since.unwrap_or(now);
+        let waited = self.pending.front().map_or(0, |(_, since)| until.since(*since).as_millis() as u32);
         waited.max(self.last_commit_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_store::{Encoder, Row};
+
+    use super::*;
+
+    #[test]
+    fn time_spent_uniting_is_not_the_disks() {
+        let (mut log, at) = (Log::new(FoundLog::default()), |ms: u64| Mono(ms * 1000));
+        log.unite(Encoder::default().encode(0, &[Row::default()]));
+        log.commit(at(0));
+        log.on_uniting(at(10));
+        log.append(Encoder::default().encode(1, &[Row::default()]));
+        log.commit(at(2000));
+        assert_eq!(log.commit_ms(at(2500)), 10);
+        log.on_united(at(3000));
+        assert_eq!(log.commit_ms(at(3500)), 510);
+        log.on_written(at(3600), LogState { committed: Ticket(2), ..LogState::default() });
+        assert_eq!((log.commit_ms(at(9000)), log.unsaved_bytes), (600, [0; 2]));
     }
 }

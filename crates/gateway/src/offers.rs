@@ -33,7 +33,7 @@ pub struct Offer {
     /// The commit that holds whatever caused it.
     after: Ticket,
     /// It could not wait for that commit, so it has to be made again.
-    pub early: bool,
+    early: bool,
 }
 
 pub struct Offers {

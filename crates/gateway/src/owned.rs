@@ -1,13 +1,11 @@
 //! A feeder that this gateway owns: its intake, and the batches that go to its copy.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::VecDeque;
 
 use bytes::Bytes;
-use nordlicht_core::message::copy::{Batch, FormerTenure};
-use nordlicht_core::ranges::hull;
-use nordlicht_core::{ClusterTime, Placement};
-use nordlicht_store::{Block, Encoder, Row, Span};
+use nordlicht_core::Placement;
+use nordlicht_core::message::copy::Batch;
+use nordlicht_store::{Block, Encoder, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::agreement::{Agreement, Bulk};
@@ -16,20 +14,11 @@ use crate::intake::Intake;
 use crate::ledger::Ledger;
 use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
-use crate::rivals::Seats;
-use crate::vetting::{Findings, Trust};
+use crate::vetting::{Findings, Suspect};
 use crate::vouching::Vouched;
 
 /// About two seconds, which is as far back as devices on working links resend.
 const RECENT_COMMITS: usize = 6;
-
-/// Who has held a feeder before its present placement.
-pub enum Formers {
-    Unknown,
-    Told(Vec<FormerTenure>),
-    /// It has a later placement than this gateway's map.
-    Outdated,
-}
 
 pub struct Owned {
     pub feeder: FeederId,
@@ -47,17 +36,6 @@ pub struct Owned {
     /// The tick on which it got another owner. The intake goes on saving until its devices have left.
     pub handed_over: Option<u64>,
     pub agreement: Agreement,
-    pub formers: Formers,
-    /// The tick on which it was placed, or a coordinator last told its `formers`.
-    pub told_at: u64,
-    /// The windows of which acked readings may be with former holders alone. None until that is known.
-    pub elsewhere: Option<Range<Window>>,
-    /// Those of which a former holder that is away may have readings that were never acked.
-    pub unacked_elsewhere: Range<Window>,
-    /// The former holders that have yet to hand over. The catalogue forgets one that runs, even if it can't reach this gateway.
-    pub unheard: BTreeMap<u16, Range<Window>>,
-    /// The windows of which each former holder's offer waits for the copy. Acked readings may be among them.
-    pub put_off: BTreeMap<u16, Range<Window>>,
     /// The blocks of the newest commits. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Vec<Block>>,
     copy_is_new: bool,
@@ -78,20 +56,13 @@ impl Owned {
             last_commit: tick,
             handed_over: None,
             agreement: Agreement::default(),
-            formers: Formers::Unknown,
-            told_at: tick,
-            elsewhere: None,
-            unacked_elsewhere: Range::default(),
-            unheard: BTreeMap::new(),
-            put_off: BTreeMap::new(),
             recent: VecDeque::new(),
             copy_is_new: false,
             offered: 0,
         }
     }
 
-    pub fn place(&mut self, placement: Placement, tick: u64) {
-        (self.formers, self.told_at, self.elsewhere) = (Formers::Unknown, tick, None);
+    pub fn place(&mut self, placement: Placement) {
         self.copy_is_new |= placement.copy != self.placement.copy;
         (self.placement, self.handed_over) = (placement, None);
         self.agreement.compare_all();
@@ -102,60 +73,38 @@ impl Owned {
         self.agreement.leave_to_next_owner();
     }
 
-    pub fn put_off(&mut self, former: u16, windows: Range<Window>) {
-        self.put_off.entry(former).and_modify(|known| *known = hull(known, &windows)).or_insert(windows);
-    }
-
     pub fn is_agreed(&self) -> bool {
         self.agreement.is_settled()
     }
 
-    /// The intake, and how far it can go by the ledger.
-    pub fn intake_with_trust<'a>(
-        &'a mut self,
-        steady_since: Option<ClusterTime>,
-        rivals: Option<&'a Seats>,
-    ) -> (&'a mut Intake, Trust<'a>) {
-        let known = self.agreement.unsettled().zip(self.elsewhere.as_ref());
-        let trust = Trust::new(steady_since, known, &self.vouched).with_put_off(&self.put_off);
-        (&mut self.intake, trust.with_rivals(rivals, &self.unacked_elsewhere))
-    }
-
     /// Settles the intake's suspects whose slots are in the newest blocks. The others are left for the log.
-    pub fn vet_recent(&mut self, counters: &mut Counters) {
+    pub fn vet_recent(&mut self, ledger: &Ledger, counters: &mut Counters) {
         if self.intake.suspects.is_empty() {
             return;
         }
         let mut findings = Findings::new(std::mem::take(&mut self.intake.suspects));
         self.recent.iter().flatten().for_each(|block| findings.search(block));
-        let (found, others) = findings.split();
-        found.into_iter().for_each(|(suspect, same)| self.intake.on_vetted(suspect, same, counters));
+        let (found, mut others) = findings.split();
+        for (suspect @ Suspect { row, .. }, same) in found {
+            // The slot's other reading has come from another gateway, and so is only in the log.
+            match !same && ledger.has_conflict(row.window, row.seat) {
+                true => others.push(suspect),
+                false => self.intake.on_vetted(suspect, same, counters),
+            }
+        }
         self.intake.suspects = others;
-    }
-
-    /// Another owner has overruled a reading, which must be neither acked nor passed on from here.
-    pub fn forget_recent(&mut self) {
-        self.recent.clear();
     }
 
     /// Turns the intake's readings into blocks, one for each span.
     pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
-        encode(self.feeder, &mut self.intake.rows, encoder)
-    }
-
-    /// The retries that this commit acks to seats with `rivals`. The copy gets them again, since it may have another
-    /// reading in such a slot, though the sums in their marks are equal.
-    pub fn encode_retries(
-        &mut self,
-        rivals: Option<&Seats>,
-        floor: Window,
-        encoder: &mut Encoder,
-    ) -> Vec<Block> {
-        let rivals = rivals.filter(|_| self.handed_over.is_none());
-        self.intake
-            .retried
-            .retain(|row| row.window >= floor && rivals.is_some_and(|it| it.contains_key(&row.seat)));
-        encode(self.feeder, &mut self.intake.retried, encoder)
+        let (mut rows, mut blocks) = (&mut self.intake.rows[..], Vec::new());
+        while let Some(windows) = rows.last().map(|row| Span::of(row.window).windows()) {
+            let others = itertools::partition(&mut *rows, |row| !windows.contains(&row.window));
+            blocks.push(encoder.encode(self.feeder, &rows[others..]));
+            rows = &mut rows[..others];
+        }
+        self.intake.rows.clear();
+        blocks
     }
 
     /// Makes a commit into batch `number`. `ledger` must have counted `blocks`. The copy has yet to answer `owed` marks in bulk.
@@ -185,7 +134,6 @@ impl Owned {
             feeder: self.feeder,
             epoch: self.placement.epoch,
             ended: self.ended,
-            rivals: Vec::new(),
             blocks: self.for_the_copy(blocks, floor),
             marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
             complete_from: compares_all.then_some(floor),
@@ -208,18 +156,6 @@ impl Owned {
     }
 }
 
-/// Empties `all` into one block for each span.
-fn encode(feeder: FeederId, all: &mut Vec<Row>, encoder: &mut Encoder) -> Vec<Block> {
-    let (mut rows, mut blocks) = (&mut all[..], Vec::new());
-    while let Some(windows) = rows.last().map(|row| Span::of(row.window).windows()) {
-        let others = itertools::partition(&mut *rows, |row| !windows.contains(&row.window));
-        blocks.push(encoder.encode(feeder, &rows[others..]));
-        rows = &mut rows[..others];
-    }
-    all.clear();
-    blocks
-}
-
 /// The owned feeders among `wanted`, which is sorted by feeder, each with its ledger and its part of `wanted`.
 pub fn jobs<'a, T>(
     owned: &'a mut [Option<Box<Owned>>],
@@ -237,6 +173,8 @@ pub fn jobs<'a, T>(
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_store::Row;
+
     use super::*;
 
     #[test]
@@ -246,35 +184,9 @@ mod tests {
         let row = Row { window: Window(70), ..Default::default() };
         owned.for_the_copy(&[Encoder::default().encode(0, &[row])], Window(0));
         let sent = [(2, 50), (3, 100)].map(|(copy, floor)| {
-            owned.place(placement(copy), 0);
+            owned.place(placement(copy));
             owned.for_the_copy(&[], Window(floor)).len()
         });
         assert_eq!(sent, [1, 0]);
-    }
-
-    #[test]
-    fn the_windows_of_an_offer_that_was_put_off_are_free_again_without_a_coordinator() {
-        let (now, placement) =
-            (Window(9_000_000_000), Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] });
-        let (mut owned, started) = (Owned::new(0, placement, now, 0), ClusterTime(now.start_ms() * 1000));
-        owned.agreement.on_packed(1, Window(0), 0, &mut Vec::new());
-        owned.agreement.on_saved(1);
-        owned.elsewhere = Some(Range::default());
-        let is_free =
-            |owned: &mut Owned| owned.intake_with_trust(Some(started), None).1.covers_free(now.minus(10));
-        owned.put_off(2, now.minus(50)..now);
-        assert!(!is_free(&mut owned));
-        owned.put_off.remove(&2);
-        assert!(is_free(&mut owned));
-    }
-
-    #[test]
-    fn a_feeder_that_is_handed_over_uncompared_takes_no_slot_from_before_the_start() {
-        let (now, placement) =
-            (Window(9_000_000_000), Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] });
-        let (mut owned, started) = (Owned::new(0, placement, now, 0), ClusterTime(now.start_ms() * 1000));
-        owned.hand_over(1);
-        let (_, trust) = owned.intake_with_trust(Some(started), None);
-        assert!(!trust.covers_free(now.minus(10)) && trust.covers_free(now.plus(10)));
     }
 }

@@ -1,6 +1,5 @@
 //! What a gateway asks of its disk, and how that is done. These calls block, so a driver gives them threads.
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
@@ -10,7 +9,7 @@ use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Role};
-use nordlicht_store::{Block, Contested, Contests, RawPage, Reader, Span, Store};
+use nordlicht_store::{Block, Gain, RawPage, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::recount::recount;
@@ -26,20 +25,11 @@ const MOST_PIECE_BYTES: u32 = 4 << 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
-/// Where blocks have come from, which decides if the log has another reading for one of their slots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// The feeder's owner, to its copy. It acks the readings that it has, so they take the place of the copy's.
-    Owner,
-    /// Any other gateway. The log keeps its own.
-    Other(u16),
-}
-
 pub enum Write {
     /// Readings that the log doesn't hold.
     Append(Block),
     /// Readings of which the log may hold some.
-    Unite(Origin, Vec<Block>),
+    Unite(Block),
     Commit(Ticket),
     Maintain(Window),
     /// Everything before this window is sealed.
@@ -71,8 +61,6 @@ pub enum Read {
         to: NodeId,
         purpose: Purpose,
         feeders: Vec<FeederId>,
-        /// Those that both hold, in rising order. Their blocks may never be the same, and commits compare their sums.
-        shared: Vec<FeederId>,
         windows: Range<Window>,
     },
     /// Which spans of an offer are not the same here.
@@ -92,11 +80,20 @@ pub enum Read {
 }
 
 pub enum Done {
-    Written(LogState, Vec<(Origin, Contests)>),
-    Looked { works: bool },
+    /// The writer compares blocks until it says `United`. That time is not the disk's.
+    Uniting,
+    United(Vec<Gain>),
+    Written(LogState),
+    Looked {
+        works: bool,
+    },
     Send(NodeId, Message),
     Files(Outcome),
-    Compared { from: NodeId, purpose: Purpose, differing: Vec<SpanMark> },
+    Compared {
+        from: NodeId,
+        purpose: Purpose,
+        differing: Vec<SpanMark>,
+    },
     Vetted(Vec<(FeederId, Vec<(Suspect, bool)>)>),
 }
 
@@ -126,16 +123,15 @@ pub struct FoundLog {
     pub was_torn: bool,
     /// The oldest window that it was taking readings of at its end.
     pub open_from: Option<Window>,
-    /// The coordinators may not have heard of these contests, and no comparison would find them again.
-    pub overruled: Contested,
+    /// Readings that an earlier release has kept beside it.
+    pub to_unite: Vec<Block>,
 }
 
 /// The one writer of a gateway's log.
 pub struct Writer {
     store: Store,
     /// Blocks that could not be united yet, because the log could not be read.
-    to_unite: VecDeque<(Origin, Vec<Block>)>,
-    contests: Vec<(Origin, Contests)>,
+    to_unite: Vec<Block>,
     wanted: Ticket,
     committed: Ticket,
     failed: bool,
@@ -146,8 +142,7 @@ impl Writer {
     pub fn new(store: Store) -> Self {
         Self {
             store,
-            to_unite: VecDeque::new(),
-            contests: Vec::new(),
+            to_unite: Vec::new(),
             wanted: Ticket(0),
             committed: Ticket(0),
             failed: false,
@@ -163,7 +158,7 @@ impl Writer {
             runs: self.store.runs(),
             was_torn: self.store.was_torn(),
             open_from,
-            overruled: self.store.overruled(),
+            to_unite: self.store.kept_beside().to_vec(),
         }
     }
 
@@ -182,16 +177,13 @@ impl Writer {
         }
     }
 
-    /// Does these writes with one fsync. What fails is tried again with the next call.
-    pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Done {
+    /// Does these writes with one fsync, and tells how far it is. What fails is tried again with the next call.
+    pub fn write(&mut self, writes: impl IntoIterator<Item = Write>, mut tell: impl FnMut(Done)) {
         let (mut maintain, mut trim) = (None, None);
         for write in writes {
             match write {
                 Write::Append(block) => self.store.append(block),
-                Write::Unite(origin, blocks) => match self.to_unite.back_mut() {
-                    Some((last, earlier)) if *last == origin => earlier.extend(blocks),
-                    _ => self.to_unite.push_back((origin, blocks)),
-                },
+                Write::Unite(block) => self.to_unite.push(block),
                 Write::Commit(ticket) => self.wanted = ticket,
                 Write::Maintain(now) => maintain = Some(now),
                 Write::Trim(before) => trim = Some(before),
@@ -199,7 +191,7 @@ impl Writer {
             }
         }
         if self.wanted > self.committed {
-            let outcome = self.commit();
+            let outcome = self.commit(&mut tell);
             match &outcome {
                 Err(error) if !self.failed => {
                     tracing::error!("acks have stopped: can't write the log: {error}")
@@ -217,15 +209,16 @@ impl Writer {
             }
             self.unmaintained = outcome.is_err();
         }
-        Done::Written(self.state(), std::mem::take(&mut self.contests))
+        tell(Done::Written(self.state()));
     }
 
-    fn commit(&mut self) -> io::Result<()> {
-        // In the order in which the ledgers have taken them, so that both keep the same reading of a slot.
-        while let Some((origin, blocks)) = self.to_unite.front() {
-            let unite = if *origin == Origin::Owner { Store::overrule } else { Store::unite };
-            self.contests.push((*origin, unite(&mut self.store, blocks)?));
-            self.to_unite.pop_front();
+    fn commit(&mut self, tell: &mut impl FnMut(Done)) -> io::Result<()> {
+        if !self.to_unite.is_empty() {
+            tell(Done::Uniting);
+            let mut gains = self.store.unite(&self.to_unite);
+            tell(Done::United(gains.as_mut().map(std::mem::take).unwrap_or_default()));
+            gains?;
+            self.to_unite.clear();
         }
         self.store.commit()?;
         self.committed = self.wanted;
@@ -277,14 +270,9 @@ impl Read {
                     .unwrap_or_default();
                 Ok(Done::Send(to, Message::Sealed(SealedMessage::Piece { file, offset, bytes })))
             }
-            Self::Offer { to, purpose, feeders, shared, windows } => {
-                marks(reader, &feeders, Span::of(windows.start).0..Span::of(windows.end).0).map(
-                    |mut spans| {
-                        let shared = spans.iter_mut().filter(|it| shared.binary_search(&it.feeder).is_ok());
-                        shared.for_each(|mark| mark.checksums = None);
-                        Done::Send(to, Message::Copy(CopyMessage::Offer { purpose, spans }))
-                    },
-                )
+            Self::Offer { to, purpose, feeders, windows } => {
+                marks(reader, &feeders, Span::of(windows.start).0..Span::of(windows.end).0)
+                    .map(|spans| Done::Send(to, Message::Copy(CopyMessage::Offer { purpose, spans })))
             }
             Self::Compare { from, purpose, spans } => {
                 differing(reader, spans).map(|differing| Done::Compared { from, purpose, differing })
@@ -307,7 +295,6 @@ fn marks(reader: &Reader, feeders: &[FeederId], spans: Range<u64>) -> io::Result
         span: it.span.0,
         readings: it.readings,
         fingerprint: it.fingerprint,
-        checksums: Some(it.checksums),
     };
     Ok(summaries.map(mark).collect())
 }
@@ -320,8 +307,6 @@ fn differing(reader: &Reader, mut offered: Vec<SpanMark>) -> io::Result<Vec<Span
     let (Some(first), Some(last)) = (spans().min(), spans().max()) else { return Ok(offered) };
     let mut own = marks(reader, &feeders, first..last.saturating_add(1))?;
     own.sort_unstable();
-    let comparable =
-        |own: &SpanMark, mark: &SpanMark| SpanMark { checksums: mark.checksums.and(own.checksums), ..*own };
-    offered.retain(|mark| own.binary_search_by(|own| comparable(own, mark).cmp(mark)).is_err());
+    offered.retain(|mark| own.binary_search(mark).is_err());
     Ok(offered)
 }

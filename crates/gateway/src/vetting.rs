@@ -4,78 +4,12 @@
 //! rebooted device dates new readings into used slots. So a gateway acks a duplicate only once it has found that very
 //! reading: in the feeder's newest blocks, where most retries are, or else in its log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::ops::Range;
 
 use itertools::{Either, Itertools};
-use nordlicht_core::ClusterTime;
 use nordlicht_store::{Block, Reader, Row, Sought};
-use nordlicht_wire::{FeederId, MAX_AHEAD_MS, Window};
-
-use crate::rivals::Seats;
-use crate::vouching::Vouched;
-
-/// Where the copy, and where former holders, may have readings that the ledger lacks.
-pub type Lacking<'a> = (&'a BTreeSet<Window>, &'a Range<Window>);
-
-/// For which of a feeder's windows a clear bit, and the roster, can be believed.
-#[derive(Clone, Copy)]
-pub struct Trust<'a> {
-    from: Window,
-    /// None is everywhere.
-    lacking: Option<Lacking<'a>>,
-    pub roster: &'a Vouched,
-    rivals: Option<&'a Seats>,
-    /// The windows of which a former holder that is away may have readings that were never acked.
-    unacked_elsewhere: Option<&'a Range<Window>>,
-    /// The windows of the offers that have yet to be fetched, by gateway.
-    put_off: Option<&'a BTreeMap<u16, Range<Window>>>,
-}
-
-impl<'a> Trust<'a> {
-    pub fn new(steady_since: Option<ClusterTime>, lacking: Option<Lacking<'a>>, roster: &'a Vouched) -> Self {
-        let from = steady_since.map_or(Window::NEVER, |time| Window::of_ms(time.ms() + MAX_AHEAD_MS).plus(1));
-        Self { from, lacking, roster, rivals: None, unacked_elsewhere: None, put_off: None }
-    }
-
-    pub fn with_put_off(self, offers: &'a BTreeMap<u16, Range<Window>>) -> Self {
-        Self { put_off: Some(offers).filter(|it| !it.is_empty()), ..self }
-    }
-
-    pub fn with_rivals(self, seats: Option<&'a Seats>, unacked_elsewhere: &'a Range<Window>) -> Self {
-        Self { rivals: seats, unacked_elsewhere: Some(unacked_elsewhere), ..self }
-    }
-
-    /// The seats that get no free slot of this window yet.
-    #[inline]
-    pub fn waiting(&self, window: Window) -> Option<&'a Seats> {
-        self.rivals.filter(|_| !self.is_compared(window) || self.may_be_elsewhere(window))
-    }
-
-    /// Whether a misdated reading of this window could meet one that an absent gateway has.
-    #[inline]
-    pub fn may_be_misdated(&self, window: Window) -> bool {
-        window < self.from && self.may_be_elsewhere(window)
-    }
-
-    #[inline]
-    fn may_be_elsewhere(&self, window: Window) -> bool {
-        self.unacked_elsewhere.is_some_and(|windows| windows.contains(&window))
-    }
-
-    #[inline]
-    fn is_compared(&self, window: Window) -> bool {
-        self.lacking.is_some_and(|(copy, formers)| !copy.contains(&window) && !formers.contains(&window))
-            && self.put_off.is_none_or(|offers| offers.values().all(|it| !it.contains(&window)))
-    }
-
-    /// Whether a clear bit means that no other gateway has an acked reading in that slot.
-    #[inline]
-    pub fn covers_free(&self, window: Window) -> bool {
-        window >= self.from || self.is_compared(window)
-    }
-}
+use nordlicht_wire::FeederId;
 
 /// An authenticated reading whose slot is taken, perhaps by another.
 #[derive(Clone, Copy, PartialEq)]
@@ -90,7 +24,7 @@ pub struct Findings(Vec<(Suspect, Option<bool>)>);
 impl Findings {
     pub fn new(suspects: Vec<Suspect>) -> Self {
         let mut all = Vec::from_iter(suspects.into_iter().map(|suspect| (suspect, None)));
-        all.sort_unstable_by_key(|(it, _)| it.row.identity());
+        all.sort_unstable_by_key(|(it, _)| it.row);
         // A device sends a reading again while it waits for a search.
         all.dedup();
         Self(all)
@@ -98,7 +32,7 @@ impl Findings {
 
     pub fn search(&mut self, block: &Block) {
         for (index, same) in block.compare(&self.0, |(suspect, _)| &suspect.row) {
-            self.0[index].1.get_or_insert(same);
+            *self.0[index].1.get_or_insert(false) |= same;
         }
     }
 
@@ -133,7 +67,7 @@ pub fn vet(
 #[cfg(test)]
 mod tests {
     use nordlicht_store::Encoder;
-    use nordlicht_wire::Values;
+    use nordlicht_wire::{Values, Window};
 
     use super::*;
 

@@ -4,8 +4,8 @@
 //! gateway's log of blocks, and a [`Reader`] queries it from other threads. Older readings are in [`Sealed`] files.
 
 mod block;
-mod contest;
 mod count;
+mod legacy;
 mod location;
 mod log;
 pub mod past;
@@ -14,10 +14,9 @@ mod sealed;
 mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
-pub use contest::{Contest, Contested, Contests};
 pub use count::count;
-pub use log::{Location, Page, Reader, Sought, Store, Summary, locate_blocks, locate_blocks_after};
-pub use row::{Row, Span, fingerprint};
+pub use log::{Gain, Location, Page, Reader, Sought, Store, Summary, locate_blocks, locate_blocks_after};
+pub use row::{Row, Span};
 pub use sealed::{
     Archive, Bucket, Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer,
     Verifier, is_damage,

@@ -1,11 +1,14 @@
 //! One stored reading, and the spans of time by which readings are grouped.
 
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use nordlicht_wire::{Interval, SeatId, Values, Window};
 use serde::{Deserialize, Serialize};
 
-/// A reading of a known feeder. Its identity is (window, slot, seat).
+/// A reading of a known feeder. Two are the same reading only if they are equal, so a slot can have several.
+/// They are ordered by [`Row::position`] first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Row {
     pub window: Window,
@@ -22,9 +25,9 @@ impl Row {
         self.interval.slot(self.offset_ms)
     }
 
-    /// A block's rows are in this order.
+    /// A device has one reading for each.
     #[inline]
-    pub const fn identity(&self) -> (Window, u8, SeatId) {
+    pub const fn position(&self) -> (Window, u8, SeatId) {
         (self.window, self.slot(), self.seat)
     }
 
@@ -32,6 +35,34 @@ impl Row {
     #[inline]
     pub const fn time_ms(&self) -> u64 {
         self.window.start_ms().saturating_add(self.offset_ms as u64)
+    }
+
+    /// All that it says beyond its window and seat.
+    #[inline]
+    fn content(&self) -> (u8, Interval, i32, u16, u8) {
+        let Values { power_w, frequency_mhz, state } = self.values;
+        (self.offset_ms, self.interval, power_w, frequency_mhz, state.0)
+    }
+}
+
+impl Ord for Row {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.position().cmp(&other.position()).then_with(|| self.content().cmp(&other.content()))
+    }
+}
+
+impl PartialOrd for Row {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Row {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.window, self.seat, self.offset_ms, self.values.power_w).hash(state);
     }
 }
 
@@ -56,14 +87,4 @@ impl Span {
     pub const fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
-}
-
-/// The fingerprint of one reading. That of a set is the wrapping sum, so it adds over disjoint sets.
-#[inline]
-pub const fn fingerprint(window: Window, slot: u8, seat: SeatId) -> u64 {
-    // SplitMix64's finaliser. Its input is distinct for all readings within 870 years of each other.
-    let mut mix = ((window.0 << 3 | slot as u64) << 24 | seat as u64).wrapping_add(0x9E37_79B9_7F4A_7C15);
-    mix = (mix ^ mix >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-    mix = (mix ^ mix >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
-    mix ^ mix >> 31
 }

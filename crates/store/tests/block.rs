@@ -9,7 +9,7 @@ use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Counter;
-use nordlicht_store::{Block, Check, Damage, Encoder, Row, Sealed, Span, Store, fingerprint};
+use nordlicht_store::{Block, Check, Damage, Encoder, Row, Sealed, Span, Store};
 use nordlicht_wire::{Interval, Seat, State, Values, Window, phase_ms};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -107,7 +107,7 @@ proptest! {
             let (mut totals, mut sum, mut words) = (Totals::default(), 0u64, BTreeMap::new());
             for row in rows {
                 totals += Counter::one(row.interval, &row.values);
-                sum = sum.wrapping_add(fingerprint(row.window, row.slot(), row.seat));
+                sum = sum.wrapping_add(encoder.encode(FEEDER, &[*row]).fingerprint());
                 *words.entry(row.seat as usize / 64).or_default() |= 1u64 << (row.seat % 64);
             }
             let mhz: Vec<_> = rows.iter().map(|row| row.values.frequency_mhz).collect();
@@ -178,7 +178,7 @@ proptest! {
             let mut rows = Vec::new();
             let count = block.rows(&mut rows).map_or(0, |()| block.readings());
             prop_assert_eq!(rows.len(), count as usize);
-            prop_assert_eq!(sorted(&rows), rows);
+            prop_assert!(rows.is_sorted_by_key(|row| (row.window, row.slot())));
         }
     }
 }
@@ -186,18 +186,32 @@ proptest! {
 #[test]
 fn a_later_format_is_named() {
     let mut bytes = Encoder::default().encode(FEEDER, &[Row::default()]).bytes().to_vec();
-    bytes[3] = 3;
-    assert_eq!(Block::parse(bytes.into()), Err(Damage::Version(3)));
+    bytes[3] = 5;
+    assert_eq!(Block::parse(bytes.into()), Err(Damage::Version(5)));
 }
 
 #[test]
 fn fingerprints_tell_swapped_readings_apart() {
     let sum = |readings: [(u64, u8, u32); 2]| {
-        readings.iter().fold(0u64, |sum, &(window, slot, seat)| {
-            sum.wrapping_add(fingerprint(Window(window), slot, seat))
-        })
+        let row = |(window, slot, seat): (u64, u8, u32)| Row {
+            window: Window(window),
+            seat,
+            offset_ms: 100 * slot,
+            interval: Interval::Ms100,
+            ..Row::default()
+        };
+        Encoder::default().encode(FEEDER, &readings.map(row)).fingerprint()
     };
     assert_ne!(sum([(1, 0, 5), (2, 0, 6)]), sum([(1, 0, 6), (2, 0, 5)]));
     assert_ne!(sum([(1, 0, 5), (1, 0, 8)]), sum([(1, 0, 6), (1, 0, 7)]));
     assert_ne!(sum([(1, 0, 5), (1, 1, 6)]), sum([(1, 1, 5), (1, 0, 6)]));
+}
+
+#[test]
+fn fingerprints_tell_readings_apart_whose_differences_cancel_in_the_sums() {
+    let row = |seat, power_w| Row { seat, values: Values { power_w, ..Values::default() }, ..Row::default() };
+    let of =
+        |(first, second)| Encoder::default().encode(FEEDER, &[row(0, first), row(1, second)]).fingerprint();
+    let all = std::collections::BTreeSet::from_iter((0..100_000).map(|shift| of((shift, -shift))));
+    assert_eq!(all.len(), 100_000);
 }

@@ -26,6 +26,10 @@ impl Copies {
         self.holders != 0
     }
 
+    pub fn have_existed(&self) -> bool {
+        self.exist() || self.lost.is_some()
+    }
+
     pub fn gain(&mut self, now: Micros, gateway: u16) {
         self.holders |= 1 << gateway;
         let unnoticed = self.lost.filter(|(_, until)| now < *until).map_or(0, |(loser, _)| 1 << loser);
@@ -86,26 +90,15 @@ impl Tail {
         if std::mem::replace(&mut self.syncs, disk.syncs()) == self.syncs {
             return blocks;
         }
-        for (name, _) in disk
-            .files()
-            .into_iter()
-            .filter(|(name, _)| name.ends_with(".seg") || name.ends_with(".replacements"))
-        {
+        for (name, _) in disk.files().into_iter().filter(|(name, _)| name.ends_with(".seg")) {
             let read = self.read.entry(name.clone()).or_default();
             let mut bytes = bytes::Bytes::from(disk.synced_from(&name, *read));
-            while !bytes.is_empty() {
-                let len = Block::stated_len(&bytes).ok().filter(|len| *len <= bytes.len());
-                let step = match len.and_then(|len| Block::parse(bytes.slice(..len)).ok()) {
-                    Some(block) => {
-                        let len = block.bytes().len();
-                        blocks.extend((!is_past(&block)).then_some(block));
-                        len
-                    }
-                    // A segment's failed write is repeated in its place, and one of replacements after it.
-                    None if name.ends_with(".seg") => break,
-                    None => 1,
-                };
-                (*read, bytes) = (*read + step, bytes.slice(step..));
+            // A failed write is repeated in its place.
+            while let Some(len) = Block::stated_len(&bytes).ok().filter(|len| *len <= bytes.len())
+                && let Ok(block) = Block::parse(bytes.split_to(len))
+            {
+                blocks.extend((!is_past(&block)).then_some(block));
+                *read += len;
             }
         }
         blocks

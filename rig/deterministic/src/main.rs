@@ -44,8 +44,7 @@ fn main() -> ExitCode {
     let (acked, applied, epochs) = (sum(|it| it.acked), sum(|it| it.applied), sum(|it| it.epochs));
     println!("{acked} readings acked, {applied} commands applied, {epochs} epochs issued");
     println!("{} readings refused because an earlier boot or a twin had their slot", sum(|it| it.rivals));
-    let (contested, decided) = (sum(|it| it.contested.min(1)), sum(|it| it.decided.min(1)));
-    println!("{contested} seeds gave a slot two readings, and {decided} had to keep the acked one");
+    println!("{} seeds kept two readings for one slot", sum(|it| it.conflicts.min(1)));
     println!(
         "{} seeds sealed a period, {} without a holder, {} supplemented one, {} copied a file, {} archived one",
         sum(|it| it.history.sealed.into()),

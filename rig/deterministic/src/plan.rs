@@ -70,10 +70,8 @@ pub struct Plan {
     /// If set, the cluster starts with a past, and seals and repairs it by these.
     pub thresholds: Option<Thresholds>,
     pub twins: Vec<TwinPlan>,
-    /// All twins differ from their devices by the same watts, so that two contests can cancel in a window's sums.
+    /// All twins differ from their devices by the same watts, so that two conflicts can cancel in a window's sums.
     pub twins_differ_alike: bool,
-    /// Each failover is over before another gateway goes, so that no two readings are acked for a slot.
-    pub fails_in_turn: bool,
 }
 
 impl Plan {
@@ -81,25 +79,6 @@ impl Plan {
         let plan = Self::without_twins(seed);
         let has_twins = seed % TWINS_ONE_IN == 5 && !plan.loses_time;
         if has_twins { plan.with_twins(seed) } else { plan }
-    }
-
-    /// Whether any slot may get two readings, which then has to be named as a loss. While both holders of a feeder are
-    /// away, their successors can't know that it is taken.
-    pub fn may_contest(&self) -> bool {
-        (self.misdates || !self.twins.is_empty()) && self.gateways_away() >= 2 && !self.fails_in_turn
-    }
-
-    fn gateways_away(&self) -> usize {
-        let away = self.faults.iter().flat_map(|(_, fault)| match *fault {
-            Fault::PowerCut(node, _) | Fault::Pause(node) => [Some(Party::Node(node)), None],
-            Fault::DeadDisk(gateway) | Fault::FailingReads(gateway) => {
-                [Some(Party::Node(Role::Gateway.node(gateway))), None]
-            }
-            Fault::Cut { from, to, .. } => [from, to],
-            _ => [None; 2],
-        });
-        let away = Vec::from_iter(away.flatten());
-        self.nodes.iter().filter(|it| it.role == Role::Gateway && away.contains(&Party::Node(**it))).count()
     }
 
     /// One that is live and one that sends only backlogs, each both direct and behind the concentrator of the first.
@@ -392,7 +371,6 @@ impl Plan {
             thresholds: None,
             twins: Vec::new(),
             twins_differ_alike: false,
-            fails_in_turn: false,
         }
     }
 

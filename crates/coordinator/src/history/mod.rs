@@ -3,7 +3,6 @@
 //! Every coordinator listens to the gateways, and only the leader acts. Each round does a bounded amount of work,
 //! however long the history is, because this runs on the thread that grants leases.
 
-mod contests;
 mod gateways;
 mod gathering;
 mod inventories;
@@ -176,7 +175,6 @@ impl History {
         changes.extend(self.gateways.changes(at, cluster));
         self.inventories.add_to(at.window(), catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
-        contests::plan(catalogue, &states, &mut changes);
         parting::plan(cluster, &states, &mut changes);
         gathering::plan(at, cluster, &states, &mut changes);
         sealing::adopt_unlisted(catalogue, &states, &mut changes);

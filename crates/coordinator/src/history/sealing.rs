@@ -28,10 +28,6 @@ struct Attempt {
     windows: Range<Window>,
     /// The seals are not known yet.
     files: Vec<File>,
-    /// The feeders that were known to have contested slots at the start.
-    contested: BTreeSet<FeederId>,
-    /// For a file of those, if just one sealer has every acked reading in its own log: that one.
-    prevailing: BTreeMap<FileId, u16>,
     /// With their boots. Any that goes away is left out from then on.
     sources: BTreeMap<u16, u64>,
     /// Sources that can't seal, have the only copy in a second site, and would get no room for the files by trimming.
@@ -110,18 +106,12 @@ impl Sealing {
         if catalogue.attempt != Some(attempt.id()) {
             return changes.push(Change::Begin { attempt: attempt.id() });
         }
-        // Contests come with the seals at the latest. Their feeders need files of their own.
-        if !contested(&attempt.windows, states).is_subset(&attempt.contested) {
-            self.attempt = None;
-            return;
-        }
         match attempt.outcome(states) {
             Outcome::Open => {}
-            Outcome::Agreed(files, rivals) => {
+            Outcome::Agreed(files) => {
                 let sources =
                     attempt.sources.keys().copied().filter(|it| !attempt.keepers.contains(it)).collect();
                 changes.push(Change::Sealed { until: attempt.windows.end, files, sources });
-                changes.extend(rivals);
             }
             Outcome::Differs(file) => {
                 tracing::warn!(%file, "two gateways sealed different readings; trying again");
@@ -155,8 +145,7 @@ impl Sealing {
         let job = |file: &File| {
             // Each of the two decodes every other file.
             let decode = file.holders[(file.id.tag % 2) as usize] == gateway;
-            let prevails = attempt.prevailing.get(&file.id) == Some(&gateway);
-            FileJob { id: file.id, feeders: file.feeders.clone(), without: Vec::new(), decode, prevails }
+            FileJob { id: file.id, feeders: file.feeders.clone(), without: Vec::new(), decode }
         };
         let files: Vec<_> = own.map(job).collect();
         let sources =
@@ -296,7 +285,7 @@ pub fn adopt_unlisted(catalogue: &Catalogue, states: &States, changes: &mut Vec<
 
 enum Outcome {
     Open,
-    Agreed(Vec<File>, Vec<Change>),
+    Agreed(Vec<File>),
     Differs(FileId),
 }
 
@@ -323,48 +312,34 @@ impl Attempt {
         let logged = sources.iter().flat_map(|gateway| &surveys[gateway].due.1).copied();
         let feeders =
             BTreeSet::from_iter((0..=FeederId::MAX).take(cluster.map.placements.len()).chain(logged));
-        let mut groups = BTreeMap::<(Vec<u16>, Option<u16>), Vec<FeederId>>::new();
-        let contested = contested(&windows, states);
+        let mut groups = BTreeMap::<Vec<u16>, Vec<FeederId>>::new();
         for feeder in feeders {
             let is_holder = |gateway: u16| match cluster.map.placement(feeder) {
                 Some(placement) => [placement.owner, placement.copy].contains(&gateway),
                 None => surveys[&gateway].due.1.binary_search(&feeder).is_ok(),
             };
             let pair = sealers(catalogue.tenures(feeder), is_holder, &windows, (&sources, ailing), states)?;
-            let prevailing = prevailing(catalogue.tenures(feeder), &windows, &pair)
-                .filter(|_| contested.contains(&feeder));
-            groups.entry((pair, prevailing)).or_default().push(feeder);
+            groups.entry(pair).or_default().push(feeder);
         }
         let is_vital = |gateway: &u16| {
             let is_logged = |feeder| surveys[gateway].due.1.binary_search(feeder).is_ok();
-            groups.iter().any(|((pair, _), feeders)| {
-                states.adds_a_site(*gateway, pair) && feeders.iter().any(is_logged)
-            })
+            groups
+                .iter()
+                .any(|(pair, feeders)| states.adds_a_site(*gateway, pair) && feeders.iter().any(is_logged))
         };
         let is_crowded = |gateway: &u16| states.progress(*gateway).is_some_and(|it| it.is_crowded);
         let (keepers, trimmers): (BTreeSet<u16>, _) =
             sources.iter().copied().filter(is_vital).partition(is_crowded);
         let gives_up_a_site = !trimmers.is_empty();
         let id = |number| FileId::new(windows.clone(), at.ms(), number);
-        let prevailing =
-            (0..).zip(groups.keys()).filter_map(|(number, (_, it))| Some((id(number), (*it)?))).collect();
-        let files = (0..).zip(groups).map(|(number, ((holders, _), feeders))| File {
+        let files = (0..).zip(groups).map(|(number, (holders, feeders))| File {
             id: id(number),
             feeders: Arc::new(feeders),
             holders,
             ..File::default()
         });
         let sources = sources.iter().filter_map(|it| Some((*it, states.present(*it)?.stamp.boot))).collect();
-        Some(Self {
-            began: at,
-            files: files.collect(),
-            contested,
-            prevailing,
-            windows,
-            sources,
-            keepers,
-            gives_up_a_site,
-        })
+        Some(Self { began: at, files: files.collect(), windows, sources, keepers, gives_up_a_site })
     }
 
     fn id(&self) -> u64 {
@@ -406,36 +381,19 @@ impl Attempt {
     }
 
     fn outcome(&self, states: &States) -> Outcome {
-        let (mut files, mut rivals) = (Vec::new(), Vec::new());
+        let mut files = Vec::new();
         for file in &self.files {
             let sealed = |holder| states.progress(holder)?.sealed.iter().find(|(id, _)| *id == file.id);
-            let mut sealers = [file.holders[0], file.holders[1]];
-            sealers.sort_by_key(|it| self.prevailing.get(&file.id) != Some(it));
-            let [Some((_, one)), Some((_, other))] = sealers.map(sealed) else {
+            let [Some((_, one)), Some((_, other))] = [file.holders[0], file.holders[1]].map(sealed) else {
                 return Outcome::Open;
             };
-            if one.map(|seal| seal.readings) != other.map(|seal| seal.readings) {
+            if one != other {
                 return Outcome::Differs(file.id);
             }
-            // Each has another reading in some slot, which no fetching changes. The first stands, and is copied.
-            rivals.extend((one != other).then(|| Change::Rival { gateway: sealers[1], file: file.id }));
             files.extend(one.map(|seal| File { seal, ..file.clone() }));
         }
-        Outcome::Agreed(files, rivals)
+        Outcome::Agreed(files)
     }
-}
-
-fn contested(windows: &Range<Window>, states: &States) -> BTreeSet<FeederId> {
-    super::contests::told(states).filter(|(_, it)| overlap(it, windows)).map(|(feeder, _)| *feeder).collect()
-}
-
-/// The one of two sealers that is a holder of every tenure of these windows. The other may have a reading that was never
-/// acked in the slot of one that was, of its own or fetched.
-fn prevailing(tenures: &[Tenure], windows: &Range<Window>, pair: &[u16]) -> Option<u16> {
-    let has_all =
-        |it: &u16| tenures.iter().all(|of| !overlap(&of.windows, windows) || of.holders.contains(it));
-    let mut all = pair.iter().copied().filter(has_all);
-    all.next().filter(|_| all.next().is_none())
 }
 
 /// Two gateways in rising order, in two sites if possible: those that have most of the feeder's `windows`, and else its holders of today.

@@ -175,7 +175,7 @@ impl Attempt {
             let id = FileId::new(windows.clone(), at.ms(), number);
             let without =
                 listed.iter().filter(|it| without.contains(&it.id)).map(|it| (it.id, it.seal)).collect();
-            FileJob { id, feeders: Arc::new(feeders), without, decode: true, prevails: false }
+            FileJob { id, feeders: Arc::new(feeders), without, decode: true }
         });
         Some(Self {
             gateway,

@@ -157,7 +157,6 @@ impl Disk {
             })
             .filter(|_| !self.cannot_tidy),
             sealed,
-            contested: Vec::new(),
             copied: self.unrecorded.iter().copied().collect(),
             failed: files()
                 .filter(|_| self.cannot_seal)

@@ -1,9 +1,9 @@
-//! Gateways among themselves, and with the coordinators: the second copy of each reading.
+//! Gateways among themselves: the second copy of each reading.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, SeatId, Window};
+use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::SeatSet;
@@ -46,23 +46,6 @@ pub enum CopyMessage {
     Doubted {
         id: u64,
     },
-    /// To the coordinators.
-    AskTenures,
-    /// Those of the former holders of the feeders that it owns by this map, in the order of feeders.
-    Tenures {
-        map_version: u64,
-        former: Vec<FormerTenure>,
-    },
-    /// Answers each `Doubt` at once, and follows a move: as [`Batch::rivals`], of every feeder.
-    Rivals(Vec<(FeederId, Vec<(SeatId, Window)>)>),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FormerTenure {
-    pub feeder: FeederId,
-    pub windows: Range<Window>,
-    /// Each with the boot in which its disk was last checked.
-    pub holders: Vec<(u16, u64)>,
 }
 
 /// Why an offer is made.
@@ -73,8 +56,6 @@ pub enum Purpose {
         id: u64,
         boot: u64,
         map_version: u64,
-        /// It lacks those that wait for the sender's disk, which were never acked.
-        is_early: bool,
     },
     Seal {
         attempt: u64,
@@ -89,8 +70,6 @@ pub struct Batch {
     pub epoch: u64,
     /// How many seats have an end in the table by which it takes readings.
     pub ended: u32,
-    /// The seats that have lately sent two readings for one slot, each with when that was last seen.
-    pub rivals: Vec<(SeatId, Window)>,
     pub blocks: Vec<Bytes>,
     /// What the owner holds of some windows, these blocks included, in the order of windows.
     pub marks: Vec<Mark>,
@@ -120,14 +99,6 @@ pub struct Mark {
     pub window: Window,
     pub readings: u32,
     pub fingerprint: u64,
-    /// Of their power and frequency, folded. If only this differs, some slot has two readings, and the copy takes the owner's.
-    pub sums: u32,
-}
-
-impl Mark {
-    pub fn has_same_slots(&self, other: &Self) -> bool {
-        *self == Self { sums: self.sums, ..*other }
-    }
 }
 
 /// The same for a span of windows on disk.
@@ -137,6 +108,4 @@ pub struct SpanMark {
     pub span: u64,
     pub readings: u64,
     pub fingerprint: u64,
-    /// Of its blocks. If they are given and differ, the span is fetched to compare the values.
-    pub checksums: Option<u32>,
 }

@@ -119,8 +119,6 @@ pub struct FileJob {
     pub without: Vec<(FileId, Seal)>,
     /// One of the two holders decodes what it has written, to see that it gives the same readings.
     pub decode: bool,
-    /// It has held the whole period and the other sealer has not, so no votes replace its readings.
-    pub prevails: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,8 +164,6 @@ pub struct Progress {
     pub survey: Option<Survey>,
     /// There is no file, and so no seal, for feeders without readings.
     pub sealed: Vec<(FileId, Option<Seal>)>,
-    /// Where it has met two readings for one slot, until its log is trimmed of that time.
-    pub contested: Vec<(FeederId, Range<Window>)>,
     pub copied: Vec<FileId>,
     /// Copies that it has given up, and files that it could not seal at the last try.
     pub failed: Vec<FileId>,

@@ -55,7 +55,7 @@ impl CatchingUp {
             let ledger = ledgers.of(*feeder);
             // In the order of fetching, so that a report looks at each mark once, and not at all that are yet to come.
             while let Some(newest) = standing.theirs.last_entry()
-                && (*newest.key() < floor || ledger.mark(*newest.key()).has_same_slots(newest.get()))
+                && (*newest.key() < floor || ledger.mark(*newest.key()) == *newest.get())
             {
                 newest.remove();
             }

@@ -22,31 +22,21 @@ impl Gateway {
         let (floor, credit, workers) =
             (self.ledgers.floor(), self.credit.per_reading, self.workers_for(feeders.len()));
         self.commits += 1;
-        let (number, replication, known) = (self.commits, &self.replication, &self.rivals);
+        let (number, replication) = (self.commits, &self.replication);
         let mut jobs =
             crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
-                owned.vet_recent(&mut worker.counters);
-                let rivals = owned.intake.rival_seats();
+                owned.vet_recent(ledger, &mut worker.counters);
                 let receipts = owned.intake.close(time.window(), credit, &mut worker.unique);
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
                 let owed = replication.owed_marks(owned.placement.copy);
-                let (mut batch, pending) = owned.pack(number, &blocks, ledger, floor, owed, receipts);
-                let retries = owned.encode_retries(known.of(owned.feeder), floor, &mut worker.encoder);
-                batch.blocks.extend(retries.iter().map(|block| block.bytes().clone()));
-                // The log doesn't have these blocks yet, so a search of it would leave their duplicates' seats waiting.
-                if owned.intake.has_unvetted() {
-                    owned.vet_recent(&mut worker.counters);
-                }
-                *packed = Some(((batch, pending), blocks, rivals));
+                *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks));
             }
         });
         for (owned, _, packed) in jobs {
-            let Some(((mut batch, pending), blocks, rivals)) = packed else { continue };
-            self.rivals.note(owned.feeder, rivals.into_iter().map(|seat| (seat, time.window())));
-            batch.rivals = Vec::from_iter(self.rivals.of(owned.feeder).cloned().unwrap_or_default());
+            let Some(((batch, pending), blocks)) = packed else { continue };
             if owned.handed_over.is_some() {
                 let windows = blocks.iter().flat_map(Block::planes).map(|plane| plane.window);
                 self.unshared.note(owned.feeder, windows);
@@ -158,9 +148,12 @@ impl Gateway {
         let owned = self.owned.get_mut(usize::from(feeder)).and_then(Option::as_mut);
         if let Some(owned) = owned.filter(|owned| owned.handed_over.is_none() && owned.placement.copy == peer)
         {
-            // A window that has grown since the batch left stays unsettled, if it was.
+            // A window that has grown since the batch left, or may be about to, stays unsettled if it was.
+            let uniting = self.log.uniting(feeder);
             for &(window, totals) in &pending.totals {
-                if window < floor || !differs(window) && ledger.mark(window).readings == totals.readings {
+                let is_as_sent =
+                    ledger.mark(window).readings == totals.readings && !uniting.contains(&window);
+                if window < floor || !differs(window) && is_as_sent {
                     owned.agreement.settle(window);
                 }
             }

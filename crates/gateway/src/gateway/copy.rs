@@ -7,13 +7,13 @@ use nordlicht_core::message::member::Gathered;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::windows::Copied;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
-use nordlicht_store::{Block, Contest, Contests, Span};
-use nordlicht_wire::FeederId;
+use nordlicht_store::{Block, Gain, Span};
+use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
-use crate::ledger::News;
+use crate::ledger::Merged;
 use crate::offers::Scope;
-use crate::storage::{Origin, Read};
+use crate::storage::Read;
 
 /// How far the clock of the coordinator that orders a sealing may be ahead of this one.
 const AHEAD_WINDOWS: u64 = 10;
@@ -46,17 +46,13 @@ impl Gateway {
                         to: from,
                         purpose: Purpose::Seal { attempt: id },
                         feeders,
-                        shared: Vec::new(),
                         windows,
                     });
                 }
             }
             CopyMessage::Offer { purpose, spans } => self.reads.push(Read::Compare { from, purpose, spans }),
-            CopyMessage::AskTenures | CopyMessage::Tenures { .. } => {}
             CopyMessage::Taken { id } => self.offers.on_taken(from.index, id),
-            CopyMessage::Rivals(all) => self.rivals.on_told(from.index, all),
             CopyMessage::Doubt { id, damaged } => {
-                out.send(from, Message::Copy(CopyMessage::Rivals(self.rivals.all())));
                 if self.view.is_none() {
                     return;
                 }
@@ -84,14 +80,9 @@ impl Gateway {
         let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
         batches.iter().for_each(|batch| self.catching_up.on_batch(now, boot, batch));
-        for Batch { feeder, epoch, blocks, marks, complete_from, rivals, .. } in batches {
-            self.rivals.note(feeder, rivals);
-            self.on_other_owner(feeder, epoch, self.member.time(now)?);
+        for Batch { feeder, epoch, blocks, marks, complete_from, .. } in batches {
             let placed = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
-            let ledger = self.ledgers.of(feeder);
-            let overlaps =
-                || blocks.iter().flat_map(|it| Block::parse(it.clone())).any(|it| ledger.overlaps(&it));
-            if !self.fence.admits(now, feeder, ([owner, self.me.index], epoch), placed, overlaps) {
+            if !self.fence.admits(now, feeder, ([owner, self.me.index], epoch), placed) {
                 refused.push(feeder);
                 continue;
             }
@@ -100,7 +91,7 @@ impl Gateway {
                 self.unshared.on_commit(now, Copied { feeder, sender: owner, newest });
             }
             self.save_blocks(now, owner, blocks, false)?;
-            let ledger = self.ledgers.of(feeder);
+            let (ledger, uniting) = (self.ledgers.of(feeder), self.log.uniting(feeder));
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
                 if ours != *theirs {
@@ -108,7 +99,7 @@ impl Gateway {
                     if ours.readings <= theirs.readings {
                         self.fetcher.want_window(owner, feeder, theirs.window);
                     }
-                } else if newest_owner {
+                } else if newest_owner && !uniting.contains(&ours.window) {
                     self.unshared.agreed(feeder, ours.window);
                 }
             }
@@ -140,54 +131,36 @@ impl Gateway {
                 return None;
             }
             saved.push((block.feeder(), block.readings()));
-            let (feeder, in_ledger) = (block.feeder(), block.span().windows().start >= self.ledgers.floor());
-            // Whatever another owner has taken reaches the owner of the day.
-            if in_ledger && self.owned_mut(feeder).is_some() {
-                for window in self.ledgers.of(feeder).mixed_intervals(&block) {
-                    self.files.contested.note(feeder, window..window.plus(1));
-                }
-            }
-            let news = if in_ledger { self.ledgers.of(feeder).merge(&block) } else { News::Some };
-            // After damage, the ledger may list readings that the log has lost. Other blocks are united only to be compared.
-            if in_ledger && (news != News::None || !fetched || self.log.state.damaged > 0) {
-                self.pass_on(sender, &block);
-            }
-            if news == News::All {
-                self.log.append(block);
+            let (feeder, windows) = (block.feeder(), block.planes().map(|plane| plane.window));
+            if block.span().windows().start < self.ledgers.floor() {
+                self.log.unite(block.clone());
                 continue;
             }
-            self.commit_intake(feeder, time);
-            let pair = self.map().and_then(|map| map.placement(feeder)).map(|it| [it.owner, it.copy]);
-            let is_owner = !fetched || in_ledger && pair == Some([sender, self.me.index]);
-            self.log.unite(if is_owner { Origin::Owner } else { Origin::Other(sender) }, block);
+            self.pass_on(sender, feeder, windows);
+            let Merged { new, overlaps } = self.ledgers.of(feeder).merge(&block);
+            new.into_iter().for_each(|new| self.log.append(new));
+            if overlaps {
+                self.commit_intake(feeder, time);
+                self.log.unite(block);
+            }
         }
         Some(saved)
     }
 
-    pub(super) fn on_contests(&mut self, origin: Origin, Contests { windows, slots }: Contests) {
-        self.files.contested.merge(windows);
-        for Contest { feeder, held, offered } in slots {
-            match origin {
-                Origin::Owner => {
-                    self.ledgers.of(feeder).replace(&held, &offered);
-                    self.owned
-                        .get_mut(usize::from(feeder))
-                        .into_iter()
-                        .flatten()
-                        .for_each(|it| it.forget_recent());
-                }
-                Origin::Other(gateway) => self.files.votes.note(gateway, feeder, offered),
-            }
+    /// The log has got readings for slots that the ledger had as taken: second ones, or ones that damage had cost it.
+    pub(super) fn on_gain(&mut self, now: Mono, gain: &Gain) {
+        if gain.windows.first() >= Some(&self.ledgers.floor()) {
+            self.member.time(now).inspect(|time| self.commit_intake(gain.feeder, *time));
+            self.ledgers.of(gain.feeder).recount(gain, self.log.unsaved(gain.feeder));
+            self.pass_on(self.me.index, gain.feeder, gain.windows.iter().copied());
         }
     }
 
-    /// A block from a third gateway has to reach both holders.
-    fn pass_on(&mut self, sender: u16, block: &Block) {
-        let feeder = block.feeder();
-        if let Some(owned) = self.owned_mut(feeder) {
-            owned.agreement.unsettle(block.planes().map(|plane| plane.window));
-        } else {
-            self.unshared.on_block(feeder, sender, block.planes().map(|plane| plane.window));
+    /// Readings from a third gateway have to reach both holders.
+    fn pass_on(&mut self, sender: u16, feeder: FeederId, windows: impl Iterator<Item = Window>) {
+        match self.owned_mut(feeder) {
+            Some(owned) => owned.agreement.unsettle(windows),
+            None => self.unshared.on_block(feeder, sender, windows),
         }
         if self.map().and_then(|map| map.placement(feeder)).is_some_and(|it| it.owner != sender) {
             self.offer_to_owner(feeder);
@@ -240,21 +213,14 @@ impl Gateway {
         differing: &[SpanMark],
         out: &mut Outbox,
     ) {
-        let (trimmed, mut wanted) = (self.log.state.trimmed, 0);
-        let is_handover = matches!(purpose, Purpose::HandOver { .. });
-        for mark in differing.iter().filter(|mark| Span(mark.span).windows().start >= trimmed) {
-            let waits = is_handover && self.puts_off(now, from.index, mark);
-            wanted += usize::from(waits || self.fetcher.want_span(from.index, *mark));
-        }
+        let kept = differing.iter().filter(|mark| Span(mark.span).windows().start >= self.log.state.trimmed);
+        let wanted = kept.filter(|mark| self.fetcher.want_span(from.index, **mark)).count();
         if let Purpose::Seal { attempt } = purpose {
             self.files.sealing.on_wanted(now, attempt, from.index, wanted);
         }
         match purpose {
             _ if wanted > 0 || self.log.state.failed => {}
-            Purpose::HandOver { id, boot, map_version, is_early } => {
-                self.owned.iter_mut().flatten().for_each(|owned| _ = owned.put_off.remove(&from.index));
-                self.gathered_early.remove(&from.index);
-                self.gathered_early.extend(is_early.then_some(from.index));
+            Purpose::HandOver { id, boot, map_version } => {
                 // A late offer of an earlier boot must not put out that of the present one.
                 let newest =
                     self.gathered.iter().rfind(|it| it.gateway == from.index && it.boot != boot).copied();
@@ -267,23 +233,6 @@ impl Gateway {
             Purpose::Seal { attempt } => self.files.sealing.on_gathered(attempt, from.index),
         }
         self.fetch(now, out);
-    }
-
-    /// Whether an offered span has to wait, because the feeder's copy may yet give back what this log has just lost.
-    /// A former holder may have an unacked reading for such a slot, and the owner's log keeps the first that it gets.
-    fn puts_off(&mut self, now: Mono, from: u16, mark: &SpanMark) -> bool {
-        let owned = self.owned.get_mut(usize::from(mark.feeder)).and_then(Option::as_mut);
-        let Some(owned) = owned.filter(|it| it.handed_over.is_none() && self.doubt.is_fresh(now)) else {
-            return false;
-        };
-        let copy = owned.placement.copy;
-        let waits = from != copy
-            && (!owned.is_agreed() || self.doubt.awaits(copy))
-            && !self.replication.unreachable(now).contains(&copy);
-        if waits {
-            owned.put_off(from, Span(mark.span).windows());
-        }
-        waits
     }
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {

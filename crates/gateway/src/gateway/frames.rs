@@ -88,7 +88,6 @@ impl Gateway {
             self.workers_for(runs.iter().map(|run| run.frames.len()).sum::<usize>() / FRAMES_FOR_A_WORKER);
         let (Some((_, roster)), credit) = (&self.view, self.credit.per_reading) else { return };
         let (time_is_sure, hurried) = (self.member.time_is_sure(), self.hurried);
-        let steady_since = self.member.steady_since();
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), by_feeder);
@@ -106,11 +105,10 @@ impl Gateway {
                 };
                 let Some(table) = roster.table(owned.feeder) else { continue };
                 let mut tally = crate::live::LoadSums::new(owned.feeder);
-                let (intake, trust) = owned.intake_with_trust(steady_since, self.rivals.of(owned.feeder));
                 let context = &mut Context {
                     time,
                     time_is_sure,
-                    trust,
+                    vouched: &owned.vouched,
                     credit,
                     hurried,
                     table,
@@ -118,7 +116,7 @@ impl Gateway {
                     tally: &mut tally,
                     worker,
                 };
-                runs.iter().for_each(|run| intake.take(run, context));
+                runs.iter().for_each(|run| owned.intake.take(run, context));
                 worker.tallies.push(tally);
             }
         });

@@ -7,7 +7,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_wire::FeederId;
 
 use super::{Gateway, TICKS_A_SECOND};
-use crate::owned::{Formers, Owned};
+use crate::owned::Owned;
 
 /// Time for the new owner to get the same map and open its intake, before devices are sent to it.
 const TICKS_BEFORE_ROUTES: u64 = 3;
@@ -22,16 +22,6 @@ impl Owned {
 }
 
 impl Gateway {
-    /// Another gateway commits the feeder as its owner by `epoch`, which this one's map may not have yet. That one takes
-    /// this one's marks for all that it has, so seats with rivals get no further slot here.
-    pub(super) fn on_other_owner(&mut self, feeder: FeederId, epoch: u64, time: ClusterTime) {
-        if let Some(owned) = self.owned_mut(feeder).filter(|owned| owned.placement.epoch < epoch) {
-            (owned.formers, owned.elsewhere) = (Formers::Outdated, None);
-            self.rivals.on_other_owner(feeder);
-            self.commit_intake(feeder, time);
-        }
-    }
-
     pub(super) fn end_handovers(&mut self, time: ClusterTime) {
         let over =
             |owned: &Owned| owned.handed_over.is_some_and(|since| self.ticks >= since + HANDOVER_TICKS);

@@ -11,16 +11,14 @@ mod placement;
 mod report;
 mod reseating;
 mod sealed;
-mod tenures;
 mod trouble;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::member::Member;
-use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::roster::RosterAnswer;
@@ -47,7 +45,6 @@ use crate::pool::{MOST_WORKERS, Worker};
 use crate::publisher::Publisher;
 use crate::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
-use crate::rivals::Rivals;
 use crate::sealed::{Files, Task};
 use crate::searches::Searches;
 use crate::storage::{Done, FoundLog, Read, Write};
@@ -91,12 +88,9 @@ pub struct Gateway {
     copy_boots: BTreeMap<u16, u64>,
     /// The last offers that were taken whole, of at most two boots of each gateway.
     gathered: Vec<Gathered>,
-    /// The gateways whose last such offer lacked what waits for their disks.
-    gathered_early: BTreeSet<u16>,
     files: Files,
     unshared: Unshared,
     fence: Fence,
-    rivals: Rivals,
     misseated: Misseated,
     vouching: Vouching,
     withheld: Withheld,
@@ -134,7 +128,7 @@ impl Gateway {
         ledgers: Ledgers,
         log: FoundLog,
     ) -> Self {
-        let (boot, overruled, log) = ((random >> 64) as u64, log.overruled.clone(), Log::new(log));
+        let (boot, log) = ((random >> 64) as u64, Log::new(log));
         let saved_until = ledgers.end().max(log.trimmed_at());
         Self {
             me,
@@ -157,12 +151,10 @@ impl Gateway {
             fetcher: Fetcher::new(boot),
             copy_boots: BTreeMap::new(),
             gathered: Vec::new(),
-            gathered_early: BTreeSet::new(),
-            files: Files::new(boot, overruled),
+            files: Files::new(boot),
             offers: Offers::new(boot),
             unshared: Unshared::default(),
             fence: Fence::default(),
-            rivals: Rivals::default(),
             misseated: Misseated::default(),
             vouching: Vouching::default(),
             withheld: Withheld::default(),
@@ -222,9 +214,6 @@ impl Gateway {
             }
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (_, Message::Enrolment(message)) => self.vouching.on_message(from, message),
-            (Role::Coordinator, Message::Copy(CopyMessage::Tenures { map_version, former })) => {
-                self.on_tenures(now, map_version, &former)
-            }
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
             (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
                 self.on_query(now, from, message, out)
@@ -237,8 +226,12 @@ impl Gateway {
     /// Takes the result of a write or read.
     pub fn on_done(&mut self, now: Mono, done: Done, out: &mut Outbox) {
         match done {
-            Done::Written(state, contests) => {
-                contests.into_iter().for_each(|(origin, it)| self.on_contests(origin, it));
+            Done::Uniting => self.log.on_uniting(now),
+            Done::United(gains) => {
+                self.log.on_united(now);
+                gains.iter().for_each(|gain| self.on_gain(now, gain));
+            }
+            Done::Written(state) => {
                 if state.damaged > self.log.state.damaged {
                     tracing::error!("found damaged blocks in the log; fetching them from their other copies");
                     self.fetcher.forget();
@@ -263,7 +256,7 @@ impl Gateway {
     pub fn tick(&mut self, now: Mono, add_counters: impl FnOnce(&mut Report), out: &mut Outbox) {
         self.member.tick(now, out);
         let Some(time) = self.member.time(now) else { return };
-        self.follow_map(now, time, out);
+        self.follow_map(now, time);
         if self.view.is_none() {
             return;
         }
@@ -365,17 +358,11 @@ impl Gateway {
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
         }
-        // Those who made the offers may have gone since.
-        if !self.doubt.is_fresh(now) {
-            self.owned.iter_mut().flatten().for_each(|owned| owned.put_off.clear());
-        }
         self.release_acks(now, out);
         let watermark = self.watermark(now, time);
         self.publisher.tick(now, &self.ledgers, &watermark, out);
         self.fetch(now, out);
         self.make_offers(now);
-        self.ask_tenures(out);
-        self.weigh_untold_tenures(time);
         self.watch_disk(now, time);
         self.files.tick(now, &self.log, out);
         self.age_ledgers(time);
@@ -416,7 +403,6 @@ impl Gateway {
         if floor > self.ledgers.floor() {
             self.ledgers.raise_floor(floor);
             self.unshared.forget_before(floor);
-            self.rivals.forget_before(floor);
         }
     }
 

@@ -1,13 +1,13 @@
 //! Follows the cluster map: which feeders to own, and with whom to compare.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nordlicht_core::message::copy::{CopyMessage, Purpose};
-use nordlicht_core::{ClusterTime, Message, Mono, Outbox, Placement, Role};
+use nordlicht_core::message::copy::Purpose;
+use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
-use super::{COMMIT_PHASES, Gateway, TICKS_A_SECOND};
+use super::{COMMIT_PHASES, Gateway};
 use crate::ledger::Ledgers;
 use crate::offers::Scope;
 use crate::owned::Owned;
@@ -15,9 +15,6 @@ use crate::storage::Read;
 
 /// Feeders with the same copy commit together, this many at a time, so that they share a message.
 const FEEDERS_IN_A_PHASE: u64 = 16;
-
-/// A copy that has not answered so soon after a start is taken to be away.
-const TICKS_FOR_RIVALS: u64 = TICKS_A_SECOND / 2;
 
 /// The gateway that must hold whatever `me` holds of a feeder, and the scope of the offers that cover it.
 fn partner(me: u16, placement: &Placement) -> (u16, Scope) {
@@ -61,9 +58,6 @@ impl Gateway {
                 .map(|(feeder, _)| feeder)
                 .collect()
         };
-        let is_shared = |feeder: &FeederId| {
-            map.placement(*feeder).is_some_and(|it| partner(self.me.index, it).1 == Scope::Shared)
-        };
         for (peer, offer) in self.offers.tick(now, map.version, &self.log, feeders) {
             self.reads.push(Read::Offer {
                 to: Role::Gateway.node(peer),
@@ -71,16 +65,14 @@ impl Gateway {
                     id: offer.id,
                     boot: self.files.stamp.boot,
                     map_version: offer.map_version,
-                    is_early: offer.early,
                 },
                 feeders: offer.feeders.clone(),
-                shared: offer.feeders.iter().copied().filter(is_shared).collect(),
                 windows: self.ledgers.floor()..Window::NEVER,
             });
         }
     }
 
-    pub(super) fn follow_map(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+    pub(super) fn follow_map(&mut self, now: Mono, time: ClusterTime) {
         let (Some(map), Some(roster)) = (self.member.map(), self.member.roster()) else { return };
         if self.view.as_ref().is_some_and(|(old, was)| Arc::ptr_eq(old, map) && Arc::ptr_eq(was, roster)) {
             return;
@@ -94,7 +86,6 @@ impl Gateway {
         self.publisher.configure(now, &map, &roster);
         self.owned.resize_with(self.owned.len().max(map.placements.len()), || None);
         self.offers.retain(|peer| map.nodes.contains_key(&Role::Gateway.node(peer)));
-        let mut to_tell = BTreeSet::new();
         for (feeder, placement) in (0..=FeederId::MAX).zip(&map.placements) {
             let old = old.as_ref().and_then(|old| old.placement(feeder));
             if old.is_none_or(|old| old.epoch != placement.epoch) {
@@ -103,12 +94,7 @@ impl Gateway {
                     self.offers.withdraw(partner(self.me.index, old).0);
                 }
                 self.place(feeder, placement, time);
-                to_tell.extend(self.rivals.of(feeder).iter().flat_map(|_| [placement.owner, placement.copy]));
             }
-        }
-        // A new copy may have to take over before any commit has told it.
-        for holder in to_tell.into_iter().filter(|it| *it != self.me.index) {
-            out.send(Role::Gateway.node(holder), Message::Copy(CopyMessage::Rivals(self.rivals.all())));
         }
         self.assign_phases();
         let stale = self.owned.iter().flatten().filter(|owned| {
@@ -120,17 +106,8 @@ impl Gateway {
     fn place(&mut self, feeder: FeederId, placement: &Placement, time: ClusterTime) {
         self.offer_to_owner(feeder);
         match (&mut self.owned[usize::from(feeder)], placement.owner == self.me.index) {
-            (Some(owned), true) => {
-                if owned.handed_over.is_none()
-                    && owned.elsewhere.is_some()
-                    && !owned.unheard.contains_key(&placement.copy)
-                {
-                    self.rivals.on_follower(feeder, placement.copy);
-                }
-                owned.place(*placement, self.ticks);
-            }
+            (Some(owned), true) => owned.place(*placement),
             (Some(owned), false) => {
-                self.rivals.on_other_owner(feeder);
                 owned.hand_over(self.ticks);
                 self.commit_intake(feeder, time);
             }
@@ -153,14 +130,9 @@ impl Gateway {
         }
     }
 
-    /// False if no feeder is due. After a start, an intake opens only once its copy has told which seats have rivals.
+    /// False if no feeder is due.
     pub(super) fn enrol_next(&mut self) -> bool {
-        let may_open = |feeder: &FeederId| {
-            let owned = self.owned[usize::from(*feeder)].as_ref();
-            self.ticks >= TICKS_FOR_RIVALS || owned.is_none_or(|it| self.rivals.is_told_by(it.placement.copy))
-        };
-        let next = self.to_enrol.iter().position(may_open).and_then(|place| self.to_enrol.remove(place));
-        next.map(|feeder| self.enrol(feeder)).is_some()
+        self.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some()
     }
 
     fn enrol(&mut self, feeder: FeederId) {

@@ -12,8 +12,6 @@ use crate::receipts::{Acks, Receipt, Receipts};
 
 /// An ack is sealed once this many more have been drafted.
 const DRAFTS: usize = 4;
-/// A search can drop a suspect. A rival is then sent again, but a retry may get the first ack and never come back.
-const UNVETTED_WINDOWS: u64 = 20;
 
 /// An ack for readings outside the windows of `SeatState::slots`.
 #[derive(Clone, Copy)]
@@ -84,7 +82,6 @@ impl Intake {
             fresh.frames[sealed..].iter_mut().chain(repeats.iter_mut().map(|(it, ..)| &mut it.frame));
         unsealed.for_each(|frame| seal(&self.seat_states, frame));
         let readings = self.rows.len() as u64;
-        self.unvetted.retain(|_, sent| now < sent.plus(UNVETTED_WINDOWS));
         (self.first, self.joins) = (now.minus(1), 0);
         Receipts { sources: std::mem::take(&mut self.sources), fresh, repeats, readings }
     }

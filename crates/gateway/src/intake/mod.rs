@@ -7,7 +7,6 @@ mod rejects;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use nordlicht_core::ClusterTime;
@@ -26,7 +25,8 @@ use crate::headroom::Headrooms;
 use crate::ledger::Ledger;
 use crate::live::LoadSums;
 use crate::pool::Worker;
-use crate::vetting::{Suspect, Trust};
+use crate::vetting::Suspect;
+use crate::vouching::Vouched;
 
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;
@@ -60,7 +60,7 @@ pub struct Context<'a> {
     pub time: ClusterTime,
     /// Otherwise the time may be far behind.
     pub time_is_sure: bool,
-    pub trust: Trust<'a>,
+    pub vouched: &'a Vouched,
     pub table: &'a SeatTable,
     pub ledger: &'a mut Ledger,
     pub credit: u8,
@@ -83,15 +83,10 @@ pub struct Intake {
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
     repeats: Vec<Note>,
-    /// The readings of those.
-    pub retried: Vec<Row>,
     /// Duplicates, or so it seems, that have yet to be compared with what is saved.
     pub suspects: Vec<Suspect>,
     /// Those that turned out to be other readings.
     rivals: Vec<Note>,
-    /// The seats of suspects that may be misdated, until one is found to be a retry. Their next readings may be misdated too.
-    /// Each with the window in which it last sent one.
-    unvetted: BTreeMap<SeatId, Window>,
     joins: usize,
     pub headrooms: Headrooms,
     pub contacts: Contacts,
@@ -111,10 +106,8 @@ impl Intake {
             sources,
             late,
             repeats,
-            retried: Vec::new(),
             suspects,
             rivals,
-            unvetted: BTreeMap::new(),
             joins,
             headrooms: Headrooms::default(),
             contacts: Contacts::new(now),
@@ -137,11 +130,6 @@ impl Intake {
                 self.seat_states.push(SeatState { key, slots, source, quota, ends });
             }
         }
-    }
-
-    /// The seats that the next commit refuses a slot to, since it has another reading.
-    pub fn rival_seats(&self) -> Vec<SeatId> {
-        self.rivals.iter().map(|note| note.seat).collect()
     }
 
     pub fn seats(&self) -> usize {

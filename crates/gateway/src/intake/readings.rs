@@ -68,7 +68,7 @@ impl Intake {
             context.credit,
             self.repeats_wanted(context),
             context.table,
-            context.trust,
+            context.vouched,
         );
         let (rows_before, sources_before) = (self.rows.len(), self.sources.len());
         let (source, mut answered) = (self.source(run.from, run.frames.len() > 1), false);
@@ -110,15 +110,14 @@ impl Intake {
         frames: &[[u8; Reading::LEN]],
         admission: &Admission<'_>,
         source: u32,
-        Context { time, trust, ledger, tally, worker, .. }: &mut Context<'_>,
+        Context { time, vouched, ledger, tally, worker, .. }: &mut Context<'_>,
     ) -> (usize, Option<Stop>) {
         let first = Reading::head_of(&frames[0]);
         let (window, slot, interval) = (first.window(), first.slot(), first.interval);
         let (window_ms, slot_ms) = (window.start_ms(), window.start_ms() + u64::from(slot * interval.ms()));
         let (bits, mut intervals) = ledger.slot(window, slot);
         let step = window.0.wrapping_sub(self.first.0);
-        let is_unsure = window < self.all_enrolled_from || !trust.roster.covers_all(window);
-        let (waiting, may_be_misdated) = (trust.waiting(window), trust.may_be_misdated(window));
+        let is_unsure = window < self.all_enrolled_from || !vouched.covers_all(window);
         let mut power = self.headrooms.counter(window, interval, time.window());
         let seat_states = &mut self.seat_states[..];
         for (index, frame) in frames.iter().enumerate() {
@@ -154,12 +153,6 @@ impl Intake {
             };
             if !matches!(sort, Sort::Live | Sort::Old) || !values.is_valid() {
                 return (index, Some(Stop::NotNew(sort, values)));
-            }
-            if waiting.is_some_and(|seats| seats.contains_key(&seat))
-                || may_be_misdated && self.unvetted.contains_key(&seat)
-            {
-                worker.counters.shed_uncompared += 1;
-                continue;
             }
             if !intervals.allow(seat, interval) {
                 return (

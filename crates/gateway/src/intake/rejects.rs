@@ -44,22 +44,13 @@ impl Intake {
         let quota = &mut self.seat_states[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.worker.credit_spent += 1;
-        if context.trust.may_be_misdated(head.window()) {
-            self.unvetted.insert(head.seat.index, context.time.window());
-        }
         self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
-    }
-
-    pub fn has_unvetted(&self) -> bool {
-        !self.unvetted.is_empty()
     }
 
     /// A suspect's slot was found. If it has the `same` reading, that is acked, and otherwise refused.
     pub fn on_vetted(&mut self, Suspect { row, from }: Suspect, same: bool, counters: &mut Counters) {
         let source = self.source(from, true);
         let (notes, counter) = if same {
-            self.unvetted.remove(&row.seat);
-            self.retried.push(row);
             (&mut self.repeats, &mut counters.duplicates_accepted)
         } else {
             (&mut self.rivals, &mut counters.refused_slot_taken)

@@ -1,15 +1,13 @@
 //! What an intake does with each kind of frame.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::roster::{Run, SeatSet, SeatTable};
-use nordlicht_store::{Encoder, Row, Store};
+use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
 use crate::intake::{self, Context, Intake};
@@ -17,7 +15,7 @@ use crate::ledger::Ledger;
 use crate::live::LoadSums;
 use crate::pool::Worker;
 use crate::receipts::{AckQueue, Receipts, Replies};
-use crate::vetting::{Trust, vet};
+use crate::vetting::vet;
 use crate::vouching::Vouched;
 
 const MASTER: MasterKey = MasterKey([7; 32]);
@@ -36,9 +34,6 @@ struct Bench {
     port: u16,
     store: Store,
     vouched: Vouched,
-    elsewhere: Range<Window>,
-    steady_since: ClusterTime,
-    unsettled: Option<BTreeSet<Window>>,
 }
 
 /// Seat `n` is device `n`. Seats 0 to 9 are enrolled, 10 was revoked and 11 moved, both ten windows ago.
@@ -58,24 +53,11 @@ fn bench() -> Bench {
     ];
     let (mut intake, table) = (Intake::new(0, NOW), runs.into_iter().collect::<SeatTable>());
     intake.enrol(&table, &MASTER);
-    let (ledger, worker, hurried, steady_since, unsettled) = Default::default();
+    let (ledger, worker, hurried) = Default::default();
     let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     let mut vouched = Vouched::default();
     vouched.extend(Window::NEVER, SeatSet::default());
-    Bench {
-        elsewhere: Range::default(),
-        vouched,
-        intake,
-        table,
-        ledger,
-        worker,
-        hurried,
-        now_ms: NOW_MS,
-        port: 1,
-        store,
-        steady_since,
-        unsettled,
-    }
+    Bench { vouched, intake, table, ledger, worker, hurried, now_ms: NOW_MS, port: 1, store }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -95,20 +77,7 @@ fn opened(frame: &[u8]) -> Ack {
 impl Bench {
     /// Returns the load that they add.
     fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> LoadSums {
-        let Self {
-            intake,
-            table,
-            ledger,
-            worker,
-            hurried,
-            now_ms,
-            port,
-            steady_since,
-            unsettled,
-            elsewhere,
-            vouched,
-            ..
-        } = self;
+        let Self { intake, table, ledger, worker, hurried, now_ms, port, vouched, .. } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
         let tally = &mut LoadSums::new(0);
         intake.take(
@@ -116,11 +85,7 @@ impl Bench {
             &mut Context {
                 time,
                 time_is_sure: true,
-                trust: Trust::new(
-                    Some(*steady_since),
-                    unsettled.as_ref().map(|it| (it, &*elsewhere)),
-                    vouched,
-                ),
+                vouched,
                 credit: CREDIT,
                 hurried: *hurried,
                 table,
@@ -321,19 +286,6 @@ fn a_seat_has_one_interval_in_a_window_also_after_a_change_of_owner() {
 }
 
 #[test]
-fn two_intervals_that_two_owners_have_taken_are_found_when_their_blocks_meet() {
-    let all = [(Interval::Ms200, 0), (Interval::Ms100, 0), (Interval::Ms100, 100), (Interval::Ms25, 50)];
-    let all = all.map(|(interval, offset_ms)| Row { window: NOW, interval, offset_ms, ..Row::default() });
-    for (own, other) in all.iter().cartesian_product(&all).filter(|(a, b)| a == b || a.slot() != b.slot()) {
-        let mut ledger = Ledger::default();
-        ledger.merge(&Encoder::default().encode(0, &[*own]));
-        let mixed =
-            ledger.mixed_intervals(&Encoder::default().encode(0, &[*other, Row { seat: 1, ..*other }]));
-        assert_eq!(mixed, [NOW][usize::from(own.interval == other.interval)..], "{own:?}, then {other:?}");
-    }
-}
-
-#[test]
 fn a_reading_waits_while_an_enrolment_may_have_ended_its_seat() {
     let mut bench = bench();
     bench.vouched = Vouched::default();
@@ -346,23 +298,6 @@ fn a_reading_waits_while_an_enrolment_may_have_ended_its_seat() {
     bench.take(&frames);
     assert_eq!(Vec::from_iter(bench.intake.rows.iter().map(|row| row.seat)), [0, 1]);
     assert!(bench.refusals().is_empty());
-}
-
-#[test]
-fn a_free_slot_from_before_the_start_is_taken_only_once_the_copy_is_known_to_agree() {
-    let mut bench = bench();
-    bench.steady_since = ClusterTime(NOW_MS * 1000);
-    let frames = [reading(0, 0), reading(0, 2000), reading(0, 3000)].map(sealed);
-    for (unsettled, taken) in [(None, 1), (Some([NOW.minus(10)].into()), 2), (Some([].into()), 3)] {
-        bench.unsettled = unsettled;
-        bench.take(&frames);
-        assert_eq!(bench.intake.rows.len(), taken);
-    }
-    for (elsewhere, taken) in [(NOW.minus(30)..NOW, 3), (Range::default(), 4)] {
-        bench.elsewhere = elsewhere;
-        bench.take(&[sealed(reading(1, 4000))]);
-        assert_eq!(bench.intake.rows.len(), taken, "a former holder may have the slot too");
-    }
 }
 
 #[test]

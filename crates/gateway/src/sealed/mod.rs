@@ -7,7 +7,6 @@ mod memos;
 mod sealing;
 mod uploading;
 mod verifying;
-mod votes;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,13 +17,11 @@ use memos::Memos;
 use nordlicht_core::catalogue::{DiskStamp, FileId, Remains, settled_before};
 use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
-use nordlicht_store::Contested;
 use nordlicht_wire::Window;
 pub use sealing::Sealing;
 use uploading::Uploading;
 pub use uploading::upload;
 use verifying::Verifying;
-use votes::Votes;
 use worker::Listing;
 pub use worker::{Damaged, Outcome, Task, Tidy, Worker};
 
@@ -71,11 +68,8 @@ pub struct Files {
     pub bytes: u64,
     /// Blocks of the log and sealed files, since the start.
     pub found_damaged: u64,
-    /// The leader is told until the log is trimmed of that time.
-    pub contested: Contested,
     /// The newest catalogue that a deletion has rested on.
     pub deleted_by: u64,
-    pub votes: Votes,
     copying: Copying,
     memos: Memos,
     uploading: Uploading,
@@ -108,8 +102,8 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(boot: u64, contested: Contested) -> Self {
-        Self { stamp: DiskStamp { boot, ..DiskStamp::default() }, contested, ..Self::default() }
+    pub fn new(boot: u64) -> Self {
+        Self { stamp: DiskStamp { boot, ..DiskStamp::default() }, ..Self::default() }
     }
 
     /// Whether the catalogue knows which files it has.
@@ -187,15 +181,12 @@ impl Files {
             // Only now, since tidying spares every file of the time that has been trimmed.
             log.writes.push(Write::Trim(trimmable));
         }
-        self.contested.0.retain(|_, windows| windows.end > log.state.trimmed);
-        self.votes.forget_before(log.state.trimmed);
         let progress = Progress {
             stamp: self.stamp,
             spare_bytes: if is_stuck { 0 } else { self.spare_bytes(log) },
             is_crowded: self.short_bytes > log.state.bytes,
             survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
             sealed: self.sealing.seals(),
-            contested: Vec::from_iter(self.contested.0.clone()),
             copied: self.copying.copied.iter().copied().collect(),
             failed: self
                 .copying
@@ -287,8 +278,7 @@ impl Files {
             }
             Outcome::SavedMemo(id) => self.memos.on_saved(now, id),
             Outcome::BadObject(file) => self.bad_object = Some((file, now)),
-            Outcome::Sealed(file, seal, damaged, contested) => {
-                self.contested.merge(contested);
+            Outcome::Sealed(file, seal, damaged) => {
                 // A file that lacks a damaged block must not pass for one with other readings.
                 self.on_damaged(damaged);
                 self.sealing.on_sealed(now, file, seal);
@@ -319,7 +309,7 @@ impl Files {
         self.bad_object.take_if(|(_, found)| now.since(*found) > 2 * RETRY);
         self.verifying.tick(now, &mut self.tasks);
         self.uploading.tick(now, &mut self.tasks);
-        self.sealing.tick(now, (log, &self.votes), &mut self.tasks, out);
+        self.sealing.tick(now, log, &mut self.tasks, out);
         self.copying.ask(now, &mut self.tasks, out);
     }
 }
@@ -343,7 +333,7 @@ mod tests {
             store.commit().unwrap();
         }
         let mut worker = Worker::new(disk.clone(), Sealed::new(disk.clone()), store.reader(), None);
-        let (mut files, mut log) = (Files::new(7, Contested::default()), Log::new(Default::default()));
+        let (mut files, mut log) = (Files::new(7), Log::new(Default::default()));
         let segments = disk.files().into_iter().filter(|(name, _)| name.ends_with(".seg"));
         let told = (1..).zip(segments).map(|(second, (segment, size))| {
             disk.flip_bit(&segment, size * 4);

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::message::copy::CopyMessage;
-use nordlicht_core::message::sealed::{FileJob, SealJob};
+use nordlicht_core::message::sealed::SealJob;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 
-use super::{PATIENCE, RETRY, Task, TaskGate, Votes};
+use super::{PATIENCE, RETRY, Task, TaskGate};
 use crate::log::Log;
 use crate::storage::Ticket;
 
@@ -53,13 +53,7 @@ impl Sealing {
         }
     }
 
-    pub(super) fn tick(
-        &mut self,
-        now: Mono,
-        (log, votes): (&Log, &Votes),
-        tasks: &mut Vec<Task>,
-        out: &mut Outbox,
-    ) {
+    pub(super) fn tick(&mut self, now: Mono, log: &Log, tasks: &mut Vec<Task>, out: &mut Outbox) {
         let Some(Attempt { job, gathered, left, next_ask, after, seals, writing, .. }) = &mut self.0 else {
             return;
         };
@@ -69,10 +63,7 @@ impl Sealing {
             let (ticket, awaited) = after.get_or_insert((log.barrier(), Some(now)));
             let is_saved = log.state.committed >= *ticket;
             awaited.take_if(|_| is_saved);
-            let winners =
-                |file: &FileJob| if file.prevails { Vec::new() } else { votes.winners(file.id.windows()) };
-            let task = |file: &FileJob| Task::Seal(file.clone(), winners(file));
-            tasks.extend(next.filter(|_| is_saved && writing.take(now)).map(task));
+            tasks.extend(next.filter(|_| is_saved && writing.take(now)).cloned().map(Task::Seal));
         } else if now >= *next_ask {
             *next_ask = now + RETRY;
             let feeders = job.files.iter().flat_map(|file| file.feeders.iter().copied()).collect_vec();

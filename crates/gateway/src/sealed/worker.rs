@@ -12,10 +12,9 @@ use nordlicht_core::catalogue::{File, FileId, Holes, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{ArchiveJob, FileJob, Memo, MemoId, SalvageJob, Survey};
 use nordlicht_store::{
-    Archive, Check, Contested, Incoming, Reader, Row, Scrub, Sealed, SealedFile, Sealer, Span, Verifier,
-    is_damage,
+    Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::Window;
 
 use super::memos;
 
@@ -33,8 +32,7 @@ pub enum Task {
     Salvage(SalvageJob),
     /// This and the next are done in steps, between other tasks.
     Verify(FileId),
-    /// With the readings that take the place of the log's.
-    Seal(FileJob, Vec<(FeederId, Row)>),
+    Seal(FileJob),
     StopSealing,
     Receive {
         file: FileId,
@@ -86,7 +84,7 @@ pub enum Outcome {
     /// The archive's copy of this file is damaged.
     BadObject(FileId),
     Uploaded(ArchiveJob, bool),
-    Sealed(FileId, Option<Option<Seal>>, Damaged, Contested),
+    Sealed(FileId, Option<Option<Seal>>, Damaged),
     Written {
         file: FileId,
         bytes: u64,
@@ -112,7 +110,7 @@ pub enum Written {
 }
 
 enum Stage {
-    Due(Vec<(FeederId, Row)>),
+    Due,
     Writing(Box<Sealer>),
     Checking(Box<Verifier>),
 }
@@ -126,8 +124,6 @@ pub struct Worker {
     sealing: Option<(FileJob, Stage)>,
     verifying: Option<(FileId, Option<Box<Verifier>>)>,
     bad_object: Option<FileId>,
-    /// What sealing has found, until it ends.
-    contested: Contested,
     incoming: BTreeMap<FileId, Incoming>,
 }
 
@@ -142,7 +138,6 @@ impl Worker {
             sealing: None,
             verifying: None,
             bad_object: None,
-            contested: Contested::default(),
             incoming: BTreeMap::new(),
         }
     }
@@ -182,7 +177,7 @@ impl Worker {
                 Outcome::Written { file, bytes: bytes.len() as u64, result }
             }
             Task::Upload(file) => super::upload(None, &self.sealed, file),
-            Task::Seal(job, winners) => return self.sealing.replace((job, Stage::Due(winners))).and(None),
+            Task::Seal(job) => return self.sealing.replace((job, Stage::Due)).and(None),
             Task::StopSealing => return self.sealing.take().and(None),
             Task::StopReceiving(file) => return self.incoming.remove(&file).and(None),
         })
@@ -229,10 +224,7 @@ impl Worker {
                 self.sealing = Some((job, stage));
                 None
             }
-            done => {
-                let contested = std::mem::take(&mut self.contested);
-                Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged(), contested))
-            }
+            done => Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged())),
         }
     }
 
@@ -261,17 +253,14 @@ impl Worker {
     /// The seal, or else the stage to go on with.
     fn advance(&mut self, job: &FileJob, stage: Stage) -> io::Result<Result<Option<Seal>, Stage>> {
         Ok(match stage {
-            Stage::Due(winners) => {
+            Stage::Due => {
                 let without =
                     job.without.iter().map(|(id, seal)| self.open(*id, seal)).collect::<io::Result<_>>()?;
                 let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?;
-                Err(Stage::Writing(sealer.without(without).preferring(&winners).into()))
+                Err(Stage::Writing(sealer.without(without).into()))
             }
             Stage::Writing(mut sealer) => match sealer.step()? {
-                true => {
-                    self.contested.merge(std::mem::take(&mut sealer.contested));
-                    Err(Stage::Writing(sealer))
-                }
+                true => Err(Stage::Writing(sealer)),
                 false => match sealer.finish()? {
                     Some(_) if job.decode => {
                         Err(Stage::Checking(Verifier::new(self.sealed.file(job.id)?, Check::Readings).into()))

@@ -94,7 +94,7 @@ fn gateways_hold_two_copies_of_every_exported_reading() {
             assert!(disk.list().unwrap().iter().any(|name| name.ends_with(".idx")));
             let (store, sealed) = (Store::open(disk.clone()).unwrap(), Sealed::new(disk));
             for block in blocks(&store, &sealed) {
-                assert!(!release.is_format_1() || block.planes().all(|plane| !plane.totals.has_breakdown()));
+                assert!(block.planes().all(|plane| plane.totals.has_breakdown()));
                 let mut rows = Vec::new();
                 block.rows(&mut rows).unwrap();
                 for row in rows.into_iter().filter(|row| row.window < release.until()) {

@@ -1,14 +1,18 @@
 //! From a block back to rows.
 
-use nordlicht_wire::{Interval, Seat, SeatId, State, Values, WINDOW_MS, Window, phase_ms};
+use nordlicht_wire::{Interval, Seat, SeatId, State, Values, WINDOW_MS, phase_ms};
 
+use super::fingerprint::Hasher;
 use super::history::{History, Previous};
 use super::varint::Input;
 use super::{Block, Columns, Damage, column, plane};
 use crate::{Row, Span};
 
+/// A timing has 2 bits of interval and 8 of offset. The other 6 are kept for slower intervals.
+const TIMINGS: u16 = 1 << 10;
+
 impl Block {
-    /// Appends the rows in the order of (window, slot, seat), or on damage nothing.
+    /// Appends the rows in the order of the planes and their seats, or on damage nothing.
     pub fn rows(&self, out: &mut Vec<Row>) -> Result<(), Damage> {
         let before = out.len();
         out.reserve(self.readings as usize);
@@ -19,12 +23,12 @@ impl Block {
         .inspect_err(|_| out.truncate(before))
     }
 
-    /// For each of `others` whose slot this block has: its index, and whether the block has that very reading. They are
-    /// in the order of [`Row::identity`]. Values are decoded only if there is one. Damage vouches for nothing.
+    /// For each reading in the position of one of `others`: the index of that one, and whether the two are the same.
+    /// `others` are sorted. Values are decoded only if there is one. Damage vouches for nothing.
     pub fn compare<T>(&self, others: &[T], row_of: impl Fn(&T) -> &Row) -> Vec<(usize, bool)> {
         let (mut met, mut before) = (Vec::new(), 0);
         for plane in self.planes() {
-            let start = |slot| others.partition_point(|it| row_of(it).identity() < (plane.window, slot, 0));
+            let start = |slot| others.partition_point(|it| row_of(it).position() < (plane.window, slot, 0));
             let (mut next, end) = (start(plane.slot), start(plane.slot + 1));
             for (rank, seat) in (before..).zip(plane.seats()) {
                 if next == end {
@@ -54,21 +58,24 @@ impl Block {
         decoded.map_or(Vec::new(), |()| found)
     }
 
-    /// Tells the readings whose interval is under 200 ms. It reads one column, which is a byte for 64 others.
-    pub fn short_intervals(&self, mut tell: impl FnMut(Window, SeatId, Interval)) {
+    /// Each row's interval, or none if all are 200 ms. It reads one column, which is a byte for 64 others.
+    pub fn intervals(&self) -> Vec<Interval> {
         let (mut input, mut timing) = (Input(&self.bytes[self.planes.end..]), Vec::new());
         let read = input
             .varint::<usize>()
             .and_then(|_| column::read(&mut input, self.readings as usize, &mut timing));
         if read.is_err() || timing.iter().fold(0, |all, timing| all | timing) & 3 == 0 {
-            return;
+            return Vec::new();
         }
-        let mut intervals = timing.iter().map(|timing| Interval::from_bits(*timing as u8));
-        for plane in self.planes() {
-            let seats = plane.words().flat_map(|(word, bits)| plane::seats_of(word, bits));
-            let short = seats.zip(&mut intervals).filter(|(_, interval)| *interval != Interval::Ms200);
-            short.for_each(|(seat, interval)| tell(plane.window, seat, interval));
-        }
+        timing.iter().map(|timing| Interval::from_bits(*timing as u8)).collect()
+    }
+
+    /// Each row's.
+    pub(crate) fn fingerprints(&self) -> Result<Vec<u64>, Damage> {
+        let (hasher, mut all) =
+            (Hasher::new(self.feeder, self.span), Vec::with_capacity(self.readings as usize));
+        self.visit(|place, seat, timing, values| all.push(hasher.of(place, seat, timing, values)))?;
+        Ok(all)
     }
 
     fn columns(&self) -> Result<Columns, Damage> {
@@ -122,7 +129,8 @@ impl Block {
 pub(super) fn check_timing(seat: Seat, place: u16, timing: u16) -> Result<(), Damage> {
     let (interval, slot) = (Interval::from_bits(timing as u8), place as u8 % 8);
     let is_in_slot = |offset_ms| u64::from(offset_ms) < WINDOW_MS && interval.slot(offset_ms) == slot;
-    let is_sound = slot >> interval as u8 == 0 && (timing < 4 || is_in_slot(offset_ms(seat, slot, timing)));
+    let is_sound = slot >> interval as u8 == 0
+        && (timing < 4 || timing < TIMINGS && is_in_slot(offset_ms(seat, slot, timing)));
     if is_sound { Ok(()) } else { Err(Damage::Malformed) }
 }
 

@@ -4,22 +4,23 @@ use bytes::Bytes;
 use nordlicht_core::totals::Counter;
 use nordlicht_wire::{FeederId, Interval, Seat, SeatId, phase_ms};
 
+use super::fingerprint::Hasher;
 use super::grid::{Cell, Grid, place};
 use super::history::{History, Previous};
 use super::{Block, CHECKSUM, Columns, LENGTH, MAGIC, VERSION, column, plane, varint};
-use crate::{Row, Span, fingerprint};
+use crate::{Row, Span};
 
 /// Keeps its buffers between blocks, so the block itself is the only allocation.
 #[derive(Default)]
 pub struct Encoder {
     grid: Grid,
-    /// For rows that are too scattered for the grid: place, seat and cell.
-    sorted: Vec<(usize, SeatId, Cell)>,
+    /// For rows that the grid can't take, each with how many come before it in its position.
+    sorted: Vec<(u32, Row)>,
     draft: Draft,
 }
 
 impl Encoder {
-    /// Of two rows with one identity, it keeps one.
+    /// The bytes depend only on the set of rows, so a row that is there twice is kept once.
     ///
     /// # Panics
     /// If the rows are not all in one span, or one has a seat or offset that the wire can't carry.
@@ -34,22 +35,32 @@ impl Encoder {
                 draft.add_plane(place, words, |seat| cells[seat as usize]);
             }
         } else {
-            sorted.clear();
-            sorted.extend(rows.iter().map(|row| (place(row, first), row.seat, row.into())));
-            sorted.sort_unstable_by_key(|&(place, seat, _)| (place as u64) << 32 | u64::from(seat));
-            sorted.dedup_by_key(|&mut (place, seat, _)| (place, seat));
-            let planes = sorted.chunk_by(|a, b| a.0 == b.0);
+            sort_into_planes(rows, sorted);
+            let planes = sorted.chunk_by(|a, b| (place(&a.1, first), a.0) == (place(&b.1, first), b.0));
             draft.start(feeder, span, planes.clone().count(), sorted.len());
             for plane in planes {
-                let words = plane.chunk_by(|a, b| a.1 / 64 == b.1 / 64).map(|word| {
-                    (word[0].1 as usize / 64, word.iter().fold(0, |bits, row| bits | 1 << (row.1 % 64)))
+                let words = plane.chunk_by(|a, b| a.1.seat / 64 == b.1.seat / 64).map(|word| {
+                    let bits = word.iter().fold(0, |bits, (_, row)| bits | 1 << (row.seat % 64));
+                    (word[0].1.seat as usize / 64, bits)
                 });
-                let mut cells = plane.iter().map(|row| row.2);
-                draft.add_plane(plane[0].0, words, |_| cells.next().unwrap_or_default());
+                let mut cells = plane.iter().map(|(_, row)| Cell::from(row));
+                draft.add_plane(place(&plane[0].1, first), words, |_| cells.next().unwrap_or_default());
             }
         }
         draft.finish()
     }
+}
+
+/// A slot's first plane gets each seat's lowest reading, its second plane the next, and so on.
+fn sort_into_planes(rows: &[Row], sorted: &mut Vec<(u32, Row)>) {
+    sorted.clear();
+    sorted.extend(rows.iter().map(|row| (0, *row)));
+    sorted.sort_unstable_by_key(|(_, row)| *row);
+    sorted.dedup();
+    for slot in sorted.chunk_by_mut(|a, b| a.1.position() == b.1.position()) {
+        slot.iter_mut().zip(0..).for_each(|((plane, _), number)| *plane = number);
+    }
+    sorted.sort_unstable_by_key(|(plane, row)| (row.window, row.slot(), *plane, row.seat));
 }
 
 /// A block in the making.
@@ -92,8 +103,7 @@ impl Draft {
         words: impl Iterator<Item = (usize, u64)>,
         mut cell: impl FnMut(SeatId) -> Cell,
     ) {
-        let (feeder, window, slot) =
-            (self.feeder, self.span.windows().start.plus(place as u64 / 8), place as u8 % 8);
+        let (feeder, slot, hasher) = (self.feeder, place as u8 % 8, Hasher::new(self.feeder, self.span));
         self.words.clear();
         self.words.extend(words);
         let (mut counter, mut sum) = (Counter::default(), 0u64);
@@ -108,13 +118,13 @@ impl Draft {
             for seat in plane::seats_of(word, bits) {
                 let Cell { values, offset_ms, interval } = cell(seat);
                 counter.count(interval, &values);
-                sum = sum.wrapping_add(fingerprint(window, slot, seat));
                 let phase = phase_ms(Seat { feeder, index: seat });
                 timing[all] = if interval == Interval::Ms200 && offset_ms == phase {
                     0
                 } else {
                     interval as i32 | i32::from(offset_ms ^ interval.offset_ms(phase, slot)) << 2
                 };
+                sum = sum.wrapping_add(hasher.of(place as u16, seat, timing[all] as u16, values));
                 frequency[all] = values.frequency_mhz.into();
 
                 // Whether a seat is new is too scattered to predict, so write both forms and keep one.

@@ -8,7 +8,7 @@ use crate::{Row, Span};
 const PLACES: usize = Span::WINDOWS as usize * 8;
 const UNUSED: u32 = u32::MAX;
 
-/// What a row says beyond its identity.
+/// What a row says beyond its position.
 #[derive(Clone, Copy, Default)]
 pub struct Cell {
     pub values: Values,
@@ -47,7 +47,7 @@ pub struct Grid {
 }
 
 impl Grid {
-    /// False if the rows are too thinly spread for a grid to be worth its memory.
+    /// False if the rows are too thinly spread for a grid to be worth its memory, or two have one cell.
     pub fn fill(&mut self, rows: &[Row], first: Window) -> bool {
         // This pass also brings the rows into the cache, much faster than scattering them would.
         let last_seat = rows.iter().map(|row| row.seat).max().unwrap_or(0);
@@ -71,7 +71,7 @@ impl Grid {
             rest = &rest[self.scatter(rest, first)..];
         }
         self.places.sort_unstable();
-        true
+        self.readings() == rows.len()
     }
 
     /// Stops at the first row whose plane has no cells yet, and returns how many came before it.

@@ -3,10 +3,11 @@
 mod column;
 mod decode;
 mod encode;
+mod fingerprint;
 mod grid;
 mod history;
 pub(crate) mod packed;
-mod plane;
+pub(crate) mod plane;
 pub(crate) mod varint;
 
 use std::ops::Range;
@@ -18,12 +19,11 @@ use packed::Unpacker;
 pub use plane::Plane;
 use varint::Input;
 
-use crate::{Row, Span};
+use crate::{Row, Span, legacy};
 
 /// Starts every block, so that the next one can be found after damage.
 const MAGIC: [u8; 3] = [0xD7, b'N', b'B'];
-/// The planes of version 1 have no breakdown.
-const VERSION: u8 = 2;
+const VERSION: u8 = 4;
 const CHECKSUM: Range<usize> = 4..8;
 const LENGTH: Range<usize> = 8..12;
 
@@ -64,9 +64,11 @@ impl Block {
             return Err(Damage::NotABlock);
         }
         match (input.byte()?, input.array::<4>()?, u32::from_le_bytes(input.array()?) as usize) {
-            (1..=VERSION, _, len) if len > Self::PREFIX => Ok(len),
-            (1..=VERSION, ..) => Err(Damage::Length),
-            (version, ..) => Err(Damage::Version(version)),
+            (version, ..) if version != VERSION && !legacy::block::VERSIONS.contains(&version) => {
+                Err(Damage::Version(version))
+            }
+            (.., len) if len > Self::PREFIX => Ok(len),
+            _ => Err(Damage::Length),
         }
     }
 
@@ -82,7 +84,8 @@ impl Block {
         Ok(rows)
     }
 
-    /// A packed block, as sealed files have them, becomes an ordinary one with the same readings.
+    /// A packed block, as sealed files have them, or one of an earlier release becomes an ordinary one with the same
+    /// readings. Its [`Block::bytes`] are then not those that were stored.
     pub fn parse(bytes: Bytes) -> Result<Self, Damage> {
         if bytes.starts_with(&packed::MAGIC_AND_VERSION) {
             let mut rows = Vec::with_capacity(bytes.len());
@@ -95,15 +98,23 @@ impl Block {
         if bytes[CHECKSUM] != crc32c::crc32c(&bytes[CHECKSUM.end..]).to_le_bytes() {
             return Err(Damage::Checksum);
         }
+        match bytes[MAGIC.len()] {
+            VERSION => Self::read(bytes),
+            version => legacy::block::convert(version, &bytes),
+        }
+    }
+
+    /// Checks what follows the prefix, up to the columns.
+    pub(crate) fn read(bytes: Bytes) -> Result<Self, Damage> {
         let mut input = Input(&bytes[Self::PREFIX..]);
         let (feeder, span) = (input.varint()?, Span(input.varint()?));
-        let count: u16 = input.varint()?;
+        let count: u32 = input.varint()?;
         let start = bytes.len() - input.0.len();
         let (mut readings, mut previous) = (0u32, None);
         for _ in 0..count {
-            let plane = Plane::read(&mut input, span, bytes[MAGIC.len()])?;
+            let plane = Plane::read(&mut input, span)?;
             let place = Some((plane.window, plane.slot));
-            if place <= previous || !span.windows().contains(&plane.window) || !plane.is_sound() {
+            if place < previous || !span.windows().contains(&plane.window) || !plane.is_sound() {
                 return Err(Damage::Malformed);
             }
             readings = readings.checked_add(plane.totals.readings).ok_or(Damage::Malformed)?;
@@ -129,10 +140,10 @@ impl Block {
         self.readings
     }
 
-    /// In the order of (window, slot).
+    /// In the order of (window, slot). A seat's second reading for a slot is in a second plane of that slot.
     pub fn planes(&self) -> impl Iterator<Item = Plane<'_>> {
         let mut input = Input(&self.bytes[self.planes.clone()]);
-        std::iter::from_fn(move || Plane::read(&mut input, self.span, self.bytes[MAGIC.len()]).ok())
+        std::iter::from_fn(move || Plane::read(&mut input, self.span).ok())
     }
 
     /// From its first window to its last.
@@ -141,17 +152,13 @@ impl Block {
         windows.next().map_or_else(Range::default, |first| first..windows.last().unwrap_or(first).plus(1))
     }
 
-    /// Unlike the fingerprint it covers the values, but it depends on how readings are cut into blocks.
-    pub fn checksum(&self) -> u32 {
-        u32::from_le_bytes(self.bytes[CHECKSUM].try_into().expect("four bytes"))
-    }
-
+    /// It covers all that its readings say, and adds over disjoint sets.
     pub fn fingerprint(&self) -> u64 {
         self.planes().fold(0, |sum, plane| sum.wrapping_add(plane.fingerprint))
     }
 }
 
-/// A block's values, each column in the order of (window, slot, seat).
+/// A block's values, each column in the order of its planes and their seats.
 #[derive(Default)]
 struct Columns {
     /// The interval, and above it the bits in which the offset differs from the scheduled one.

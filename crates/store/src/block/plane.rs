@@ -1,4 +1,4 @@
-//! The readings of one slot of one window: which seats they are from, and their totals.
+//! Readings of one slot of one window, one for each of some seats, and their totals.
 
 use nordlicht_core::Totals;
 use nordlicht_core::frequency::Spread;
@@ -39,11 +39,12 @@ impl<'a> Plane<'a> {
         (self.window.0 % Span::WINDOWS) as u16 * 8 + u16::from(self.slot)
     }
 
-    pub(super) fn read(input: &mut Input<'a>, span: Span, version: u8) -> Result<Self, Damage> {
+    pub(super) fn read(input: &mut Input<'a>, span: Span) -> Result<Self, Damage> {
         let place: u16 = input.varint()?;
         let readings = input.varint()?;
         let (watt_eighths, frequency_sum_mhz) = (input.signed()?, input.varint()?);
-        let breakdown = if version == 1 { Breakdown::default() } else { read_breakdown(input, readings)? };
+        let eighths = input.varint()?;
+        let breakdown = read_breakdown(input, readings)?;
         let fingerprint = u64::from_le_bytes(input.array()?);
         let form: u32 = input.varint()?;
         let seats = if form & 1 == 0 {
@@ -59,6 +60,7 @@ impl<'a> Plane<'a> {
                 readings,
                 devices: readings,
                 conflicts: 0,
+                eighths,
                 watt_eighths,
                 frequency_sum_mhz,
                 breakdown,
@@ -74,6 +76,7 @@ impl<'a> Plane<'a> {
             self.seats.fold((0, 0), |(count, _), (word, bits)| (count + u64::from(bits.count_ones()), word));
         count == u64::from(self.totals.readings)
             && count > 0
+            && u64::from(self.totals.eighths) <= count * 8
             && last < SEATS as usize / 64
             && self.totals.watt_eighths.unsigned_abs() <= count << 34
             && self.totals.frequency_sum_mhz <= count << 16
@@ -82,7 +85,7 @@ impl<'a> Plane<'a> {
     }
 }
 
-fn read_breakdown(input: &mut Input<'_>, readings: u32) -> Result<Breakdown, Damage> {
+pub fn read_breakdown(input: &mut Input<'_>, readings: u32) -> Result<Breakdown, Damage> {
     let watt_eighths = [input.signed()?, input.signed()?, input.signed()?];
     let mode_eighths = [input.varint()?, input.varint()?, input.varint()?];
     let mhz = [0, u16::from_le_bytes(input.array()?), 0];
@@ -115,6 +118,7 @@ pub fn write(place: usize, totals: &Totals, fingerprint: u64, words: &[(usize, u
     varint::put(out, totals.readings.into());
     varint::put_signed(out, totals.watt_eighths);
     varint::put(out, totals.frequency_sum_mhz);
+    varint::put(out, totals.eighths.into());
     write_breakdown(&totals.breakdown, out);
     out.extend_from_slice(&fingerprint.to_le_bytes());
 

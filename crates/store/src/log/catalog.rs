@@ -12,11 +12,10 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::index::{self, Entry};
 use super::names::Name;
-use super::replacements::Replacements;
 use super::running::Committed;
 use super::segment::Source;
 use super::{SegmentId, overlap, unless_missing};
-use crate::{Block, Span};
+use crate::{Block, Span, legacy};
 
 /// 40 MiB: the whole horizon of a gateway that writes 10 MB a second.
 const CACHED_ENTRIES: usize = 1 << 20;
@@ -89,7 +88,6 @@ pub struct Catalog {
     placed: Vec<(FeederId, Range<Window>)>,
     /// Blocks of earlier spans are no part of the log, though a segment may still have some.
     pub trimmed: Span,
-    pub replacements: Arc<Replacements>,
     /// The others that are in memory, with their counts of entries, the least recently used first.
     cached: VecDeque<(SegmentId, usize)>,
 }
@@ -225,19 +223,13 @@ impl Shared {
         let mut least_size = if committed == u32::MAX { 0 } else { committed.into() };
         if let Some(name @ Name::Index(.., bytes)) = &name {
             let source = Source::open(&*self.disk, name)?;
-            if let Ok((entries, is_sure)) = index::decode(id, &source.read(0, source.size)?) {
-                if is_sure || entries.iter().map(|entry| u64::from(entry.len)).sum::<u64>() >= *bytes {
-                    return Ok((entries, None));
+            match index::decode(id, &source.read(0, source.size)?) {
+                Ok((entries, index::VERSION)) => return Ok((entries, None)),
+                Ok((listed, version)) => {
+                    let found = Source::open(&*self.disk, &Name::Segment(id))?.walk()?.0;
+                    return Ok((legacy::index::convert(version, listed, found), Some(Rebuilt::default())));
                 }
-                let mut all = Source::open(&*self.disk, &Name::Segment(id))?.walk()?.0;
-                // Those that it lists stay, so that whoever reads a damaged one counts it.
-                all.retain(|found| {
-                    let next = entries.partition_point(|entry| entry.end() <= found.offset.into());
-                    entries.get(next).is_none_or(|entry| found.end() <= entry.offset.into())
-                });
-                all.extend(entries);
-                all.sort_unstable_by_key(|entry| entry.offset);
-                return Ok((all, Some(Rebuilt::default())));
+                Err(_) => {}
             }
             tracing::warn!(file = %name, "rebuilding a damaged index");
             least_size = *bytes;
@@ -271,13 +263,11 @@ impl Shared {
     }
 
     /// Passes on the blocks of `wanted`. Those that are damaged leave the index instead.
-    pub fn read(&self, id: SegmentId, wanted: &[Entry], mut found: impl FnMut(Block)) -> io::Result<()> {
+    pub fn read(&self, id: SegmentId, wanted: &[Entry], found: impl FnMut(Block)) -> io::Result<()> {
         if wanted.is_empty() {
             return Ok(());
         }
-        let (source, replacements) =
-            (Source::open(&*self.disk, &Name::Segment(id))?, self.lock().replacements.clone());
-        let damaged = source.blocks(wanted, |block| found(replacements.apply(block)))?;
+        let damaged = Source::open(&*self.disk, &Name::Segment(id))?.blocks(wanted, found)?;
         if damaged.is_empty() { Ok(()) } else { self.forget(id, &damaged) }
     }
 

@@ -6,19 +6,16 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::SegmentId;
 use crate::block::varint::{self, Input};
-use crate::{Block, Damage, Span};
+use crate::{Block, Damage, Span, legacy};
 
 pub const MAGIC: [u8; 3] = [0xD7, b'N', b'I'];
-const VERSION: u8 = 4;
-/// Of 0.2 and 0.3. It may leave out sound blocks that its writer could not read, and has no checksums.
-const FIRST_VERSION: u8 = 1;
+pub const VERSION: u8 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub span: Span,
+    /// 0 from an index of an earlier release.
     pub fingerprint: u64,
-    /// 0 from an index of the first version.
-    pub checksum: u32,
     pub offset: u32,
     pub len: u32,
     pub readings: u32,
@@ -28,23 +25,27 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(block: &Block, offset: u32) -> Self {
+    /// Of a block that takes `len` bytes of its segment.
+    pub fn new(block: &Block, offset: u32, len: usize) -> Self {
         let (windows, first) = (block.windows(), block.span().windows().start);
         Self {
             span: block.span(),
             fingerprint: block.fingerprint(),
-            checksum: block.checksum(),
             offset,
-            len: block.bytes().len() as u32,
+            len: len as u32,
             readings: block.readings(),
             feeder: block.feeder(),
             windows: [windows.start, windows.end].map(|window| window.minus(first.0).0 as u8),
         }
     }
 
-    /// Whether both stand for the same readings, wherever those are.
-    pub fn is_like(self, other: Self) -> bool {
-        self == Self { offset: self.offset, checksum: self.checksum, ..other }
+    pub fn is_of(&self, block: &Block) -> bool {
+        *self == Self::new(block, self.offset, self.len as usize)
+    }
+
+    /// Whether it is the entry of the block that was `found` in the segment, as far as it can tell.
+    pub fn lists(&self, found: &Self) -> bool {
+        self == found || *self == Self { fingerprint: 0, ..*found }
     }
 
     pub fn windows(&self) -> Range<Window> {
@@ -70,22 +71,22 @@ pub fn encode(id: SegmentId, entries: &[Entry]) -> Vec<u8> {
         varint::put(&mut out, entry.readings.into());
         out.extend_from_slice(&entry.windows);
         out.extend_from_slice(&entry.fingerprint.to_le_bytes());
-        out.extend_from_slice(&entry.checksum.to_le_bytes());
         (end, span) = (entry.end(), entry.span.0);
     }
     out.extend_from_slice(&crc32c::crc32c(&out).to_le_bytes());
     out
 }
 
-/// Also says whether whatever it leaves out is known to be damaged.
-pub fn decode(id: SegmentId, bytes: &[u8]) -> Result<(Vec<Entry>, bool), Damage> {
+/// Also returns its version.
+pub fn decode(id: SegmentId, bytes: &[u8]) -> Result<(Vec<Entry>, u8), Damage> {
     let (body, checksum) = bytes.split_last_chunk().ok_or(Damage::Length)?;
     if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
         return Err(Damage::Checksum);
     }
     let mut input = Input(body);
     let (magic, [version]) = (input.array()?, input.array()?);
-    if magic != MAGIC || ![VERSION, FIRST_VERSION].contains(&version) || input.varint::<SegmentId>()? != id {
+    let old_tail = legacy::index::entry_tail(version);
+    if magic != MAGIC || version != VERSION && old_tail.is_none() || input.varint::<SegmentId>()? != id {
         return Err(Damage::Malformed);
     }
     let mut entries = Vec::new();
@@ -96,11 +97,11 @@ pub fn decode(id: SegmentId, bytes: &[u8]) -> Result<(Vec<Entry>, bool), Damage>
         span = span.wrapping_add_signed(input.signed()?);
         let (feeder, readings, windows) = (input.varint()?, input.varint()?, input.array()?);
         let fingerprint = u64::from_le_bytes(input.array()?);
-        let checksum = if version == VERSION { u32::from_le_bytes(input.array()?) } else { 0 };
-        let entry = Entry { span: Span(span), fingerprint, checksum, offset, len, readings, feeder, windows };
+        let fingerprint = old_tail.map_or(Ok(fingerprint), |tail| input.take(tail).and(Ok(0)))?;
+        let entry = Entry { span: Span(span), fingerprint, offset, len, readings, feeder, windows };
         end = entry.end();
         entries.push(entry);
     }
     entries.shrink_to_fit();
-    Ok((entries, version == VERSION))
+    Ok((entries, version))
 }

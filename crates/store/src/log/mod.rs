@@ -7,7 +7,6 @@ mod lineage;
 mod names;
 mod open;
 mod reader;
-mod replacements;
 mod running;
 mod segment;
 mod sought;
@@ -18,12 +17,13 @@ mod trim;
 use std::io;
 use std::ops::Range;
 
+pub(crate) use index::Entry;
 pub use inspect::{locate_blocks, locate_blocks_after};
 pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
 pub(crate) use segment::Source;
 pub use sought::Sought;
-pub use store::Store;
+pub use store::{Gain, Store};
 
 pub use crate::location::Location;
 

@@ -27,15 +27,13 @@ pub struct Page {
     pub next: Option<u64>,
 }
 
-/// What a log holds of one feeder in one span. Two logs with equal counts and fingerprints hold the same slots.
+/// What a log holds of one feeder in one span. Two logs with equal counts and fingerprints hold the same readings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Summary {
     pub feeder: FeederId,
     pub span: Span,
     pub readings: u64,
     pub fingerprint: u64,
-    /// The sum of its blocks' checksums. If that is equal too, so are the values. Otherwise they may be.
-    pub checksums: u32,
 }
 
 impl Reader {
@@ -104,7 +102,6 @@ impl Reader {
                         sums.entry((feeder, span)).or_insert(Summary { feeder, span, ..Summary::default() });
                     sum.readings += u64::from(entry.readings);
                     sum.fingerprint = sum.fingerprint.wrapping_add(entry.fingerprint);
-                    sum.checksums = sum.checksums.wrapping_add(entry.checksum);
                 }
             }
         }
@@ -158,10 +155,9 @@ impl Reader {
     /// Takes a stored block that doesn't decode out of the log, and counts it as damaged.
     pub(crate) fn discard(&self, block: &Block) -> io::Result<()> {
         let segments = self.0.lock().holding(&(block.span()..block.span().next()), 0);
-        let sought = Entry::new(block, 0);
         for id in segments {
             let entries = self.0.entries(id)?;
-            if let Some(entry) = entries.iter().find(|entry| entry.is_like(sought)) {
+            if let Some(entry) = entries.iter().find(|entry| entry.is_of(block)) {
                 self.0.forget(id, &[entry.offset])?;
             }
         }

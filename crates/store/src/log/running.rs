@@ -67,7 +67,7 @@ impl Committed {
         }
         let fits = |entry: &Entry| {
             let next = found.get(found.partition_point(|it| it.end() <= entry.offset.into()));
-            next.is_none_or(|it| it == entry || entry.end() <= it.offset.into())
+            next.is_none_or(|it| entry.lists(it) || entry.end() <= it.offset.into())
         };
         let is_sound = listed.is_sorted_by(|a, b| a.end() <= b.offset.into()) && listed.iter().all(fits);
         Ok(if is_sound { Self(listed) } else { Self::default() })

@@ -89,7 +89,7 @@ impl Source {
             let mut bytes = self.read(start, run[run.len() - 1].end() - start)?;
             for entry in run {
                 match Block::parse(bytes.split_to(bytes.len().min(entry.len as usize))) {
-                    Ok(block) if entry.is_like(Entry::new(&block, 0)) => found(block),
+                    Ok(block) if entry.is_of(&block) => found(block),
                     _ => damaged.push(entry.offset),
                 }
             }
@@ -106,23 +106,22 @@ impl Source {
             if ahead.len() < Block::PREFIX {
                 ahead = self.read(offset, CHUNK)?;
             }
-            let block = match Block::stated_len(&ahead) {
-                Ok(len) if len <= ahead.len() => Block::parse(ahead.slice(..len)).ok(),
-                Ok(len) if len as u64 <= self.size - offset => {
-                    ahead = self.read(offset, CHUNK.max(len as u64))?;
-                    Block::parse(ahead.slice(..len)).ok()
-                }
-                _ => None,
-            };
+            let len = Block::stated_len(&ahead).ok().filter(|len| *len as u64 <= self.size - offset);
+            if let Some(len) = len.filter(|len| *len > ahead.len()) {
+                ahead = self.read(offset, CHUNK.max(len as u64))?;
+            }
+            let block = len.and_then(|len| Block::parse(ahead.slice(..len)).ok());
             // A damaged block's length can't be trusted, so the next may start at any byte.
-            let step = block.as_ref().map_or(1, |block| block.bytes().len());
+            let step = len.filter(|_| block.is_some()).unwrap_or(1);
             match stretches.last_mut() {
                 _ if block.is_some() => {}
                 Some(last) if last.end == offset => last.end += 1,
                 _ => stretches.push(offset..offset + 1),
             }
             entries.extend(
-                block.filter(|block| block.readings() > 0).map(|block| Entry::new(&block, offset as u32)),
+                block
+                    .filter(|block| block.readings() > 0)
+                    .map(|block| Entry::new(&block, offset as u32, step)),
             );
             bytes::Buf::advance(&mut ahead, step);
             offset += step as u64;

@@ -1,5 +1,6 @@
 //! The log's one writer.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -13,13 +14,13 @@ use super::index::Entry;
 use super::lineage::Lineage;
 use super::names::Name;
 use super::open::{Recovered, recover};
-use super::replacements::Replacements;
 use super::running::RunningIndex;
 use super::segment::{MAX_UNSYNCED, Source};
 use super::tear::Tear;
 use super::trim::{Runs, Trimmer};
 use super::{Reader, SegmentId, Sought};
-use crate::{Block, Contested, Contests, Span, Union};
+use crate::legacy::replacements::Replacements;
+use crate::{Block, Span, Union};
 
 const SEGMENT_BYTES: u64 = 128 << 20;
 /// Two minutes. Trimming frees only whole segments.
@@ -33,7 +34,6 @@ pub struct Store {
     shared: Arc<Shared>,
     buffer: Vec<Block>,
     buffered_bytes: usize,
-    /// Those that wait for a commit. Readers have them already.
     replacements: Replacements,
     /// Room for the buffer end to end. Fresh pages for each commit would cost more than the copy.
     joined: Vec<u8>,
@@ -56,6 +56,16 @@ pub struct Store {
     looked_for: SegmentId,
 }
 
+/// What uniting has added of one feeder and one span.
+#[derive(Debug)]
+pub struct Gain {
+    pub feeder: FeederId,
+    /// Those that have got readings.
+    pub windows: BTreeSet<Window>,
+    /// They have all readings of these windows that are stored or buffered, and perhaps others.
+    pub blocks: Vec<Block>,
+}
+
 struct OpenSegment {
     id: SegmentId,
     file: Box<dyn DiskFile>,
@@ -69,9 +79,7 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let Recovered { shared, end, is_torn, lineage, trimmer, gaps, doubtful } = recover(disk)?;
         let tear = Tear::load(&*shared.disk, is_torn)?;
-        // If only the process died, they may not be on the disk. So the first commit saves them again.
         let replacements = Replacements::load(&*shared.disk)?;
-        shared.lock().replacements = Arc::new(replacements.clone());
         Ok(Self {
             shared: Arc::new(shared),
             replacements,
@@ -118,48 +126,35 @@ impl Store {
 
     /// Buffers those readings of `blocks` that are neither stored intact nor buffered; on an error, none.
     /// A block that doesn't decode is dropped, and counts as damaged.
-    pub fn unite(&mut self, blocks: &[Block]) -> io::Result<Contests> {
-        let mut offered: Vec<_> = blocks.iter().filter(|block| block.readings() > 0).collect();
+    pub fn unite(&mut self, blocks: &[Block]) -> io::Result<Vec<Gain>> {
+        let trimmed = self.shared.lock().trimmed;
+        let mut offered =
+            Vec::from_iter(blocks.iter().filter(|it| it.readings() > 0 && it.span() >= trimmed));
         offered.sort_by_key(|block| (block.feeder(), block.span()));
-        let (mut new, mut contests, mut held) = (Vec::new(), Contests::default(), self.held(&offered)?);
+        let (mut gains, mut held) = (Vec::new(), self.held(&offered)?);
         for group in offered.chunk_by(|a, b| (a.feeder(), a.span()) == (b.feeder(), b.span())) {
-            let mut kept = held.remove(&(group[0].feeder(), group[0].span())).unwrap_or_default();
-            if group.iter().all(|block| kept.contains(block)) {
-                continue;
-            }
-            let mut union = Union::default();
-            let held = kept.len();
-            kept.iter().for_each(|block| union.add(block));
+            let (feeder, mut union, mut windows) = (group[0].feeder(), Union::default(), BTreeSet::new());
+            let mut blocks = held.remove(&(feeder, group[0].span())).unwrap_or_default();
+            blocks.iter().for_each(|block| union.add(block));
             for block in group {
                 match union.add_new(block) {
-                    Ok(part) => kept.extend(part),
+                    Ok(Some(new)) => {
+                        windows.extend(new.planes().map(|plane| plane.window));
+                        blocks.push(new.clone());
+                        self.append(new);
+                    }
+                    Ok(None) => {}
                     Err(_) => self.shared.lock().damaged += 1,
                 }
             }
-            contests.slots.extend(contests.windows.compare(&kept, group));
-            if kept.len() > held.max(1) {
-                contests.windows.compare_intervals(kept.iter());
-            }
-            new.extend(kept.drain(held..));
+            gains.extend((!windows.is_empty()).then_some(Gain { feeder, windows, blocks }));
         }
-        new.into_iter().for_each(|block| self.append(block));
-        Ok(contests)
+        Ok(gains)
     }
 
-    /// As [`Self::unite`], but where the log has another reading for a slot, the offered one takes its place.
-    pub fn overrule(&mut self, blocks: &[Block]) -> io::Result<Contests> {
-        let (contests, mut catalog) = (self.unite(blocks)?, self.shared.lock());
-        for contest in &contests.slots {
-            Arc::make_mut(&mut catalog.replacements).add(contest.feeder, contest.offered);
-            self.replacements.add(contest.feeder, contest.offered);
-        }
-        Ok(contests)
-    }
-
-    /// Where readings have been overruled.
-    pub fn overruled(&self) -> Contested {
-        let catalog = self.shared.lock();
-        catalog.replacements.windows(catalog.trimmed)
+    /// Readings that an earlier release has kept beside the log. They are part of it once they have been united with it.
+    pub fn kept_beside(&self) -> &[Block] {
+        &self.replacements.0
     }
 
     /// It reads the blocks themselves, so that a damaged one can't stand in the way of its own repair.
@@ -168,9 +163,8 @@ impl Store {
         offered.iter().for_each(|block| sought.add(block.feeder(), block.windows()));
         let mut keep = |block: Block| held.entry((block.feeder(), block.span())).or_default().push(block);
         self.reader().find(&sought, &mut keep)?;
-        let replacements = self.shared.lock().replacements.clone();
         let buffered = self.buffer.iter().filter(|it| sought.touches(it.feeder(), &it.windows()));
-        buffered.for_each(|block| keep(replacements.apply(block.clone())));
+        buffered.cloned().for_each(keep);
         Ok(held)
     }
 
@@ -180,10 +174,6 @@ impl Store {
         // Before the write too, which would hide that the file had been cut short.
         self.look_for(self.open.as_ref().map(|open| (open.id, open.committed)))?;
         self.settle()?;
-        if !self.replacements.is_empty() {
-            self.replacements.save(&*self.shared.disk)?;
-            self.replacements = Replacements::default();
-        }
         if self.buffer.is_empty() {
             return Ok(());
         }
@@ -215,7 +205,7 @@ impl Store {
         bytes.clear();
         bytes.shrink_to(MAX_UNSYNCED);
         for block in &self.buffer {
-            entries.push(Entry::new(block, open.committed as u32 + bytes.len() as u32));
+            entries.push(Entry::new(block, open.committed as u32 + bytes.len() as u32, block.bytes().len()));
             bytes.extend_from_slice(block.bytes());
         }
         assert_eq!(bytes.len(), self.buffered_bytes, "the log would end elsewhere than its last block");
@@ -259,12 +249,7 @@ impl Store {
     pub fn trim(&mut self, before: Window) -> io::Result<()> {
         let open = self.open_id();
         self.trimmer.trim(&self.shared, open, before)?;
-        let (trimmed, replacements) = (Span::of(self.oldest()), self.shared.lock().replacements.clone());
-        if replacements.end_before(trimmed) {
-            Replacements::delete(&*self.shared.disk)?;
-            (self.shared.lock().replacements, self.replacements) = Default::default();
-        }
-        Ok(())
+        self.replacements.trim(&*self.shared.disk, Span::of(self.oldest()))
     }
 
     /// A segment's file was deleted or cut short from outside. Every commit fails from then on: open the log again.

@@ -1,6 +1,5 @@
 //! Writing a sealed file, span by span.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_core::catalogue::{FileId, Seal};
@@ -10,7 +9,7 @@ use super::draft::Draft;
 use super::index::{Entry, Index};
 use super::{Sealed, SealedFile};
 use crate::block::packed::Packer;
-use crate::{Block, Contested, Encoder, Reader, Row, Span, Union};
+use crate::{Block, Reader, Span, Union};
 
 /// About 6 MB of blocks, and 20 ms.
 const READINGS_IN_A_STEP: u64 = 2_000_000;
@@ -36,7 +35,6 @@ impl SealedWriter {
     }
 
     /// Adds the readings of `blocks`, and returns the blocks that it left out because they don't decode.
-    /// Of two readings with one identity, the earlier block's stays.
     ///
     /// # Panics
     /// Unless each block is of the file's feeders and time, and after those of earlier calls in (span, feeder).
@@ -79,9 +77,6 @@ pub struct Sealer {
     left: Vec<(FeederId, u64)>,
     folder: Sealed,
     without: Vec<SealedFile>,
-    preferred: BTreeMap<(Span, FeederId), Vec<Row>>,
-    /// Where a reading was left out for another in those files.
-    pub contested: Contested,
 }
 
 impl Sealer {
@@ -93,22 +88,12 @@ impl Sealer {
             left: Vec::new(),
             folder,
             without: Vec::new(),
-            preferred: BTreeMap::new(),
-            contested: Contested::default(),
         }
     }
 
     /// Leaves out the readings of these files.
     pub fn without(self, without: Vec<SealedFile>) -> Self {
         Self { without, ..self }
-    }
-
-    /// Seals these readings in place of those that the log has in their slots. No two may have the same.
-    pub fn preferring(mut self, rows: &[(FeederId, Row)]) -> Self {
-        for (feeder, row) in rows {
-            self.preferred.entry((Span::of(row.window), *feeder)).or_default().push(*row);
-        }
-        self
     }
 
     /// Does some milliseconds of work, and says whether any is left. Blocks that are damaged leave the log.
@@ -128,12 +113,7 @@ impl Sealer {
             readings += count;
         }
         if !chosen.is_empty() {
-            let preferred = |feeder: &FeederId| {
-                Some(Encoder::default().encode(*feeder, self.preferred.get(&(self.span, *feeder))?))
-            };
-            // Of two readings for a slot, the writer keeps the first.
-            let mut blocks = Vec::from_iter(chosen.iter().filter_map(preferred));
-            blocks.extend(self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks);
+            let blocks = self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks;
             let blocks = if self.without.is_empty() { blocks } else { self.subtract(&chosen, blocks)? };
             self.writer.push(blocks)?.iter().try_for_each(|block| self.log.discard(block))?;
         }
@@ -144,21 +124,14 @@ impl Sealer {
     }
 
     /// What `blocks` have beyond the files that are left out. They are of these `feeders`, which are in rising order.
-    fn subtract(&mut self, feeders: &[FeederId], blocks: Vec<Block>) -> io::Result<Vec<Block>> {
-        let (mut sealed, mut kept) = (Union::default(), BTreeMap::<_, Vec<Block>>::new());
+    fn subtract(&self, feeders: &[FeederId], blocks: Vec<Block>) -> io::Result<Vec<Block>> {
+        let mut sealed = Union::default();
         for file in &self.without {
             let is_wanted = |it: &Entry| it.key.0 == self.span && feeders.binary_search(&it.key.1).is_ok();
             let wanted: Vec<_> = file.index.entries.iter().copied().filter(is_wanted).collect();
             for bytes in self.folder.watch(file.id(), file.blocks(&wanted))? {
-                let block = Block::parse(bytes)?;
-                sealed.add(&block);
-                kept.entry(block.feeder()).or_default().push(block);
+                sealed.add_new(&Block::parse(bytes)?)?;
             }
-        }
-        for (feeder, kept) in kept {
-            let own = Vec::from_iter(blocks.iter().filter(|it| it.feeder() == feeder));
-            self.contested.compare(&kept, &own);
-            self.contested.compare_intervals(kept.iter().chain(own));
         }
         // A block that doesn't decode is passed on, for the writer to find.
         Ok(blocks.into_iter().filter_map(|block| sealed.add_new(&block).unwrap_or(Some(block))).collect())

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Encoder, Reader, Row, Span, Store, Summary, fingerprint};
+use nordlicht_store::{Block, Encoder, Reader, Row, Span, Store, Summary};
 use nordlicht_wire::{FeederId, Interval, SeatId, State, Values, Window};
 
 pub const ALL_WINDOWS: std::ops::Range<Window> = Window(0)..Window::NEVER;
@@ -20,7 +20,9 @@ pub struct Id {
 impl Id {
     fn row(self) -> Row {
         let Self { window, slot, seat, .. } = self;
-        let noise = fingerprint(window, slot, seat).rotate_left(self.feeder.into());
+        let noise =
+            (window.0 << 27 | u64::from(slot) << 24 | u64::from(seat)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let noise = (noise ^ noise >> 32).rotate_left(self.feeder.into());
         let values =
             Values { power_w: (noise as i16).into(), frequency_mhz: 50_000, state: State(seat as u8) };
         Row { window, seat, offset_ms: slot * 100 + 7, interval: Interval::Ms100, values }
@@ -71,18 +73,17 @@ pub fn scan(
 
 pub fn summaries<'a>(ids: impl IntoIterator<Item = &'a Id>) -> Vec<Summary> {
     let mut all = BTreeMap::new();
-    for &Id { feeder, window, slot, seat } in ids {
+    for &id @ Id { feeder, window, .. } in ids {
         let span = Span::of(window);
         let summary = all.entry((feeder, span)).or_insert(Summary { feeder, span, ..Summary::default() });
         summary.readings += 1;
-        summary.fingerprint = summary.fingerprint.wrapping_add(fingerprint(window, slot, seat));
+        summary.fingerprint = summary.fingerprint.wrapping_add(block(&[id]).fingerprint());
     }
     all.into_values().collect()
 }
 
-/// Without the checksums, which depend on how the readings were cut into blocks.
 pub fn summarized(reader: &Reader, spans: std::ops::Range<Span>) -> Vec<Summary> {
-    reader.summarize(&[], spans).unwrap().into_iter().map(|it| Summary { checksums: 0, ..it }).collect()
+    reader.summarize(&[], spans).unwrap()
 }
 
 /// Everything in the log, which its summaries must agree with.

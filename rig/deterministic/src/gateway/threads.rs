@@ -61,7 +61,7 @@ impl DiskThreads {
     pub fn submit(&mut self, (writes, reads, tasks): (Vec<Write>, Vec<Read>, Vec<Task>), network: &Network) {
         for write in writes {
             let united = match &write {
-                Write::Unite(_, blocks) => blocks.iter().map(|block| u64::from(block.readings())).sum(),
+                Write::Unite(block) => u64::from(block.readings()),
                 _ => 0,
             };
             self.writes.0.push_back((self.weight * costs::UNITE * united, write));
@@ -85,7 +85,10 @@ impl DiskThreads {
 
     /// Each thread gets this much of the processor's `time`.
     pub fn work(&mut self, time: Nanos, network: &Network) {
+        // The writer itself takes no time, so its word that it is uniting is given here.
+        let was_uniting = self.writes.is_busy();
         let writes = self.writes.work(time);
+        self.done.extend(was_uniting.then(|| Done::United(Vec::new())));
         if self.unsynced.is_empty() && !writes.is_empty() {
             let slow = |fault: &Fault| match *fault {
                 Fault::SlowDisk(gateway, delay) if gateway == self.index => Some(delay),
@@ -95,8 +98,9 @@ impl DiskThreads {
         }
         self.unsynced.extend(writes);
         if !self.unsynced.is_empty() && network.now >= self.disk_free {
-            self.done.push(self.writer.write(self.unsynced.drain(..)));
+            self.writer.write(self.unsynced.drain(..), |done| self.done.push(done));
         }
+        self.done.extend(self.writes.is_busy().then_some(Done::Uniting));
         self.done.extend(self.worker.step().map(Done::Files));
         self.done.extend(self.searches.work(time).into_iter().filter_map(|read| read.perform(&self.stored)));
     }

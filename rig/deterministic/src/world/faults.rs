@@ -45,7 +45,6 @@ impl World {
                         server.wall_us = server.wall_us.saturating_add_signed(step_s * 1_000_000);
                     }
                 }
-                Fault::Blackout => self.oracle.found_out.clear(),
                 Fault::Drain(node) => self.log.orders.push(Order::DrainNode { node }),
                 _ => {}
             }

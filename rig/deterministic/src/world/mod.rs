@@ -82,7 +82,6 @@ impl World {
         let mut oracle = Oracle::default();
         oracle.majority = coordinators / 2 + 1;
         (oracle.loses_time, oracle.misdates) = (plan.loses_time, plan.misdates);
-        (oracle.may_contest, oracle.fails_in_turn) = (plan.may_contest(), plan.fails_in_turn);
         oracle.twinned = plan.twins.iter().map(|twin| (twin.home, Vec::new())).collect();
         let twin = |it: &TwinPlan| {
             let feeder = feeders.clone().nth(it.home as usize).expect("a twin has a home");
@@ -365,12 +364,8 @@ impl World {
         // The archive counts as two.
         logs.extend(vec![Vec::from_iter(self.archived_blocks().into_iter().filter(|it| !is_past(it))); 2]);
         let stored = self.oracle.on_stored(now, &logs);
-        let catalogue = &self.log.cluster().catalogue;
-        self.oracle.on_losses(now, &logs, catalogue);
-        self.oracle.on_kept(now, &logs, |gateway, feeder, window| {
-            let placed = &self.log.cluster().map.placements[usize::from(feeder)];
-            window < catalogue.sealed_until || [placed.owner, placed.copy].contains(&(gateway as u16))
-        });
+        let losses = &self.log.cluster().catalogue.losses;
+        self.oracle.require(losses.is_empty(), now, || format!("nothing is lost, but it names {losses:?}"));
         let is_whole = |all: &[Aggregate]| all.len() == 201 * self.plan.feeders.len() / usize::from(REGIONS);
         let owners = |region| shown.iter().filter(|(of, _)| *of == region).count();
         let whole =
@@ -383,13 +378,10 @@ impl World {
         });
         for shown in shown.iter().flat_map(|(_, all)| all) {
             let it = stored.get(&(shown.id, shown.window())).copied().unwrap_or_default();
-            let is_lost = catalogue.has_lost(shown.id, &(shown.window()..shown.window().plus(1)));
             let exact = (shown.revision, shown.devices) == (it.readings.into(), it.devices.into())
-                && ((shown.watt_eighths, shown.frequency_sum_mhz) == (it.watt_eighths, it.frequency_sum_mhz)
-                    || is_lost && self.oracle.is_contested(shown.id, shown.window()));
-            self.oracle.require(exact && shown.stale == is_lost, now, || {
-                format!("{it:?} is stored, but it shows {shown:?}")
-            });
+                && (shown.watt_eighths, shown.frequency_sum_mhz) == (it.watt_eighths, it.frequency_sum_mhz);
+            self.oracle
+                .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
         }
     }
 }

@@ -108,9 +108,7 @@ impl World {
             let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
             aggregator.view(server.now(self.network.now))
         });
-        views
-            .map(|view| (view.copies.one_copy(), view.copies.losses().iter().any(|it| !it.contested)))
-            .collect()
+        views.map(|view| (view.copies.one_copy(), !view.copies.losses().is_empty())).collect()
     }
 
     /// Only one gateway is ever damaged, so nothing is lost. Nor may a copy be claimed that doesn't exist.

@@ -3,9 +3,10 @@
 use nordlicht_wire::{FeederId, Seat, SeatId};
 
 use super::series::{Coder, PLACES};
-use super::{MAGIC_AND_VERSION, Sample, salt};
+use super::{MAGIC_AND_VERSION, Sample};
+use crate::block::fingerprint::Hasher;
 use crate::block::{CHECKSUM, decode, plane, varint};
-use crate::{Block, Damage, Encoder, Span, Union};
+use crate::{Block, Damage, Encoder, Span};
 
 /// With fewer, series are so short that an ordinary block is smaller, unless it has few readings.
 const FEWEST_PLANES: usize = 4;
@@ -43,7 +44,7 @@ pub struct Packer {
 }
 
 impl Packer {
-    /// The bytes depend only on the set of readings. Of two with one identity, the earlier block's stays.
+    /// The bytes depend only on the set of readings.
     /// Blocks that don't decode are left out, and added to `undecodable`.
     pub fn pack(&mut self, blocks: &[Block], undecodable: &mut Vec<Block>) -> Option<Packed<'_>> {
         let mut good = blocks.to_vec();
@@ -51,12 +52,18 @@ impl Packer {
             undecodable.push(good.remove(bad));
         }
         let first = good.first().filter(|_| !self.samples.is_empty())?;
+        let mut slots_are_single = self.sort();
+        if !slots_are_single {
+            let united = self.ordinary(first.feeder(), first.span());
+            self.take_all(&[united]).expect("it has just been encoded");
+            slots_are_single = self.sort();
+        }
 
         let planes = (0..).zip(&self.sums).filter(|(_, (count, _))| *count > 0);
         let planes: Vec<_> =
             planes.map(|(place, (count, sum))| (place, ((sum + count / 2) / count) as u16)).collect();
-        if planes.len() < FEWEST_PLANES && self.samples.len() >= 64 {
-            self.write_ordinary(first.feeder(), first.span());
+        if !slots_are_single || planes.len() < FEWEST_PLANES && self.samples.len() >= 64 {
+            self.out = self.ordinary(first.feeder(), first.span()).bytes().to_vec();
             return Some(self.packed());
         }
         self.coder.start(planes.iter().copied());
@@ -81,41 +88,24 @@ impl Packer {
         Packed { bytes: &self.out, readings: self.samples.len() as u32, fingerprint: self.fingerprint }
     }
 
-    fn write_ordinary(&mut self, feeder: FeederId, span: Span) {
+    fn ordinary(&mut self, feeder: FeederId, span: Span) -> Block {
         let rows = self.runs.iter().flat_map(|run| {
             let samples =
                 plane::seats_of(run.word as usize, run.seats).zip(&self.samples[run.start as usize..]);
             samples
                 .map(|(index, it)| decode::row(span, it.place, Seat { feeder, index }, it.timing, it.values))
         });
-        self.out = self.encoder.encode(feeder, &Vec::from_iter(rows)).bytes().to_vec();
+        self.encoder.encode(feeder, &Vec::from_iter(rows))
     }
 
     /// Fails with the position of a block that doesn't decode.
     fn take_all(&mut self, blocks: &[Block]) -> Result<(), usize> {
-        self.clear();
-        blocks.iter().enumerate().try_for_each(|(position, block)| self.take(block).map_err(|_| position))?;
-        if self.sort() {
-            return Ok(());
-        }
-        self.clear();
-        let mut union = Union::default();
-        for (position, block) in blocks.iter().enumerate() {
-            union
-                .add_new(block)
-                .and_then(|new| new.map_or(Ok(()), |new| self.take(&new)))
-                .map_err(|_| position)?;
-        }
-        assert!(self.sort(), "a union has each reading once");
-        Ok(())
-    }
-
-    fn clear(&mut self) {
         self.samples.clear();
         self.runs.clear();
         self.sums.clear();
         self.sums.resize(PLACES, (0, 0));
         self.fingerprint = 0;
+        blocks.iter().enumerate().try_for_each(|(position, block)| self.take(block).map_err(|_| position))
     }
 
     fn take(&mut self, block: &Block) -> Result<(), Damage> {
@@ -129,18 +119,17 @@ impl Packer {
             let sums = &mut self.sums[usize::from(place)];
             *sums = (sums.0 + u64::from(plane.totals.readings), sums.1 + plane.totals.frequency_sum_mhz);
         }
-        let (salt, mut fingerprint) = (salt(block.feeder(), block.span()), self.fingerprint);
+        let (hasher, mut fingerprint) = (Hasher::new(block.feeder(), block.span()), self.fingerprint);
         self.samples.reserve(block.readings() as usize);
         block.visit(|place, seat, timing, values| {
-            let sample = Sample { values, timing, place };
-            fingerprint = fingerprint.wrapping_add(sample.fingerprint(salt, seat));
-            self.samples.push(sample);
+            fingerprint = fingerprint.wrapping_add(hasher.of(place, seat, timing, values));
+            self.samples.push(Sample { values, timing, place });
         })?;
         self.fingerprint = fingerprint;
         Ok(())
     }
 
-    /// False if a reading is there twice.
+    /// False if a seat has two samples in one place, equal or not.
     fn sort(&mut self) -> bool {
         let key = |run: &Run| u64::from(run.word) << 16 | u64::from(run.place);
         self.runs.sort_unstable_by_key(key);

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use nordlicht_wire::{FeederId, Seat, SeatId};
 
 use super::series::{Coder, PLACES};
-use super::{MAGIC_AND_VERSION, Sample, salt};
+use super::{MAGIC_AND_VERSION, Sample};
+use crate::block::fingerprint::Hasher;
 use crate::block::varint::Input;
 use crate::block::{CHECKSUM, decode, plane};
 use crate::{Block, Damage, Row, Span};
@@ -35,20 +36,14 @@ impl Unpacker {
 
     /// Of a block of either kind.
     pub fn fingerprint(&mut self, bytes: &Bytes) -> Result<u64, Damage> {
-        let mut sum = 0u64;
         if !bytes.starts_with(&MAGIC_AND_VERSION) {
-            let block = Block::parse(bytes.clone())?;
-            let salt = salt(block.feeder(), block.span());
-            block.visit(|place, seat, timing, values| {
-                sum = sum.wrapping_add(Sample { values, timing, place }.fingerprint(salt, seat));
-            })?;
-            return Ok(sum);
+            return Ok(Block::parse(bytes.clone())?.fingerprints()?.into_iter().fold(0, u64::wrapping_add));
         }
+        let mut sum = 0u64;
         self.visit(bytes, |span, seat, samples| {
-            let salt = salt(seat.feeder, span);
-            sum = samples
-                .iter()
-                .fold(sum, |sum, sample| sum.wrapping_add(sample.fingerprint(salt, seat.index)));
+            let hasher = Hasher::new(seat.feeder, span);
+            let each = samples.iter().map(|it| hasher.of(it.place, seat.index, it.timing, it.values));
+            sum = each.fold(sum, u64::wrapping_add);
             Ok(())
         })?;
         Ok(sum)

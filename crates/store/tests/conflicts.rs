@@ -1,0 +1,130 @@
+//! Two gateways that have saved different readings for one slot. Whatever unites them keeps both.
+
+#[allow(dead_code)]
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use common::{ALL_WINDOWS, open};
+use nordlicht_core::catalogue::FileId;
+use nordlicht_core::disk::MemoryDisk;
+use nordlicht_store::{Block, Check, Encoder, Row, Sealed, Span, Store, Union, count};
+use nordlicht_wire::{Interval, State, Values, Window};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+const FEEDER: u16 = 3;
+
+fn blocks(rows: &[Row], size: usize) -> Vec<Block> {
+    rows.chunks(size).map(|rows| Encoder::default().encode(FEEDER, rows)).collect()
+}
+
+/// Sorted, and with any that is there twice.
+fn rows_of(blocks: impl IntoIterator<Item = Block>) -> Vec<Row> {
+    let mut rows = Vec::new();
+    blocks.into_iter().for_each(|block| block.rows(&mut rows).unwrap());
+    rows.sort();
+    rows
+}
+
+fn distinct(rows: &[Row]) -> Vec<Row> {
+    Vec::from_iter(BTreeSet::from_iter(rows.iter().copied()))
+}
+
+fn log_of(disk: &MemoryDisk, blocks: &[Block]) -> Store {
+    let mut log = open(disk);
+    log.unite(blocks).unwrap();
+    log.commit().unwrap();
+    log
+}
+
+/// So few are possible that many share a slot, and many are the same. Some differ in nothing that the totals show.
+fn crowded_rows() -> impl Strategy<Value = Vec<Row>> {
+    let row = (0..5u64, 0..4u32, prop::sample::select(vec![0, 1, 100]), 0..2u8, 0..2i32, 0..2u8).prop_map(
+        |(window, seat, offset_ms, interval, power_w, state)| Row {
+            window: Window(window),
+            seat: 50 * seat,
+            offset_ms,
+            interval: Interval::from_bits(interval),
+            values: Values { power_w, frequency_mhz: 50_000 + seat as u16, state: State(8 * state) },
+        },
+    );
+    prop::collection::vec(row, 1..120)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_union_has_each_reading_once_however_they_are_cut(rows in crowded_rows(), sizes in [1..40usize, 1..40]) {
+        let mut union = Union::default();
+        let all = sizes.map(|size| blocks(&rows, size)).concat();
+        prop_assert_eq!(rows_of(all.iter().flat_map(|it| union.add_new(it).unwrap())), distinct(&rows));
+    }
+
+    #[test]
+    fn a_log_tells_what_it_gains_and_then_equals_one_that_got_the_readings_in_another_order(
+        first in crowded_rows(), second in crowded_rows(), size in 1..40usize,
+    ) {
+        let (disk, both) = (MemoryDisk::new(), [&second[..], &first].concat());
+        let mut log = log_of(&disk, &blocks(&first, 7));
+        let gains = log.unite(&blocks(&second, size)).unwrap();
+        let gained = BTreeSet::from_iter(second.iter().filter(|it| !first.contains(it)).map(|it| it.window));
+        prop_assert_eq!(&BTreeSet::from_iter(gains.iter().flat_map(|it| it.windows.clone())), &gained);
+        let of_gained = |mut rows: Vec<Row>| Vec::from_iter(rows.extract_if(.., |it| gained.contains(&it.window)));
+        prop_assert_eq!(of_gained(rows_of(gains.into_iter().flat_map(|it| it.blocks))), of_gained(distinct(&both)));
+        log.commit().unwrap();
+        disk.power_cut();
+
+        let log = open(&disk);
+        prop_assert_eq!(rows_of(common::scan(&log.reader(), &[], ALL_WINDOWS, 1 << 20)), distinct(&both));
+        let [own, same, fewer] = [log, log_of(&MemoryDisk::new(), &blocks(&both, 30)), log_of(&MemoryDisk::new(), &blocks(&first, 30))]
+            .map(|log| log.reader().summarize(&[], Span(0)..Span(1)).unwrap());
+        prop_assert!(own == same && (own == fewer) == gained.is_empty());
+    }
+
+    #[test]
+    fn a_file_and_its_supplement_have_each_reading_once(early in crowded_rows(), late in crowded_rows()) {
+        let (disk, id) = (MemoryDisk::new(), FileId::new(Span(0).windows(), 1, 0));
+        let (mut log, sealed) = (log_of(&disk, &blocks(&late, 7)), Sealed::new(Arc::new(disk)));
+        let [seal, again] = [200, 3].map(|size| {
+            let mut file = sealed.create(id, &[FEEDER]).unwrap();
+            file.push(blocks(&early, size)).unwrap();
+            file.finish().unwrap()
+        });
+        prop_assert_eq!((seal, seal), (again, sealed.verify(id, Check::Readings).ok()));
+        let supplement = sealed.seal(&log.reader(), FileId { tag: 9, ..id }, &[FEEDER]).unwrap();
+        supplement.without(vec![sealed.file(id).unwrap()]).finish().unwrap();
+        log.trim(id.until).unwrap();
+
+        let stored = sealed.scan(&log.reader(), &[], ALL_WINDOWS, 0, usize::MAX).unwrap().blocks;
+        let both = distinct(&[early, late].concat());
+        prop_assert_eq!(&rows_of(stored.iter().map(|it| Block::parse(it.clone()).unwrap())), &both);
+        let of_seat = Vec::from_iter(stored.into_iter().flat_map(|it| Block::rows_of_seat(it, 50).unwrap()));
+        prop_assert_eq!(distinct(&of_seat), Vec::from_iter(both.into_iter().filter(|it| it.seat == 50)));
+    }
+
+    #[test]
+    fn totals_depend_only_on_the_set(rows in crowded_rows(), size in 1..40usize) {
+        prop_assert_eq!(count(blocks(&rows, size))?, count(blocks(&distinct(&rows), 200))?);
+    }
+}
+
+#[test]
+fn a_window_counts_a_device_once_and_says_that_its_readings_conflict() {
+    let first = Row { values: Values { power_w: 10, ..Values::default() }, ..Row::default() };
+    let fast = Row { interval: Interval::Ms100, ..first };
+    let cases = [
+        ([first, first], (2, 0, 160)),
+        ([first, Row { values: Values { power_w: 30, ..first.values }, ..first }], (3, 1, 400)),
+        ([first, Row { offset_ms: 1, ..first }], (3, 1, 240)),
+        ([first, Row { offset_ms: 100, ..fast }], (3, 1, 200)),
+        ([fast, Row { offset_ms: 100, ..fast }], (3, 0, 160)),
+    ];
+    for (rows, expected) in cases {
+        let totals = count(blocks(&[rows[0], rows[1], Row { seat: 1, ..first }], 1)).unwrap()[0].totals;
+        assert_eq!((totals.readings, totals.conflicts, totals.watt_eighths), expected, "{rows:?}");
+        assert_eq!(totals.devices, 2);
+    }
+}
