@@ -7,7 +7,7 @@ use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdic
 use crate::counters::Counters;
 use crate::vouching::Vouched;
 
-/// A younger reading is live: it needs no credit, it counts for control, and its ack is not yet due.
+/// A younger reading is live: it needs no credit, and its ack is not yet due.
 const LIVE_MS: u64 = 400;
 /// A device resends a reading once it has gone unacked for this long, and sooner only with credit to spare.
 const OVERDUE_MS: u64 = 1200;

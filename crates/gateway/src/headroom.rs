@@ -1,21 +1,29 @@
-//! The headroom that a feeder's devices last reported, and its sums over the devices heard in each window.
+//! What each of a feeder's devices has last reported and read, and the sums of that: its load now, and its power in each
+//! window.
 //!
 //! None of it is saved. Devices report again to a new owner.
 
 use nordlicht_core::ClusterTime;
+use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower};
+use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{
-    Class, FeederId, Headroom, HeadroomReport, Interval, Mode, ScaledHeadroom, SeatId, Values, Window,
+    Class, FeederId, Headroom, HeadroomReport, Interval, MAX_AHEAD_MS, Mode, ReadingHead, ScaledHeadroom,
+    SeatId, State, Values, Window,
 };
 
 /// A window is first sent this long after its end, when nearly all its readings are in,
 const SEND_AFTER_MS: u64 = 100;
 /// and again as it grows, while it is among the last so many.
 const WINDOWS: u64 = 4;
-/// A report is forgotten after 60 to 70 s, in which its device has sent three more.
+/// For 60 to 70 s a report gives way only to a later one. Not for ever, since a restore can give its seat to another device.
 const SWEEP_WINDOWS: u64 = 50;
 const SWEEPS_KEPT: u8 = 7;
+/// A device is heard while its newest reading is younger than this,
+const HEARD_MS: u64 = 2000;
+/// and then silent, up to this age.
+const SILENT_MS: u64 = 600_000;
 const EMPTY: u8 = 0;
 const FULL: u8 = 15;
 
@@ -44,10 +52,73 @@ struct Open {
     unreported_watt_eighths: i64,
 }
 
+/// Every reading comes here, so it holds nothing else.
+#[derive(Clone, Copy, Default)]
+struct Seat {
+    reported: Option<ScaledHeadroom>,
+    edition: u8,
+    /// Of its newest reading, however late that came.
+    time_ms: u64,
+    power_w: i32,
+    state: State,
+    /// The edition of the report that holds for that reading, or 0.
+    named: u8,
+}
+
+/// What a report offers in this state. It may be older than the charge.
+#[inline(always)]
+fn offered(Headroom { up_w, down_w, .. }: Headroom, state: State) -> power::Headroom {
+    let can = |limit| i64::from((state.class() != Class::Battery) | (state.charge() != limit));
+    power::Headroom { up_w: i64::from(up_w) * can(EMPTY), down_w: i64::from(down_w) * can(FULL) }
+}
+
+impl Seat {
+    /// The report that holds for a reading which names this edition. The device may have changed since any other.
+    #[inline(always)]
+    fn report_for(&self, named: u8) -> Option<Headroom> {
+        self.reported.filter(|_| named == self.edition).map(Headroom::from)
+    }
+
+    fn add_heard(&self, load: &mut Load) {
+        let (mode, power_w) = (self.state.mode(), i64::from(self.power_w));
+        load.devices += 1;
+        load.power_w += power_w;
+        load.overruling += u32::from(mode == Mode::Overruling);
+        load.batteries += u32::from(self.state.class() == Class::Battery);
+        load.obeying += u32::from(matches!(mode, Mode::Following | Mode::Overruling));
+        load.gross_w += power_w.unsigned_abs();
+        load.largest_w = load.largest_w.max(self.power_w.unsigned_abs());
+        match (mode, self.reported.map(Headroom::from)) {
+            (Mode::Fault, _) | (Mode::Scheduled, None) => {}
+            (Mode::Scheduled, Some(report)) => load.idle += offered(report, self.state),
+            (_, None) => load.unreported += 1,
+            (_, Some(report)) => {
+                let is_slow = matches!(self.state.class(), Class::HeatPump | Class::Charger);
+                let holding = if is_slow { &mut load.slow } else { &mut load.quick };
+                holding.headroom += offered(report, self.state);
+                match self.report_for(self.named) {
+                    Some(report) => holding.delivered_w += i64::from(report.baseline_w) - power_w,
+                    None => holding.outdated += offered(report, self.state),
+                }
+            }
+        }
+    }
+
+    fn add_silent(&self, load: &mut Load) {
+        let report = self.reported.map(Headroom::from);
+        let holds = matches!(self.state.mode(), Mode::Following | Mode::Overruling);
+        let demand_w =
+            self.report_for(self.named).filter(|_| holds).map_or(self.power_w, |report| report.baseline_w);
+        load.silent.devices += 1;
+        load.silent.headroom += report.map(|report| offered(report, self.state)).unwrap_or_default();
+        *if demand_w > 0 { &mut load.silent.draw_w } else { &mut load.silent.feed_w } +=
+            u64::from(demand_w.unsigned_abs());
+    }
+}
+
 #[derive(Default)]
 pub struct Headrooms {
-    /// By seat. Every reading looks here, so it holds nothing else.
-    reported: Vec<Option<ScaledHeadroom>>,
+    seats: Vec<Seat>,
     /// By seat: the number of its report, and the sweeps that this has left.
     ages: Vec<((u32, u32), u8)>,
     open: Box<[Open; WINDOWS as usize]>,
@@ -56,12 +127,12 @@ pub struct Headrooms {
     opened: usize,
 }
 
-const _: () = assert!(size_of::<Option<ScaledHeadroom>>() == 8);
+const _: () = assert!(size_of::<Seat>() == 24);
 
 impl Headrooms {
     /// Whether to open another frame. More than one for each seat in 50 ms are a flood.
     pub fn admit(&mut self, seat: usize, seats: usize) -> bool {
-        prefetch_at(&self.reported, seat);
+        prefetch_at(&self.seats, seat);
         prefetch_at(&self.ages, seat);
         self.opened += 1;
         self.opened <= seats
@@ -70,20 +141,47 @@ impl Headrooms {
     /// Takes an authentic report, unless it has a later one. The feeder has so many `seats`.
     pub fn on_report(&mut self, report: &HeadroomReport, seats: usize) -> bool {
         let seat = report.seat.index as usize;
-        if self.reported.len() <= seat {
-            self.reported.resize(seats, None);
-            self.ages.resize(seats, Default::default());
-        }
-        let is_news = self.reported[seat].is_none() || self.ages[seat].0 < report.number;
+        self.make_room(seats);
+        let is_news = self.ages[seat].1 == 0 || self.ages[seat].0 < report.number;
         if is_news {
-            (self.reported[seat], self.ages[seat]) = (Some(report.headroom), (report.number, SWEEPS_KEPT));
+            (self.seats[seat].reported, self.seats[seat].edition) = (Some(report.headroom), report.edition);
+            self.ages[seat] = (report.number, SWEEPS_KEPT);
         }
         is_news
     }
 
     #[inline(always)]
+    fn make_room(&mut self, seats: usize) {
+        if self.seats.len() < seats {
+            self.seats.resize(seats, Seat::default());
+            self.ages.resize(seats, Default::default());
+        }
+    }
+
+    /// The sum over each seat's newest reading, if any is heard or silent.
+    pub fn load(&self, feeder: FeederId, time: ClusterTime, table: &SeatTable) -> Option<Load> {
+        let (mut load, mut ages_ms) = (Load { feeder, time, ..Load::default() }, 0);
+        let is_taken = |index: SeatId| table.term(index).is_some_and(|term| term.covers(time.window()));
+        // A reading is further ahead only after cluster time was set back.
+        let read =
+            (0..).zip(&self.seats).filter(|(_, it)| (1..=time.ms() + MAX_AHEAD_MS).contains(&it.time_ms));
+        for (index, seat) in read {
+            match time.ms().saturating_sub(seat.time_ms) {
+                age_ms @ ..HEARD_MS => {
+                    ages_ms += age_ms;
+                    seat.add_heard(&mut load);
+                }
+                ..SILENT_MS if is_taken(index) => seat.add_silent(&mut load),
+                _ => {}
+            }
+        }
+        load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
+        (load.devices + load.silent.devices > 0).then_some(load)
+    }
+
+    #[inline(always)]
     pub fn warm(&self, seat: usize) {
-        prefetch_at(&self.reported, seat);
+        prefetch_at(&self.seats, seat);
     }
 
     #[inline]
@@ -93,7 +191,8 @@ impl Headrooms {
 
     /// For new readings of one window and interval.
     #[inline(always)]
-    pub fn counter(&mut self, window: Window, interval: Interval, now: Window) -> Counter<'_> {
+    pub fn counter(&mut self, window: Window, interval: Interval, now: Window, seats: usize) -> Counter<'_> {
+        self.make_room(seats);
         // One window ahead, since a device's clock may be.
         let is_open = window.0.wrapping_sub(now.plus(2).minus(WINDOWS).0) < WINDOWS;
         let open = is_open.then(|| &mut self.open[(window.0 % WINDOWS) as usize]).map(|open| {
@@ -102,7 +201,12 @@ impl Headrooms {
             }
             open
         });
-        Counter { open, reported: &self.reported, eighths: interval.eighths().into() }
+        Counter {
+            open,
+            seats: &mut self.seats,
+            latest_ms: now.end_ms() + MAX_AHEAD_MS,
+            eighths: interval.eighths().into(),
+        }
     }
 
     /// Adds the windows that are due. Call it about every 50 ms.
@@ -115,32 +219,36 @@ impl Headrooms {
         }
         if time.window() >= self.next_sweep {
             self.next_sweep = time.window().plus(SWEEP_WINDOWS);
-            for (reported, (_, sweeps)) in self.reported.iter_mut().zip(&mut self.ages) {
-                *sweeps = sweeps.saturating_sub(1);
-                reported.take_if(|_| *sweeps == 0);
-            }
+            self.ages.iter_mut().for_each(|(_, sweeps)| *sweeps = sweeps.saturating_sub(1));
         }
     }
 }
 
 pub struct Counter<'a> {
     open: Option<&'a mut Open>,
-    reported: &'a [Option<ScaledHeadroom>],
+    seats: &'a mut [Seat],
+    /// No reading can be dated later.
+    latest_ms: u64,
     eighths: i64,
 }
 
 impl Counter<'_> {
     #[inline(always)]
     pub fn warm(&self, seat: usize) {
-        prefetch_at(self.reported, seat);
+        prefetch_at(self.seats, seat);
     }
 
     #[inline(always)]
-    pub fn add(&mut self, seat: SeatId, &Values { power_w, state, .. }: &Values) {
+    pub fn add(&mut self, head: &ReadingHead, &Values { power_w, state, .. }: &Values) {
+        let seat = &mut self.seats[head.seat.index as usize];
+        if !(head.time_ms..=self.latest_ms).contains(&seat.time_ms) {
+            (seat.time_ms, seat.power_w, seat.state, seat.named) =
+                (head.time_ms, power_w, state, head.report);
+        }
         let (Some(open), eighths) = (&mut self.open, self.eighths) else { return };
         open.eighths += eighths as u32;
         open.watt_eighths += eighths * i64::from(power_w);
-        let Some(&Some(reported)) = self.reported.get(seat as usize) else {
+        let Some(report) = seat.report_for(head.report) else {
             if state.mode() != Mode::Fault {
                 let is_idle = state.mode() == Mode::Scheduled;
                 open.unreported[state.class() as usize] += eighths as u32;
@@ -149,14 +257,12 @@ impl Counter<'_> {
             }
             return;
         };
-        let Headroom { baseline_w, up_w, down_w } = reported.into();
-        // A report may be older than the charge.
-        let is_battery_at = |charge| (state.class() == Class::Battery) & (state.charge() == charge);
+        let offered = offered(report, state);
         let sums = &mut open.sums[state.mode() as usize][state.class() as usize];
         sums.eighths += eighths;
-        sums.up += eighths * i64::from(up_w) * i64::from(!is_battery_at(EMPTY));
-        sums.down += eighths * i64::from(down_w) * i64::from(!is_battery_at(FULL));
-        sums.delivered += eighths * (i64::from(baseline_w) - i64::from(power_w));
+        sums.up += eighths * offered.up_w;
+        sums.down += eighths * offered.down_w;
+        sums.delivered += eighths * (i64::from(report.baseline_w) - i64::from(power_w));
     }
 }
 
@@ -198,7 +304,7 @@ impl Open {
 #[cfg(test)]
 mod tests {
     use nordlicht_store::Row;
-    use nordlicht_wire::{Seat, State};
+    use nordlicht_wire::Seat;
 
     use super::*;
 
@@ -223,8 +329,12 @@ mod tests {
 
     fn sums(headrooms: &mut Headrooms, rows: &[Row], now: Window) -> Vec<FeederPower> {
         let mut due = Vec::new();
-        rows.iter()
-            .for_each(|row| headrooms.counter(row.window, row.interval, now).add(row.seat, &row.values));
+        for row in rows {
+            let (seat, time_ms) =
+                (Seat { feeder: 0, index: row.seat }, row.window.start_ms() + u64::from(row.offset_ms));
+            let head = ReadingHead { seat, time_ms, interval: row.interval, boot: 1, report: 1 };
+            headrooms.counter(row.window, row.interval, now, 11).add(&head, &row.values);
+        }
         headrooms.send(0, ClusterTime((now.end_ms() + SEND_AFTER_MS) * 1000), &mut due);
         due
     }
@@ -269,18 +379,71 @@ mod tests {
     }
 
     #[test]
-    fn a_replayed_report_changes_nothing_and_an_old_one_is_forgotten() {
+    fn a_replayed_report_changes_nothing_and_after_a_minute_any_is_taken() {
         let mut headrooms = Headrooms::default();
         let taken = [((1, 5), 10), ((1, 5), 20), ((1, 4), 30), ((2, 0), 40), ((1, 6), 50)];
         assert_eq!(
             taken.map(|(number, up_w)| report(&mut headrooms, 0, number, up_w)),
             [true, false, false, true, false]
         );
-        let up_w = |step| {
-            let now = NOW.plus(step);
-            sums(&mut headrooms, &[row(now, 0, Mode::Following, 7)], now)[0].classes[0].following.up_w
+        let is_taken = |step: &u64| {
+            sums(&mut headrooms, &[], NOW.plus(*step));
+            report(&mut headrooms, 0, (1, 1), 60)
         };
-        let up_w: Vec<_> = (0..400).map(up_w).collect();
-        assert!(up_w[..300].iter().all(|up_w| *up_w == 40) && up_w[350..].iter().all(|up_w| *up_w == 0));
+        assert_eq!((0..400).find(is_taken), Some(300));
+    }
+
+    /// It draws `power_w`, and names this `report`.
+    fn read(headrooms: &mut Headrooms, index: u32, (age_ms, report): (u64, u8), mode: Mode, power_w: i32) {
+        let (seat, time_ms) = (Seat { feeder: 0, index }, NOW.start_ms() - age_ms);
+        let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report };
+        let values = Values { power_w, ..row(NOW, index, mode, 7).values };
+        headrooms.counter(head.window(), head.interval, NOW, 10).add(&head, &values);
+    }
+
+    fn load(headrooms: &Headrooms, ended: &[(SeatId, bool)]) -> Load {
+        let roster = nordlicht_core::Roster::numbered(&[10], 1);
+        let table = roster.table(0).unwrap();
+        let table = table.changed(table.ids_with(&[]), ended, NOW.minus(1));
+        headrooms.load(0, ClusterTime(NOW.start_ms() * 1000), &table).unwrap()
+    }
+
+    #[test]
+    fn a_load_has_each_seats_newest_reading_however_late_and_in_whatever_order() {
+        let mut headrooms = Headrooms::default();
+        for (seat, age_ms, power_w) in [(0, 450, 3000), (0, 650, 1), (1, 1850, 1), (1, 1650, 2000)] {
+            read(&mut headrooms, seat, (age_ms, 0), Mode::Scheduled, power_w);
+        }
+        let Load { devices, power_w, age_ms, .. } = load(&headrooms, &[]);
+        assert_eq!((devices, power_w, age_ms), (2, 5000, 1050));
+    }
+
+    #[test]
+    fn a_silent_device_counts_with_its_own_last_demand_until_it_leaves_its_seat() {
+        let mut headrooms = Headrooms::default();
+        report(&mut headrooms, 1, (1, 1), 3000);
+        read(&mut headrooms, 0, (5000, 0), Mode::Scheduled, -20);
+        read(&mut headrooms, 1, (5000, 1), Mode::Following, -2500);
+        read(&mut headrooms, 2, (5000, 0), Mode::Scheduled, 11_000);
+        read(&mut headrooms, 3, (SILENT_MS, 0), Mode::Scheduled, 11_000);
+        let Load { devices, silent, .. } = load(&headrooms, &[]);
+        assert_eq!((devices, silent.devices, silent.draw_w, silent.feed_w), (0, 3, 11_500, 20));
+        assert_eq!(load(&headrooms, &[(2, true)]).silent.draw_w, 500);
+    }
+
+    #[test]
+    fn a_reading_that_names_another_report_or_none_delivers_nothing() {
+        let mut headrooms = Headrooms::default();
+        for (seat, named) in [(0, 1), (1, 0), (2, 2)] {
+            report(&mut headrooms, seat, (1, 1), 3000);
+            read(&mut headrooms, seat, (100, named), Mode::Following, -1000);
+        }
+        let Load { quick, .. } = load(&headrooms, &[]);
+        assert_eq!((quick.headroom.up_w, quick.outdated.up_w, quick.delivered_w), (9000, 6000, 1500));
+        let [window] = sums(&mut headrooms, &[], NOW)[..] else { panic!("not one window") };
+        assert_eq!(
+            (window.heard_eighths, window.known_eighths, window.classes[0].delivered_w),
+            (24, 8, 1500)
+        );
     }
 }

@@ -10,7 +10,6 @@ use nordlicht_store::Encoder;
 use nordlicht_wire::Ack;
 
 use crate::counters::Counters;
-use crate::live::LoadSums;
 use crate::misseated::Stray;
 
 /// The most threads that work on feeders, the caller included. The others come from rayon's global pool.
@@ -25,7 +24,6 @@ pub struct Worker {
     pub credit_spent: u32,
     /// Keeps the nonces of its acks apart.
     pub unique: u64,
-    pub tallies: Vec<LoadSums>,
 
     pub misseated: Vec<Stray>,
     pub refusals: Vec<(SocketAddr, [u8; Ack::LEN])>,

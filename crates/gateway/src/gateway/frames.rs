@@ -104,7 +104,6 @@ impl Gateway {
                     continue;
                 };
                 let Some(table) = roster.table(owned.feeder) else { continue };
-                let mut tally = crate::live::LoadSums::new(owned.feeder);
                 let context = &mut Context {
                     time,
                     time_is_sure,
@@ -113,16 +112,12 @@ impl Gateway {
                     hurried,
                     table,
                     ledger,
-                    tally: &mut tally,
                     worker,
                 };
                 runs.iter().for_each(|run| owned.intake.take(run, context));
-                worker.tallies.push(tally);
             }
         });
         for worker in &mut self.workers[..workers] {
-            worker.tallies.drain(..).for_each(|tally| self.live.add(&tally));
-
             worker.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
             self.credit.spent += std::mem::take(&mut worker.credit_spent);
         }
@@ -137,6 +132,15 @@ impl Gateway {
             _ => self.counters.shed_headroom_reports += 1,
         }
         frame.len()
+    }
+
+    /// Tells the controllers, through the aggregators, what the feeders draw now.
+    pub(super) fn send_loads(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        let Some((_, roster)) = &self.view else { return };
+        let owned = self.owned.iter().flatten();
+        let loads =
+            owned.filter_map(|it| it.intake.headrooms.load(it.feeder, time, roster.table(it.feeder)?));
+        self.live.send_loads(now, loads, out);
     }
 
     /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.

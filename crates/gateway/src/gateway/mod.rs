@@ -261,7 +261,7 @@ impl Gateway {
             return;
         }
         self.follow_enrolments(now, out);
-        self.live.tick(now, time, out);
+        self.send_loads(now, time, out);
         if now.since(self.ticked) >= TICK {
             self.beat(now, time, out);
         }

@@ -23,7 +23,6 @@ use crate::admission::{Quota, shed};
 use crate::counters::Counters;
 use crate::headroom::Headrooms;
 use crate::ledger::Ledger;
-use crate::live::LoadSums;
 use crate::pool::Worker;
 use crate::vetting::Suspect;
 use crate::vouching::Vouched;
@@ -66,7 +65,6 @@ pub struct Context<'a> {
     pub credit: u8,
     /// Datagrams are queueing, so hardly anything but new readings is worth opening.
     pub hurried: bool,
-    pub tally: &'a mut LoadSums,
     pub worker: &'a mut Worker,
 }
 

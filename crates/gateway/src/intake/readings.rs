@@ -110,7 +110,7 @@ impl Intake {
         frames: &[[u8; Reading::LEN]],
         admission: &Admission<'_>,
         source: u32,
-        Context { time, vouched, ledger, tally, worker, .. }: &mut Context<'_>,
+        Context { time, vouched, ledger, worker, .. }: &mut Context<'_>,
     ) -> (usize, Option<Stop>) {
         let first = Reading::head_of(&frames[0]);
         let (window, slot, interval) = (first.window(), first.slot(), first.interval);
@@ -118,7 +118,7 @@ impl Intake {
         let (bits, mut intervals) = ledger.slot(window, slot);
         let step = window.0.wrapping_sub(self.first.0);
         let is_unsure = window < self.all_enrolled_from || !vouched.covers_all(window);
-        let mut power = self.headrooms.counter(window, interval, time.window());
+        let mut power = self.headrooms.counter(window, interval, time.window(), self.seat_states.len());
         let seat_states = &mut self.seat_states[..];
         for (index, frame) in frames.iter().enumerate() {
             let head = ReadingHead { interval, ..Reading::head_of(frame) };
@@ -172,7 +172,7 @@ impl Intake {
                 interval,
                 values,
             });
-            power.add(seat, &values);
+            power.add(&head, &values);
             // Each of two devices with one id must get only the acks of its own readings.
             let is_alone = seat_state.slots == 0
                 || seat_state.source == source
@@ -185,8 +185,6 @@ impl Intake {
             if matches!(sort, Sort::Old) {
                 seat_state.quota.old = seat_state.quota.old.saturating_add(interval.eighths().into());
                 worker.credit_spent += 1;
-            } else {
-                tally.add(&head, &values, &mut worker.tallies);
             }
         }
         (frames.len(), None)

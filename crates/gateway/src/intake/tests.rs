@@ -12,7 +12,6 @@ use nordlicht_wire::*;
 
 use crate::intake::{self, Context, Intake};
 use crate::ledger::Ledger;
-use crate::live::LoadSums;
 use crate::pool::Worker;
 use crate::receipts::{AckQueue, Receipts, Replies};
 use crate::vetting::vet;
@@ -75,11 +74,9 @@ fn opened(frame: &[u8]) -> Ack {
 }
 
 impl Bench {
-    /// Returns the load that they add.
-    fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> LoadSums {
+    fn take(&mut self, frames: &[[u8; Reading::LEN]]) {
         let Self { intake, table, ledger, worker, hurried, now_ms, port, vouched, .. } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
-        let tally = &mut LoadSums::new(0);
         intake.take(
             &intake::Run { feeder: 0, from, frames },
             &mut Context {
@@ -90,11 +87,9 @@ impl Bench {
                 hurried: *hurried,
                 table,
                 ledger,
-                tally,
                 worker,
             },
         );
-        *tally
     }
 
     /// Saves the new readings, and looks the duplicates up.
@@ -182,7 +177,7 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     bench.take(&frames);
     assert_eq!(bench.commit().readings, 3);
 
-    assert_eq!(bench.take(&frames), LoadSums::new(0), "a replay adds no load");
+    bench.take(&frames);
     let mut receipts = bench.commit();
     assert!(receipts.readings == 0 && receipts.fresh.frames.is_empty());
     receipts.confirm(|window| window == NOW.minus(15));
@@ -307,7 +302,7 @@ fn a_hurried_intake_opens_new_readings_and_only_a_few_overdue_duplicates() {
     bench.take(&[&overdue[..], &[sealed(reading(0, 600))]].concat());
     bench.hurried = true;
     bench.take(&[reading(0, 600), reading(0, 0), reading(1, 3000)].map(sealed));
-    overdue.iter().for_each(|frame| _ = bench.take(&[*frame]));
+    overdue.iter().for_each(|frame| bench.take(&[*frame]));
     let (intake, counters) = (&bench.intake, &bench.worker.counters);
     assert_eq!((intake.rows.len(), intake.suspects.len(), counters.shed_duplicates), (13, 8, 3));
 }
@@ -320,7 +315,7 @@ fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
     bench.take(&[&recent[..], &[overdue]].concat());
     bench.commit();
 
-    recent.iter().for_each(|frame| _ = bench.take(&[*frame; 4]));
+    recent.iter().for_each(|frame| bench.take(&[*frame; 4]));
     bench.take(&[overdue]);
     let repeats = bench.commit().repeats;
     let acked = |seat| repeats.iter().map(|(it, ..)| opened(&it.frame)).find(|ack| ack.seat.index == seat);
@@ -331,7 +326,7 @@ fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
 #[test]
 fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
     let mut bench = bench();
-    (2..100).for_each(|step| _ = bench.take(&[sealed(reading(0, 200 * step))]));
+    (2..100).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
     bench.take(&[reading(0, 0), reading(1, 5000)].map(sealed));
     let taken = usize::from(2 * CREDIT + 2);
     assert_eq!(
