@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use nordlicht_api::reply::SiteLoss;
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{NodeId, NodeState, Owners, Role};
-use nordlicht_wire::RegionId;
+use nordlicht_core::{NodeId, NodeState, Owners, Placement, Role};
+use nordlicht_wire::{FeederId, RegionId};
 
 use crate::{Copies, View};
 
@@ -41,7 +41,13 @@ impl View {
                 && !self.cluster.relays.is_deaf(self.now, relay)
                 && !is_cut_off(relay)
         };
-        let has_relay = |relays: [u16; 2]| relays.into_iter().any(serves);
+        let is_heard = |relay, feeder| {
+            let report = self.report(Role::Relay.node(relay));
+            report.is_some_and(|it| it.reached.unreached.binary_search(&feeder).is_err())
+        };
+        let has_relay = |(feeder, placement): (FeederId, &Placement)| {
+            placement.relays.into_iter().any(|relay| serves(relay) && is_heard(relay, feeder))
+        };
         let has_history = |(region, owners): (RegionId, &Owners)| {
             let is_there = |it: &&u16| {
                 self.map.nodes.get(&Role::Aggregator.node(**it)).is_some_and(|it| it.site == site)
@@ -58,7 +64,7 @@ impl View {
             leases_survive: [Role::Coordinator, Role::Controller]
                 .into_iter()
                 .all(|role| reports(role).any(hears_majority)),
-            relays_survive: self.map.placements.iter().all(|placement| has_relay(placement.relays)),
+            relays_survive: (0..=FeederId::MAX).zip(&self.map.placements).all(has_relay),
             history_survives: (0..=RegionId::MAX).zip(&self.map.owners).all(has_history),
         }
     }

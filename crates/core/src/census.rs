@@ -12,24 +12,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
 
 use crate::Mono;
 use crate::message::census::{Claims, Cover, Return};
 
-/// A command has room for so many rolls.
-pub const MAX_ROLLS: usize = 24;
 /// A relay that has sent no returns for this long is passed over, if another has.
 const SILENCE: Duration = Duration::from_millis(350);
 /// A relay that lacks tickets which are one to two of these old doesn't hear the relay that gave them.
 const COPYING: Duration = Duration::from_secs(1);
-
-/// The tickets of a roll that a command counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Counted {
-    pub roll: u32,
-    pub up_to: u32,
-}
 
 /// One region's. Give it each relay's returns, and size and sign a command without a call in between.
 #[derive(Default)]
@@ -72,7 +63,7 @@ impl Census {
         }
         let mut whole = Vec::from_iter(rolls.into_values().filter(|(it, feeders)| *feeders == it.feeders));
         whole.sort_by_key(|(cover, _)| Reverse(cover.life_ms));
-        let named = whole.into_iter().take(MAX_ROLLS);
+        let named = whole.into_iter().take(MAX_COUNTED);
         self.counted = named.map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
     }
 

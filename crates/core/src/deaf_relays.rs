@@ -1,24 +1,25 @@
-//! Relays that run, but hear no device, or can send to none, while gateways get readings from their feeders.
+//! Relays that run, and don't serve their devices.
+//!
+//! Devices say in their hellos whether each of their relays answers. Only if neither relay hears them is that word
+//! missing, and then the gateways' readings show that there are devices to hear.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::message::member::{GatewayReport, Report};
+use crate::message::member::{GatewayReport, Reached, Report};
 use crate::{ClusterMap, Mono};
 
 /// A device greets each of its relays at least every 40 s.
 const SILENCE: Duration = Duration::from_secs(50);
 /// A longer gap in its feeders' readings starts that time again.
 const GAP: Duration = Duration::from_secs(5);
-/// Without feeders it may hear nothing though it has mended, so it is tried again after this.
+/// Without feeders no device says whether it has mended, so it is tried again after this.
 const PENALTY: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, Default)]
 struct Relay {
-    /// The frames that it had had from devices, and the datagrams that its kernel had taken for them, when both had
-    /// last risen.
+    /// The frames that it had had from devices, when that had last risen.
     heard: u64,
-    sent: u64,
     /// Since then: when readings of its feeders first and last came.
     needed: Option<(Mono, Mono)>,
     deaf_until: Mono,
@@ -42,19 +43,20 @@ impl DeafRelays {
             Some((needed.filter(|(_, last)| now.since(*last) < GAP).map_or(now, |(first, _)| first), now));
     }
 
-    /// Returns whether this report shows it to be deaf.
+    /// Returns whether this report is the first to show that it is deaf, or that nobody hears it.
     pub fn on_report(&mut self, now: Mono, index: u16, report: &Report) -> bool {
         let counters = ["relay_hellos", "relay_shed_hellos", "relay_votes"];
         let heard = counters.iter().filter_map(|name| report.counters.get(*name)).sum();
-        let relay = self.0.entry(index).or_default();
-        let sent = report.counters.get("device_datagrams_sent").copied().unwrap_or(0);
-        if heard != relay.heard && sent != relay.sent {
-            *relay = Relay { heard, sent, ..Relay::default() };
-        } else if relay.needed.take_if(|(first, last)| last.since(*first) >= SILENCE).is_some() {
+        let (relay, Reached { feeders, unreached }) = (self.0.entry(index).or_default(), &*report.reached);
+        let (was_deaf, hears) = (now < relay.deaf_until, std::mem::replace(&mut relay.heard, heard) != heard);
+        relay.needed.take_if(|_| hears);
+        let is_silent = relay.needed.take_if(|(first, last)| last.since(*first) >= SILENCE).is_some();
+        if is_silent || 2 * unreached.len() > *feeders as usize {
             relay.deaf_until = now + PENALTY;
-            return true;
+        } else if hears && *feeders > 0 {
+            relay.deaf_until = now;
         }
-        false
+        !was_deaf && now < relay.deaf_until
     }
 
     pub fn is_deaf(&self, now: Mono, index: u16) -> bool {
@@ -68,13 +70,13 @@ mod tests {
 
     /// The seconds in which a relay counts as deaf.
     fn deaf(is_needed: impl Fn(u64) -> bool, heard: impl Fn(u64) -> u64) -> Vec<u64> {
-        deaf_or_mute(is_needed, heard, |second| second)
+        deaf_or_mute(is_needed, heard, |_| Reached { feeders: 3, unreached: Vec::new() })
     }
 
     fn deaf_or_mute(
         is_needed: impl Fn(u64) -> bool,
         heard: impl Fn(u64) -> u64,
-        sent: impl Fn(u64) -> u64,
+        reached: impl Fn(u64) -> Reached,
     ) -> Vec<u64> {
         let (mut relays, mut report) = (DeafRelays::default(), Report::default());
         let is_deaf = |&second: &u64| {
@@ -83,7 +85,7 @@ mod tests {
                 relays.need(now, 1);
             }
             report.counters.insert("relay_hellos".into(), heard(second));
-            report.counters.insert("device_datagrams_sent".into(), sent(second));
+            *report.reached = reached(second);
             relays.on_report(now, 1, &report);
             relays.is_deaf(now, 1)
         };
@@ -100,9 +102,16 @@ mod tests {
     }
 
     #[test]
-    fn so_is_one_whose_kernel_takes_nothing_for_the_devices_that_it_hears() {
-        let deaf = |sent: fn(u64) -> u64| deaf_or_mute(|_| true, |second| second, sent);
-        assert!(deaf(|second| second / 40).is_empty());
-        assert_eq!(deaf(|second| second.saturating_sub(69)), Vec::from_iter(50..70));
+    fn so_is_one_that_most_of_its_feeders_do_not_hear_though_it_hears_them() {
+        let deaf = |unreached: u16, feeders_later: u32| {
+            let reached = |second| match second {
+                10..20 => Reached { feeders: 3, unreached: (0..unreached).collect() },
+                _ => Reached { feeders: feeders_later, unreached: Vec::new() },
+            };
+            deaf_or_mute(|_| true, |second| second, reached)
+        };
+        assert!(deaf(1, 3).is_empty());
+        assert_eq!(deaf(2, 3), Vec::from_iter(10..20));
+        assert_eq!(deaf(2, 0), Vec::from_iter(10..619), "the hellos of guests say nothing of it");
     }
 }

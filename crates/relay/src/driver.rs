@@ -7,8 +7,9 @@ use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::thread::{self, Builder};
 use std::time::Duration;
 
+use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster, lock};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::Vote;
 
@@ -43,6 +44,7 @@ struct Shared {
     /// For the reception, which has asked for each.
     found: Mutex<Vec<Found>>,
     detours: Mutex<Vec<Found>>,
+    census: Mutex<Vec<(NodeId, CensusMessage)>>,
     reception_counters: Mutex<Report>,
     dispatch: Mutex<Dispatch>,
     /// One for each sender.
@@ -59,6 +61,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         device_clocks: Mutex::new(DeviceClocks::new(node.id, config.secrets.control_key()?)),
         found: Mutex::default(),
         detours: Mutex::default(),
+        census: Mutex::default(),
         reception_counters: Mutex::default(),
         dispatch: Mutex::new(Dispatch::new(node.boot)),
         calls: Default::default(),
@@ -113,6 +116,7 @@ impl Shared {
                 if clocks.is_some() {
                     lock(&self.found).append(&mut relay.found);
                     lock(&self.detours).append(&mut relay.detours);
+                    lock(&self.census).append(&mut relay.census);
                 } else if member.has_its_tables() {
                     let mut device_clocks = lock(&self.device_clocks);
                     relay.found.drain(..).for_each(|found| device_clocks.on_found(found));
@@ -185,12 +189,18 @@ impl Shared {
                 reception.tick(now, time, &mut out);
                 self.node.flush(&mut out);
                 self.socket.send(&mut replies);
+                let census = std::mem::take(&mut *lock(&self.census));
+                for (from, message) in census {
+                    // A copied ticket's life counts from a time after it came.
+                    reception.on_census(self.node.now(), from, message, &mut out);
+                }
+                self.node.flush(&mut out);
                 if let Some((region, deliveries)) = reception.relist(now) {
                     lock(&self.dispatch).set_deliveries(region, deliveries);
                 }
                 if now.since(counted) >= COUNTING {
                     counted = now;
-                    reception.add_counters(&mut lock(&self.reception_counters));
+                    reception.add_counters(now, &mut lock(&self.reception_counters));
                 }
             } else {
                 let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));

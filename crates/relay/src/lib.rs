@@ -2,6 +2,7 @@
 //!
 //! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
 
+pub mod census;
 pub mod cli;
 mod detours;
 mod device_clocks;
@@ -25,6 +26,7 @@ use std::ops::DerefMut;
 pub use device_clocks::DeviceClocks;
 pub use dispatch::{Batch, Dispatch};
 use nordlicht_core::member::Member;
+use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{EnrolmentMessage, RosterAnswer};
@@ -47,6 +49,8 @@ pub struct Relay {
     pub found: Vec<Found>,
     /// And this, for [`Reception::on_detour`].
     pub detours: Vec<Found>,
+    /// And this, for [`Reception::on_census`].
+    pub census: Vec<(NodeId, CensusMessage)>,
 }
 
 impl Relay {
@@ -58,6 +62,7 @@ impl Relay {
             member: Member::new(me, coordinators, boot),
             found: Vec::new(),
             detours: Vec::new(),
+            census: Vec::new(),
         }
     }
 
@@ -87,6 +92,11 @@ impl Relay {
                 if self.member.time_for_devices(now).is_some() =>
             {
                 self.detours.extend(detours)
+            }
+            (Role::Relay, Message::Census(message))
+                if self.member.time_for_devices(now).is_some() && self.member.roster().is_some() =>
+            {
+                self.census.push((from, message))
             }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {

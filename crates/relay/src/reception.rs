@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::{ControlMessage, Listener};
 use nordlicht_core::message::digest;
 use nordlicht_core::message::member::Report;
@@ -13,11 +14,12 @@ use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
     FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat,
-    Ticket, Values, Vote, Welcome, Window, frames,
+    Values, Vote, Welcome, Window, frames,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Found;
+use crate::census::Census;
 use crate::detours::Detours;
 use crate::digester::Digester;
 use crate::directory::Directory;
@@ -95,6 +97,7 @@ pub struct Reception {
     roster: Arc<Roster>,
     map: Option<Arc<ClusterMap>>,
     directory: Directory,
+    census: Census,
     detours: Detours,
     lookups: Lookups<(Hello, SocketAddr)>,
     feeders: FxHashMap<FeederId, Feeder>,
@@ -124,6 +127,7 @@ impl Reception {
             map: None,
             detours: Detours::default(),
             directory: Directory::default(),
+            census: Census::new(me, boot),
             lookups: Lookups::new(me),
             feeders: FxHashMap::default(),
             guest_seats: 0,
@@ -148,6 +152,7 @@ impl Reception {
             self.directory.on_new_roster();
         }
         (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
+        self.census.configure(map, roster);
         let sizes = region_sizes(roster);
         let (homes, ids) = (Homes::of(map), (0..=RegionId::MAX).take(sizes.len()));
         let mut serves = vec![false; sizes.len()];
@@ -238,9 +243,14 @@ impl Reception {
         self.detours.set(now, device, seat);
     }
 
-    /// Sends the digest that is due. Call it after each batch of datagrams.
+    pub fn on_census(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
+        self.census.on_message(now, from, message, out);
+    }
+
+    /// Sends the digest and the returns that are due. Call it after each batch of datagrams.
     pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
+        self.census.tick(now, out);
         self.round_trips.age(now);
         self.directory.sweep(&self.roster);
         self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
@@ -279,7 +289,7 @@ impl Reception {
         Some((id, deliveries.into()))
     }
 
-    pub fn add_counters(&self, report: &mut Report) {
+    pub fn add_counters(&self, now: Mono, report: &mut Report) {
         let Counters {
             hellos,
             shed_hellos,
@@ -312,6 +322,10 @@ impl Reception {
         };
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
         report.gauges.insert("relay_listeners".into(), listeners as f64);
+        report.gauges.insert("relay_tickets".into(), self.census.seats() as f64);
+        *report.reached = self.census.reached();
+        // Devices miss the answers to hellos that it sheds, and another relay would shed them too.
+        report.reached.unreached.retain(|_| !self.hello_limiter.is_pressed(now));
     }
 
     fn on_hello(
@@ -400,7 +414,7 @@ impl Reception {
                 version: map.version,
                 gateways,
                 relays,
-                ticket: Some(Ticket { roll: 1, number: 0, life_s: 60 }),
+                ticket: self.census.on_hello(now, seat, &hello),
             })
         } else {
             self.counters.not_enrolled += 1;

@@ -214,11 +214,13 @@ fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
 fn passed_on(relay: &mut Reception) -> Vec<(Seat, u8)> {
     let mut out = Outbox::default();
     relay.tick(at(0), TIME, &mut out);
-    let digests =
-        out.0.iter().filter(|(to, _)| *to == Role::Controller.node(0)).map(|(_, message)| match message {
-            Message::Control(ControlMessage::Digest(digest)) => digest,
+    let digests = out.0.iter().filter(|(to, _)| *to == Role::Controller.node(0)).filter_map(
+        |(_, message)| match message {
+            Message::Control(ControlMessage::Digest(digest)) => Some(digest),
+            Message::Census(_) => None,
             _ => panic!("not a digest"),
-        });
+        },
+    );
     digests.flat_map(|digest| digest.votes()).map(|vote| (vote.seat, vote.rank)).collect()
 }
 

@@ -264,6 +264,7 @@ impl Server {
                     for found in relay.found.drain(..) {
                         reception.on_found(now, time, found, |to, frame| replies.reply(to, frame));
                     }
+                    relay.census.drain(..).for_each(|(from, it)| reception.on_census(now, from, it, out));
                     reception.tick(now, time, out);
                     if let Some((region, deliveries)) = reception.relist(now) {
                         dispatch.set_deliveries(region, deliveries);

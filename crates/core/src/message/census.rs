@@ -2,7 +2,7 @@
 //!
 //! [`crate::census`] says what the parts mean together.
 
-use nordlicht_wire::{FeederId, RegionId};
+use nordlicht_wire::{Claim, DeviceId, FeederId, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
 
 use super::power::Headroom;
@@ -10,7 +10,53 @@ use super::power::Headroom;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CensusMessage {
     /// Relay to a region's controllers, ten times a second: each of its feeders there.
-    Returns { region: RegionId, feeders: Vec<Return> },
+    Returns {
+        region: RegionId,
+        feeders: Vec<Return>,
+    },
+    /// A relay to the other relay of these feeders, as often.
+    Ask(Vec<Ask>),
+    Answer(Vec<Changes>),
+}
+
+/// For what a relay's register of one feeder lacks of the other's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub feeder: FeederId,
+    /// The id of the asking register.
+    pub asker: u32,
+    pub copied: Place,
+}
+
+/// A place in one register's log of changes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Place {
+    pub register: u32,
+    pub position: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changes {
+    pub feeder: FeederId,
+    pub asker: u32,
+    pub entries: Vec<Entry>,
+    pub until: Place,
+    /// The tickets whose claims the asker has with these. `None` if more entries must follow first.
+    pub covers: Option<Vec<Cover>>,
+}
+
+/// A seat's last hello.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Entry {
+    pub seat: SeatId,
+    pub device: DeviceId,
+    /// Its boot count and counter.
+    pub hello: (u32, u32),
+    pub claim: Claim,
+    /// Which of the feeder's relays had not answered the device.
+    pub missed: [bool; 2],
+    /// The seat's last ticket runs out within this.
+    pub life_ms: u32,
 }
 
 /// What one relay knows of a feeder.

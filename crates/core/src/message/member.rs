@@ -220,6 +220,17 @@ pub struct Report {
     pub relays: Box<[(u16, bool)]>,
     /// A controller's or coordinator's: the coordinators that it has not heard for [`Self::UNHEARD_AFTER`].
     pub unheard_coordinators: Box<[u16]>,
+    /// A relay's.
+    pub reached: Box<Reached>,
+}
+
+/// What a relay's devices say of it in their hellos, to it or to their other relay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reached {
+    /// Its feeders whose devices greet.
+    pub feeders: u32,
+    /// Those of them, in rising order, on which most devices get no answer from it.
+    pub unreached: Vec<FeederId>,
 }
 
 impl Report {

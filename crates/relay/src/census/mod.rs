@@ -1,0 +1,217 @@
+//! A relay's part of the [census](nordlicht_core::census): it gives tickets for claims, copies the claims that each
+//! feeder's other relay has taken, and sends the sums to the controllers.
+
+mod register;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use nordlicht_core::message::census::{CensusMessage, Cover, Entry};
+use nordlicht_core::message::member::Reached;
+use nordlicht_core::settings::{FeederLimit, LIMIT_TARGET};
+use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_wire::{FeederId, Hello, RegionId, Seat, Ticket, Window};
+
+use self::register::Register;
+
+/// How often it sends returns, and asks the other relays. A new ticket counts after one or two of these.
+const ROUND: Duration = Duration::from_millis(100);
+/// Each feeder is swept in one of so many rounds.
+const SWEEP_ROUNDS: u64 = 10;
+/// Votes wait while an answer is made or taken, so it has at most so many entries.
+const ENTRIES_PER_ANSWER: usize = 8192;
+/// A device greets three times in a ticket's life.
+const LONGEST_LIFE_S: u32 = 60;
+/// A device that is off keeps its room until its ticket ends. So where room is short, tickets are short too, as far as
+/// that takes no more than so many hellos a second.
+const SHORTEST_LIFE_S: u32 = 9;
+const SHORT_HELLOS_PER_S: u32 = 2000;
+/// For the drift between two relays' clocks in a ticket's life.
+const DRIFT_MS: u32 = 250;
+
+struct Feeder {
+    register: Register,
+    region: RegionId,
+    /// The other relay, if there is one.
+    partner: Option<u16>,
+    limit: FeederLimit,
+    enrolled: u32,
+}
+
+impl Feeder {
+    /// Whether an operator has set its limit, or its devices could pass the default.
+    fn is_tight(&self) -> bool {
+        let (claims, limit_w) = (self.register.sums(), self.limit.watts(self.enrolled) as f64);
+        let most_w = (claims.baseline_w + claims.total().down_w).max(claims.total().up_w - claims.baseline_w);
+        matches!(self.limit, FeederLimit::Own(_)) || most_w as f64 > f64::from(LIMIT_TARGET) * limit_w
+    }
+}
+
+/// The roll from which a region's tickets are given. Another is begun whenever the feeders change.
+struct Roll {
+    id: u32,
+    feeders: Vec<FeederId>,
+    given: u32,
+    /// When the last of its tickets runs out.
+    until: Mono,
+    controllers: Vec<NodeId>,
+}
+
+/// Call [`Self::configure`] with each map and roster, and [`Self::tick`] every few milliseconds.
+pub struct Census {
+    me: NodeId,
+    /// Ids are drawn from this: the boot, and how many have been.
+    ids: (u64, u64),
+    feeders: BTreeMap<FeederId, Feeder>,
+    rolls: BTreeMap<RegionId, Roll>,
+    /// When each of the other relays is asked next.
+    asks: BTreeMap<u16, Mono>,
+    short_life_s: u32,
+    rounds: u64,
+    next_round: Mono,
+}
+
+/// No two in a cluster are alike but by chance, and none is 0.
+fn draw_id(me: NodeId, ids: &mut (u64, u64)) -> u32 {
+    let mut hasher = DefaultHasher::new();
+    ids.1 += 1;
+    (me.index, *ids).hash(&mut hasher);
+    (hasher.finish() as u32).max(1)
+}
+
+impl Census {
+    pub fn new(me: NodeId, boot: u64) -> Self {
+        let (feeders, rolls, asks) = Default::default();
+        let short_life_s = LONGEST_LIFE_S;
+        Self { me, ids: (boot, 0), feeders, rolls, asks, short_life_s, rounds: 0, next_round: Mono(0) }
+    }
+
+    pub fn configure(&mut self, map: &ClusterMap, roster: &Roster) {
+        self.cover_own();
+        let (mut before, mut regions) = (std::mem::take(&mut self.feeders), BTreeMap::<_, Vec<_>>::new());
+        for (id, (placed, roll)) in (0..=FeederId::MAX).zip(map.placements.iter().zip(roster.feeders())) {
+            let Some(rank) = placed.relays.iter().position(|relay| *relay == self.me.index) else { continue };
+            let kept = before.remove(&id).map(|it| it.register);
+            let mut register = kept.unwrap_or_else(|| Register::new(id, draw_id(self.me, &mut self.ids)));
+            register.rank = rank;
+            let partner = placed.relays.into_iter().find(|relay| *relay != self.me.index);
+            let (limit, enrolled) = (map.settings.feeder_limit(id), roll.enrolled(Window::NEVER.minus(1)));
+            self.feeders.insert(id, Feeder { register, region: roll.region, partner, limit, enrolled });
+            regions.entry(roll.region).or_default().push(id);
+        }
+        let (mut before, homes) = (std::mem::take(&mut self.rolls), Homes::of(map));
+        for (region, feeders) in regions {
+            let kept = before.remove(&region).filter(|roll| roll.feeders == feeders);
+            let (id, given, until) = kept.map_or_else(
+                || (draw_id(self.me, &mut self.ids), 0, Mono(0)),
+                |it| (it.id, it.given, it.until),
+            );
+            let controllers = homes.controllers(region);
+            self.rolls.insert(region, Roll { id, feeders, given, until, controllers });
+        }
+        self.asks = self.feeders.values().filter_map(|it| Some((it.partner?, Mono(0)))).collect();
+        self.choose_life();
+    }
+
+    /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's.
+    pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello) -> Option<Ticket> {
+        let feeder = self.feeders.get_mut(&seat.feeder)?;
+        let life_s = if feeder.is_tight() { self.short_life_s } else { LONGEST_LIFE_S };
+        let (Hello { device, boot, counter, claim, missed, .. }, life_ms) =
+            (*hello, 1000 * life_s + DRIFT_MS);
+        feeder
+            .register
+            .enter(now, Entry { seat: seat.index, device, hello: (boot, counter), claim, missed, life_ms });
+        let roll = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
+        roll.given += 1;
+        roll.until = roll.until.max(now + Duration::from_millis(life_ms.into()));
+        Some(Ticket { roll: roll.id, number: roll.given, life_s: life_s as u8 })
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
+        match message {
+            CensusMessage::Ask(asked) => {
+                self.cover_own();
+                let mut room = ENTRIES_PER_ANSWER;
+                let changes = asked.into_iter().filter_map(|ask| {
+                    Some(self.feeders.get(&ask.feeder)?.register.changes(now, ask, &mut room))
+                });
+                out.send(from, Message::Census(CensusMessage::Answer(changes.collect())));
+            }
+            CensusMessage::Answer(all) => {
+                if all.iter().any(|changes| changes.covers.is_none()) {
+                    self.asks.entry(from.index).and_modify(|due| *due = now);
+                }
+                for changes in all {
+                    if let Some(feeder) = self.feeders.get_mut(&changes.feeder) {
+                        feeder.register.on_changes(now, changes);
+                    }
+                }
+            }
+            CensusMessage::Returns { .. } => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        for (&partner, due) in self.asks.iter_mut().filter(|(_, due)| now >= **due) {
+            *due = now + ROUND;
+            let asked =
+                self.feeders.values().filter(|it| it.partner == Some(partner)).map(|it| it.register.ask());
+            out.send(Role::Relay.node(partner), Message::Census(CensusMessage::Ask(asked.collect())));
+        }
+        if now < self.next_round {
+            return;
+        }
+        (self.next_round, self.rounds) = (now + ROUND, self.rounds + 1);
+        let due = self.feeders.values_mut().skip((self.rounds % SWEEP_ROUNDS) as usize);
+        due.step_by(SWEEP_ROUNDS as usize).for_each(|feeder| feeder.register.sweep(now));
+        self.choose_life();
+        self.cover_own();
+        for (&region, roll) in &mut self.rolls {
+            let feeders =
+                Vec::from_iter(roll.feeders.iter().map(|id| self.feeders[id].register.to_return(now)));
+            for &controller in &roll.controllers {
+                out.send(
+                    controller,
+                    Message::Census(CensusMessage::Returns { region, feeders: feeders.clone() }),
+                );
+            }
+            if roll.given > u32::MAX / 2 {
+                (roll.id, roll.given) = (draw_id(self.me, &mut self.ids), 0);
+            }
+        }
+    }
+
+    /// What the devices say of this relay, to it or to the other.
+    pub fn reached(&self) -> Reached {
+        let known = || self.feeders.iter().filter(|(_, it)| it.register.sums().seats > 0);
+        let unreached = known().filter(|(_, it)| it.register.is_unreached).map(|(id, _)| *id).collect();
+        Reached { feeders: known().count() as u32, unreached }
+    }
+
+    /// The seats that hold a ticket.
+    pub fn seats(&self) -> u64 {
+        self.feeders.values().map(|it| u64::from(it.register.sums().seats)).sum()
+    }
+
+    fn choose_life(&mut self) {
+        let tight: u32 = self.feeders.values().filter(|it| it.is_tight()).map(|it| it.enrolled).sum();
+        self.short_life_s = (3 * tight / SHORT_HELLOS_PER_S).clamp(SHORTEST_LIFE_S, LONGEST_LIFE_S);
+    }
+
+    /// Each register has the claims of all tickets given so far.
+    fn cover_own(&mut self) {
+        for roll in self.rolls.values().filter(|roll| roll.given > 0) {
+            let cover =
+                Cover { roll: roll.id, feeders: roll.feeders.len() as u16, up_to: roll.given, life_ms: 0 };
+            for id in &roll.feeders {
+                self.feeders
+                    .get_mut(id)
+                    .expect("a roll has only its feeders")
+                    .register
+                    .cover(cover, roll.until);
+            }
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! One feeder's claims: for each seat, the last that either relay has been sent.
+//!
+//! **Invariant:** for each ticket that `covers` names, and that is still good, the seat has a claim from that ticket's
+//! hello or a later one. That is enough, since a device lowers all its tickets to each claim that it sends.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
+use nordlicht_core::message::power::Headroom;
+use nordlicht_wire::{Claim, FeederId, SeatId};
+
+/// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
+/// and still says so, has not just met a restart or a lost datagram.
+const MISSING_S: u32 = 5;
+
+#[derive(Clone, Copy, Default)]
+struct Seat {
+    /// Its `life_ms` means nothing here.
+    entry: Entry,
+    /// When its last ticket runs out. `None` after that, when it is no part of the sums.
+    until: Option<Mono>,
+    /// The register that it was copied from, which needs no copy back, or 0.
+    source: u32,
+    /// Its place in the log, in 32 bits.
+    logged: u32,
+    /// The seconds of the first and last hello in a row which said that this relay doesn't answer.
+    missing: Option<(u32, u32)>,
+}
+
+pub struct Register {
+    feeder: FeederId,
+    /// Names this copy, so that no place in an earlier one's log passes for a place in its own.
+    id: u32,
+    /// Which of the feeder's two relays this is.
+    pub rank: usize,
+    seats: Vec<Seat>,
+    sums: Claims,
+    /// Each with the time at which its last ticket runs out.
+    covers: Vec<(Cover, Mono)>,
+    /// The seats in the order of their changes. Every seat with a ticket is in it, so a copy begins at its start.
+    log: VecDeque<SeatId>,
+    log_start: u64,
+    /// How far it has copied the other relay's.
+    copied: Place,
+    /// Whether most of its devices said, at the last sweep, that this relay doesn't answer them.
+    pub is_unreached: bool,
+}
+
+fn life_ms(now: Mono, until: Mono) -> u32 {
+    until.since(now).as_micros().div_ceil(1000) as u32
+}
+
+/// Adds a claim to the sums, or with a `sign` of -1 takes it out.
+fn count(sums: &mut Claims, claim: &Claim, sign: i32) {
+    let signed = |figure: u32| i64::from(sign) * i64::from(figure);
+    let headroom = Headroom { up_w: signed(claim.up_w), down_w: signed(claim.down_w) };
+    sums.seats = sums.seats.strict_add_signed(sign);
+    sums.baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
+    sums.headroom[claim.class as usize] += headroom;
+    sums.slow += if claim.is_slow() { headroom } else { Headroom::default() };
+    sums.energy_up_wh += signed(claim.up_wh);
+    sums.energy_down_wh += signed(claim.down_wh);
+}
+
+impl Register {
+    pub fn new(feeder: FeederId, id: u32) -> Self {
+        let (seats, sums, covers, log, copied) = Default::default();
+        Self { feeder, id, rank: 0, seats, sums, covers, log, log_start: 0, copied, is_unreached: false }
+    }
+
+    pub fn sums(&self) -> &Claims {
+        &self.sums
+    }
+
+    /// Takes a claim for which this relay gives a ticket.
+    pub fn enter(&mut self, now: Mono, entry: Entry) {
+        self.merge(now, entry, 0);
+    }
+
+    fn merge(&mut self, now: Mono, entry: Entry, source: u32) {
+        if self.seats.len() <= entry.seat as usize {
+            self.seats.resize(entry.seat as usize + 1, Seat::default());
+        }
+        let seat = &mut self.seats[entry.seat as usize];
+        // A restore can give a seat to another device.
+        let is_news =
+            seat.until.is_none() || seat.entry.device != entry.device || seat.entry.hello < entry.hello;
+        if is_news {
+            if seat.until.is_some() {
+                count(&mut self.sums, &seat.entry.claim, -1);
+            }
+            count(&mut self.sums, &entry.claim, 1);
+            let now_s = (now.0 / 1_000_000) as u32;
+            seat.missing = entry.missed[self.rank].then(|| (seat.missing.map_or(now_s, |it| it.0), now_s));
+            seat.entry = entry;
+        }
+        seat.until = seat.until.max(Some(now + Duration::from_millis(entry.life_ms.into())));
+        if is_news || source == 0 {
+            (seat.source, seat.logged) = (source, (self.log_start + self.log.len() as u64) as u32);
+            self.log.push_back(entry.seat);
+        }
+    }
+
+    /// Notes that it has the claims of these tickets.
+    pub fn cover(&mut self, cover: Cover, until: Mono) {
+        match self.covers.iter_mut().find(|(known, _)| known.roll == cover.roll) {
+            Some(known) if known.0.up_to < cover.up_to => *known = (cover, until),
+            Some(_) => {}
+            None => self.covers.push((cover, until)),
+        }
+    }
+
+    fn covers(&self, now: Mono) -> Vec<Cover> {
+        let good = self.covers.iter().filter(|(_, until)| now < *until);
+        good.map(|&(cover, until)| Cover { life_ms: life_ms(now, until), ..cover }).collect()
+    }
+
+    pub fn to_return(&self, now: Mono) -> Return {
+        Return { feeder: self.feeder, claims: self.sums, covers: self.covers(now) }
+    }
+
+    pub fn ask(&self) -> Ask {
+        Ask { feeder: self.feeder, asker: self.id, copied: self.copied }
+    }
+
+    /// What the asker lacks, as far as there is `room` for entries.
+    pub fn changes(&self, now: Mono, Ask { asker, copied: from, .. }: Ask, room: &mut usize) -> Changes {
+        let end = self.log_start + self.log.len() as u64;
+        let mut next =
+            if from.register == self.id { from.position.max(self.log_start) } else { self.log_start };
+        let mut entries = Vec::new();
+        while next < end && *room > 0 {
+            let seat = &self.seats[self.log[(next - self.log_start) as usize] as usize];
+            if let Some(until) = seat.until.filter(|_| seat.logged == next as u32 && seat.source != asker) {
+                entries.push(Entry { life_ms: life_ms(now, until), ..seat.entry });
+                *room -= 1;
+            }
+            next += 1;
+        }
+        let (until, covers) =
+            (Place { register: self.id, position: next }, (next == end).then(|| self.covers(now)));
+        Changes { feeder: self.feeder, asker, entries, until, covers }
+    }
+
+    pub fn on_changes(&mut self, now: Mono, changes: Changes) {
+        // An answer to an earlier register leaves out what that one had.
+        if changes.asker == self.id {
+            changes.entries.into_iter().for_each(|entry| self.merge(now, entry, changes.until.register));
+            for cover in changes.covers.into_iter().flatten() {
+                self.cover(cover, now + Duration::from_millis(cover.life_ms.into()));
+            }
+            self.copied = changes.until;
+        }
+    }
+
+    /// Gives back the room of the seats whose tickets have run out.
+    pub fn sweep(&mut self, now: Mono) {
+        let (now_s, mut missing) = ((now.0 / 1_000_000) as u32, 0);
+        for seat in &mut self.seats {
+            if seat.until.take_if(|until| now >= *until).is_some() {
+                count(&mut self.sums, &seat.entry.claim, -1);
+                seat.missing = None;
+            }
+            let lasts = |(first, last): (u32, u32)| first + MISSING_S <= last && now_s <= last + MISSING_S;
+            missing += u32::from(seat.missing.is_some_and(lasts));
+        }
+        self.is_unreached = 2 * missing > self.sums.seats;
+        self.covers.retain(|(_, until)| now < *until);
+        while let Some(seat) = self.log.front().map(|seat| &self.seats[*seat as usize])
+            && (seat.until.is_none() || seat.logged != self.log_start as u32)
+        {
+            self.log.pop_front();
+            self.log_start += 1;
+        }
+    }
+}

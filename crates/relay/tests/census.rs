@@ -1,0 +1,326 @@
+//! Three relays and a controller count devices that claim, lapse and reboot, while messages are lost and relays fail.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::message::census::CensusMessage;
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{
+    ClusterMap, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings, census,
+};
+use nordlicht_relay::census::Census;
+use nordlicht_wire::{Claim, Hello, Seat, Ticket};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const STEP_MS: u64 = 20;
+const SIZES: [u32; 3] = [12, 12, 12];
+
+/// It follows the protocol's rules for tickets, and keeps every one, which is the worst case.
+struct Device {
+    seat: Seat,
+    hello: Hello,
+    is_on: bool,
+    /// Each with its end, and the least that was claimed since.
+    tickets: Vec<(Ticket, Mono, u32)>,
+    next_hello: Mono,
+}
+
+struct World {
+    now: Mono,
+    rng: SmallRng,
+    map: ClusterMap,
+    roster: Roster,
+    relays: [Option<Census>; 3],
+    controller: census::Census,
+    devices: Vec<Device>,
+    mail: BTreeMap<Mono, Vec<(NodeId, NodeId, CensusMessage)>>,
+    /// The share of messages and welcomes that are lost, and their longest delay.
+    loss: f64,
+    delay_ms: u64,
+    relays_are_apart: bool,
+    /// Its welcomes reach nobody.
+    mute: Option<u16>,
+}
+
+impl World {
+    fn new(seed: u64, sizes: &[u32]) -> Self {
+        let info = NodeInfo {
+            peer: ([127, 0, 0, 1], 1).into(),
+            public: None,
+            site: String::new(),
+            state: NodeState::Up,
+        };
+        let pairs = [[0, 1], [1, 2], [0, 1]].into_iter().take(sizes.len());
+        let map = ClusterMap {
+            version: 1,
+            nodes: [(Role::Controller.node(0), info)].into(),
+            placements: pairs.map(|relays| Placement { epoch: 1, owner: 0, copy: 1, relays }).collect(),
+            owners: Vec::new(),
+            roster_version: 1,
+            settings: Settings::new(1, Droop::default()),
+        };
+        let roster = Roster::numbered(sizes, 1);
+        let device = |device| Device {
+            seat: roster.seat(device).unwrap(),
+            hello: Hello {
+                device,
+                boot: 1,
+                claim: Claim { up_w: 1000, ..Claim::default() },
+                ..Hello::default()
+            },
+            is_on: true,
+            tickets: Vec::new(),
+            next_hello: Mono(0),
+        };
+        let mut world = Self {
+            now: Mono(0),
+            rng: SmallRng::seed_from_u64(seed),
+            devices: (0..sizes.iter().sum()).map(device).collect(),
+            map,
+            roster,
+            relays: Default::default(),
+            controller: Default::default(),
+            mail: BTreeMap::new(),
+            loss: 0.0,
+            delay_ms: 0,
+            relays_are_apart: false,
+            mute: None,
+        };
+        (0..3).for_each(|relay| world.start(relay));
+        world
+    }
+
+    fn start(&mut self, relay: u16) {
+        let mut census = Census::new(Role::Relay.node(relay), self.rng.random());
+        census.configure(&self.map, &self.roster);
+        self.relays[usize::from(relay)] = Some(census);
+    }
+
+    fn configure(&mut self) {
+        self.relays.iter_mut().flatten().for_each(|relay| relay.configure(&self.map, &self.roster));
+    }
+
+    fn greet(&mut self, index: usize) {
+        let (device, now) = (&mut self.devices[index], self.now);
+        device.hello.counter += 1;
+        device.tickets.retain(|(_, until, _)| now < *until);
+        device.tickets.iter_mut().for_each(|(.., up_w)| *up_w = device.hello.claim.up_w.min(*up_w));
+        let rank = (device.hello.counter as usize + index) % 2;
+        let relay = self.map.placements[usize::from(device.seat.feeder)].relays[rank];
+        let ticket = self.relays[usize::from(relay)]
+            .as_mut()
+            .and_then(|it| it.on_hello(now, device.seat, &device.hello));
+        let ticket = ticket.filter(|_| self.mute != Some(relay) && !self.rng.random_bool(self.loss));
+        device.hello.missed[rank] = ticket.is_none();
+        let life = Duration::from_secs(ticket.map_or(0, |it| it.life_s.into()));
+        device.tickets.extend(ticket.map(|it| (it, now + life, device.hello.claim.up_w)));
+        let is_well = device.hello.missed == [false; 2];
+        device.next_hello = now + if is_well { life / 3 } else { Duration::from_millis(800) };
+    }
+
+    fn post(&mut self, from: NodeId, out: Outbox) {
+        for (to, message) in out.0 {
+            let Message::Census(message) = message else { panic!("{message:?}") };
+            if !(self.rng.random_bool(self.loss) || self.relays_are_apart && to.role == Role::Relay) {
+                let delay = Duration::from_millis(self.rng.random_range(0..=self.delay_ms));
+                self.mail.entry(self.now + delay).or_default().push((from, to, message));
+            }
+        }
+    }
+
+    /// For each feeder, what its devices may push with and what the controller has counted. The first is never more.
+    fn step(&mut self) -> Vec<(i64, i64)> {
+        self.now = self.now + Duration::from_millis(STEP_MS);
+        for index in 0..self.devices.len() {
+            if self.devices[index].is_on && self.now >= self.devices[index].next_hello {
+                self.greet(index);
+            }
+        }
+        for index in 0..3 {
+            let mut out = Outbox::default();
+            self.relays[usize::from(index)].iter_mut().for_each(|relay| relay.tick(self.now, &mut out));
+            self.post(Role::Relay.node(index), out);
+        }
+        let later = self.mail.split_off(&self.now);
+        for (from, to, message) in std::mem::replace(&mut self.mail, later).into_values().flatten() {
+            let mut out = Outbox::default();
+            match (message, &mut self.relays[usize::from(to.index)]) {
+                (CensusMessage::Returns { feeders, .. }, _) => {
+                    self.controller.on_returns(self.now, from.index, feeders)
+                }
+                (message, Some(relay)) => relay.on_message(self.now, from, message, &mut out),
+                (_, None) => {}
+            }
+            self.post(to, out);
+        }
+        let feeders = 0..self.map.placements.len() as u16;
+        let mut watts = Vec::from_iter(feeders.map(|feeder| (0, self.controller.of(feeder).total().up_w)));
+        for device in &self.devices {
+            let counts = |it: &Ticket| {
+                self.controller.counted().iter().any(|by| by.roll == it.roll && by.up_to >= it.number)
+            };
+            let good = device.tickets.iter().filter(|(it, until, _)| self.now < *until && counts(it));
+            watts[usize::from(device.seat.feeder)].0 += good.map(|it| i64::from(it.2)).max().unwrap_or(0);
+        }
+        assert!(watts.iter().all(|(pushes, counted)| pushes <= counted), "at {:?}: {watts:?}", self.now);
+        watts
+    }
+
+    fn run(&mut self, ms: u64) -> Vec<(i64, i64)> {
+        (0..ms / STEP_MS).map(|_| self.step()).last().unwrap()
+    }
+
+    /// All the while, every device may push, and counts exactly once.
+    #[track_caller]
+    fn holds(&mut self, ms: u64) {
+        for _ in 0..ms / STEP_MS {
+            assert_eq!(self.step(), [(12_000, 12_000); 3], "at {:?}", self.now);
+        }
+    }
+}
+
+#[test]
+fn nothing_dips_or_counts_twice_through_restarts_a_death_a_replacement_and_lost_messages() {
+    for is_tight in [false, true] {
+        let mut world = World::new(1, &SIZES);
+        world.map.settings.feeder_limits_w.extend((0..3).filter(|_| is_tight).map(|feeder| (feeder, 5000)));
+        world.configure();
+        world.run(400);
+        world.holds(25_000);
+        for relay in [0, 1, 2, 1, 0] {
+            world.relays[usize::from(relay)] = None;
+            world.holds(500);
+            world.start(relay);
+            world.holds(500);
+        }
+        world.relays[0] = None;
+        world.holds(3000);
+        (world.map.placements[0].relays, world.map.placements[2].relays) = ([2, 1], [2, 1]);
+        world.configure();
+        world.holds(80_000);
+        world.loss = 0.05;
+        world.holds(30_000);
+    }
+}
+
+#[test]
+fn a_controller_that_starts_counts_all_by_one_round_of_returns_though_a_relay_is_dead() {
+    let mut world = World::new(2, &SIZES);
+    world.run(25_000);
+    world.relays[1] = None;
+    world.run(1000);
+    world.controller = Default::default();
+    world.run(120);
+    world.holds(5000);
+}
+
+#[test]
+fn relays_that_cannot_hear_each_other_keep_every_device_counted_and_agree_again_afterwards() {
+    let mut world = World::new(3, &SIZES);
+    world.run(1000);
+    world.relays_are_apart = true;
+    assert!((0..5000).all(|_| world.step().iter().all(|(pushes, _)| *pushes == 12_000)));
+    world.relays_are_apart = false;
+    world.run(400);
+    world.holds(5000);
+}
+
+#[test]
+fn room_comes_back_at_once_with_a_claim_of_nothing_and_soon_after_a_silence_where_it_is_short() {
+    let mut world = World::new(4, &SIZES);
+    world.map.settings.feeder_limits_w.insert(0, 5000);
+    world.configure();
+    world.run(1000);
+    world.devices[30].hello.claim.up_w = 0;
+    world.greet(30);
+    [0, 12].into_iter().for_each(|index| world.devices[index].is_on = false);
+    let mut counted = |ms| Vec::from_iter(world.run(ms).into_iter().map(|(_, counted)| counted / 1000));
+    assert_eq!([400, 10_000, 51_000].map(&mut counted), [[12, 12, 11], [11, 12, 11], [11, 11, 11]]);
+}
+
+#[test]
+fn a_relay_copies_a_feeder_of_more_seats_than_one_answer_holds() {
+    let mut world = World::new(5, &[20_000]);
+    world.run(600);
+    world.start(0);
+    world.run(600);
+    world.relays[1] = None;
+    assert_eq!(world.run(600), [(20_000_000, 20_000_000)]);
+}
+
+#[test]
+fn a_relay_learns_that_its_devices_do_not_hear_it_but_not_from_a_restart() {
+    let mut world = World::new(6, &SIZES);
+    let unreached = |world: &World, relay: usize| world.relays[relay].as_ref().unwrap().reached().unreached;
+    world.run(19_000);
+    world.relays[0] = None;
+    world.run(25_000);
+    world.start(0);
+    assert!((0..1500).all(|_| !world.step().is_empty() && unreached(&world, 0).is_empty()));
+    world.mute = Some(0);
+    world.holds(50_000);
+    assert_eq!([0, 1].map(|relay| unreached(&world, relay)), [vec![0, 2], vec![]]);
+    world.mute = None;
+    world.holds(9000);
+    assert!(unreached(&world, 0).is_empty());
+}
+
+#[test]
+fn no_device_can_push_uncounted_whatever_fails_and_all_count_once_afterwards() {
+    for seed in 0..60 {
+        let mut world = World::new(seed, &SIZES);
+        world.map.settings.feeder_limits_w.insert(seed as u16 % 4, 5000);
+        for _ in 0..150 {
+            let (relay, index) = (world.rng.random_range(0..3), world.rng.random_range(0..36));
+            match world.rng.random_range(0..12) {
+                0 => world.relays[usize::from(relay)] = None,
+                1 | 2 => world.start(relay),
+                3 => {
+                    world.map.placements[index % 3].relays = [relay, world.rng.random_range(0..3)];
+                    // The others have the old map for now.
+                    world.relays[index / 12]
+                        .iter_mut()
+                        .for_each(|it| it.configure(&world.map, &world.roster));
+                }
+                4 => world.configure(),
+                5 => world.controller = Default::default(),
+                6 => {
+                    (world.loss, world.delay_ms) =
+                        (world.rng.random_range(0.0..0.6), 20 << relay << (index % 5))
+                }
+                7 => world.relays_are_apart = relay == 0,
+                8 => {
+                    let device = &mut world.devices[index];
+                    (device.is_on, device.tickets) = (!device.is_on, Vec::new());
+                    (device.hello.boot, device.hello.counter) = (device.hello.boot + 1, 0);
+                }
+                _ => {
+                    for index in
+                        (index % 4..36).step_by(4).filter(|it| world.devices[*it].is_on).collect::<Vec<_>>()
+                    {
+                        world.devices[index].hello.claim.up_w = world.rng.random_range(0..9000);
+                        world.greet(index);
+                    }
+                }
+            }
+            let ms = world.rng.random_range(STEP_MS..600);
+            world.run(ms);
+        }
+        (world.loss, world.delay_ms, world.relays_are_apart) = (0.0, 0, false);
+        world.map.placements.iter_mut().for_each(|it| it.relays = [0, 1]);
+        (0..3)
+            .filter(|it| world.relays[usize::from(*it)].is_none())
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|it| world.start(it));
+        world.configure();
+        world.run(1000);
+        for index in 0..36 {
+            (world.devices[index].is_on, world.devices[index].hello.claim.up_w) = (true, 1000);
+            world.greet(index);
+        }
+        world.run(3000);
+        world.holds(1000);
+    }
+}
