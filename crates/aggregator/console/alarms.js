@@ -1,7 +1,8 @@
 // What needs an operator's attention, the gravest first.
 
-import { byId, count, date, fill, make, signed } from "./dom.js";
+import { byId, count, date, fill, make, some } from "./dom.js";
 import { load } from "./heat.js";
+import { dispatchOf, setpointOf } from "./orders.js";
 import { PROMISED_MS } from "./timeline.js";
 
 /** A takeover or an election is over sooner. */
@@ -12,12 +13,6 @@ const LULL_MS = 3000;
 const OVERLOAD = 1.05;
 /** A routine move is over sooner. */
 const MOVE_MS = 30_000;
-
-/** @param {string} noun @param {(number | string)[]} items */
-function some(noun, items) {
-  const rest = items.length > 4 ? ` and ${count(items.length - 4)} more` : "";
-  return `${noun}${items.length > 1 ? "s" : ""} ${items.slice(0, 4).join(", ")}${rest}`;
-}
 
 /** The banner grows beyond its two lines only to show every red alarm. */
 function makeRoom() {
@@ -121,18 +116,17 @@ export class Alarms {
     const disarmed = (/** @type {Region} */ it) =>
       status.emergency_stop ? set(it)?.armed === false : !it.armed;
     this.#regions(status, status.regions.every(disarmed) ? "grave" : "warning", "DISARMED", disarmed, 0);
-    this.#regions(status, "warning", "MANUAL SETPOINT", (it) => it.basis === "manual", 0);
-    for (const [title, suspended] of /** @type {const} */ ([
-      ["DISPATCH", false],
-      ["DISPATCH SUSPENDED", true],
-    ])) {
-      const dispatched = status.regions.flatMap(({ id, dispatch, armed, basis }) =>
-        dispatch && (!armed || basis === "manual") === suspended
-          ? `${id} (${signed(dispatch.power_w / 1e6, 2)} MW)`
-          : [],
-      );
-      if (dispatched.length) this.#raise("warning", `${title}: ${some("region", dispatched)}.`);
-    }
+    /** @param {string} title @param {(region: Region) => string | null} amount @param {(region: Region) => boolean} acts */
+    const list = (title, amount, acts) => {
+      for (const suspended of [false, true]) {
+        const regions = status.regions.filter((it) => amount(it) && acts(it) !== suspended);
+        const items = regions.map((it) => `${it.id} (${amount(it)})`);
+        if (items.length)
+          this.#raise("warning", `${title}${suspended ? " SUSPENDED" : ""}: ${some("region", items)}.`);
+      }
+    };
+    list("MANUAL SETPOINT", setpointOf, (it) => it.armed);
+    list("DISPATCH", dispatchOf, (it) => it.armed && !it.setpoint);
   }
 
   /** @param {Status} status @param {Picture} picture */

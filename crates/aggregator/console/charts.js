@@ -8,10 +8,10 @@ import {
   doubt,
   fill,
   hatching,
+  knownFor,
   make,
   mark,
   megawattDoubt,
-  percent,
   signed,
 } from "./dom.js";
 import { PROMISED_MS } from "./timeline.js";
@@ -140,9 +140,8 @@ export class Charts {
         text.style.color = colour;
         return number === null ? [] : [text];
       });
-      const isPartial = id === "response" && window && megawattDoubt(window);
-      const known = isPartial ? [mark(`partial: known for ${percent(window.headroom_coverage ?? 0)}`)] : [];
-      fill(byId(`${id}-values`), ...known, ...values);
+      const known = id === "response" && window ? [mark(megawattDoubt(window)), knownFor(window)] : [];
+      fill(byId(`${id}-values`), ...values, ...known);
     }
   }
 

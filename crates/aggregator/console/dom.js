@@ -63,6 +63,18 @@ export const doubt = (window) => (window.stale ? "stale" : window.partial ? "par
 export const megawattDoubt = (window) =>
   doubt(window) || (window.headroom_partial === false ? "" : "partial");
 
+/** The share of the devices that its megawatts are of. It can be less than its coverage. @param {Total} window */
+export function knownFor({ headroom_coverage, asked_coverage }) {
+  const [all, asked] = [percent(headroom_coverage ?? 0), percent(asked_coverage ?? 0)];
+  return `known for ${all}${asked === all ? "" : `, asked for ${asked}`}`;
+}
+
+/** A feeder without readings has no load, which is not a load of 0. @param {Aggregate} window @param {string} text */
+export const ifHeard = (window, text) => (window.devices ? text : "–");
+
+/** @param {number} activation */
+export const share = (activation) => `${signed(activation * 100, 0)}%`;
+
 /** @param {string} word */
 export const mark = (word) => (word ? make("span", "mark", word.toUpperCase()) : "");
 
@@ -75,4 +87,10 @@ export function hatching(canvas, kind) {
   pen.lineWidth = devicePixelRatio;
   pen.stroke(new Path2D(`M0 ${size}L${size} 0${kind === "stale" ? `M0 0L${size} ${size}` : ""}`));
   return /** @type {CanvasPattern} */ (canvas.createPattern(tile, "repeat"));
+}
+
+/** @param {string} noun @param {(number | string)[]} items @param {number} most how many are named */
+export function some(noun, items, most = 4) {
+  const rest = items.length > most ? ` and ${count(items.length - most)} more` : "";
+  return `${noun}${items.length > 1 ? "s" : ""} ${items.slice(0, most).join(", ")}${rest}`;
 }

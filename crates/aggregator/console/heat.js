@@ -1,6 +1,6 @@
 // The feeders as a heat map.
 
-import { byId, clock, count, coverage, doubt, hatching, signed } from "./dom.js";
+import { byId, clock, count, coverage, doubt, hatching, ifHeard, signed } from "./dom.js";
 
 const LABEL = 28;
 const NARROWEST = 4;
@@ -87,7 +87,7 @@ export class Heat {
     const facts = cell
       ? [
           `Feeder ${window.id}`,
-          `${signed(window.power_w / 1e6, 3)} of ${(placement.limit_w / 1e6).toFixed(3)} MW`,
+          `${ifHeard(window, signed(window.power_w / 1e6, 3))} of ${(placement.limit_w / 1e6).toFixed(3)} MW`,
           `${window.median_hz?.toFixed(3) ?? "no"} Hz`,
           `coverage ${coverage(window)} ${doubt(window).toUpperCase()}`,
           when,

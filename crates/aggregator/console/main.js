@@ -204,7 +204,7 @@ document.addEventListener("click", ({ target }) => {
     state.chosen = state.chosen === Number(choose) ? null : Number(choose);
     past.choose(state.chosen);
   }
-  if (order) orders.give(order, region, picture.status?.time ?? 0);
+  if (order) orders.give(order, region, picture);
   state.worstBy = by ?? state.worstBy;
   draw();
 });

@@ -1,15 +1,46 @@
 // Asks before an order, gives it, and remembers one that was not confirmed.
 
 import { post } from "./api.js";
-import { byId } from "./dom.js";
+import { byId, clock, share, signed, some } from "./dom.js";
 
-/** Each order's verb, and what it does. @type {Record<string, string[]>} */
-const ORDERS = {
-  arm: ["Arm", "Its devices will follow the grid's frequency."],
-  disarm: ["Disarm", "Its devices will return to their own schedules, and stop supporting the frequency."],
-  "emergency-stop": ["Stop", "Every device will return to its own schedule, until an operator resumes."],
-  resume: ["Resume", "Armed regions will follow the grid's frequency again."],
-};
+/** @type {Record<string, string>} */
+const VERBS = { arm: "Arm", disarm: "Disarm", "emergency-stop": "Stop", resume: "Resume" };
+
+/** @param {Region} region */
+export const setpointOf = ({ setpoint }) =>
+  setpoint && `${share(setpoint.activation)} until ${clock(setpoint.until).slice(0, 8)}`;
+
+/** @param {Region} region */
+export const dispatchOf = ({ dispatch }) => dispatch && `${signed(dispatch.power_w / 1e6, 2)} MW`;
+
+/** What a region does while it is armed, if that is not just to follow the frequency. @param {Region} region */
+function standing(region) {
+  if (region.setpoint) return `a setpoint of ${setpointOf(region)}`;
+  return region.dispatch ? `a dispatch of ${dispatchOf(region)}` : "";
+}
+
+/** What an order will do, by the picture that the operator sees. @param {string} order @param {string | undefined} id @param {Picture} picture */
+function consequence(order, id, { status, settings }) {
+  if (order === "emergency-stop")
+    return "Every device will return to its own schedule, until an operator resumes.";
+  const regions = status?.regions ?? [];
+  if (order === "resume") {
+    const jumping = regions.filter((it) => standing(it) && settings?.regions[it.id]?.armed !== false);
+    const items = jumping.map((it) => `${it.id} (${standing(it)})`);
+    const others = "regions will follow the grid's frequency again.";
+    return items.length
+      ? `Suspended orders will act at once in ${some("region", items, 12)}. Other armed ${others}`
+      : `Armed ${others}`;
+  }
+  const region = regions[Number(id)];
+  const given = region ? standing(region) : "";
+  if (order === "arm")
+    return given
+      ? `Its devices will at once carry out ${given}.`
+      : "Its devices will follow the grid's frequency.";
+  const kept = given && ` It has ${given}, which is only suspended.`;
+  return `Its devices will return to their own schedules, and stop supporting the frequency.${kept}`;
+}
 
 /** @typedef {{ order: string, region?: string, text: string }} Open */
 
@@ -46,12 +77,12 @@ export class Orders {
 
   /**
    * @param {string} order @param {string | undefined} region
-   * @param {number} givenAt the time of the status that the operator saw. No later stop is lifted.
+   * @param {Picture} picture what the operator saw. No later stop is lifted.
    */
-  async give(order, region, givenAt) {
-    const [[verb, consequence], isStop] = [ORDERS[order], order === "emergency-stop"];
+  async give(order, region, picture) {
+    const [givenAt, isStop] = [picture.status?.time ?? 0, order === "emergency-stop"];
     const what = inWords({ order, region });
-    if (!(await confirmed(what, consequence, verb, isStop))) return;
+    if (!(await confirmed(what, consequence(order, region, picture), VERBS[order], isStop))) return;
     const failure = (/** @type {string} */ cause) =>
       `NOT CONFIRMED: ${what}: ${cause}.${isStop ? " Run: nordlicht emergency-stop" : ""}`;
     const [subject, request] = [region ?? "fleet", new AbortController()];
@@ -78,8 +109,7 @@ export class Orders {
 }
 
 /** @param {{ order: string, region?: string }} open */
-const inWords = ({ order, region }) =>
-  `${ORDERS[order][0]} ${region ? `region ${region}` : "the whole fleet"}`;
+const inWords = ({ order, region }) => `${VERBS[order]} ${region ? `region ${region}` : "the whole fleet"}`;
 
 /** @param {string} what @param {string} consequence @param {string} verb @param {boolean} isStop */
 async function confirmed(what, consequence, verb, isStop) {

@@ -7,11 +7,13 @@ import {
   doubt,
   fill,
   fillTable,
+  knownFor,
   make,
   mark,
   megawattDoubt,
   megawatts,
   percent,
+  share,
   signed,
 } from "./dom.js";
 import { PROMISED_MS, total } from "./timeline.js";
@@ -55,7 +57,7 @@ export function drawTiles(status, chosen) {
     tile(
       "Reserve, MW",
       `↑${size(now.reserve_up_w)} ↓${size(now.reserve_down_w)}`,
-      `known for ${percent(now.headroom_coverage)}`,
+      knownFor(now),
       megawattDoubt(now),
     ),
     tile("Coverage", coverage(now), `${count(now.devices)} of ${count(now.enrolled)}`),
@@ -73,10 +75,14 @@ export function drawTiles(status, chosen) {
 /** An order is newer than the window, so it goes with the frequency that it answers. @param {Region[]} regions */
 function newestOrder(regions) {
   const ordering = regions.filter((region) => region.armed && region.activation !== null);
-  const region = ordering.sort((a, b) => (a.activation ?? 0) - (b.activation ?? 0))[ordering.length >> 1];
+  const byLaw = ordering.filter((region) => region.basis !== "manual");
+  const usual = byLaw.length ? byLaw : ordering;
+  const region = usual.sort((a, b) => (a.activation ?? 0) - (b.activation ?? 0))[usual.length >> 1];
   if (!region) return regions.some((region) => region.commands_stale) ? "order unknown" : "no order";
-  const cause = region.basis === "manual" ? "by hand" : `at ${region.command_frequency_hz?.toFixed(3)} Hz`;
-  return `now ${signed((region.activation ?? 0) * 100, 0)}% ${cause}`;
+  const order = `now ${share(region.activation ?? 0)}`;
+  if (!byLaw.length) return `${order} by hand`;
+  const cause = region.dispatch ? "with a dispatch" : `at ${region.command_frequency_hz?.toFixed(3)} Hz`;
+  return `${order} ${cause}${ordering.length > byLaw.length ? `; ${ordering.length - byLaw.length} by hand` : ""}`;
 }
 
 /** The first of whatever keeps a region from plain control. @param {Region} region */

@@ -9,7 +9,7 @@ export const PROMISED_MS = 100;
 /** A command holds this long unless it is renewed. */
 export const HOLD_MS = 2000;
 
-/** Several regions' windows as one. Its frequency is that of the median region. @param {Aggregate[]} parts @returns {Aggregate} */
+/** Several regions' windows as one. Its frequency is that of the median region. @param {Aggregate[]} parts @returns {Total} */
 export function total(parts) {
   /** @param {(part: Aggregate) => number | null} field */
   const known = (field) => parts.flatMap((part) => field(part) ?? []);
@@ -36,6 +36,7 @@ export function total(parts) {
     power_w: sum((part) => part.power_w) ?? 0,
     following: share((part) => part.following),
     headroom_coverage: share((part) => part.headroom_coverage),
+    asked_coverage: anyAsked ? counted : null,
     headroom_partial: !allWhole && (counted ?? 0) < 0.9,
     reserve_up_w: sum((part) => part.reserve_up_w),
     reserve_down_w: sum((part) => part.reserve_down_w),

@@ -21,6 +21,12 @@ interface Aggregate {
   delivered_w: number | null;
 }
 
+/** Several regions' windows as one. */
+interface Total extends Aggregate {
+  /** The share of the devices for which it is also known what they were asked. */
+  asked_coverage: number | null;
+}
+
 interface Region extends Aggregate {
   epoch: number;
   controller: number | null;
@@ -29,6 +35,7 @@ interface Region extends Aggregate {
   armed: boolean;
   command_frequency_hz: number | null;
   dispatch: { power_w: number } | null;
+  setpoint: { activation: number; until: number } | null;
   not_following: boolean;
   unreachable: boolean;
   commands_stale: boolean;
@@ -108,7 +115,7 @@ interface Picture {
 interface Point {
   start: number;
   end: number;
-  window: Aggregate | null;
+  window: Total | null;
   /** A region's window may exist, and the page doesn't have it. */
   lacking: boolean;
   activation: number | null;

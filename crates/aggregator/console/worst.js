@@ -1,6 +1,6 @@
 // The few feeders that are furthest from well.
 
-import { byId, coverage, doubt, fillTable, make, mark, signed } from "./dom.js";
+import { byId, coverage, doubt, fillTable, ifHeard, make, mark, signed } from "./dom.js";
 import { load } from "./heat.js";
 
 const ROWS = 8;
@@ -38,8 +38,8 @@ export function drawWorst({ status, feeders, placements }, chosen, by) {
     const cells = [
       String(feeder.id),
       String(placements[feeder.id].region),
-      make("span", Math.abs(share) > 1 ? "bad" : "", `${signed(share * 100, 0)}%`),
-      signed(feeder.power_w / 1e3, 1),
+      make("span", Math.abs(share) > 1 ? "bad" : "", ifHeard(feeder, `${signed(share * 100, 0)}%`)),
+      ifHeard(feeder, signed(feeder.power_w / 1e3, 1)),
       feeder.median_hz?.toFixed(3) ?? "–",
       coverage(feeder),
       mark(state),

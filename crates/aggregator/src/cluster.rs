@@ -88,11 +88,21 @@ impl View {
             disagreeing_feeders,
             limited_feeders,
             dispatch: self.dispatch(window.id),
+            setpoint: self.setpoint(window.id),
             aggregators: self.map.owners(window.id).serving.clone(),
             unreachable,
             commands_stale: commands_stale || unreachable,
             settings_stale: self.doubts_settings(),
         }
+    }
+
+    pub(crate) fn setpoint(&self, region: RegionId) -> Option<reply::ManualSetpoint> {
+        let manual =
+            self.map.settings.regions.get(usize::from(region))?.manual.filter(|it| it.until > self.time)?;
+        Some(reply::ManualSetpoint {
+            activation: reply::activation(manual.activation),
+            until: manual.until.ms(),
+        })
     }
 
     pub(crate) fn dispatch(&self, region: RegionId) -> Option<Dispatched> {

@@ -274,6 +274,9 @@ pub struct Region {
     /// What the newest command tells the feeders that it holds within their load limits.
     pub limited_feeders: Vec<FeederOrder>,
     pub dispatch: Option<Dispatched>,
+    /// A manual setpoint that has not ended. It is suspended while the region is not armed.
+    #[serde(default)]
+    pub setpoint: Option<ManualSetpoint>,
     /// Its owners.
     pub aggregators: Vec<u16>,
     /// None of them answered. The window is then `stale` and empty, and nothing is known of commands.
@@ -568,6 +571,13 @@ pub struct RegionSettings {
     pub setpoint: Option<f64>,
     pub setpoint_until: Option<u64>,
     pub dispatch: Option<Dispatched>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ManualSetpoint {
+    /// From -1 to 1.
+    pub activation: f64,
+    pub until: u64,
 }
 
 /// A dispatch that has not ended. It rises for `ramp_s` from `from`, and falls for as long from `until`.

@@ -39,7 +39,9 @@ pub enum Command {
     /// Have a region deliver megawatts on top of its droop law, for a while.
     Dispatch {
         #[command(flatten)]
-        region: Region,
+        cluster: Target,
+        /// A region's number.
+        region: u16,
         #[command(flatten)]
         dispatch: Dispatch,
     },
@@ -198,7 +200,9 @@ impl Command {
             Self::Disarm(region) => region.give("disarm", &())?,
             Self::Setpoint { region, setpoint } => region.give("setpoint", &setpoint)?,
             Self::ClearSetpoint(region) => region.give("setpoint/clear", &())?,
-            Self::Dispatch { region, dispatch } => region.give("dispatch", &dispatch)?,
+            Self::Dispatch { cluster, region, dispatch } => {
+                give(&cluster.client()?, &format!("regions/{region}/dispatch"), &dispatch)?
+            }
             Self::ClearDispatch(region) => region.give("dispatch/clear", &())?,
             Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,
             Self::EmergencyStop(cluster) => in_words(super::stop::emergency_stop(cluster)?),

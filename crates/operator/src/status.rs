@@ -130,6 +130,9 @@ fn region(region: &Region) -> String {
     let control = match (region.controller, region.activation, region.basis) {
         (None, ..) => "NO CONTROLLER".to_owned(),
         (Some(id), ..) if !region.armed => format!("controller:{id}, DISARMED"),
+        (Some(id), Some(activation), Some(Basis::Droop)) if region.dispatch.is_some() => {
+            format!("controller:{id}, dispatch and droop {activation:+.3}")
+        }
         (Some(id), Some(activation), Some(basis)) => {
             format!("controller:{id}, {} {activation:+.3}", basis.name())
         }
@@ -198,7 +201,12 @@ fn remarks(region: &Region) -> Vec<String> {
     let dispatch = region
         .dispatch
         .map(|it| format!("{} MW until {}{suspended}", it.power_w as f64 / 1e6, moment::text(it.until)));
+    let setpoint = region.setpoint.map(|it| {
+        let suspended = if region.armed { "" } else { suspended };
+        format!("{:+.3} until {}{suspended}", it.activation, moment::text(it.until))
+    });
     let remarks = [
+        ("setpoint of ", setpoint.unwrap_or_default()),
         ("dispatch of ", dispatch.unwrap_or_default()),
         ("", some_of(counts)),
         ("LIMITED feeders ", some_of(limited)),

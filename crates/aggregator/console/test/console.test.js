@@ -109,7 +109,7 @@ test("it looks back, zooms, and gives the values under the cursor", async () => 
 test("operators' settings and an overloaded feeder are flagged", async () => {
   const page = await openAs("analyst");
   run("setpoint", "3", "--activation", "0.5", "--for-s", "600");
-  await alarm(page, "MANUAL SETPOINT: region 3.").waitFor();
+  await alarm(page, /MANUAL SETPOINT: region 3 \(\S+% until [\d:]+\)\./).waitFor();
   run("disarm", "all");
   await alarm(page, "DISARMED: every region.", ".grave").waitFor();
   run("feeder-limit", "123", "--watts", "1", "--force");

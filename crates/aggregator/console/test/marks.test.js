@@ -137,11 +137,64 @@ test("a dispatch is shown as suspended while its region is disarmed", async () =
     }
   }
   await alarm(page, "DISPATCH: region 4").waitFor();
+  assert.match(run("status"), /dispatch and droop/);
   await click(page, "Disarm region 4", "Disarm");
   await alarm(page, "DISPATCH SUSPENDED: region 4").waitFor();
   assert.match(run("status"), /Region 4: dispatch of .* SUSPENDED/);
   for (const line of ["clear-dispatch 4", "arm 4"]) run(...line.split(" "));
   await finish(page, "suspended");
+});
+
+test("a suspended setpoint is shown, and the dialogs that bring it back say so", async () => {
+  const page = await openAs("operator");
+  const promised = () => page.locator("#consequence").textContent();
+  run("setpoint", "2", "--activation", "0.9", "--for-s", "600");
+  await page.locator(".tile", { hasText: /Hz; 1 by hand/ }).waitFor();
+  await click(page, "Disarm region 2", "Disarm");
+  await alarm(page, "MANUAL SETPOINT SUSPENDED: region 2 (+90% until").waitFor();
+  assert.match(run("status"), /Region 2: setpoint of \+0.900 until .* SUSPENDED/);
+  await click(page, "Arm region 2");
+  assert.match(await promised(), /^Its devices will at once carry out a setpoint of \+90%/);
+  await click(page, "Arm");
+  await alarm(page, "MANUAL SETPOINT: region 2").waitFor();
+  run("emergency-stop");
+  for (const _ of [1, 2]) await page.waitForResponse("**/v1/settings");
+  await click(page, "Resume");
+  assert.match(await promised(), /at once in region 2 \(a setpoint of \+90%/);
+  await click(page, "Cancel");
+  for (const line of ["clear-setpoint 2", "resume"]) run(...line.split(" "));
+  await finish(page, "setpoint");
+});
+
+test("megawatts always come with the share that they are known for", async () => {
+  const page = await openSpied();
+  const known = (change) => (reply) =>
+    reply.windows.forEach((it) => {
+      Object.assign(it, { headroom_coverage: 0.92, headroom_partial: false, asked_w: 0 }, change(it));
+    });
+  await alter(
+    page,
+    "regions/windows*",
+    known(() => ({})),
+  );
+  await lookBack(page, "5 min", "PAST: by 200ms");
+  await page.locator("#response-values", { hasText: /known for 92.0%$/ }).waitFor();
+  await alter(
+    page,
+    "regions/windows*",
+    known(({ id }) => (id < 6 ? { asked_w: null } : {})),
+  );
+  await lookBack(page, "20 min", "PAST: by 1s");
+  await page.locator("#response-values", { hasText: /known for 92.0%, asked for 46.0%$/ }).waitFor();
+  await finish(page, "known-for");
+});
+
+test("a feeder without readings shows no load", async () => {
+  const page = await openAs("operator");
+  await alter(page, "feeders", (reply) => Object.assign(reply.feeders[5], { devices: 0, power_w: 0 }));
+  await click(page, "coverage");
+  await page.locator("#worst tr", { hasText: /^5\d+––/ }).waitFor();
+  await finish(page, "unheard-feeder");
 });
 
 test("an aggregator that hears no commands says so, and is left for another", async () => {

@@ -75,13 +75,13 @@ async fn settings(caller: Viewer) -> Result<Json<Settings>, Failure> {
     }
     let set = &caller.view.map.settings;
     let regions = (0..).zip(&set.regions).map(|(id, region)| {
-        let manual = region.manual.filter(|manual| manual.until > caller.view.time);
+        let manual = caller.view.setpoint(id);
         RegionSettings {
             id,
             armed: region.armed,
             droop: Droop { deadband_mhz: region.droop.deadband_mhz, full_mhz: region.droop.full_mhz },
-            setpoint: manual.map(|manual| nordlicht_api::reply::activation(manual.activation)),
-            setpoint_until: manual.map(|manual| manual.until.ms()),
+            setpoint: manual.map(|manual| manual.activation),
+            setpoint_until: manual.map(|manual| manual.until),
             dispatch: caller.view.dispatch(id),
         }
     });
