@@ -254,6 +254,16 @@ tests:
 
   - interval: 5s
     input_series:
+      - { series: 'nordlicht_region_held_devices{region="3"}', values: 0x119 40x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="DevicesHoldLostStop"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="DevicesHoldLostStop"}'
+        eval_time: 11m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="DevicesHoldLostStop",alertstate="firing",region="3",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
       - { series: 'nordlicht_region_not_following{region="3"}', values: 0x119 1x120 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="RegionNotFollowing"}', eval_time: 9m, exp_samples: [] }

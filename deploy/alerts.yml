@@ -14,6 +14,13 @@ groups:
   - name: nordlicht
     interval: 5s
     rules:
+      - alert: DevicesHoldLostStop
+        expr: max by (region) (nordlicht_region_held_devices) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Devices of region {{ $labels.region }} hold a stop that the coordinators have lost"
+          runbook: docs/runbook.md#devicesholdloststop
+
       - alert: NoAggregator
         expr: absent(up{job="nordlicht"} == 1)
         for: 30s

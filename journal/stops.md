@@ -51,3 +51,18 @@ Pieces that arrive count as progress, so a slow link deposes nobody. If no coord
 openraft gives a vote the shortest election timeout, 150 ms, and may cut it off then. It has no other setting for that. Keeping to it would elect nobody on disks with slower fsyncs,
 and a longer election timeout would slow every failover. The pinned version lets calls finish, so the calls stay as they are. `a_voter_whose_fsync_outlasts_an_election_timeout_can_still_elect` and
 `entries_commit_on_disks_whose_fsync_outlasts_a_heartbeat` guard an upgrade.
+
+## Devices keep the last stop
+
+When every server's disk goes back, only the devices can still know of a stop. Earlier ideas had them report a map version, which they learn late and which nobody signs.
+The command is signed and comes at once, so it carries a stamp, and the device itself refuses. The servers need to believe nothing for the stop to hold.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What is the stamp? | The map version leaps to the time at each cold start, but within a history it only counts. Across two histories that grew from one backup, its order is not that of the orders | Cluster time, raised above every stamp in the settings |
+| One stamp for the fleet? | It would let a moved device obey its new region. But after an unnoticed rollback, disarming any one region would lift the lost stop in all others | One for each region, and one for the fleet's stop. A device notes which kind it has saved, and a disarming binds only in its region |
+| Does a restore's own stop get one? | A rehearsal whose commands reached a real relay would then hold real devices until somebody resumed | No. It sends 0, which no device saves |
+| Does a repeated stop get a new one? | Every device would write its flash for each | No |
+| Clocks that were set back | A resume's time is then below the saved stop, and the fleet would show as armed while no device obeys | Hellos name the stop that holds a device. `status` shows that, and a resume outranks what it shows |
+| Should the cluster stop by itself when devices say so? | Hellos are not signed by the cluster, so a few stolen keys could stop the fleet | No. It is shown, and alerts |
+| A stolen key that names the highest stamp | One resume would use up all stamps | A resume leaps by a century at most. That leaves room for 5,800 of them |

@@ -33,3 +33,6 @@ If the nodes that kept their disks start last, they hold until two of them have.
 
 Probing old firmware was worked through too: a device ignores a route or a command that is older than its last. But silence is also what loss looks like, the probe would need an epoch that may have been issued, and
 control would wait for it after every power cut.
+
+**Ended in 0.5,** for every stop that a device has heard. The proof above is about what devices can *show*. They need show nothing: each saves the signed stamp of a stop, and obeys only a later arming.
+[stops.md](../stops.md) has the design. Setpoints, limits and enrolments can still go back with every disk.

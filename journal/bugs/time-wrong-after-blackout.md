@@ -27,3 +27,7 @@ Seeds 11304762, 11504207, 21207602 and 23003037 show another way in: one gateway
 They are `known_time_wrong_after_blackout` in `rig/deterministic/tests/twins.rs`. With misdated readings allowed, the first two passed every other check.
 
 In seed 23101817 time resumes 9 s behind. The backlog of a feeder that kept its time waits until its dates have come again, and so outlasts the run. With 6 s more the seed passes.
+
+**In 0.5** the proof was checked again, and holds. Take a power cut of T seconds with right wall clocks, and one of T + d seconds with all wall clocks set back by d. No monotonic clock has run in either,
+and every disk, wall clock and device shows the same. So no rule can date both rightly, and the promises assume right wall clocks after such a cut. Where the clocks *are* disproved, the coordinators know
+that the time is only a lower bound. They now enter that in the map, and windows are marked `time_unsure` until cluster time agrees with the wall clocks again.

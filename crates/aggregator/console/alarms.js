@@ -54,6 +54,7 @@ export class Alarms {
     if (status.settings_stale)
       this.#raise("grave", "Orders may be missing: the stop and the arming may not be as shown.");
     if (status.emergency_stop) this.#raise("grave", "EMERGENCY STOP: devices keep their own schedules.");
+    this.#regions(status, "grave", "DEVICES HOLD A STOP THAT WAS LOST", (it) => it.held_devices > 0, 0);
     /** @param {string} role */
     const running = (role) =>
       status.nodes

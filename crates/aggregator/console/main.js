@@ -73,7 +73,8 @@ function draw() {
   const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];
   alarms.draw(picture, [...orders.unconfirmed(), ...frozen]);
   byId("stop").hidden = !mayOrder;
-  byId("resume").hidden = !(mayOrder && status?.emergency_stop);
+  const isStopped = status?.emergency_stop || status?.regions.some((region) => region.held_devices);
+  byId("resume").hidden = !(mayOrder && isStopped);
   if (!status) return;
   const { window_start, window_end } = status.regions[0];
   main.hidden = false;

@@ -89,6 +89,7 @@ function newestOrder(regions) {
 function condition(region) {
   if (region.controller === null) return make("span", "mark grave", "NO LEASE");
   if (!region.armed) return mark("disarmed");
+  if (region.held_devices) return make("span", "mark grave", "HELD");
   if (region.not_following) return make("span", "mark grave", "IGNORED");
   const other = region.basis === "manual" ? "manual" : region.limited_feeders.length ? "limited" : "";
   return (

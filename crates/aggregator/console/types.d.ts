@@ -36,6 +36,7 @@ interface Region extends Aggregate {
   command_frequency_hz: number | null;
   dispatch: { power_w: number } | null;
   setpoint: { activation: number; until: number } | null;
+  held_devices: number;
   not_following: boolean;
   unreachable: boolean;
   commands_stale: boolean;

@@ -1,6 +1,6 @@
 //! What the other nodes last said of themselves, and the replies made from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use nordlicht_api::reply::{
@@ -8,7 +8,7 @@ use nordlicht_api::reply::{
 };
 use nordlicht_core::catalogue::Holdings;
 use nordlicht_core::message::admin::{HeldLease, Overview};
-use nordlicht_core::message::member::{FeederReport, Report};
+use nordlicht_core::message::member::{FeederReport, Held, Report};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{NodeId, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
@@ -89,11 +89,31 @@ impl View {
             limited_feeders,
             dispatch: self.dispatch(window.id),
             setpoint: self.setpoint(window.id),
+            held_devices: self.held(Some(window.id)).filter(|_| armed).map(|it| it.devices).sum(),
             aggregators: self.map.owners(window.id).serving.clone(),
             unreachable,
             commands_stale: commands_stale || unreachable,
             settings_stale: self.doubts_settings(),
         }
+    }
+
+    /// The feeders of a region, or of all, whose devices hold a stop that no arming or resume here outranks.
+    pub(crate) fn held(&self, region: Option<RegionId>) -> impl Iterator<Item = Held> {
+        let reports = self.map.with_role(Role::Relay).filter_map(|(relay, _)| self.report(relay));
+        let mut feeders = BTreeMap::new();
+        for held in reports.flat_map(|report| &report.reached.held) {
+            let of = self
+                .roster
+                .roll(held.feeder)
+                .map(|roll| roll.region)
+                .filter(|of| region.is_none_or(|it| it == *of));
+            if of.is_some_and(|of| held.stamp >= self.map.settings.switch(of).1) {
+                // Both of its relays hear of the same devices.
+                let both: &mut Held = feeders.entry(held.feeder).or_insert(*held);
+                (both.devices, both.stamp) = (both.devices.max(held.devices), both.stamp.max(held.stamp));
+            }
+        }
+        feeders.into_values()
     }
 
     pub(crate) fn setpoint(&self, region: RegionId) -> Option<reply::ManualSetpoint> {

@@ -277,6 +277,10 @@ pub struct Region {
     /// A manual setpoint that has not ended. It is suspended while the region is not armed.
     #[serde(default)]
     pub setpoint: Option<ManualSetpoint>,
+    /// It is armed, and so many devices obey no command, since they hold a later stop that the coordinators have lost.
+    /// A resume lifts it.
+    #[serde(default)]
+    pub held_devices: u32,
     /// Its owners.
     pub aggregators: Vec<u16>,
     /// None of them answered. The window is then `stale` and empty, and nothing is known of commands.

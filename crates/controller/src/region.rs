@@ -9,7 +9,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTI
 use nordlicht_lease::{Contact, Lease};
 use nordlicht_wire::{
     Class, Command, CommandHead, Counted, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS,
-    RegionId, SigningKey, Switch, drift,
+    RegionId, SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
@@ -172,8 +172,8 @@ impl Region {
                 accept_us: drift::at_least(lease.until.since(now).as_micros() as u64)
                     .try_into()
                     .expect("a lease is short"),
-                switch: Switch::Armed,
-                switched: 0,
+                switch: map.settings.switch(self.id).0,
+                switched: map.settings.switch(self.id).1,
             };
             let mut buffer = [0; MAX_DATAGRAM];
             let signed = Bytes::copy_from_slice(Command::sign(

@@ -126,6 +126,8 @@ pub struct Timekeeper {
     /// Another coordinator has the time, and the clock is about to take it.
     led_at: Option<Mono>,
     walls: WallClocks,
+    /// The time that it chose after a blackout, if the wall clocks were disproved and no fleet of devices knew better.
+    pub unsure_from: Option<ClusterTime>,
 }
 
 impl Timekeeper {
@@ -149,6 +151,7 @@ impl Timekeeper {
             reboots: Reboots::default(),
             led_at: None,
             walls: WallClocks::default(),
+            unsure_from: None,
         }
     }
 
@@ -202,6 +205,13 @@ impl Timekeeper {
     /// How far cluster time is ahead of the majority's wall clocks, and of this coordinator's.
     pub fn offsets_us(&self, now: Mono, voters: &Voters) -> [Option<i64>; 2] {
         [self.walls.agreed_us(now, voters), self.walls.offset_us(now, self.me)]
+    }
+
+    /// Whether most wall clocks would date a reading within a window of cluster time.
+    pub fn agrees_with_walls(&self, now: Mono, voters: &Voters) -> bool {
+        let is_near =
+            |voter| self.walls.offset_us(now, voter).filter(|us| us.unsigned_abs() < WINDOW_MS * 1000);
+        voters.majority(is_near).is_some()
     }
 
     pub fn guess(&self, now: Mono) -> Guess {
@@ -268,7 +278,9 @@ impl Timekeeper {
         if self.sure_time(now).is_some() || led && self.time(now).is_none() || listening {
             return;
         }
-        if let Some(time) = self.by_survivors(now).or_else(|| self.after_blackout(now, voters, served)) {
+        let by_survivors = self.by_survivors(now).map(|time| (time, true));
+        if let Some((time, is_sure)) = by_survivors.or_else(|| self.after_blackout(now, voters, served)) {
+            self.unsure_from = (!is_sure).then_some(time);
             self.clock.start(now, time);
         } else if self.no_device_clocks_since.is_none()
             && self.serving_since.is_some_and(|since| now.since(since) >= DEVICES_WAIT)
@@ -277,7 +289,13 @@ impl Timekeeper {
         }
     }
 
-    fn after_blackout(&self, now: Mono, voters: &Voters, cluster: Option<&Cluster>) -> Option<ClusterTime> {
+    /// With whether any clock bears it out.
+    fn after_blackout(
+        &self,
+        now: Mono,
+        voters: &Voters,
+        cluster: Option<&Cluster>,
+    ) -> Option<(ClusterTime, bool)> {
         let (floor, clear) = (self.floor(now), self.clear_of_saved_readings(now, cluster.map(|it| &*it.map)));
         let proven = cluster.and_then(|cluster| self.reboots.proven(now, quorum(&cluster.roster)));
         // Liars must be both a quorum of the witnesses and more than the relays' outliers.
@@ -286,7 +304,8 @@ impl Timekeeper {
         let by_walls = walls.as_deref().and_then(|walls| median(possible(walls, floor.max(proven))));
         let device_clocks = sorted(now, self.device_clocks.values());
         let dark_us = |time: ClusterTime| time.0.saturating_sub(floor.0);
-        let time = match median(possible(&device_clocks, floor)) {
+        let heard = median(possible(&device_clocks, floor));
+        let time = match heard {
             Some(heard) => {
                 let error_us = DEVICE_CLOCKS_ERROR_US + dark_us(heard) / 1_000_000 * drift::MAX_PPM;
                 // One relay's devices may be late by far more than another's.
@@ -317,7 +336,7 @@ impl Timekeeper {
             }
         };
         // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.
-        (time >= floor).then_some(time)
+        (time >= floor).then_some((time, heard.or(by_walls).is_some()))
     }
 
     /// For when the wall clocks are disproved, and the time is known only to be past `earliest`. Devices that are too

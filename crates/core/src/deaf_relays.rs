@@ -47,7 +47,8 @@ impl DeafRelays {
     pub fn on_report(&mut self, now: Mono, index: u16, report: &Report) -> bool {
         let counters = ["relay_hellos", "relay_shed_hellos", "relay_votes"];
         let heard = counters.iter().filter_map(|name| report.counters.get(*name)).sum();
-        let (relay, Reached { feeders, unreached }) = (self.0.entry(index).or_default(), &*report.reached);
+        let (relay, Reached { feeders, unreached, .. }) =
+            (self.0.entry(index).or_default(), &*report.reached);
         let (was_deaf, hears) = (now < relay.deaf_until, std::mem::replace(&mut relay.heard, heard) != heard);
         relay.needed.take_if(|_| hears);
         let is_silent = relay.needed.take_if(|(first, last)| last.since(*first) >= SILENCE).is_some();
@@ -70,7 +71,7 @@ mod tests {
 
     /// The seconds in which a relay counts as deaf.
     fn deaf(is_needed: impl Fn(u64) -> bool, heard: impl Fn(u64) -> u64) -> Vec<u64> {
-        deaf_or_mute(is_needed, heard, |_| Reached { feeders: 3, unreached: Vec::new() })
+        deaf_or_mute(is_needed, heard, |_| Reached { feeders: 3, ..Reached::default() })
     }
 
     fn deaf_or_mute(
@@ -105,8 +106,8 @@ mod tests {
     fn so_is_one_that_most_of_its_feeders_do_not_hear_though_it_hears_them() {
         let deaf = |unreached: u16, feeders_later: u32| {
             let reached = |second| match second {
-                10..20 => Reached { feeders: 3, unreached: (0..unreached).collect() },
-                _ => Reached { feeders: feeders_later, unreached: Vec::new() },
+                10..20 => Reached { feeders: 3, unreached: (0..unreached).collect(), ..Reached::default() },
+                _ => Reached { feeders: feeders_later, ..Reached::default() },
             };
             deaf_or_mute(|_| true, |second| second, reached)
         };

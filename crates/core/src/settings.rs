@@ -1,14 +1,19 @@
 //! What operators set while the cluster runs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use nordlicht_wire::{FULL_ACTIVATION, FeederId, RegionId};
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, RegionId, Switch, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
+use crate::ranges::overlap;
 
 /// The load aimed at, as a share of a feeder's limit. The margin is for a load that moves between two commands.
 pub const LIMIT_TARGET: f32 = 0.97;
+
+/// A century covers any wrong clock. A stolen device may claim any stop, and must not use up the stamps.
+const LONGEST_LEAP_US: u64 = 100 * 366 * 86_400_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -20,6 +25,16 @@ pub struct Settings {
     /// While the stop is on because the cluster started from a backup: when that ends.
     #[serde(default)]
     pub restored_to: Option<ClusterTime>,
+    /// The [stamp](Self::switch) of an operator's stop that is on. It is 0 for one that only the coordinators have set.
+    #[serde(default)]
+    pub stopped: u64,
+    /// That of the last resume.
+    #[serde(default)]
+    pub resumed: u64,
+    /// When the wall clocks were known to have been set back in a blackout, so that dates may be early. In rising
+    /// order. The last ends at [`Window::NEVER`] until cluster time agrees with them again.
+    #[serde(default)]
+    pub time_unsure: Vec<Range<Window>>,
     /// Indexed by region.
     pub regions: Vec<RegionSettings>,
     /// The load limit of a feeder without one of its own, for each enrolled device, in both directions.
@@ -40,8 +55,11 @@ impl Settings {
             version: 0,
             emergency_stop: false,
             restored_to: None,
+            stopped: 0,
+            resumed: 0,
+            time_unsure: Vec::new(),
             regions: vec![
-                RegionSettings { armed: true, droop, manual: None, dispatch: None };
+                RegionSettings { armed: true, switched: 0, droop, manual: None, dispatch: None };
                 regions.into()
             ],
             limit_w_per_device: Self::DEFAULT_LIMIT_W_PER_DEVICE,
@@ -49,6 +67,30 @@ impl Settings {
             revoked_tokens: BTreeSet::new(),
             lapsed_tokens: 0,
         }
+    }
+
+    /// What a region's commands say of stops, with the *stamp* of the order that has made it so.
+    ///
+    /// A device saves the stamp of a stop, and obeys only an arming with a higher one. So the stop holds even if every
+    /// server forgets it.
+    pub fn switch(&self, region: RegionId) -> (Switch, u64) {
+        match self.regions.get(usize::from(region)) {
+            _ if self.emergency_stop => (Switch::Stopped, self.stopped),
+            Some(region) if region.armed => (Switch::Armed, region.switched.max(self.resumed)),
+            region => (Switch::Disarmed, region.map_or(0, |region| region.switched)),
+        }
+    }
+
+    /// For an order at `time`: that time in microseconds, unless a stamp here, or one that devices have `held`, is later.
+    pub fn next_stamp(&self, time: ClusterTime, held: u64) -> u64 {
+        let regions = self.regions.iter().map(|region| region.switched);
+        let known =
+            regions.chain([self.stopped, self.resumed]).fold(0, u64::max).saturating_add(1).max(time.0);
+        known.max(held.min(known.saturating_add(LONGEST_LEAP_US)).saturating_add(1))
+    }
+
+    pub fn is_time_unsure(&self, windows: &Range<Window>) -> bool {
+        self.time_unsure.iter().any(|unsure| overlap(unsure, windows))
     }
 
     /// How many tokens have ever been revoked.
@@ -98,6 +140,9 @@ impl Default for FeederLimit {
 pub struct RegionSettings {
     /// A disarmed region's commands name no class, so every device keeps to its own schedule.
     pub armed: bool,
+    /// The [stamp](Settings::switch) of its last arming or disarming.
+    #[serde(default)]
+    pub switched: u64,
     pub droop: Droop,
     pub manual: Option<Manual>,
     #[serde(default)]

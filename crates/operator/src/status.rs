@@ -56,6 +56,13 @@ pub fn render(status: &Status) -> String {
                 .to_owned(),
         );
     }
+    let held: u32 = status.regions.iter().map(|region| region.held_devices).sum();
+    if held > 0 {
+        lines.push(format!(
+            "{held} DEVICES HOLD A LATER STOP than the coordinators know of, so their disks or clocks have gone back. \
+             Other orders may be lost too. Check them; `nordlicht resume` then lifts the stop."
+        ));
+    }
     if status.emergency_stop {
         lines.push("EMERGENCY STOP is set; `nordlicht resume` lifts it.".to_owned());
     }
@@ -139,6 +146,7 @@ fn region(region: &Region) -> String {
         (Some(id), ..) => format!("controller:{id}"),
     };
     let marks = [
+        (region.held_devices > 0, "  HELD BY A STOP"),
         (region.not_following, "  NOT FOLLOWING"),
         (!region.limited_feeders.is_empty(), "  LIMITED"),
         (region.unreachable, "  NO AGGREGATOR"),

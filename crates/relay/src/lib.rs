@@ -11,6 +11,7 @@ mod directory;
 mod dispatch;
 mod driver;
 mod handover;
+mod held;
 mod hello_limiter;
 mod invitations;
 mod lookups;

@@ -23,6 +23,7 @@ use crate::census::Census;
 use crate::detours::Detours;
 use crate::digester::Digester;
 use crate::directory::Directory;
+use crate::held::HeldDevices;
 use crate::hello_limiter::HelloLimiter;
 use crate::invitations::Invitations;
 use crate::lookups::Lookups;
@@ -114,6 +115,7 @@ pub struct Reception {
     counters: Counters,
     round_trips: RoundTrips,
     hello_limiter: HelloLimiter,
+    held: HeldDevices,
 }
 
 impl Reception {
@@ -140,6 +142,7 @@ impl Reception {
             counters: Counters::default(),
             round_trips: RoundTrips::default(),
             hello_limiter: HelloLimiter::default(),
+            held: HeldDevices::default(),
         }
     }
 
@@ -324,6 +327,7 @@ impl Reception {
         report.gauges.insert("relay_listeners".into(), listeners as f64);
         report.gauges.insert("relay_tickets".into(), self.census.seats() as f64);
         *report.reached = self.census.reached();
+        report.reached.held = self.held.report(now);
         // Devices miss the answers to hellos that it sheds, and another relay would shed them too.
         report.reached.unreached.retain(|_| !self.hello_limiter.is_pressed(now));
     }
@@ -405,6 +409,7 @@ impl Reception {
             }
             region.changed |= greeting == Greeting::Subscribed;
             self.counters.hellos += 1;
+            self.held.on_hello(now, seat, hello.held_by);
             self.round_trips.add(hello.round_trip_ms);
             Some(Place {
                 seat,

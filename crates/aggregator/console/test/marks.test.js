@@ -166,6 +166,14 @@ test("a suspended setpoint is shown, and the dialogs that bring it back say so",
   await finish(page, "setpoint");
 });
 
+test("devices that hold a lost stop raise an alarm, and Resume is offered", async () => {
+  const page = await openAs("operator");
+  await alter(page, "status", (reply) => Object.assign(reply.regions[3], { held_devices: 9 }));
+  await alarm(page, "DEVICES HOLD A STOP THAT WAS LOST: region 3", ".grave").waitFor();
+  await page.getByRole("button", { name: "Resume" }).waitFor();
+  await finish(page, "held");
+});
+
 test("megawatts always come with the share that they are known for", async () => {
   const page = await openSpied();
   const known = (change) => (reply) =>

@@ -252,7 +252,8 @@ impl<const ROLE: usize> Caller<ROLE> {
         (view, seen): (&View, u64),
     ) -> Option<Result<Reply, Refusal>> {
         let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
-        let precondition = Precondition { seen, until, force: self.force, given: self.given };
+        let held = view.held(None).map(|it| it.stamp).max().unwrap_or(0);
+        let precondition = Precondition { seen, until, force: self.force, given: self.given, held };
         let (id, token, request) = (call.id, self.bearer.clone(), request.clone());
         let message = Message::Admin(AdminMessage::Request { id, token, request, precondition });
         match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await? {

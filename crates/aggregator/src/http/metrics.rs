@@ -161,6 +161,7 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
         if !region.settings_stale {
             out.flag("region_armed", "Devices are told to follow commands.", at, region.armed);
         }
+        out.add("region_held_devices", "Devices that hold a stop which was lost.", at, region.held_devices);
         let is_up = |it: &&u16| view.report(Role::Aggregator.node(**it)).is_some();
         out.add(
             "region_owners",

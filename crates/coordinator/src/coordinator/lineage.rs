@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_wire::Window;
 
 use super::Coordinator;
 use crate::background::Background;
@@ -63,6 +64,23 @@ impl<B: Background> Coordinator<B> {
                     || history.tentative_since.is_some() && !self.is_tentative(now));
         if is_due && self.history_pace.take(now, history.base) {
             self.propose(Command::Begin(self.beginning(now, time, None)), out);
+        } else if let Some(command) = self.doubt_of_dates(now, time).filter(|_| !is_due)
+            && self.history_pace.take(now, self.state.settings_version())
+        {
+            self.propose(command, out);
+        }
+    }
+
+    /// The entry that begins or ends a time whose dates are unsure, if one is due.
+    fn doubt_of_dates(&self, now: Mono, time: ClusterTime) -> Option<Command> {
+        let settings = &self.cluster()?.map.settings;
+        let is_marked = |from: Window| settings.is_time_unsure(&(from..Window::NEVER));
+        match self.timekeeper.unsure_from.filter(|from| !is_marked(from.window())) {
+            Some(at) => Some(Command::Dates { at, are_sure: false }),
+            None => (self.leader == Some(self.me.index)
+                && settings.time_unsure.last()?.end == Window::NEVER
+                && self.timekeeper.agrees_with_walls(now, self.voters()))
+            .then_some(Command::Dates { at: time, are_sure: true }),
         }
     }
 

@@ -9,6 +9,7 @@ mod precedence;
 mod redundancy;
 mod restore;
 mod step;
+mod stops;
 mod summary;
 mod upgrade;
 mod uploads;
@@ -136,6 +137,11 @@ pub enum Command {
     /// Every aggregator has had a map of this version.
     NodesKnown {
         version: u64,
+    },
+    /// The wall clocks were disproved after a blackout, or cluster time agrees with them again.
+    Dates {
+        at: ClusterTime,
+        are_sure: bool,
     },
 }
 
@@ -276,6 +282,7 @@ impl State {
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
+            Command::Dates { at, are_sure } => step::mark_dates(self, index, at.window(), are_sure),
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
             Command::SettleVoters { version } => self.epochs.settle_voters(version, self.settings_version()),
@@ -356,7 +363,7 @@ impl State {
             self.history.step.correct(at),
             token,
             &order,
-            precondition.force || self.format == Format::V1,
+            precondition,
             always_keeps_sites,
         );
         if let Ok((_, note)) = &outcome {

@@ -2,28 +2,29 @@
 
 use std::sync::Arc;
 
-use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Refusal, Reply};
+use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::settings::{Dispatch, Manual, RegionSettings};
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 
-use super::{Cluster, Format, State, enrolment, redundancy};
+use super::{Cluster, Format, State, enrolment, redundancy, stops};
 
 const MAX_NODES: usize = 4096;
 const MAX_REVOKED_TOKENS: usize = 10_000;
 
-/// Returns the reply, and a note for the audit log. `force` lets through what looks like a mistake.
+/// Returns the reply, and a note for the audit log.
 pub fn obey(
     state: &mut State,
     version: u64,
     at: ClusterTime,
     token: u64,
     order: &Order,
-    force: bool,
+    precondition: Precondition,
     always_keeps_sites: bool,
 ) -> Result<(Reply, String), Refusal> {
+    let force = precondition.force || state.format == Format::V1;
     let mut cluster = state.cluster.clone().ok_or(Refusal::Unavailable)?;
     // The coordinator that checked the token may have been behind.
     if cluster.map.settings.revoked_tokens.contains(&token) {
@@ -62,7 +63,13 @@ pub fn obey(
                 redundancy::disown(Arc::make_mut(&mut cluster.map), node, is_down, may_lose)?;
             }
         }
-        _ => change_settings(Arc::make_mut(&mut cluster.map), at, order)?,
+        _ => {
+            let map = Arc::make_mut(&mut cluster.map);
+            change_settings(map, at, order)?;
+            if let Some(before) = state.cluster.as_ref().filter(|_| state.format >= Format::V4) {
+                stops::stamp(&before.map.settings, &mut map.settings, order, at, precondition.held);
+            }
+        }
     }
     Arc::make_mut(&mut cluster.catalogue).follow(version, at, &cluster.map.placements);
     state.cluster = Some(cluster);

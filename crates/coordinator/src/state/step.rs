@@ -1,14 +1,21 @@
-//! Orders that were given while the time was tentative last as long as they would have otherwise.
+//! What the state keeps of a time that was tentative or unsure after a blackout.
+
+use std::sync::Arc;
 
 use nordlicht_core::message::admin::{AuditEntry, Order};
 use nordlicht_core::settings::{Dispatch, Manual};
 use nordlicht_core::{ClusterTime, Settings};
+use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
+use super::State;
+
+/// Beyond so many unsure times, the oldest two become one.
+const UNSURE_KEPT: usize = 16;
 /// Coordinators don't step at quite the same moment.
 const SPREAD_US: u64 = 1_000_000;
 
-/// The jump with which a tentative time ended.
+/// The jump with which a tentative time ended. Orders that were given before it last as long as they would have otherwise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     pub from: ClusterTime,
@@ -41,4 +48,20 @@ impl Step {
             }
         }
     }
+}
+
+/// Begins or ends a time whose dates are unsure.
+pub fn mark_dates(state: &mut State, version: u64, at: Window, are_sure: bool) {
+    let Some(cluster) = &mut state.cluster else { return };
+    let mut unsure = cluster.map.settings.time_unsure.clone();
+    match (unsure.last_mut(), are_sure) {
+        (Some(last), true) if last.end == Window::NEVER => last.end = at.max(last.start).plus(1),
+        (last, false) if last.as_ref().is_none_or(|it| it.end <= at) => unsure.push(at..Window::NEVER),
+        _ => return,
+    }
+    if unsure.len() > UNSURE_KEPT {
+        unsure[0].end = unsure.remove(1).end;
+    }
+    let map = Arc::make_mut(&mut cluster.map);
+    (map.version, map.settings.version, map.settings.time_unsure) = (version, version, unsure);
 }

@@ -36,6 +36,10 @@ pub fn upgrade(state: &mut State, version: u64, format: Format) {
 fn to_format_4(state: &mut State) {
     // The upgrade has restarted every aggregator, and none keeps a map on its disk.
     state.nodes_known = state.map_version();
+    state
+        .cluster
+        .iter_mut()
+        .for_each(|it| super::stops::stamp_inherited(&mut Arc::make_mut(&mut it.map).settings));
 }
 
 /// Sets each field that format 1 lacked from fields that it had, whatever the replay has left there.

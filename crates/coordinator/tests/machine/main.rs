@@ -13,6 +13,7 @@ mod precedence;
 mod restores;
 mod retention;
 mod sealing;
+mod stops;
 mod symptoms;
 mod time;
 mod upgrade;

@@ -4,6 +4,7 @@ use nordlicht_coordinator::state::Command;
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::lease::{Ask, LeaseMessage, Request};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::Window;
 
 use crate::world::{Devices, WALL_US, World, founding, info};
 
@@ -113,6 +114,27 @@ fn wall_clocks_that_were_set_back_lose_only_the_time_for_which_devices_were_off(
         let error = all_dark(&mut World::start(founding(2, 2, 4, 1)), 8000, off_ms, steps);
         assert!(error.abs_diff(expected) <= 20, "{steps:?}, off for {off_ms} ms: {error}");
     }
+}
+
+#[test]
+fn dates_are_unsure_from_when_the_wall_clocks_are_disproved_until_the_time_agrees_with_them() {
+    let unsure = |world: &World| world.map().settings.time_unsure.clone();
+    for steps in [[0; 3], [-6, 0, -6]] {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        all_dark(&mut world, 8000, 1000, steps);
+        assert_eq!(unsure(&world), []);
+    }
+    let mut world = World::start(founding(2, 2, 4, 1));
+    let before = ClusterTime(WALL_US + world.now).window();
+    all_dark(&mut world, 8000, 100, [-3600; 3]);
+    let [open] = &unsure(&world)[..] else { panic!("{:?}", unsure(&world)) };
+    assert!((before..before.plus(50)).contains(&open.start) && open.end == Window::NEVER);
+    // The clocks are set right, and the time is 400 ms behind them.
+    world.wall_steps_s = [0; 3];
+    world.run(200_000);
+    assert_eq!(unsure(&world)[0].end, Window::NEVER);
+    world.run(300_000);
+    assert!(unsure(&world)[0].end < Window::NEVER && error_ms(&world).abs() < 200);
 }
 
 #[test]

@@ -71,11 +71,14 @@ pub struct Precondition {
     /// Its sender gave it no earlier. It is void if an order that it [yields to](Order::yields_to) is as new.
     #[serde(default)]
     pub given: Option<ClusterTime>,
+    /// The stamp of the latest stop that devices were seen to hold, or 0. A resume or an arming outranks it.
+    #[serde(default)]
+    pub held: u64,
 }
 
 impl Default for Precondition {
     fn default() -> Self {
-        Self { seen: u64::MAX, until: ClusterTime(u64::MAX), force: false, given: None }
+        Self { seen: u64::MAX, until: ClusterTime(u64::MAX), force: false, given: None, held: 0 }
     }
 }
 

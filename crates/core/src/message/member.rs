@@ -231,6 +231,16 @@ pub struct Reached {
     pub feeders: u32,
     /// Those of them, in rising order, on which most devices get no answer from it.
     pub unreached: Vec<FeederId>,
+    pub held: Vec<Held>,
+}
+
+/// Devices of one feeder that obey no command, since they have saved a stop that is later than its arming.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub feeder: FeederId,
+    pub devices: u32,
+    /// Of the latest of their stops.
+    pub stamp: u64,
 }
 
 impl Report {

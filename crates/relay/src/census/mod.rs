@@ -187,7 +187,7 @@ impl Census {
     pub fn reached(&self) -> Reached {
         let known = || self.feeders.iter().filter(|(_, it)| it.register.sums().seats > 0);
         let unreached = known().filter(|(_, it)| it.register.is_unreached).map(|(id, _)| *id).collect();
-        Reached { feeders: known().count() as u32, unreached }
+        Reached { feeders: known().count() as u32, unreached, ..Reached::default() }
     }
 
     /// The seats that hold a ticket.

@@ -1,0 +1,29 @@
+//! Stops, resumes, armings and disarmings, and the [stamps](Settings::switch) by which devices order them.
+
+use nordlicht_core::message::admin::Order;
+use nordlicht_core::{ClusterTime, Settings};
+
+/// Stamps an order that has just been carried out. `held` is the latest stop that devices were seen to hold.
+///
+/// A stop that is on already keeps its stamp, since each new one costs every device a write to its flash.
+pub fn stamp(before: &Settings, settings: &mut Settings, order: &Order, at: ClusterTime, held: u64) {
+    let stamp = settings.next_stamp(at, if order.lifts() { held } else { 0 });
+    match *order {
+        Order::EmergencyStop { stop: true } if settings.stopped == 0 => settings.stopped = stamp,
+        Order::EmergencyStop { stop: false } => (settings.stopped, settings.resumed) = (0, stamp),
+        Order::Arm { region, armed } => {
+            for (id, (new, old)) in (0..).zip(settings.regions.iter_mut().zip(&before.regions)) {
+                if region.is_none_or(|it| it == id) && (armed || old.armed) {
+                    new.switched = stamp;
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
+/// Gives the stops of a release without stamps the lowest that a device saves. That release's armings have 0.
+pub fn stamp_inherited(settings: &mut Settings) {
+    settings.stopped = (settings.emergency_stop && settings.restored_to.is_none()).into();
+    settings.regions.iter_mut().for_each(|region| region.switched = (!region.armed).into());
+}
