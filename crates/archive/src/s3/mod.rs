@@ -1,5 +1,6 @@
 //! An S3-compatible object store as the [`Bucket`] of an [`Archive`].
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use nordlicht_store::{Archive, Bucket};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, Error, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 
 /// S3 takes at most 10,000 parts, so an object may have 160 GB.
@@ -170,6 +171,7 @@ impl Bucket for S3 {
     fn objects(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
         let folder = format!("{}/", self.folder);
         let (prefix, mut objects, mut page_token) = (format!("{folder}{prefix}"), Vec::new(), None);
+        let mut seen_tokens = BTreeSet::new();
         loop {
             let options =
                 PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
@@ -179,19 +181,23 @@ impl Bucket for S3 {
                     object.location.as_ref().strip_prefix(&folder).filter(|name| !name.contains('/'))?;
                 Some((name.to_owned(), object.size))
             }));
-            page_token = page.page_token;
-            if page_token.is_none() {
-                return Ok(objects);
+            // Some stores end a listing with an empty token.
+            page_token = page.page_token.filter(|token| !token.is_empty());
+            let Some(token) = &page_token else { return Ok(objects) };
+            if !seen_tokens.insert(token.clone()) {
+                return Err(io::Error::other("the store's listing goes in a circle"));
             }
         }
     }
 
-    /// A gateway's key need not allow listing.
+    /// A gateway's key need not allow listing, and S3 answers such a key with 403 for a missing object.
     fn size(&self, name: &str) -> io::Result<u64> {
-        match self.wait(async { Ok(self.store.head(&self.path(name)).await?) }) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-            found => Ok(found?.size),
-        }
+        self.wait(async {
+            match self.store.head(&self.path(name)).await {
+                Err(Error::NotFound { .. } | Error::PermissionDenied { .. }) => Ok(0),
+                found => Ok(found?.size),
+            }
+        })
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

@@ -8,6 +8,10 @@ use super::*;
 
 /// It answers each request by its first line.
 fn serve(answer: impl Fn(&str) -> String + Send + Sync + 'static) -> String {
+    serve_with_status(move |request| (200, answer(request)))
+}
+
+fn serve_with_status(answer: impl Fn(&str) -> (u16, String) + Send + Sync + 'static) -> String {
     let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
     let url = format!("http://{}", listener.local_addr().unwrap());
     let talk = move |stream: std::net::TcpStream| -> io::Result<()> {
@@ -16,9 +20,11 @@ fn serve(answer: impl Fn(&str) -> String + Send + Sync + 'static) -> String {
             (&mut reader).lines().map_while(Result::ok).take_while(|it| !it.is_empty()).collect();
         let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         io::copy(&mut reader.take(length.unwrap_or(0)), &mut io::sink())?;
-        let body = answer(head.first().map_or("", String::as_str));
-        let head =
-            format!("HTTP/1.1 200 OK\r\nETag: \"0\"\r\nConnection: close\r\nContent-Length: {}", body.len());
+        let (status, body) = answer(head.first().map_or("", String::as_str));
+        let head = format!(
+            "HTTP/1.1 {status} X\r\nETag: \"0\"\r\nConnection: close\r\nContent-Length: {}",
+            body.len()
+        );
         write!(&stream, "{head}\r\n\r\n{body}")
     };
     std::thread::spawn(move || {
@@ -39,20 +45,68 @@ fn put(bucket: &dyn Bucket) -> io::Result<()> {
     bucket.put("x", 1, &|_| Ok(Bytes::from_static(b"x")))
 }
 
+fn page(keys: &[&str], next: Option<&str>) -> String {
+    let entry = |key| {
+        format!(
+            "<Contents><Key>{key}</Key><Size>1</Size><LastModified>2024-01-01T00:00:00Z</LastModified></Contents>"
+        )
+    };
+    let next = next.map(|token| format!("<NextContinuationToken>{token}</NextContinuationToken>"));
+    format!(
+        "<ListBucketResult>{}{}</ListBucketResult>",
+        String::from_iter(keys.iter().map(entry)),
+        next.unwrap_or_default()
+    )
+}
+
 #[test]
 fn an_object_in_a_subfolder_is_not_listed() {
-    let url = serve(|_| {
-        let entry = |key| {
-            format!(
-                "<Contents><Key>{key}</Key><Size>1</Size><LastModified>2024-01-01T00:00:00Z</LastModified></Contents>"
-            )
-        };
-        format!(
-            "<ListBucketResult>{}</ListBucketResult>",
-            ["grid/a", "grid/copy/a", "grid/copy/b"].map(entry).concat()
-        )
-    });
+    let url = serve(|_| page(&["grid/a", "grid/copy/a", "grid/copy/b"], None));
     assert_eq!(bucket(&url, PATIENCE).objects("").unwrap(), [("a".to_owned(), 1)]);
+}
+
+#[test]
+fn a_listing_goes_past_an_empty_page_and_ends_at_an_empty_token() {
+    let url = serve(|request| match request {
+        _ if request.contains("token=two") => page(&[], Some("three")),
+        _ if request.contains("token=three") => page(&["grid/b"], Some("")),
+        _ => page(&["grid/a"], Some("two")),
+    });
+    assert_eq!(bucket(&url, PATIENCE).objects("").unwrap(), [("a".to_owned(), 1), ("b".to_owned(), 1)]);
+}
+
+#[test]
+fn a_listing_that_repeats_its_token_is_an_error() {
+    let url = serve(|_| page(&["grid/a"], Some("again")));
+    assert!(bucket(&url, PATIENCE).objects("").unwrap_err().to_string().contains("circle"));
+}
+
+#[test]
+fn a_missing_object_has_no_size_for_a_key_that_may_not_list_and_an_outage_is_an_error() {
+    let size = |status| bucket(&serve_with_status(move |_| (status, String::new())), PATIENCE).size("x").ok();
+    assert_eq!([404, 403, 503].map(size), [Some(0), Some(0), None]);
+}
+
+#[test]
+fn an_object_that_may_not_be_read_is_not_called_missing() {
+    let url = serve_with_status(|_| (403, String::new()));
+    assert_eq!(bucket(&url, PATIENCE).get("x", 0..1).unwrap_err().kind(), io::ErrorKind::Other);
+}
+
+#[test]
+fn an_upload_fails_if_its_completion_has_an_error_under_status_200() {
+    let url = serve(|request| {
+        match request {
+            _ if request.contains("?uploads") => {
+                "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>"
+            }
+            _ if request.starts_with("POST") => "<Error><Code>InternalError</Code></Error>",
+            _ => "",
+        }
+        .to_owned()
+    });
+    let zeros = |range: Range<u64>| Ok(vec![0; (range.end - range.start) as usize].into());
+    assert!(bucket(&url, PATIENCE).put("x", PART_BYTES + 1, &zeros).is_err());
 }
 
 #[test]
