@@ -28,8 +28,13 @@ impl<'a> Source<'a> {
 
     /// An error quotes no line of the file, and no text in it that may be a key.
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
-        toml::from_str(&self.text)
-            .map_err(|error| self.error(error.span(), without_keys(error.message().trim())))
+        toml::from_str(&self.text).map_err(|error| match error.message().trim() {
+            "invalid socket address syntax" => self.error(
+                error.span(),
+                "write an IP address and a port, such as \"10.0.1.11:7000\"; host names are not resolved",
+            ),
+            message => self.error(error.span(), without_keys(message)),
+        })
     }
 
     pub fn error(&self, span: Option<Range<usize>>, cause: impl Display) -> anyhow::Error {

@@ -137,3 +137,26 @@ fn what_a_later_step_would_refuse_is_refused_at_once() {
         }
     }
 }
+
+#[test]
+fn sites_that_only_look_different_need_force_and_a_host_name_is_explained() {
+    let (folder, _) = init();
+    let (folder, file) = (folder.path(), folder.path().join("c.toml"));
+    let clean = fs::read_to_string(&file).unwrap();
+    let with = |peers: [&str; 2], sites: [&str; 2]| {
+        let relay = |it: usize| {
+            let (id, peer, site) = (8 + it, peers[it], sites[it]);
+            format!("[[node]]\nid = \"relay:{id}\"\npeer = \"{peer}\"\npublic = \"127.0.0.9:{id}\"\nsite = \"{site}\"\n")
+        };
+        fs::write(&file, format!("{clean}\n{}{}", relay(0), relay(1))).unwrap();
+    };
+    let peers = ["127.0.0.9:1", "127.0.0.9:2"];
+    for sites in [["far", "far."], ["far", "ｆａｒ"], ["far-1", "Far 1"]] {
+        with(peers, sites);
+        assert!(fails(folder, "init c.toml --dir dir").contains("count as two sites"), "{sites:?}");
+    }
+    with(["localhost:1", peers[1]], ["far", "far"]);
+    assert!(fails(folder, "init c.toml --dir dir").contains("host names are not resolved"));
+    with(peers, ["far-1-12", "far-11-2"]);
+    succeeds(folder, "init c.toml --dir dir");
+}

@@ -1,10 +1,12 @@
 //! What a cluster file may say, and yet most likely doesn't mean. `init` takes it only with `--force`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::{NodeInfo, Role};
+use unicode_normalization::UnicodeNormalization;
 
 use super::{ClusterSpec, NodeConfig, Retention};
 use crate::ClusterDir;
@@ -65,6 +67,19 @@ impl ClusterSpec {
                 NodeInfo::MAX_SITE_BYTES
             )
         }));
+        let mut sites = BTreeMap::new();
+        mistakes.extend(self.nodes.iter().map(|node| node.site()).find_map(|site| {
+            let other = sites.entry(words(&site)).or_insert_with(|| site.clone());
+            (*other != site).then(|| {
+                format!("{site:?} and {other:?} count as two sites, and could get both copies of a reading")
+            })
+        }));
         mistakes
     }
+}
+
+/// A name without its punctuation, case and typographic forms.
+fn words(name: &str) -> Vec<String> {
+    let plain = String::from_iter(name.nfkc()).to_lowercase();
+    plain.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).map(str::to_owned).collect()
 }

@@ -22,7 +22,7 @@ use super::{id_bytes, id_from_bytes};
 use crate::config::{LinkSecrets, dns_name};
 
 /// Names the version of the greeting, the framing and the messages.
-const PROTOCOL: &[u8] = b"nordlicht/1";
+const PROTOCOL: &[u8] = b"nordlicht/2";
 /// The kernel ends a connection whose data or probes go unanswered for this long.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
 const PROBE_AFTER: Duration = Duration::from_secs(1);
