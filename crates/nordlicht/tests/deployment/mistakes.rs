@@ -146,7 +146,9 @@ fn sites_that_only_look_different_need_force_and_a_host_name_is_explained() {
     let with = |peers: [&str; 2], sites: [&str; 2]| {
         let relay = |it: usize| {
             let (id, peer, site) = (8 + it, peers[it], sites[it]);
-            format!("[[node]]\nid = \"relay:{id}\"\npeer = \"{peer}\"\npublic = \"127.0.0.9:{id}\"\nsite = \"{site}\"\n")
+            format!(
+                "[[node]]\nid = \"relay:{id}\"\npeer = \"{peer}\"\npublic = \"127.0.0.9:{id}\"\nsite = \"{site}\"\n"
+            )
         };
         fs::write(&file, format!("{clean}\n{}{}", relay(0), relay(1))).unwrap();
     };
