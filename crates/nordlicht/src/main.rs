@@ -25,6 +25,8 @@ enum Cli {
     #[command(flatten)]
     Export(nordlicht_export::cli::Command),
     #[command(flatten)]
+    Iec104(nordlicht_iec104::cli::Command),
+    #[command(flatten)]
     Runtime(nordlicht_runtime::cli::Command),
     #[command(flatten)]
     Gateway(nordlicht_gateway::cli::Command),
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
         Cli::Judge(command) => command.run(),
         Cli::Aggregator(command) => command.run(),
         Cli::Export(command) => command.run(),
+        Cli::Iec104(command) => command.run(),
         Cli::Runtime(command) => command.run(),
         Cli::Gateway(command) => command.run(),
         Cli::Controller(command) => command.run(),

@@ -1,0 +1,145 @@
+//! What the station knows of the cluster, and how far each value can be trusted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use nordlicht_api::reply::{Region, Settings};
+
+use crate::points::{Flag, Measure, Point, Signal};
+
+/// What has not been renewed for this long is not topical,
+pub const TOPICAL: Duration = Duration::from_secs(1);
+/// and after this long it is invalid.
+pub const VALID: Duration = Duration::from_secs(3);
+
+/// From best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Quality {
+    Good,
+    /// Partial, stale or old.
+    NotTopical,
+    /// Unknown.
+    Invalid,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sample {
+    /// A flag is 0 or 1.
+    pub value: f32,
+    pub quality: Quality,
+    /// In cluster time. None until the cluster has been heard.
+    pub time_ms: Option<u64>,
+}
+
+/// A reply, and when it was asked for.
+struct Aged<T> {
+    reply: T,
+    asked: Instant,
+}
+
+impl<T> Aged<T> {
+    fn quality(&self, now: Instant) -> Quality {
+        match now - self.asked {
+            age if age < TOPICAL => Quality::Good,
+            age if age < VALID => Quality::NotTopical,
+            _ => Quality::Invalid,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Picture {
+    regions: BTreeMap<u16, Aged<Region>>,
+    settings: Option<Aged<Settings>>,
+    /// The end of the newest window, which dates the values that have no window of their own.
+    time_ms: Option<u64>,
+    /// The regions whose last setpoint was cut down to their reserve.
+    pub clamped: BTreeSet<u16>,
+}
+
+impl Picture {
+    pub fn on_regions(&mut self, asked: Instant, regions: Vec<Region>) {
+        for reply in regions {
+            let (id, end) = (reply.window.id, reply.window.window_end);
+            let asked = match self.regions.get(&id) {
+                // A window that stands still gets no younger.
+                Some(known) if known.reply.window.window_end == end => known.asked,
+                // Another aggregator may be a window behind. After a restore, time has gone back for good.
+                Some(known) if known.reply.window.window_end > end && asked - known.asked < VALID => continue,
+                _ => asked,
+            };
+            self.regions.insert(id, Aged { reply, asked });
+        }
+        self.time_ms = self.regions.values().map(|region| region.reply.window.window_end).max();
+    }
+
+    pub fn on_settings(&mut self, asked: Instant, reply: Settings) {
+        self.settings = Some(Aged { reply, asked });
+    }
+
+    /// None for a command.
+    pub fn sample(&self, now: Instant, point: &Point) -> Option<Sample> {
+        let known = match point.signal {
+            Signal::Measure(measure) => self.measure(now, point.region?, measure),
+            Signal::Flag(flag) => {
+                self.flag(now, point.region, flag).map(|(is, quality)| (f64::from(u8::from(is)), quality))
+            }
+            Signal::Control(_) => return None,
+        };
+        let (value, quality) = known.unwrap_or((0.0, Quality::Invalid));
+        let window = point.region.and_then(|id| self.regions.get(&id)).map(|it| it.reply.window.window_end);
+        Some(Sample { value: value as f32, quality, time_ms: window.or(self.time_ms) })
+    }
+
+    /// In the API's units and signs, but for power, which a control room counts as infeed.
+    pub fn measure(&self, now: Instant, id: u16, measure: Measure) -> Option<(f64, Quality)> {
+        let (region, quality) = self.region(now, id)?;
+        let window = &region.window;
+        let megawatts =
+            |watts: Option<f64>| Some((watts? / 1e6, !window.has_whole_megawatts() || window.partial));
+        let (value, is_doubtful) = match measure {
+            Measure::Frequency => (window.median_hz?, window.partial),
+            Measure::Power => (window.median_hz.map(|_| -window.power_w / 1e6)?, window.partial),
+            Measure::Coverage => (window.coverage * 100.0, false),
+            Measure::ReserveUp => megawatts(window.reserve_up_w)?,
+            Measure::ReserveDown => megawatts(window.reserve_down_w)?,
+            Measure::Asked => megawatts(window.asked_w)?,
+            Measure::Delivered => megawatts(window.delivered_w)?,
+            Measure::Dispatch => {
+                (region.dispatch.map_or(0.0, |it| it.power_w as f64 / 1e6), region.settings_stale)
+            }
+        };
+        Some((value, doubted(quality, is_doubtful)))
+    }
+
+    fn flag(&self, now: Instant, id: Option<u16>, flag: Flag) -> Option<(bool, Quality)> {
+        let setting = |read: &dyn Fn(&Settings) -> Option<bool>| {
+            let settings = self.settings.as_ref()?;
+            Some((read(&settings.reply)?, settings.quality(now)))
+        };
+        let state = || self.region(now, id?);
+        match flag {
+            Flag::Stopped => setting(&|all| Some(all.emergency_stop)),
+            Flag::Armed => setting(&|all| all.regions.iter().find(|it| Some(it.id) == id).map(|it| it.armed)),
+            Flag::Controlled => state().map(|(it, quality)| {
+                let is_controlled = it.armed && it.activation.is_some() && !it.not_following;
+                (is_controlled, doubted(quality, it.commands_stale || it.settings_stale))
+            }),
+            Flag::Partial => state().map(|(it, quality)| (it.window.partial, quality)),
+            Flag::Clamped => state().map(|(it, quality)| {
+                let is_clamped = it.dispatch.is_some() && self.clamped.contains(&it.window.id);
+                (is_clamped, doubted(quality, it.settings_stale))
+            }),
+        }
+    }
+
+    /// With the best quality that any of its values can have.
+    fn region(&self, now: Instant, id: u16) -> Option<(&Region, Quality)> {
+        let aged = self.regions.get(&id).filter(|it| !it.reply.unreachable)?;
+        Some((&aged.reply, doubted(aged.quality(now), aged.reply.window.stale)))
+    }
+}
+
+fn doubted(quality: Quality, is_doubtful: bool) -> Quality {
+    if is_doubtful { quality.max(Quality::NotTopical) } else { quality }
+}

@@ -1,0 +1,174 @@
+//! Runs the station on TCP or TLS.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{self, Sender};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::cluster::{Cluster, News};
+use crate::link::{Broken, T1};
+use crate::station::{LinkId, Now, Station};
+
+const MAX_LINKS: usize = 8;
+/// Callers that have yet to show a certificate are counted apart, so that they take no link's place.
+const MAX_HANDSHAKES: usize = 256;
+const HANDSHAKE: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_millis(100);
+/// Of each channel. A link whose writes fill theirs is closed, and other senders wait.
+const QUEUE: usize = 64;
+
+enum Event {
+    Opened(Peer),
+    Bytes(Vec<u8>),
+    Closed(io::Error),
+}
+
+/// Dropping it closes the connection.
+struct Peer {
+    address: SocketAddr,
+    output: Sender<Vec<u8>>,
+}
+
+pub async fn run(listener: TcpListener, tls: Option<TlsAcceptor>, station: Station, cluster: Cluster) -> ! {
+    let ((post_event, mut events), (post_news, mut news)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUE));
+    tokio::spawn(accept(listener, tls, post_event));
+    cluster.watch(&post_news);
+    let (mut server, mut ticks) = (Server { station, peers: BTreeMap::new() }, interval(TICK));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some((id, event)) = events.recv() => server.on_event(id, event),
+            Some(news) = news.recv() => server.on_news(news),
+            _ = ticks.tick() => {}
+        }
+        while let Some(order) = server.station.next_order(now()) {
+            cluster.give(order, &post_news);
+        }
+        server.flush();
+    }
+}
+
+fn now() -> Now {
+    Now { steady: Instant::now(), wall_ms: jiff::Timestamp::now().as_millisecond() as u64 }
+}
+
+struct Server {
+    station: Station,
+    peers: BTreeMap<LinkId, Peer>,
+}
+
+impl Server {
+    fn on_event(&mut self, id: LinkId, event: Event) {
+        match event {
+            Event::Opened(peer) if self.peers.len() == MAX_LINKS => {
+                tracing::warn!("refused {}: the station has {MAX_LINKS} links", peer.address);
+            }
+            Event::Opened(peer) => {
+                tracing::info!("{} has connected", peer.address);
+                self.peers.insert(id, peer);
+                self.station.open(now(), id);
+            }
+            _ if !self.peers.contains_key(&id) => {}
+            Event::Bytes(bytes) => {
+                self.station.receive(now(), id, &bytes).unwrap_or_else(|cause| self.close(id, cause))
+            }
+            Event::Closed(cause) => self.close(id, cause),
+        }
+    }
+
+    fn on_news(&mut self, news: News) {
+        match news {
+            News::Regions(asked, regions) => self.station.picture.on_regions(asked, regions),
+            News::Settings(asked, settings) => self.station.picture.on_settings(asked, settings),
+            News::Outcome(subject, outcome) => self.station.on_outcome(subject, outcome),
+        }
+    }
+
+    fn flush(&mut self) {
+        for id in Vec::from_iter(self.peers.keys().copied()) {
+            let written = self.station.poll(now(), id).and_then(|bytes| match bytes.is_empty() {
+                true => Ok(()),
+                false => self.peers[&id].output.try_send(bytes).map_err(|_| Broken::Flooding),
+            });
+            written.unwrap_or_else(|cause| self.close(id, cause));
+        }
+    }
+
+    fn close(&mut self, id: LinkId, cause: impl Display) {
+        self.station.close(id);
+        let peer = self.peers.remove(&id).expect("the link is open");
+        tracing::warn!("closed the link to {}: {cause}", peer.address);
+    }
+}
+
+async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, events: Sender<(LinkId, Event)>) {
+    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    for id in 0.. {
+        let permit = handshakes.clone().acquire_owned().await;
+        let Ok((tcp, address)) = listener.accept().await else {
+            // As when the process has no descriptor left.
+            sleep(TICK).await;
+            continue;
+        };
+        let (tls, events) = (tls.clone(), events.clone());
+        tokio::spawn(async move {
+            let stream = timeout(HANDSHAKE, secure(tcp, tls)).await.map_err(io::Error::from).flatten();
+            drop(permit);
+            match stream {
+                Ok(stream) => carry(stream, id, address, events).await,
+                Err(error) => tracing::warn!("refused {address}: {error}"),
+            }
+        });
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
+
+async fn secure(tcp: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn Stream>> {
+    tcp.set_nodelay(true)?;
+    Ok(match tls {
+        Some(tls) => Box::new(tls.accept(tcp).await?),
+        None => Box::new(tcp),
+    })
+}
+
+/// Moves one connection's bytes, until either side is done with it.
+async fn carry(
+    mut stream: Box<dyn Stream>,
+    id: LinkId,
+    address: SocketAddr,
+    events: Sender<(LinkId, Event)>,
+) {
+    let ((output, mut outputs), mut buffer) = (mpsc::channel::<Vec<u8>>(QUEUE), [0; 4096]);
+    let post = async |event| events.send((id, event)).await.map_err(|_| io::ErrorKind::BrokenPipe);
+    let carried = async {
+        post(Event::Opened(Peer { address, output })).await?;
+        loop {
+            tokio::select! {
+                biased;
+                bytes = outputs.recv() => {
+                    let Some(bytes) = bytes else { return io::Result::Ok(()) };
+                    timeout(T1, stream.write_all(&bytes)).await??;
+                    timeout(T1, stream.flush()).await??;
+                }
+                read = stream.read(&mut buffer) => match read? {
+                    0 => return Err(io::Error::other("it has hung up")),
+                    length => post(Event::Bytes(buffer[..length].to_vec())).await?,
+                },
+            }
+        }
+    };
+    if let Err(cause) = carried.await {
+        post(Event::Closed(cause)).await.ok();
+    }
+}

@@ -1,0 +1,137 @@
+//! Select before operate, and the way of a command to the cluster and back to its confirmation.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use iec104::cot::Cot;
+use nordlicht_api::client::Ticket;
+
+use super::Now;
+use crate::asdu::{Command, Request};
+use crate::picture::{Picture, Quality};
+use crate::points::{Control, Measure, Point, Signal};
+
+/// How long a selection lasts.
+pub const SELECTION: Duration = Duration::from_secs(10);
+/// A setpoint beyond the reserve gets this part of it, since the reserve moves while the order is on its way.
+pub const CLAMPED_SHARE: f64 = 0.98;
+
+/// What an order changes, and in which region.
+pub type Subject = (Control, Option<u16>);
+
+pub struct Order {
+    pub subject: Subject,
+    /// Megawatts, or 0 or 1 for a switch.
+    pub value: f64,
+    /// Made at the selection, so that an arming or a resume lifts no stop that has come since.
+    pub ticket: Ticket,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Done,
+    /// Refused, or not known to have been carried out.
+    Failed,
+}
+
+struct Selection {
+    value: f32,
+    at: Instant,
+    ticket: Ticket,
+}
+
+/// One order for each subject is on its way at a time, so that none can overtake another.
+pub struct Commands {
+    direct_setpoints: bool,
+    /// By address.
+    selections: BTreeMap<u32, Selection>,
+    /// A newer one takes its place.
+    waiting: BTreeMap<Subject, (Request, Order)>,
+    /// With whether it was clamped.
+    running: BTreeMap<Subject, (Request, bool)>,
+}
+
+impl Commands {
+    pub fn new(direct_setpoints: bool) -> Self {
+        let (selections, waiting, running) = Default::default();
+        Self { direct_setpoints, selections, waiting, running }
+    }
+
+    pub fn forget_selections(&mut self) {
+        self.selections.clear();
+    }
+
+    /// The answers that are due at once, or the cause of a negative one. Any command ends its point's selection.
+    pub fn on_command(
+        &mut self,
+        now: Now,
+        point: &Point,
+        request: &Request,
+        Command { value, is_select, time_ms }: Command,
+    ) -> Result<Vec<Vec<u8>>, Cot> {
+        let (Signal::Control(control), true) = (point.signal, point.type_id == request.type_id) else {
+            return Err(Cot::UnknownObjectAddress);
+        };
+        let selection = self.selections.remove(&point.address).filter(|it| now.steady - it.at < SELECTION);
+        if request.cause == Some(Cot::Deactivation) {
+            return Ok(vec![request.answer(Cot::DeactivationConfirmation, selection.is_some())]);
+        }
+        let refuse = |cause: &str| {
+            tracing::warn!(ioa = point.address, value, "refused {}: {cause}", point.name);
+            Err(Cot::ActivationConfirmation)
+        };
+        let ticket = match selection {
+            _ if request.is_test => return refuse("it is marked as a test"),
+            _ if !value.is_finite() => return refuse("its value is no number"),
+            _ if time_ms.is_some_and(|it| !now.agrees_with(it)) => {
+                return refuse("its time is not the present, in UTC");
+            }
+            _ if is_select => {
+                self.selections
+                    .insert(point.address, Selection { value, at: now.steady, ticket: Ticket::now() });
+                return Ok(vec![request.answer(Cot::ActivationConfirmation, true)]);
+            }
+            Some(selection) if selection.value == value => selection.ticket,
+            Some(_) => return refuse("another value was selected"),
+            None if control == Control::Setpoint && self.direct_setpoints => Ticket::now(),
+            None => return refuse("it was not selected, or too long ago"),
+        };
+        let subject = (control, point.region);
+        // By way of its shortest decimal form, so that 0.1 MW is 100,000 W.
+        let value = value.to_string().parse().expect("a number's text is a number");
+        let replaced = self.waiting.insert(subject, (request.clone(), Order { subject, value, ticket }));
+        Ok(Vec::from_iter(replaced.map(|(request, _)| request.answer(Cot::ActivationConfirmation, false))))
+    }
+
+    pub fn next_order(&mut self, now: Instant, picture: &Picture) -> Option<Order> {
+        let subject = *self.waiting.keys().find(|subject| !self.running.contains_key(subject))?;
+        let (request, mut order) = self.waiting.remove(&subject)?;
+        let asked = order.value;
+        if let (Control::Setpoint, Some(region)) = subject {
+            let way = if asked < 0.0 { Measure::ReserveDown } else { Measure::ReserveUp };
+            let reserve =
+                picture.measure(now, region, way).filter(|(_, quality)| *quality != Quality::Invalid);
+            if let Some((reserve, _)) =
+                reserve.filter(|(reserve, _)| *reserve > 0.0 && asked.abs() > *reserve)
+            {
+                order.value = (reserve * CLAMPED_SHARE).copysign(asked);
+            }
+        }
+        self.running.insert(subject, (request, order.value != asked));
+        Some(order)
+    }
+
+    pub fn on_outcome(&mut self, subject: Subject, outcome: Outcome, picture: &mut Picture) -> Vec<Vec<u8>> {
+        let (request, is_clamped) = self.running.remove(&subject).expect("the order is running");
+        if outcome == Outcome::Failed {
+            return vec![request.answer(Cot::ActivationConfirmation, false)];
+        }
+        if let (Control::Setpoint, Some(region)) = subject {
+            picture.clamped.remove(&region);
+            picture.clamped.extend(is_clamped.then_some(region));
+        }
+        [Cot::ActivationConfirmation, Cot::ActivationTermination]
+            .map(|cause| request.answer(cause, true))
+            .into()
+    }
+}
