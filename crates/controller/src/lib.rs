@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::member::Member;
+use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::digest::{Digest, Vote};
 use nordlicht_core::message::lease::{LeaseMessage, Stamp};
@@ -115,6 +116,11 @@ impl Controller {
             }
             (Role::Aggregator | Role::Controller, Message::Power(PowerMessage::Feeders(powers))) => {
                 self.on_powers(now, from.role, &powers, out);
+            }
+            (Role::Relay, Message::Census(CensusMessage::Returns { region, feeders })) => {
+                if let Some(region) = self.regions.get_mut(&region) {
+                    region.census.on_returns(now, from.index, feeders);
+                }
             }
             (Role::Controller, Message::Power(PowerMessage::Told(told))) => {
                 if let (Some(time), Some(region)) =

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use nordlicht_core::census::Census;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster, Settings};
 use nordlicht_lease::{Contact, Lease};
 use nordlicht_wire::{
-    Class, Command, CommandHead, Counted, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS,
-    RegionId, SigningKey, drift,
+    Class, Command, CommandHead, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS, RegionId,
+    SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
@@ -57,6 +58,7 @@ impl Wanted {
 pub struct Region {
     id: RegionId,
     pub estimator: Estimator,
+    pub census: Census,
     pub steering: Steering,
     /// Until when the loads that aggregators have sent are fresh.
     pub informed_until: Mono,
@@ -80,6 +82,7 @@ impl Region {
         Self {
             id,
             estimator: Estimator::default(),
+            census: Census::default(),
             steering,
             informed_until: Mono(0),
             pace,
@@ -180,7 +183,7 @@ impl Region {
                 &head,
                 &anchors,
                 limits,
-                &[Counted { roll: 1, up_to: 0 }],
+                self.census.counted(),
                 context.key,
                 &mut buffer,
             ));
