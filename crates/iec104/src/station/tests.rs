@@ -295,14 +295,14 @@ fn unacknowledged_data_and_wrong_numbers_close_a_link() {
 
 #[test]
 fn requests_are_acknowledged_after_eight_or_ten_seconds_while_the_window_is_full() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::with(Points::default_for(0..20), false);
     let acked = bench.counts[&0][1];
-    let ask = |bench: &mut Bench, number: u16| {
+    let mut ask = |number: u16| {
         bench.write(0, [number << 1, acked << 1], &interrogation()).unwrap();
-        bench.read(0).0
+        bench.read(0)
     };
-    let controls = Vec::from_iter((0..12).map(|number| ask(&mut bench, number).len()));
-    assert_eq!(controls, [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0]);
+    assert_eq!(ask(0).1.len(), K);
+    assert_eq!(Vec::from_iter((1..10).map(|number| ask(number).0.len())), [0, 0, 0, 0, 0, 0, 0, 1, 0]);
     bench.wait(Duration::from_secs(10));
     assert_eq!(bench.read(0).0, [1]);
 }
