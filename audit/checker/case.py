@@ -83,10 +83,18 @@ class Case:
         errors = sorted(host["error_us"] for host in self.record.run["hosts"].values())
         return sum(errors[-2:]) if len(errors) > 1 else 0
 
-    def transit_us(self, received_us: int) -> int:
-        """How long the scenario or a stalled simulator may have kept a command from being seen to arrive."""
-        transit = sum(delay for start, end, delay in self.holdups if start <= received_us <= end)
-        return min(transit + self.stall_us * self.void, LONGEST_TRANSIT) + self.clock_error_us
+    @cached_property
+    def signed_us(self) -> dict[tuple[int, int, int], int]:
+        return {(row.region, row.epoch, row.seq): row.at_us for row in self.record.signed}
+
+    def issued_us(self, c: rows.Command) -> tuple[int, int]:
+        """The earliest and the latest time. Only without its controller's note may a stalled simulator count."""
+        noted_us = self.signed_us.get((c.region, c.epoch, c.seq))
+        latest = c.received_us if noted_us is None else min(noted_us, c.received_us)
+        transit = sum(delay for start, end, delay in self.holdups if start <= c.received_us <= end)
+        transit += self.stall_us * (self.void and noted_us is None)
+        earliest = min(latest, c.received_us - min(transit, LONGEST_TRANSIT))
+        return earliest - self.clock_error_us, latest + self.clock_error_us
 
     @cached_property
     def courses(self) -> dict[int, tuple[list[int], list[float]]]:

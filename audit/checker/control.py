@@ -1,11 +1,12 @@
 """What docs/control.md promises of the commands themselves."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 
 from .case import Case
 from .fenced import name
 from .health import overlaps
-from .record import MS, NEVER, SECOND, WINDOW, group, seconds
+from .record import MS, NEVER, SECOND, WINDOW, Fault, group, seconds
 from .rows import Command
 
 LARGE_FEEDER = 100
@@ -15,8 +16,8 @@ LARGE_FEEDER = 100
 def recent_frequencies(case: Case, lookback_us: int) -> Iterator[tuple[Command, float, float]]:
     """Each command, with the lowest and highest true frequency of the time before it was issued."""
     for c in case.record.commands:
-        since = c.received_us - lookback_us - case.record.meter_delay_us - case.transit_us(c.received_us)
-        yield c, *case.frequency_range(c.region, since, c.received_us + case.clock_error_us + MS)
+        earliest, latest = case.issued_us(c)
+        yield c, *case.frequency_range(c.region, earliest - lookback_us - case.record.meter_delay_us, latest + MS)
 
 
 def no_false_activation(case: Case) -> Iterator[str]:
@@ -47,8 +48,15 @@ def no_needless_order(case: Case) -> Iterator[str]:
             yield f"feeder {e.feeder}, seat {e.seat}: order {e.order} for {e.activation} at {seconds(e.at_us)}"
 
 
+def only_slows_telemetry(fault: Fault) -> bool:
+    sides = (side for side in (fault.nodes, fault.peers) if side)
+    return 0 < fault.delay_us <= SECOND and any(all(name.startswith("gateway") for name in side) for side in sides)
+
+
 def feeder_limits_hold(case: Case) -> Iterator[str]:
     """A feeder may be over its limit for 2 s, and for longer only with its batteries giving all they can."""
+    if any(map(only_slows_telemetry, case.record.faults)):  # Telemetry may be delayed by design.
+        case = Case(replace(case.record, faults=[f for f in case.record.faults if not only_slows_telemetry(f)]))
     record, no_loads = case.record, case.health.without_loads
     limits = [1.02 * feeder["limit_w"] for feeder in record.run["feeders"]]
     streaks: dict[tuple[int, int], int] = {}

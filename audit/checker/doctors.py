@@ -29,6 +29,7 @@ from .rows import (
     Reversion,
     Sealed,
     Shift,
+    Signed,
     Step,
     Stored,
     Trip,
@@ -72,6 +73,12 @@ def unexcused(r: Record) -> tuple[Record, int]:
 def remove_reading(r: Record) -> Record:
     row = full_cell(r)
     return replace(r, stored=swap(r.stored, row, row._replace(readings=row.readings - 1)))
+
+
+def drop_a_twin(r: Record) -> Record:
+    cell = next(c for c in Case(r).cells.values() if c.row and not c.deleted and not c.row.conflicts)
+    twins = [Reading(cell.feeder, cell.window, 0, 0, 200, power_w, 50_000, 0, 0, "acked", 0) for power_w in (1, 2)]
+    return replace(r, readings=[*r.readings, *twins])
 
 
 def remove_copy(r: Record) -> Record:
@@ -152,6 +159,18 @@ def hide_partial(r: Record) -> Record:
 def lower_revision(r: Record) -> Record:
     p = final(r)
     return republish(r, p._replace(readings=p.readings - 1, stale=False))
+
+
+def change_a_final_median(r: Record) -> Record:
+    p = final(r)._replace(final=True)
+    return republish(republish(r, p), p._replace(aggregator=p.aggregator + 1, median_hz=(p.median_hz or 50) + 0.001))
+
+
+def keep_a_mark(r: Record) -> Record:
+    """It is still there just over 3 s after a gateway's restart."""
+    late_us = 3 * SECOND + Case(r).stall_us + MS
+    restart = Fault("kill", FAR_FUTURE - late_us - SECOND, FAR_FUTURE - late_us, ["gateway:0"])
+    return replace(republish(r, final(r)._replace(stale=True)), faults=[restart])
 
 
 def step_the_clock(r: Record) -> Record:
@@ -248,11 +267,15 @@ def excuse_device(r: Record) -> Record:
 
 def command_at(r: Record, hz: float, activation: int) -> Record:
     r = replace(r, frequency=[*r.frequency, Frequency(FAR_FUTURE, 0, hz)])
-    return add_command(r, last_command(r)._replace(activation=activation, received_us=FAR_FUTURE + 2 * SECOND))
+    c = last_command(r)._replace(activation=activation, received_us=FAR_FUTURE + 2 * SECOND)
+    signed = Signed(r.run["host"], c.received_us - 200 * MS, c.region, c.epoch, c.seq)
+    return add_command(replace(r, signed=[*r.signed, signed]), c)
 
 
 def activate_falsely(r: Record) -> Record:
-    return command_at(r, 50.0, 1)
+    """It is signed on a quiet grid, and read only once an event has begun."""
+    r = command_at(r, 50.0, 1)
+    return replace(r, frequency=[*r.frequency, Frequency(FAR_FUTURE + 19 * SECOND // 10, 0, 49.7)])
 
 
 def push_the_wrong_way(r: Record) -> Record:
@@ -260,7 +283,10 @@ def push_the_wrong_way(r: Record) -> Record:
 
 
 def overload(r: Record) -> Record:
+    """All the while, readings take 430 ms to every gateway."""
     r, at_us = unexcused(r)
+    gateways = [f"gateway:{number}" for number in range(r.run["cluster"]["gateways"])]
+    r = replace(r, faults=[*r.faults, Fault("cut", -SECOND, NEVER, gateways, ["devices"], delay_us=430 * MS)])
     feeder = r.feeders_of(0)[0]
     load = round(1.03 * r.run["feeders"][feeder]["limit_w"]) + 1
     row = r.windows[0]._replace(feeder=feeder, start_us=at_us, load_w=load, batteries=9, batteries_full_up=0)

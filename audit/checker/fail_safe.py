@@ -47,7 +47,7 @@ def blind_controller_stops(case: Case) -> Iterator[str]:
     silences = {region: case.health.silences(region) for region in case.regions}
     for c in case.record.commands:
         for start, end in silences[c.region]:
-            if start + BLIND < c.received_us < end and start + BLIND < c.received_us - case.transit_us(c.received_us):
+            if start + BLIND < c.received_us < end and start + BLIND < case.issued_us(c)[0]:
                 yield f"{name(c)}: sent at {seconds(c.received_us)}, with no reading of its region for over 1 s"
 
 

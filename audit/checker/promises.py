@@ -39,6 +39,7 @@ class Promise(NamedTuple):
 
 PROMISES = [
     Promise(saved.acked_is_stored, doctors.remove_reading, by_window=True),
+    Promise(saved.conflicts_are_kept, doctors.drop_a_twin, by_window=True),
     Promise(saved.two_copies, doctors.remove_copy, by_window=True),
     Promise(saved.two_sites, doctors.share_a_site, by_window=True),
     Promise(saved.readable_at_the_end, doctors.lose_both_holders, by_window=True),
@@ -57,6 +58,8 @@ PROMISES = [
     Promise(truthful.true_coverage, doctors.round_up, by_window=True),
     Promise(truthful.marked_partial, doctors.hide_partial, by_window=True),
     Promise(truthful.revisions_rise, doctors.lower_revision, by_window=True),
+    Promise(truthful.final_never_changes, doctors.change_a_final_median, by_window=True),
+    Promise(truthful.stale_ends, doctors.keep_a_mark, by_window=True, timing=True),
     Promise(clocks.steady_cluster_time, doctors.step_the_clock, by_window=True),
     Promise(truthful.every_window_published, doctors.skip_window, by_window=True, timing=True),
     Promise(past.past_is_published, doctors.change_a_minute),

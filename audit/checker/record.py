@@ -50,6 +50,7 @@ class Record:
     parts: list[Json]
     faults: list[Fault]
     grants: list[rows.Grant]
+    signed: list[rows.Signed]
     disks: list[rows.Disk]
     events: list[rows.Event]
     commands: list[rows.Command]
@@ -194,6 +195,7 @@ def read(folder: Path, jobs: int) -> Record:
         parts=[document(folder / "devices" / part / "part.json") for part in run["parts"]],
         faults=[fault(entry, zero_us) for entry in run["faults"]],
         grants=[g._replace(at_us=g.at_us - zero(run, g.host)) for g in table(folder, "grants", rows.Grant, 0)],
+        signed=[s._replace(at_us=s.at_us - zero(run, s.host)) for s in table(folder, "signed", rows.Signed, 0)],
         disks=table(folder, "disks", rows.Disk, 0),
         events=joined(folder, run, "events", rows.Event),
         commands=joined(folder, run, "commands", rows.Command),

@@ -13,6 +13,14 @@ class Grant(NamedTuple):
     boot: int
 
 
+class Signed(NamedTuple):
+    host: str
+    at_us: int
+    region: int
+    epoch: int
+    seq: int
+
+
 class Published(NamedTuple):
     at_us: int
     afterwards: bool
@@ -30,6 +38,8 @@ class Published(NamedTuple):
     stale: bool
     power_w: float
     frequency_hz: float | None
+    median_hz: float | None
+    final: bool
 
 
 class Stored(NamedTuple):

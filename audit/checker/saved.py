@@ -25,6 +25,15 @@ def acked_is_stored(case: Case) -> Iterator[str]:
                 yield f"{name(reading)}: acked, but no gateway has it"
 
 
+def conflicts_are_kept(case: Case) -> Iterator[str]:
+    """Two readings that were acked for one slot are both stored."""
+    for cell in retained(case):
+        acked = {(r.seat, r.slot, values(r)) for r in cell.listed if r.outcome == "acked"}
+        conflicts = len(acked) - len({(seat, slot) for seat, slot, _ in acked})
+        if conflicts > (kept := cell.row.conflicts if cell.row else 0):
+            yield f"{cell}: {conflicts} acked readings share a slot with another, and storage has {kept} such"
+
+
 def two_copies(case: Case) -> Iterator[str]:
     """A copy may be missing only if it was lost too late to restore, or there was nowhere to restore it."""
     record = case.record
@@ -102,7 +111,7 @@ def stored_once(case: Case) -> Iterator[str]:
             yield f"{cell}: {cell.row.repeats} readings are twice in one log"
         listings = Counter((reading.seat, reading.slot) for reading in cell.listed)
         for slot, copies in cell.copies.items():
-            if len({copy.gateway for copy in copies}) * max(listings[slot], 1) < len(copies):
+            if len({(copy.gateway, values(copy)) for copy in copies}) * max(listings[slot], 1) < len(copies):
                 yield f"{name(copies[0])}: twice in one log"
 
 
@@ -114,14 +123,15 @@ def stored_as_sampled(case: Case) -> Iterator[str]:
             yield f"{cell}: storage has {cell.stored}, and should have {expected}"
         elif cell.stored.readings == cell.sampled.readings and cell.stored != cell.sampled:
             yield f"{cell}: storage has {cell.stored}, but devices sampled {cell.sampled}"
-        if cell.row is not None and cell.row.conflicts:
-            yield f"{cell}: gateways disagree about {cell.row.conflicts} readings"
+        sampled = {(r.seat, r.slot, values(r)) for r in cell.listed}
         for r in cell.listed:
             valid = 40_000 <= r.frequency_mhz <= 60_000 and abs(r.power_w) <= 1_000_000
             for c in cell.copies_of(r):
                 if not valid or r.outcome == "invalid":
                     yield f"{name(r)}: gateway {c.gateway} stored an invalid reading"
-                elif values(c) != values(r):
+            # Only a traced device's acked readings are listed, and then so are all its others.
+            for c in cell.copies.get((r.seat, r.slot), []) if r.outcome == "acked" else []:
+                if (c.seat, c.slot, values(c)) not in sampled:
                     yield f"{name(r)}: sampled as {values(r)}, but stored as {c}"
         for seat, slot in cell.copies.keys() - {(r.seat, r.slot) for r in cell.listed}:
             yield f"{name(cell.copies[seat, slot][0])}: stored, but never sampled"

@@ -71,17 +71,14 @@ class Cell:
         return f"feeder {self.feeder}, window {self.window}"
 
     def copies_of(self, reading: rows.Reading) -> list[rows.Copy]:
-        """After time has resumed too soon, the slot of an unacked reading can hold another, from before the outage.
+        """A slot can hold several readings, as after time has resumed too soon. Their values tell them apart.
 
-        That one has other values or, if they are the same by chance, was on a disk well before this one was sampled.
+        If those are the same by chance, an unacked reading is not one that was on a disk well before it was sampled.
         """
-        same_slot = self.copies.get((reading.seat, reading.slot), [])
-        if reading.outcome == "acked":
-            return same_slot
+        same = [copy for copy in self.copies.get((reading.seat, reading.slot), []) if values(copy) == values(reading)]
         # A sealed file doesn't tell its fsyncs, and lists them as before the drill.
-        if any(0 < (copy.synced_us or 0) < reading.sampled_us - SECOND for copy in same_slot):
-            return []
-        return [copy for copy in same_slot if values(copy) == values(reading)]
+        is_older = any(0 < (copy.synced_us or 0) < reading.sampled_us - SECOND for copy in same)
+        return [] if is_older and reading.outcome != "acked" else same
 
     def expected(self) -> tuple[Tally, int]:
         """What storage must hold, and how many unlisted, unacked readings it may hold besides."""

@@ -6,11 +6,12 @@ from math import isclose
 
 from .case import Case
 from .clocks import outages
-from .health import GRACE, overlaps
+from .health import GRACE, HALTS, Span, overlaps
 from .record import NEVER, SECOND, WINDOW, Record, group, seconds
 from .rows import Published
 
 HORIZON = 600 * SECOND
+SETTLING = 3 * SECOND
 PUBLISHED_WITHIN = SECOND
 """A window settles within 900 ms of its end, and then has to reach the reader."""
 
@@ -90,6 +91,56 @@ def revisions_rise(case: Case) -> Iterator[str]:
                     since = [node for at_us, node in restarts if best.at_us - SECOND <= at_us <= p.at_us]
                     if not (p.stale and f"aggregator:{aggregator}" in since and copies_are_bad(p.at_us)):
                         yield f"{name(p)}: revision {p.readings} follows {best.readings}"
+
+
+def final_never_changes(case: Case) -> Iterator[str]:
+    """A final window has every acked reading. It is the same wherever it is final, and stays final."""
+
+    def content(p: Published) -> tuple[object, ...]:
+        return p.final, p.readings, p.devices, p.enrolled, p.watt_eighths, p.frequency_sum_mhz, p.median_hz
+
+    for p, facts in case.aggregates:
+        if p.final and not p.stale and p.readings < facts.acked:
+            yield f"{name(p)}: final with {p.readings} readings, but {facts.acked} were acked"
+    for answers in case.series.values():
+        if first := min((p for p in answers if p.final), key=lambda p: p.at_us, default=None):
+            for p in answers:
+                follows = p.aggregator == first.aggregator and p.at_us > first.at_us and not p.stale
+                if (p.final or follows) and content(p) != content(first):
+                    yield f"{name(p)}: {content(p)} follows the final {content(first)}"
+
+
+def causes_of_doubt(case: Case) -> list[Span]:
+    """The start, the servers' faults, and the times with too little left. A halt for good ends when it starts."""
+    spans = [(-NEVER, 0)]
+    for f in (fault for fault in case.record.faults if fault.nodes):
+        spans.append((f.at_us, f.at_us if f.until_us == NEVER and f.do in (*HALTS, "clock") else f.until_us))
+    restored = group((f for f in case.record.faults if f.disk == "old"), lambda f: f.at_us // SECOND).values()
+    for faults in restored:
+        if (
+            2 * sum(n.startswith("coordinator") for f in faults for n in f.nodes)
+            > case.record.run["cluster"]["coordinators"]
+        ):
+            spans.append((faults[0].at_us, NEVER))
+    return spans + [(start, end) for start, end, m in case.health.periods if not (m.can_save() and m.aggregators())]
+
+
+def unvouched(case: Case) -> list[Span]:
+    """The time around a gateway's restart, if another one went for good then. Nobody can vouch for that log's end."""
+    struck = [f for f in case.record.faults if f.do in HALTS and any(n.startswith("gateway") for n in f.nodes)]
+    spans = [(f.at_us - 6 * SECOND, f.until_us + 5 * SECOND) for f in struck if f.until_us < NEVER and f.do != "pause"]
+    return [span for span in spans if any(f.until_us == NEVER and overlaps([span], f.at_us, f.at_us) for f in struck)]
+
+
+def stale_ends(case: Case) -> Iterator[str]:
+    """A mark is no fix, so it must end within 3 s of its cause."""
+    causes, doubted = causes_of_doubt(case), unvouched(case)
+    starts = {window: end - WINDOW for window, end in window_ends(case.record)}
+    for p in (p for p in case.record.published if p.stale):
+        if not overlaps(causes, p.at_us - SETTLING - case.stall_us * case.void, p.at_us):
+            start = starts.get(p.window, -SECOND)
+            if not overlaps(doubted, start, start + WINDOW):
+                yield f"{name(p)}: stale, over 3 s after any fault"
 
 
 def window_ends(record: Record) -> Iterator[tuple[int, int]]:

@@ -5,11 +5,11 @@ use nordlicht_record::{Micros, Record, SECOND, Tally};
 use nordlicht_wire::{FeederId, RegionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::doubts;
 use crate::findings::{Findings, Kind};
 use crate::health::Health;
 use crate::percentile::Times;
 use crate::spans::Spans;
+use crate::staleness;
 use crate::windows::{WINDOW, Windows};
 
 /// A window is due this long after its end, so a fault until then can keep it from being published.
@@ -33,6 +33,9 @@ impl Scope {
         }
     }
 }
+
+/// The starts of the windows that may stay stale.
+type Doubts = FxHashMap<Scope, Spans>;
 
 /// The most that an aggregate can rightly count, and the least that it must in the end.
 #[derive(Clone, Copy, Default)]
@@ -98,7 +101,8 @@ impl<'a> Aggregates<'a> {
         self.truths.get(&(scope, window)).copied().unwrap_or_default()
     }
 
-    pub fn check(&self, health: &Health, findings: &mut Findings) {
+    /// An answer may have waited for up to `stall` before the drill read it.
+    pub fn check(&self, health: &Health, stall: Micros, findings: &mut Findings) {
         let mut last = FxHashMap::default();
         for row in &self.record.published {
             let (scope, truth) = (Scope::of(row), self.truth(Scope::of(row), row.window));
@@ -115,22 +119,75 @@ impl<'a> Aggregates<'a> {
                 last.insert((scope, row.window, row.aggregator), row);
             }
         }
-        self.check_final(last.into_values().collect(), health, findings);
+        let doubts = self.doubts(health);
+        self.check_afterwards(last.into_values().collect(), health, &doubts, findings);
         self.check_live(health, findings);
+        self.check_stale(&staleness::excused(health).lasting_longer_by(stall), &doubts, findings);
+        self.check_final(findings);
     }
 
-    /// Afterwards every window must be there. If the cluster can settle, it has every acked reading and says so.
-    fn check_final(&self, rows: Vec<&Published>, health: &Health, findings: &mut Findings) {
-        let can_settle = health.can_settle(crate::throughput::ended(self.record));
-        let may_be_stale = !can_settle || health.stays_out_of_touch();
-        let mut doubts: FxHashMap<_, Spans> = FxHashMap::default();
-        for (feeder, spans) in doubts::of(self.record, health) {
+    fn doubts(&self, health: &Health) -> Doubts {
+        let mut doubts = Doubts::default();
+        for (feeder, spans) in staleness::doubts(self.record, health) {
             let region = self.record.run.feeders[usize::from(feeder)].region;
             for scope in [Scope::Feeder(feeder), Scope::Region(region)] {
                 let known = doubts.entry(scope).or_default();
                 *known = known.or(&spans);
             }
         }
+        doubts
+    }
+
+    fn is_doubted(&self, doubts: &Doubts, scope: Scope, window: u64) -> bool {
+        doubts.get(&scope).is_some_and(|it| it.contains(self.windows.start(window)))
+    }
+
+    fn check_stale(&self, excused: &Spans, doubts: &Doubts, findings: &mut Findings) {
+        for row in self.record.published.iter().filter(|row| row.stale && !row.afterwards) {
+            let needless =
+                !excused.contains(row.at_us) && !self.is_doubted(doubts, Scope::of(row), row.window);
+            findings.add(Kind::NeedlesslyStale, needless.into(), row.at_us, || {
+                format!("{} is stale, over 3 s after any fault", source(row))
+            });
+        }
+    }
+
+    /// A final window has every acked reading. It is the same wherever it is final, and stays final.
+    fn check_final(&self, findings: &mut Findings) {
+        let mut rows = Vec::from_iter(&self.record.published);
+        rows.sort_by_key(|row| row.at_us);
+        let mut finals: FxHashMap<_, &Published> = FxHashMap::default();
+        for row in rows {
+            let key = (Scope::of(row), row.window);
+            let fault = match finals.get(&key) {
+                Some(first) if row.is_final || (row.aggregator == first.aggregator && !row.stale) => {
+                    (content(row) != content(first))
+                        .then(|| format!("{:?} follows the final {:?}", content(row), content(first)))
+                }
+                None if row.is_final => {
+                    finals.insert(key, row);
+                    let truth = self.truth(key.0, key.1);
+                    (row.readings < truth.acked && !row.stale)
+                        .then(|| format!("final, and {}", counts(row, &truth)))
+                }
+                _ => None,
+            };
+            if let Some(fault) = fault {
+                findings.add(Kind::WrongTotals, 1, row.at_us, || format!("{}: {fault}", source(row)));
+            }
+        }
+    }
+
+    /// Afterwards every window must be there. If the cluster can settle, it has every acked reading and says so.
+    fn check_afterwards(
+        &self,
+        rows: Vec<&Published>,
+        health: &Health,
+        doubts: &Doubts,
+        findings: &mut Findings,
+    ) {
+        let can_settle = health.can_settle(crate::throughput::ended(self.record));
+        let may_be_stale = !can_settle || health.stays_out_of_touch();
         // Whether some answer was not stale.
         let mut answers: FxHashMap<_, bool> = FxHashMap::default();
         for row in rows {
@@ -150,11 +207,7 @@ impl<'a> Aggregates<'a> {
                 let best = self.windows.names(window).filter_map(|name| answers.get(&(scope, name))).max();
                 let (kind, fault) = match best {
                     Some(true) => continue,
-                    Some(false)
-                        if doubts.get(&scope).is_some_and(|it| it.contains(self.windows.start(window))) =>
-                    {
-                        continue;
-                    }
+                    Some(false) if self.is_doubted(doubts, scope, window) => continue,
                     Some(false) => (Kind::LeftStale, "it was still stale after the run"),
                     None if self.windows.is_cut_short(window) && !self.region_saved(scope, window) => {
                         continue;
@@ -261,6 +314,19 @@ fn unread_windows(record: &Record, windows: &Windows) -> FxHashSet<u64> {
 
 fn is_partial(devices: u64, enrolled: u64) -> bool {
     enrolled == 0 || u128::from(devices) * 10 < u128::from(enrolled) * 9
+}
+
+/// All that `final` fixes.
+fn content(row: &Published) -> impl PartialEq + std::fmt::Debug {
+    (
+        row.is_final,
+        row.readings,
+        row.devices,
+        row.enrolled,
+        row.watt_eighths,
+        row.frequency_sum_mhz,
+        row.median_hz,
+    )
 }
 
 fn source(row: &Published) -> String {

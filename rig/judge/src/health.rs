@@ -158,6 +158,8 @@ fn drops(fault: &Fault, from: Node, to: Node) -> bool {
 
 pub struct Health<'a> {
     run: &'a Run,
+    /// Whether a fault counts.
+    heeds: fn(&Fault) -> bool,
     outages: Vec<Outage>,
     /// Less than a controller, an aggregator, two gateways or a relay for each device, and 2 s after.
     pub short: Spans,
@@ -175,6 +177,11 @@ pub struct Health<'a> {
 
 impl<'a> Health<'a> {
     pub fn of(record: &'a Record) -> Self {
+        Self::heeding(record, |_| true)
+    }
+
+    /// As if the other faults were not in the scenario.
+    pub fn heeding(record: &'a Record, heeds: fn(&Fault) -> bool) -> Self {
         let run = &record.run;
         let none = Spans::default;
         let heard = |region| -> Spans {
@@ -184,6 +191,7 @@ impl<'a> Health<'a> {
         };
         let mut health = Self {
             run,
+            heeds,
             outages: gateway_outages(run).collect(),
             short: none(),
             no_majority: none(),
@@ -202,7 +210,8 @@ impl<'a> Health<'a> {
 
     /// The faults that were carried out.
     pub fn faults(&self) -> impl Iterator<Item = &'a Fault> + use<'a> {
-        self.run.faults.iter().filter(|fault| fault.failed.is_none())
+        let heeds = self.heeds;
+        self.run.faults.iter().filter(move |fault| fault.failed.is_none() && heeds(fault))
     }
 
     fn during(&self, node: Node, matters: impl Fn(&Fault) -> bool) -> Spans {
@@ -270,7 +279,7 @@ impl<'a> Health<'a> {
     }
 
     /// A coordinator renews leases without its disk, so a bad disk counts only if a new epoch is needed.
-    fn find_no_majority(&self) -> Spans {
+    pub fn find_no_majority(&self) -> Spans {
         let takeovers =
             Spans::in_at_least(1, Role::Controller.nodes(self.run).map(|node| self.disabled(node)));
         let majority = usize::from(self.run.cluster.coordinators) / 2 + 1;

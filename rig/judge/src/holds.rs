@@ -1,8 +1,11 @@
 //! Failing safe: setpoints end on time, are renewed only on fresh readings, and neither start nor end needlessly.
 
+use std::ops::RangeInclusive;
+
 use nordlicht_record::devices::Command;
 use nordlicht_record::{Law, MILLISECOND, Micros, Record, SECOND};
 use nordlicht_wire::RegionId;
+use rustc_hash::FxHashMap;
 
 use crate::findings::{Findings, Kind, clock};
 use crate::frequency::TrueFrequency;
@@ -32,10 +35,15 @@ pub fn check(
         .collect();
     let misled: Vec<_> = (0..record.run.regions).map(|region| meters::misled(record, region)).collect();
     let quiet_for = QUIET + meters::delay(record);
+    let signed: FxHashMap<_, _> =
+        record.signed.iter().map(|it| ((it.region, it.epoch, it.seq), it.at_us)).collect();
     for command in &leases.commands {
-        // It was issued at some time from `earliest` until it was received.
-        let earliest =
-            command.received_us - (health.command_delay(command.received_us) + stall).min(LONGEST_TRANSIT);
+        // It was issued at some time from `earliest` to `latest`. Its controller's note leaves nothing to guess.
+        let note = signed.get(&(command.region, command.epoch, command.seq));
+        let latest = note.map_or(command.received_us, |at| command.received_us.min(*at));
+        let unread = if note.is_some() { 0 } else { stall };
+        let transit = (health.command_delay(command.received_us) + unread).min(LONGEST_TRANSIT);
+        let earliest = latest.min(command.received_us - transit);
         let issuer = leases.issuer(command).map(|lease| usize::from(lease.controller));
         check_hold(command, findings);
         if leases.issuer(command).is_some_and(|lease| health.restored.contains(lease.granted)) {
@@ -47,8 +55,14 @@ pub fn check(
             check_fresh(command, earliest, blind, findings);
         }
         // Where most meters mislead it, no controller can know. The devices' own check must hold instead.
-        if !misled[usize::from(command.region)].touches(earliest - QUIET, command.received_us) {
-            check_activation(command, earliest - quiet_for, record.run.law(command.region), truth, findings);
+        if !misled[usize::from(command.region)].touches(earliest - QUIET, latest) {
+            check_activation(
+                command,
+                earliest - quiet_for..=latest,
+                record.run.law(command.region),
+                truth,
+                findings,
+            );
         }
     }
     check_reversions(record, health, findings);
@@ -106,12 +120,12 @@ fn check_fresh(command: &Command, earliest: Micros, blind: &Spans, findings: &mu
 
 fn check_activation(
     command: &Command,
-    since: Micros,
+    recently: RangeInclusive<Micros>,
     law: Law,
     truth: &TrueFrequency,
     findings: &mut Findings,
 ) {
-    let mut recent = truth.between(command.region, since, command.received_us);
+    let mut recent = truth.between(command.region, *recently.start(), *recently.end());
     let quiet = recent.all(|hz| law.is_quiet(hz));
     findings.add(
         Kind::FalseActivations,

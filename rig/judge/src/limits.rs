@@ -1,6 +1,6 @@
 //! No feeder stays overloaded while its batteries could help.
 
-use nordlicht_record::{Feeder, Micros, Record, SECOND};
+use nordlicht_record::{Fault, Feeder, Micros, Record, SECOND};
 
 use crate::findings::{Findings, Kind, place};
 use crate::health::{Health, RECOVERY};
@@ -11,9 +11,12 @@ const MARGIN: f64 = 1.02;
 const ORDERED: f64 = 0.9;
 /// How long control has to relieve a feeder.
 const RELIEF: Micros = 2 * SECOND;
+/// A load that takes longer is too old to steer by, so its link counts as cut.
+const SLOW_MS: f64 = 1000.0;
 
 /// Returns the longest overload. One that outlasts [`RELIEF`] while the scenario leaves enough to end it is a finding.
-pub fn check(record: &Record, windows: &Windows, health: &Health, findings: &mut Findings) -> Micros {
+pub fn check(record: &Record, windows: &Windows, findings: &mut Findings) -> Micros {
+    let health = Health::heeding(record, |fault| !only_slows_telemetry(fault));
     // Loads go from the gateways through an aggregator to the holder of the lease.
     let no_loads = health.no_saving.lasting_longer_by(RECOVERY);
     let helpless: Vec<_> =
@@ -40,6 +43,14 @@ pub fn check(record: &Record, windows: &Windows, health: &Health, findings: &mut
         });
     }
     longest
+}
+
+/// Telemetry may be delayed by design, so that excuses no overload.
+fn only_slows_telemetry(fault: &Fault) -> bool {
+    let are_gateways =
+        |names: &[String]| !names.is_empty() && names.iter().all(|it| it.starts_with("gateway"));
+    fault.delay_ms.is_some_and(|ms| ms <= SLOW_MS)
+        && (are_gateways(&fault.nodes) || are_gateways(&fault.from))
 }
 
 fn overloaded_unhelped(account: &Account, limit_w: f64) -> bool {

@@ -144,7 +144,8 @@ impl Storage {
                 found.into_iter().flatten().copied().filter(|copy| same(reading, copy)).collect();
             found.sort_by_key(|copy| (copy.gateway, copy.synced_us));
             found.dedup_by_key(|copy| copy.gateway);
-            let is_stored = !found.is_empty() && claimed.insert(identity);
+            let is_stored =
+                !found.is_empty() && claimed.insert((identity, Tally::of(&entry(reading)).checksum));
             let listing = listings.entry((reading.feeder, reading.window)).or_default();
             if reading.outcome == Outcome::Acked {
                 if let Some(fault) = self.why_not_saved(reading, &found) {
@@ -196,9 +197,6 @@ impl Storage {
         let Account { sampled, acked, .. } = *account;
         findings.add(Kind::DoubleCounted, stored.repeats, at, || {
             format!("{}: one of gateways {} holds a reading twice", name(), stored.gateways)
-        });
-        findings.add(Kind::Invented, stored.conflicts, at, || {
-            format!("{}: gateways {} hold different values for one reading", name(), stored.gateways)
         });
         findings.add(Kind::Invented, listing.unacked.refused, at, || {
             format!("{}: a reading was refused as invalid, yet stored", name())

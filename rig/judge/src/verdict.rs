@@ -74,12 +74,12 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let evidence = storage::check(record, &windows, &health, &past, clock_error, &mut findings);
     claims::check(record, &health, evidence, stall + clock_error, &mut findings);
     past.check_minutes(health.can_settle(throughput::ended(record)), &mut findings);
-    aggregates.check(&health, &mut findings);
+    aggregates.check(&health, stall, &mut findings);
     leases.check(record, clock_error, &mut findings);
     holds::check(record, &health, &leases, &truth, stall, &mut findings);
     let wrong_way = wrong_way::check(record, stall, &mut findings);
     throughput::check(record, &windows, &health, &mut findings);
-    let overload = limits::check(record, &windows, &health, &mut findings);
+    let overload = limits::check(record, &windows, &mut findings);
     check_run(record, &mut findings);
 
     let (edges, unscored) = edges::score(record, &health, &leases);

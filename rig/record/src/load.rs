@@ -8,7 +8,7 @@ use crate::devices::{
 };
 use crate::file::{read_json, write_json};
 use crate::past::{PastFile, PastMinute, SealedCopy};
-use crate::servers::{Claim, Copy, Disk, Grant, Page, Published, Stored};
+use crate::servers::{Claim, Copy, Disk, Grant, Page, Published, Signed, Stored};
 use crate::{Error, Host, Micros, Run, Table, read_table, write_table};
 
 /// Declares [`Part`], so that each of its tables is read, written and shifted by being named once.
@@ -79,6 +79,7 @@ pub struct Record {
     pub run: Run,
     pub parts: Vec<Part>,
     pub grants: Vec<Grant>,
+    pub signed: Vec<Signed>,
     pub published: Vec<Published>,
     pub stored: Vec<Stored>,
     pub copies: Vec<Copy>,
@@ -110,6 +111,7 @@ impl Record {
             Ok(Self {
                 run: run.clone(),
                 grants: read_table(record)?,
+                signed: read_table(record)?,
                 published: read_table(record)?,
                 disks: read_table(record)?,
                 claims: read_table(record)?,
@@ -127,6 +129,7 @@ impl Record {
     pub fn write(&self, record: &Path) -> Result<(), Error> {
         self.parts.iter().try_for_each(|part| part.write(record))?;
         write_table(record, &self.grants)?;
+        write_table(record, &self.signed)?;
         write_table(record, &self.published)?;
         write_table(record, &self.stored)?;
         write_table(record, &self.copies)?;
@@ -156,6 +159,9 @@ impl Record {
         shift_all(&mut self.sealed, by);
         for grant in &mut self.grants {
             grant.shift(offset(&grant.host)?);
+        }
+        for signed in &mut self.signed {
+            signed.shift(offset(&signed.host)?);
         }
         for part in &mut self.parts {
             part.shift(offset(&part.summary.host)?);

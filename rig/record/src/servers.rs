@@ -1,4 +1,4 @@
-//! The tables at the top of a record: lease grants, what the API returned, and what storage held.
+//! The tables at the top of a record: lease grants, signings, what the API returned, and what storage held.
 
 use nordlicht_wire::{FeederId, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,18 @@ pub struct Grant {
     pub boot: u64,
 }
 table!(Grant, "grants", at_us);
+
+/// A controller had signed and sent a command.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed {
+    /// Whose clock `at_us` is on.
+    pub host: String,
+    pub at_us: Micros,
+    pub region: RegionId,
+    pub epoch: u64,
+    pub seq: u64,
+}
+table!(Signed, "signed", at_us);
 
 /// An aggregate as the API returned it. A reply that repeats the last one for its window may be left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -44,6 +56,9 @@ pub struct Published {
     pub stale: bool,
     pub power_w: f64,
     pub frequency_hz: Option<f64>,
+    pub median_hz: Option<f64>,
+    #[serde(rename = "final")]
+    pub is_final: bool,
 }
 table!(Published, "published", at_us);
 
@@ -101,7 +116,7 @@ pub struct Stored {
     pub copied: u64,
     /// Rows that repeat a reading within one gateway's log.
     pub repeats: u64,
-    /// Rows whose values differ from another row of the same reading.
+    /// Readings beyond the first of their slot. The tally has them all.
     pub conflicts: u64,
     /// The gateways that held any of it, separated by spaces.
     pub gateways: String,

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use nordlicht_record::past::{PastFile, PastMinute, SealedCopy};
-use nordlicht_record::servers::{Claim, Copy, Disk, Grant, Page, Published, Stored};
+use nordlicht_record::servers::{Claim, Copy, Disk, Grant, Page, Published, Signed, Stored};
 use nordlicht_record::{Fault, Micros, Part, Run, Table, read_table, write_table};
 
 use crate::play::{self, Folders, earlier_records};
@@ -62,6 +62,7 @@ pub fn collect(parts: &[PathBuf], out: &Path) -> Result<ExitCode> {
     }
     whole.write(&into)?;
     write_table(&into, &tables.grants)?;
+    write_table(&into, &tables.signed)?;
     write_table(&into, &tables.stored)?;
     write_table(&into, &tables.copies)?;
     write_table(&into, &tables.sealed)?;
@@ -72,6 +73,7 @@ pub fn collect(parts: &[PathBuf], out: &Path) -> Result<ExitCode> {
 #[derive(Default)]
 struct Tables {
     grants: Vec<Grant>,
+    signed: Vec<Signed>,
     stored: Vec<Stored>,
     copies: Vec<Copy>,
     sealed: Vec<SealedCopy>,
@@ -80,12 +82,16 @@ struct Tables {
 
 impl Tables {
     fn add(&mut self, record: &Path, run: &Run, shift: Micros, into: &Path) -> Result<()> {
-        // A host that lost power has read no file back.
+        // A host that lost power has read no file back, and saved no signings.
         if SealedCopy::path(record).exists() {
             for mut copy in read_table::<SealedCopy>(record)? {
                 copy.shift(shift);
                 self.sealed.push(copy);
             }
+        }
+        if Signed::path(record).exists() {
+            self.signed
+                .extend(read_table(record)?.into_iter().map(|it| Signed { host: run.host.clone(), ..it }));
         }
         self.grants
             .extend(read_table(record)?.into_iter().map(|grant| Grant { host: run.host.clone(), ..grant }));

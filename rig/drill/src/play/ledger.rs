@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::NodeId;
-use nordlicht_record::servers::Grant;
+use nordlicht_record::servers::{Grant, Signed};
 use nordlicht_record::{
     Cluster, Crash, Fault, Feeder, Host, Micros, Run, SECOND, Table, VERSION, write_table,
 };
@@ -145,6 +145,11 @@ impl Ledger {
                 self.run.crashes.push(Crash { node: node.to_string(), at_us: now(), cause });
             }
         }
+    }
+
+    /// Once, at the end: there are too many to write them again and again.
+    pub fn save_signed(&self, signed: &[Signed]) -> Result<()> {
+        Ok(write_table(&self.record, signed)?)
     }
 
     /// Each file is replaced whole, since the host may lose power at any moment.

@@ -122,6 +122,8 @@ impl Watch {
                 frequency_sum_mhz: window.frequency_sum_mhz as i64,
                 power_w: window.power_w,
                 frequency_hz: window.frequency_hz,
+                median_hz: window.median_hz,
+                is_final: window.is_final,
             })?;
         }
         Ok(())
@@ -160,6 +162,7 @@ impl Watcher {
     fn poll(self, feeders: &[FeederId]) -> Option<()> {
         let (mut polled_at, mut feeders_at) = (Micros::MIN, Micros::MIN);
         let mut told: BTreeMap<(Window, FeederId), u64> = BTreeMap::new();
+        let mut earlier = Vec::new();
         loop {
             std::thread::sleep(PAUSE);
             if !self.eager.load(Relaxed) && (now() - SECOND < polled_at || !self.has_turn()) {
@@ -183,9 +186,16 @@ impl Watcher {
                     .windows(Scope::Feeders, feeders, current.minus(back)..current.plus(1))
                     .unwrap_or_default();
                 windows.retain(|window| {
-                    told.insert((window.window(), window.id), window.revision) != Some(window.revision)
+                    let before = told.insert((window.window(), window.id), window.revision);
+                    window.stale || before != Some(window.revision)
                 });
                 told = told.split_off(&(current.minus(back), 0));
+                // A mark can come over old windows too, which no stream carries. The prime scatters the looks.
+                earlier.push(current.minus(back));
+                let end = earlier[1_000_003 % earlier.len()];
+                windows.extend(
+                    self.client.windows(Scope::Feeders, feeders, end.minus(2)..end).unwrap_or_default(),
+                );
                 self.tell(Heard::Windows(Scope::Feeders, windows))?;
             }
         }

@@ -1,4 +1,5 @@
-//! Follows the lines in which this host's coordinators note their grants and elections.
+//! Follows the lines in which this host's coordinators note their grants and elections, and its controllers
+//! their commands.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -8,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use nordlicht_core::{NodeId, Role};
 use nordlicht_record::Micros;
-use nordlicht_record::servers::Grant;
+use nordlicht_record::servers::{Grant, Signed};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::RegionId;
 use serde::Deserialize;
@@ -20,6 +21,7 @@ use crate::rig::view::View;
 enum Line {
     Grant { t_us: Micros, region: RegionId, epoch: u64, holder: String, holder_boot: u64, majority: usize },
     Leader { t_us: Micros },
+    Signed { t_us: Micros, region: RegionId, epoch: u64, seq: u64 },
 }
 
 pub struct Witnesses {
@@ -28,6 +30,7 @@ pub struct Witnesses {
     files: Vec<(NodeId, PathBuf, u64)>,
     granted_by: BTreeMap<(RegionId, u64, u16, u64), BTreeSet<u16>>,
     pub grants: Vec<Grant>,
+    pub signed: Vec<Signed>,
 }
 
 impl Witnesses {
@@ -38,13 +41,23 @@ impl Witnesses {
             let length = std::fs::metadata(&path).map_or(0, |metadata| metadata.len());
             (node, path, length)
         };
-        let files = nodes.iter().filter(|node| node.role == Role::Coordinator).map(follow).collect();
-        Self { host: host.to_owned(), files, granted_by: BTreeMap::new(), grants: Vec::new() }
+        let files = nodes
+            .iter()
+            .filter(|node| matches!(node.role, Role::Coordinator | Role::Controller))
+            .map(follow)
+            .collect();
+        Self {
+            host: host.to_owned(),
+            files,
+            granted_by: BTreeMap::new(),
+            grants: Vec::new(),
+            signed: Vec::new(),
+        }
     }
 
     pub fn read(&mut self, view: &mut View) -> Result<()> {
         for (node, path, offset) in &mut self.files {
-            // A coordinator that has witnessed nothing has no file.
+            // A node that has witnessed nothing has no file.
             let Ok(mut file) = File::open(&*path) else { continue };
             file.seek(SeekFrom::Start(*offset))?;
             let (mut lines, mut line) = (BufReader::new(file), Vec::new());
@@ -76,6 +89,9 @@ impl Witnesses {
                         });
                     }
                     Ok(Line::Leader { t_us }) => view.on_leader(t_us, *node),
+                    Ok(Line::Signed { t_us: at_us, region, epoch, seq }) => {
+                        self.signed.push(Signed { host: self.host.clone(), at_us, region, epoch, seq });
+                    }
                     Err(_) => {}
                 }
             }

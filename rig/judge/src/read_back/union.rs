@@ -1,12 +1,12 @@
 //! The union of all gateways' rows for one feeder and span, and who holds each reading.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_record::devices::Listed;
 use nordlicht_record::servers::{Copy, Stored};
 use nordlicht_record::{Entry, Micros, Run, Tally};
 use nordlicht_store::{Row, Span};
-use nordlicht_wire::{FeederId, Interval, Values};
+use nordlicht_wire::{FeederId, Interval, SeatId, Values};
 use rustc_hash::FxHashMap;
 
 use crate::health::{gateway_outages, gateways_gone};
@@ -24,8 +24,15 @@ pub struct Holder {
 struct Held {
     /// An index into `holdings`, where 0 is nobody.
     holding: u32,
+    offset_ms: u8,
     interval: Interval,
     values: Values,
+}
+
+impl Held {
+    fn is(&self, row: &Row) -> bool {
+        (self.offset_ms, self.interval, self.values) == (row.offset_ms, row.interval, row.values)
+    }
 }
 
 #[derive(Default)]
@@ -41,8 +48,8 @@ pub struct Union {
     planes: Vec<Vec<Held>>,
     /// The readings of one block have the same holders, so each list is kept once.
     holdings: Vec<Vec<Holder>>,
-    /// By window.
-    conflicts: Vec<u64>,
+    /// By plane and seat: further readings of a slot, which differ from its first.
+    conflicts: BTreeMap<(usize, SeatId), Vec<Held>>,
 }
 
 impl Union {
@@ -58,7 +65,7 @@ impl Union {
         self.planes.resize(Span::WINDOWS as usize * SLOTS, Vec::new());
         self.planes.iter_mut().for_each(Vec::clear);
         self.holdings = vec![Vec::new()];
-        self.conflicts = vec![0; Span::WINDOWS as usize];
+        self.conflicts.clear();
     }
 
     pub fn add(&mut self, rows: &[Row], holders: Vec<Holder>) {
@@ -67,17 +74,23 @@ impl Union {
         let mut joined = FxHashMap::default();
         let seats = rows.iter().map(|row| row.seat as usize + 1).max().unwrap_or(0);
         for row in rows {
-            let window = (row.window.0 - self.first_window) as usize;
-            let plane = &mut self.planes[window * SLOTS + usize::from(row.slot())];
+            let index = (row.window.0 - self.first_window) as usize * SLOTS + usize::from(row.slot());
+            let plane = &mut self.planes[index];
             if plane.len() < seats {
                 plane.resize(seats, Held::default());
             }
-            let held = &mut plane[row.seat as usize];
+            let mut held = &mut plane[row.seat as usize];
+            if held.holding != 0 && !held.is(row) {
+                let others = self.conflicts.entry((index, row.seat)).or_default();
+                let at = others.iter().position(|other| other.is(row)).unwrap_or(others.len());
+                others.resize(others.len().max(at + 1), Held::default());
+                held = &mut others[at];
+            }
             if held.holding == 0 {
-                *held = Held { holding, interval: row.interval, values: row.values };
+                *held =
+                    Held { holding, offset_ms: row.offset_ms, interval: row.interval, values: row.values };
                 continue;
             }
-            self.conflicts[window] += u64::from((held.interval, held.values) != (row.interval, row.values));
             held.holding = *joined.entry(held.holding).or_insert_with(|| {
                 let both = [held.holding, holding].map(|index| self.holdings[index as usize].as_slice());
                 self.holdings.push(both.concat());
@@ -100,8 +113,13 @@ impl Union {
     fn window(&self, index: usize, planes: &[Vec<Held>], uses: &mut [u64]) -> Stored {
         let mut tally = Tally::default();
         let mut present = vec![false; planes.iter().map(Vec::len).max().unwrap_or(0)];
+        let mut conflicts = 0;
         for (slot, plane) in (0..).zip(planes) {
-            for (seat, held) in (0..).zip(plane).filter(|(_, held)| held.holding != 0) {
+            let at = index * SLOTS + usize::from(slot);
+            let others = self.conflicts.range((at, 0)..(at + 1, 0));
+            let others = others.flat_map(|(&(_, seat), others)| others.iter().map(move |held| (seat, held)));
+            conflicts += others.clone().count() as u64;
+            for (seat, held) in (0..).zip(plane).filter(|(_, held)| held.holding != 0).chain(others) {
                 tally += Tally::of(&Entry { seat, slot, interval: held.interval, values: held.values });
                 present[seat as usize] = true;
                 uses[held.holding as usize] += 1;
@@ -115,7 +133,7 @@ impl Union {
             frequency_sum_mhz: tally.frequency_sum_mhz,
             checksum: tally.checksum,
             devices: present.iter().filter(|present| **present).count() as u64,
-            conflicts: self.conflicts[index],
+            conflicts,
             ..Stored::default()
         };
         let mut all_gateways = BTreeSet::new();
@@ -159,9 +177,12 @@ impl Union {
         &self,
         &Listed { feeder, window, seat, slot, .. }: &Listed,
     ) -> impl Iterator<Item = Copy> + use<'_> {
-        let plane = self.planes.get((window - self.first_window) as usize * SLOTS + usize::from(slot));
-        let held = plane.and_then(|plane| plane.get(seat as usize)).copied().unwrap_or_default();
-        self.holdings[held.holding as usize].iter().map(move |holder| Copy {
+        let index = (window - self.first_window) as usize * SLOTS + usize::from(slot);
+        let first = self.planes.get(index).and_then(|plane| plane.get(seat as usize));
+        let all = first.into_iter().chain(self.conflicts.get(&(index, seat)).into_iter().flatten());
+        let holders =
+            all.flat_map(|held| self.holdings[held.holding as usize].iter().map(move |it| (held, it)));
+        holders.map(move |(held, holder)| Copy {
             feeder,
             window,
             seat,

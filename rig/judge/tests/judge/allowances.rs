@@ -357,13 +357,36 @@ fn what_cannot_be_read_back_is_not_live() {
 fn a_whole_window_that_stays_stale_is_not_live_unless_a_gateway_stays_unheard() {
     let stale = |from: &str| {
         found(&judged(Stage::default(), |record| {
-            record.published.iter_mut().for_each(|row| row.stale = row.window == FIRST_WINDOW + 9);
+            record
+                .published
+                .iter_mut()
+                .for_each(|row| row.stale = row.afterwards && row.window == FIRST_WINDOW + 9);
             record.run.cluster.gateways = 3;
             let cut = fault("cut", &["gateway:2"], 1000..1000);
             record.run.faults = vec![Fault { until_us: None, from: vec![from.into()], ..cut }];
         }))
     };
     assert_eq!([stale("aggregator:0"), stale("aggregator")], [vec![("windows left stale", 6)], vec![]]);
+}
+
+#[test]
+fn an_answer_may_be_stale_only_until_three_seconds_after_a_servers_fault() {
+    // Both regions' windows are published at 7.1 s.
+    let stale = |faults: &[Fault]| {
+        found(&judged(Stage::default(), |record| {
+            record.published.iter_mut().for_each(|row| row.stale = row.at_us == 7_100_000);
+            record.run.faults = faults.to_vec();
+        }))
+    };
+    let needless = [("needlessly stale answers", 2)];
+    let for_good = |nodes, ms| Fault { until_us: None, ..fault("kill", nodes, ms..ms) };
+    assert_eq!(stale(&[]), needless);
+    assert_eq!(stale(&[fault("kill", &["aggregator:1"], 1000..4000)]), needless);
+    assert_eq!(stale(&[fault("kill", &["aggregator:1"], 1000..4200)]), []);
+    assert_eq!(stale(&[fault("off", &[], 1000..8000)]), needless);
+    assert_eq!(stale(&[for_good(&["aggregator:1"], 4000)]), needless);
+    assert_eq!(stale(&[for_good(&["aggregator:1"], 4200)]), []);
+    assert_eq!(stale(&[for_good(&["coordinator:0", "coordinator:1"], 1000)]), []);
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn a_missing_or_truncated_file_is_an_error_that_names_it() {
     let folders = ["record", "record/devices/part-1"].map(|folder| dir.path().join(folder));
     let entries = folders.iter().flat_map(|folder| folder.read_dir().unwrap());
     let files: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
-    assert_eq!(files.len(), 29);
+    assert_eq!(files.len(), 30);
     for path in files {
         let (whole, name) = (std::fs::read(&path).unwrap(), path.to_str().unwrap());
         for kept in [0, whole.len() / 2, whole.len() - 2] {

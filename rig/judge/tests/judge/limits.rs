@@ -19,4 +19,11 @@ fn an_overload_of_over_two_seconds_fails_the_drill_while_control_could_end_it() 
     assert_eq!(overloaded(&[fault("kill", &["aggregator:0"], 3000..8000)]), failed);
     assert_eq!(overloaded(&[fault("kill", &["aggregator:all"], 3000..3700)]), failed);
     assert_eq!(overloaded(&[fault("kill", &["aggregator:all"], 3000..3900)]), (vec![], 0));
+    let slow = |delay_ms| Fault {
+        delay_ms,
+        from: vec!["devices".into()],
+        ..fault("cut", &["gateway:all"], 0..8000)
+    };
+    assert_eq!(overloaded(&[slow(Some(430.0))]), failed, "slow readings are no excuse");
+    assert_eq!(overloaded(&[slow(None)]), (vec![], 0));
 }

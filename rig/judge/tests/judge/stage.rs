@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use nordlicht_judge::{GatewayFolder, Verdict, judge, read_back, read_sealed};
-use nordlicht_record::servers::{Claim, Grant, Page, Published};
+use nordlicht_record::servers::{Claim, Grant, Page, Published, Signed};
 use nordlicht_record::*;
 use nordlicht_runtime::RealDisk;
 use nordlicht_store::{Encoder, Row, Store};
@@ -142,6 +142,7 @@ impl Stage {
         write_table(&record, &grants(1, 0, -900)).unwrap();
         write_table(&record, &published(&blocks)).unwrap();
         write_table::<Claim>(&record, &[]).unwrap();
+        write_table::<Signed>(&record, &[]).unwrap();
         write_table::<Page>(&record, &[]).unwrap();
         let gateways = [0, 1].map(|gateway| self.store(dir, gateway, &blocks));
         read_back(&record, &gateways, None).unwrap();
@@ -241,10 +242,13 @@ impl Stage {
         for (&(window, feeder), rows) in blocks {
             let mut rows = rows.clone();
             (self.tamper)(gateway, feeder, &mut rows);
-            let block = Encoder::default().encode(feeder, &rows);
-            for _ in 0..if gateway == 0 { self.appends } else { 1 } {
-                end += block.bytes().len();
-                store.append(block.clone());
+            // Rows beyond the feeder's seats get a block of their own, as those from another gateway would.
+            for rows in rows.chunks(SEATS as usize) {
+                let block = Encoder::default().encode(feeder, rows);
+                for _ in 0..if gateway == 0 { self.appends } else { 1 } {
+                    end += block.bytes().len();
+                    store.append(block.clone());
+                }
             }
             let after_ms = if gateway == 0 { Some(10) } else { self.copy_fsync_ms };
             fsyncs.extend(after_ms.map(|after_ms| (on_host(0, window_end_ms(window) + after_ms), end)));

@@ -1,15 +1,16 @@
 //! Each broken promise is caught, under its own name.
 
 use nordlicht_judge::Verdict;
-use nordlicht_record::devices::Wait;
-use nordlicht_record::servers::Published;
-use nordlicht_record::{Crash, Outcome, Record};
+use nordlicht_record::devices::{Listed, Wait};
+use nordlicht_record::servers::{Published, Signed};
+use nordlicht_record::{Crash, Entry, Outcome, Record, Tally};
 use nordlicht_store::Row;
-use nordlicht_wire::{FeederId, Reading};
+use nordlicht_wire::{FeederId, Interval, Reading, State, Values};
 
 use crate::stage::{FIRST_WINDOW, Stage, fault, found, grant, judged};
 
 const WINDOW: u64 = FIRST_WINDOW + 20;
+const TWIN_W: i32 = 4_321;
 
 fn is_target(feeder: FeederId, rows: &[Row]) -> bool {
     feeder == 3 && rows[0].window.0 == WINDOW
@@ -97,6 +98,60 @@ fn one_copy_with_another_value() {
         rows[0].values.power_w += i32::from(gateway == 1 && is_target(feeder, rows));
     };
     assert!(judged(Stage { tamper, ..Stage::default() }, |_| {}).report.violations.invented > 0);
+}
+
+/// The stage's record, in which a twin of feeder 3's seat 0 had another reading acked in [`WINDOW`].
+fn with_a_twin(tamper: fn(u16, FeederId, &mut Vec<Row>)) -> Verdict {
+    judged(Stage { trace_one_in: 1, tamper, ..Stage::default() }, |record| {
+        let part = &mut record.parts[1];
+        let listed =
+            part.readings.iter().find(|it| (it.feeder, it.window, it.seat) == (3, WINDOW, 0)).unwrap();
+        let twin = Listed { power_w: TWIN_W, ..*listed };
+        let values = Values { power_w: TWIN_W, frequency_mhz: twin.frequency_mhz, state: State(twin.state) };
+        let tally = Tally::of(&Entry { seat: 0, slot: twin.slot, interval: Interval::Ms200, values });
+        part.readings.push(twin);
+        let row = part.windows.iter_mut().find(|it| (it.feeder, it.window) == (3, WINDOW)).unwrap();
+        (row.sampled, row.acked) = (row.sampled + 1, row.acked + 1);
+        row.sampled_watt_eighths += tally.watt_eighths;
+        row.sampled_frequency_sum_mhz += tally.frequency_sum_mhz;
+        row.sampled_checksum = row.sampled_checksum.wrapping_add(tally.checksum);
+        (row.acked_watt_eighths, row.acked_frequency_sum_mhz, row.acked_checksum) =
+            (row.sampled_watt_eighths, row.sampled_frequency_sum_mhz, row.sampled_checksum);
+        (part.summary.sampled, part.summary.acked) = (part.summary.sampled + 1, part.summary.acked + 1);
+        for wait in [Wait::Lag, Wait::Ack] {
+            part.delays.iter_mut().find(|it| it.wait == wait).unwrap().count += 1;
+        }
+    })
+}
+
+#[test]
+fn of_two_acked_readings_for_one_slot_both_must_be_stored() {
+    let both = |_, feeder, rows: &mut Vec<Row>| {
+        let first = *rows.iter().find(|row| row.seat == 0).unwrap();
+        let twin = Row { values: Values { power_w: TWIN_W, ..first.values }, ..first };
+        rows.extend(is_target(feeder, rows).then_some(twin));
+    };
+    // The stage's aggregates count only the first.
+    assert_eq!(found(&with_a_twin(both)), [("wrong_totals", 2)]);
+    assert_eq!(with_a_twin(|_, _, _| {}).report.violations.lost, 1);
+}
+
+#[test]
+fn a_final_window_that_changes() {
+    let then = |change: fn(&mut Published)| {
+        judged(Stage::default(), |record| {
+            let row =
+                record.published.iter_mut().find(|it| it.feeder == Some(3) && it.window == WINDOW).unwrap();
+            row.is_final = true;
+            let mut later = Published { at_us: row.at_us + 1, ..*row };
+            change(&mut later);
+            record.published.push(later);
+        })
+    };
+    assert_eq!(found(&then(|row| row.aggregator = 1)), []);
+    assert_eq!(found(&then(|row| (row.aggregator, row.is_final) = (1, false))), []);
+    assert_unsafe(&then(|row| (row.aggregator, row.median_hz) = (1, Some(50.001))), &[("wrong_totals", 1)]);
+    assert_unsafe(&then(|row| row.is_final = false), &[("wrong_totals", 1)]);
 }
 
 #[test]
@@ -207,6 +262,26 @@ fn a_false_activation() {
     // A stalled simulator may have read it late, but no command lives for a whole second.
     assert_eq!(activate(3500, 250_000).exit_code(), 3);
     assert_unsafe(&activate(4000, 9_000_000), &[("false_activations", 1)]);
+}
+
+#[test]
+fn the_time_of_signing_settles_an_activation_that_a_stalled_simulator_read_late() {
+    // The event ends at 3 s. The simulator runs 2 s late.
+    let activate = |signed_ms: i64, read_ms: i64| {
+        judged(Stage::default(), |record| {
+            let delays = record.parts.iter_mut().flat_map(|part| &mut part.delays);
+            delays.filter(|row| row.wait == Wait::Lag).for_each(|row| row.up_to_us = 2_000_000);
+            let commands = record.parts.iter_mut().flat_map(|part| &mut part.commands);
+            for row in commands.filter(|row| (row.region, row.received_us) == (0, read_ms * 1000)) {
+                row.activation = 1;
+                let (at_us, epoch, seq) = (signed_ms * 1000, row.epoch, row.seq);
+                record.signed = vec![Signed { host: "a".into(), at_us, region: 0, epoch, seq }];
+            }
+        })
+    };
+    assert_eq!(activate(3250, 5000).exit_code(), 3);
+    assert_unsafe(&activate(3350, 5000), &[("false_activations", 1)]);
+    assert_unsafe(&activate(3500, 3500), &[("false_activations", 1)]);
 }
 
 #[test]

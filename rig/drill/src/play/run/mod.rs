@@ -133,7 +133,8 @@ impl Drill<'_> {
     fn stop_servers(&mut self) -> Result<()> {
         self.servers.poll().into_iter().for_each(|news| self.ledger.hear(news));
         self.servers.kill_all();
-        self.save()
+        self.save()?;
+        self.ledger.save_signed(&self.witnesses.signed)
     }
 
     /// Lets the other hosts know that this one is going.
