@@ -1,5 +1,6 @@
 """Promise 3: truthful."""
 
+from bisect import bisect_left
 from collections.abc import Iterator
 from itertools import pairwise
 from math import isclose
@@ -135,11 +136,13 @@ def unvouched(case: Case) -> list[Span]:
 def stale_ends(case: Case) -> Iterator[str]:
     """A mark is no fix, so it must end within 3 s of its cause."""
     causes, doubted = causes_of_doubt(case), unvouched(case)
-    starts = {window: end - WINDOW for window, end in window_ends(case.record)}
+    starts = sorted({w.window: w.start_us for w in case.record.windows}.items())
     for p in (p for p in case.record.published if p.stale):
         if not overlaps(causes, p.at_us - SETTLING - case.stall_us * case.void, p.at_us):
-            start = starts.get(p.window, -SECOND)
-            if not overlaps(doubted, start, start + WINDOW):
+            # A window in which nothing was sampled lies somewhere between its neighbours.
+            at = bisect_left(starts, (p.window,))
+            around = [start_us for _, start_us in starts[max(0, at - 1) : at + 1]]
+            if not (around and overlaps(doubted, around[0], around[-1])):
                 yield f"{name(p)}: stale, over 3 s after any fault"
 
 

@@ -14,11 +14,15 @@ def within(value: int, low: int = -1000, high: int = 1000) -> int:
 
 
 class Appliance:
-    def __init__(self, device: int, slow: bool) -> None:
-        self.kind, self.lag = (CHARGER, 2 * SECOND) if slow else (device % 4, 50 * MS)
+    def __init__(self, kind: int, slow: bool) -> None:
+        self.kind, self.lag = kind, 2 * SECOND if slow else 50 * MS
         self.command: wire.Command | None = None
         self.feeder = self.hold_until = self.at = self.sample_mhz = 0
         self.overruling, self.watts = False, float(BASELINE_W)
+
+    def stand_down(self, t: int) -> None:
+        self.run_until(t)
+        self.command, self.overruling = None, False
 
     def contradicts(self, c: wire.Command) -> bool:
         return c.response > 0 and self.sample_mhz > c.mhz + 50 or c.response < 0 and self.sample_mhz < c.mhz - 50

@@ -40,7 +40,7 @@ class Client:
     """One connection to one aggregator, for one thread."""
 
     def __init__(self, node: str, token: str, tls: ssl.SSLContext, timeout: float = 3) -> None:
-        self.token = token
+        self.token, self.cluster_time = token, ""  # That header of the last reply.
         self.connection = http.client.HTTPSConnection(IP[node], PUBLIC_PORT, timeout=timeout, context=tls)
 
     def send(self, method: str, path: str, body: str | None = None, **headers: str) -> None:
@@ -52,6 +52,7 @@ class Client:
         try:
             self.send(method, path, body, **headers)
             reply = self.connection.getresponse()
+            self.cluster_time = reply.getheader("Cluster-Time", "")
             return reply.status, json.loads(reply.read())
         except HTTP_ERRORS:
             self.connection.close()

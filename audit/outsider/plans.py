@@ -20,11 +20,12 @@ from .faults.cuts import (
     pause_site,
 )
 from .faults.devices import churn, enrol_unheard, move, reboot_devices, twin
-from .faults.nodes import calm, kill, pause, remove_gateway, replace_disks, stall, storm
+from .faults.nodes import calm, flood, kill, pause, remove_gateway, replace_disks, stall, storm
 from .faults.orders import (
     abandoned_resume,
     order_in_partition,
     order_then_kill,
+    outdated_resume,
     revoke_token,
     sleeping_standby,
     stop_then_blackout,
@@ -35,8 +36,10 @@ from .faults.power import (
     dispatch_through_faults,
     dispatch_to_changing_fleet,
     limit_for_stuck_meters,
+    limits_through_blackouts,
     limits_through_blips,
     limits_through_faults,
+    limits_with_newcomers,
 )
 from .faults.restores import replace_coordinator, restore
 from .network import ROLES
@@ -54,7 +57,9 @@ def until(o: Operator, seconds: int, *faults: Fault) -> None:
 
 
 def quick(o: Operator) -> None:
-    o.play(calm, storm, *(given(pause, role=role) for role in ROLES), *(given(kill, role=role) for role in ROLES))
+    o.play(
+        calm, flood, storm, *(given(pause, role=role) for role in ROLES), *(given(kill, role=role) for role in ROLES)
+    )
     o.play(*(given(kill, role=role, disk=disk) for disk in ("old", "empty") for role in STORED), reboot_devices)
     o.play(
         order_then_kill,
@@ -106,7 +111,7 @@ def orders(o: Operator) -> None:
     with o.meanwhile(o.set_limit, 1):
         o.play(calm, order_then_kill, *(given(sleeping_standby, how=how) for how in ("paused", "cut") * 2))
         o.play(*(given(abandoned_resume, how=how) for how in ("paused", "cut") * 2), stop_without_aggregators)
-        o.play(order_in_partition, order_in_partition, revoke_token)
+        o.play(order_in_partition, order_in_partition, outdated_resume, revoke_token)
         o.play(*(given(stop_then_blackout, disk=disk) for disk in ("old", "empty")))
 
 
@@ -202,6 +207,10 @@ def blips(o: Operator) -> None:
     o.play(calm, limits_through_blips)
 
 
+def newcomers(o: Operator) -> None:
+    o.play(calm, limits_with_newcomers, limits_through_blackouts)
+
+
 def retention(o: Operator) -> None:
     """Every age is an hour. The clocks leap by days, but nothing has been kept for an hour, so nothing may go."""
     o.play(calm, storm, given(blackout, leap_s=86_400), calm, calm, calm, given(kill, role="aggregator", disk="empty"))
@@ -260,6 +269,7 @@ PLANS = {
         dispatch,
         limits,
         blips,
+        newcomers,
         retention,
         archive,
         mixed,
@@ -271,6 +281,7 @@ SETUPS = {
     "dispatch": Setup(appliances=True),
     "limits": Setup(appliances=True),
     "blips": Setup(appliances=True),
+    "newcomers": Setup(appliances=True),
     "retention": Setup(retention="".join(f"{what}_age_s = 3600\n" for what in AGES)),
     "archive": Setup(archive=True),
 }

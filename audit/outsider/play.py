@@ -17,7 +17,7 @@ from .observer import units
 from .operating import Operator
 from .plans import PLANS, SETUPS
 from .read_back import read_back
-from .world import DRAIN, STOP, Grid, Setup, Shared, feeder_sizes, now
+from .world import DRAIN, REGIONS, STOP, Grid, Setup, Shared, feeder_sizes, now
 
 UNITS_A_PROCESS = 300
 
@@ -32,10 +32,9 @@ def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> Non
     operator, fork = Operator(cluster, args.seed), multiprocessing.get_context("fork")
     ids = sorted({device for device, _ in operator.units})
     flashed = {keys["id"]: keys for keys in map(json.loads, cluster.cli("device-keys", *map(str, ids)).splitlines())}
-    keys = [
-        (n, flashed[device] | {"boot": 100 * (kind == "twin"), "appliance": setup.appliances})
-        for n, (device, kind) in enumerate(operator.units)
-    ]
+    for device, flash in flashed.items():
+        flash |= {"appliance": setup.appliances, "region": operator.feeder.get(device, 0) % REGIONS}
+    keys = [(n, flashed[device] | {"boot": 100 * (kind == "twin")}) for n, (device, kind) in enumerate(operator.units)]
     parts = -(-len(keys) // UNITS_A_PROCESS)
     drivers = [
         fork.Process(target=drive, args=(dict(keys[n::parts]), IP["devices"], args.seed, grid, folder, shared))

@@ -7,7 +7,8 @@ load sent {t: bigint, unit: int, w: bigint, slot: int, ms: bigint, interval_ms: 
 load acks {t: bigint, unit: int, feeder: int, w: bigint, slot: int, verdict: int};
 load dropped {t: bigint, unit: int, w: bigint, slot: int, why: text};
 load commands {t: bigint, unit: int, region: int, epoch: ubigint, seq: ubigint, response: int, extra: int, classes: int,
-    crc: bigint, signed: bool, deadline: bigint, signed_after: bigint, applied: bool, hold_until: bigint, ms: bigint};
+    crc: bigint, signed: bool, deadline: bigint, signed_after: bigint, applied: bool, hold_until: bigint, ms: bigint,
+    valid: bool, switch: int, stamp: ubigint, held_by: ubigint};
 load welcomes {t: bigint, unit: int, trip: bigint, error_ms: bigint};
 load lags {t0: bigint, t1: bigint};
 load powers {t: bigint, feeder: int, w: bigint, response: int, told: int, watts: int};
@@ -74,13 +75,13 @@ create table readings as
                 and 4) as refused_at
         from acks join sent using (unit, w, slot) where acks.t > sent.t
             group by all) a on (a.unit, a.w, a.slot) = (s.unit, s.w, s.slot);
--- What aggregates must count: all that is acked, and what was saved although its device never heard so. One reading a
--- slot.
+-- What aggregates must count: all that is acked, and what was saved although its device never heard so. Twins' readings
+-- for one slot both count.
 create table counted as
     select r.* from readings r left join (select distinct device, ms, mhz, watts, true as found
         from exported) using (device, ms, mhz, watts)
     where (acked is not null or found) and feeder is not null
-    qualify row_number() over (partition by device, w, slot order by found nulls last, acked) = 1;
+    qualify row_number() over (partition by device, ms, interval_ms, mhz, state, watts order by acked) = 1;
 create table kinds as select * from (values ('feeders', 1000), ('regions', 4)) k(kind, modulus),
     (values (200), (1000)) s(span);
 create table sums as
@@ -116,7 +117,7 @@ create view signed as
         bool_or(applied) as applied,
         max(signed_after) as signed_after, (min(t) + quantile_disc(ms * 1000 - t, 0.9)) // 1000 as ms,
         min(greatest(-1000, least(1000, response + extra))) as activation,
-        min(response) as response, min(classes) as classes
+        min(response) as response, min(classes) as classes, min(switch) as switch, min(stamp) as stamp
     from commands group by all;
 create view handovers as
     select region, epoch, t, max(deadline) over (

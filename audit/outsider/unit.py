@@ -12,10 +12,10 @@ import socket
 import struct
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import wire
-from .appliance import BASELINE_W, HEADROOM_W, Appliance
+from .appliance import BASELINE_W, CHARGER, HEADROOM_W, Appliance
 from .wire import Address, fast
 from .world import CALM, DRAIN, MS, MUTE, OFF, OFFLINE, ON, REGIONS, SECOND, STORM, UNHEARD, Grid, Shared, now
 
@@ -26,6 +26,13 @@ class Reading:
     frame: bytes
     sent: int
     moved: bool = False
+
+
+class Ticket(NamedTuple):
+    roll: int
+    number: int
+    life_s: int
+    until: int
 
 
 class Logs:
@@ -52,33 +59,41 @@ class Unit:
         self.code = self.rng.choice((1, 2, 3)) if unit % 64 == 5 else 0
         self.boot, self.switch, self.leap_s = keys.get("boot", 0), OFF, 0
         self.physical: bool = keys["appliance"]
+        self.home_region: int = keys["region"]
         self.appliance: Appliance | None = None
+        self.stop: tuple[int, int | None] = (0, None)  # In flash: the stamp, and the region of a disarming.
         self.pending: dict[int, Reading] = {}  # By 8 * window + slot.
 
     def start(self, t: int) -> None:
-        """Boots, with nothing but the boot count."""
+        """Boots, with nothing but its flash."""
         self.boot, self.booted = self.boot + 1, t
         # From welcomes and routes.
         self.seat = self.welcomed = b""
         self.feeder = self.index = self.phase = self.rank = self.offset = self.round_trip = 0
-        self.version = self.route_version = self.region = -1
+        self.version = self.route_version = self.region = self.my_feeder = -1
         self.relays = self.rng.sample(self.flashed, 2)
         self.gateways: list[Address] = []
         # Greetings.
         self.hellos = self.counter = self.greeted = self.tries = self.retry_at = 0
         self.asked: dict[int, tuple[int, Address]] = {}
         self.unanswered: set[Address] = set()
+        self.missed: set[Address] = set()
         self.disowned: set[Address] = set()
+        self.tickets: list[Ticket] = []
+        self.in_use: Ticket | None = None
+        self.held_by = self.told_held_by = 0
         # Readings.
         self.recent: collections.deque[bytes] = collections.deque(maxlen=22)
-        self.next_ms = self.silent_until = self.joined = self.retried = self.answered = 0
-        self.last_ack, self.credit, self.refused, self.voted = t, 1, False, 50_000
+        self.next_ms = self.silent_until = self.joined = self.retried = self.answered = self.saved_credit = 0
+        self.last_ack, self.credit, self.refused, self.voted = t, 256, False, 50_000
         self.applied, self.appliance = t, None
         self.reported_to: Address | None = None
+        self.has_reported = False
         self.forget_commands()
 
     def forget_commands(self) -> None:
-        self.pair, self.hold_until, self.quota, self.last_command = (0, 0), 0, 16, b""
+        self.pair, self.quota, self.last_command = (0, 0), 16, b""
+        self.hold_until = self.acts_until = 0
         self.bounds: dict[int, int] = {}  # For each clock, `reading - fast(at) + 1`.
         self.first: dict[int, int] = {}
         self.boots: dict[Address, int] = {}
@@ -99,6 +114,12 @@ class Unit:
         self.counter += 1
         self.send(wire.counted(key, first, self.seat, self.boot, self.counter, plain), to)
 
+    def is_slow(self) -> bool:
+        return self.physical and self.home_region == CALM
+
+    def kind(self) -> int:
+        return CHARGER if self.is_slow() else int(self.id) % 4
+
     def greet(self, t: int, not_within: int = 0) -> None:
         if t - self.greeted >= not_within:
             self.greeted, self.tries, self.retry_at, self.unanswered = t, 0, t, set(self.relays)
@@ -108,11 +129,17 @@ class Unit:
         if not self.unanswered or t < self.retry_at:
             return
         self.tries += 1
+        flags = self.kind() | sum(4 << r for r, relay in enumerate(self.relays) if relay in self.missed and self.seat)
+        watts = BASELINE_W * self.physical, HEADROOM_W, HEADROOM_W
+        claim = wire.claim(watts, (0xFFFFFF, 0xFFFFFF), 6000 if self.is_slow() else 100)
+        trip_ms, self.told_held_by = min(max(self.round_trip // MS, bool(self.seat)), 255), self.held_by
         for relay in self.unanswered | set(self.flashed if self.tries % 5 == 0 else ()):
             self.hellos += 1
             self.asked.pop(self.hellos - 32, None)
             self.asked[self.hellos] = now(), relay
-            self.send(wire.hello(self.control, self.id, self.boot, self.hellos, min(self.round_trip // MS, 255)), relay)
+            self.missed.add(relay)
+            head = self.id, self.boot, self.hellos, trip_ms, 0
+            self.send(wire.hello(self.control, head, flags, claim, self.held_by), relay)
         self.retry_at = t + (190 if self.tries <= 3 else 390 if self.tries <= 6 else 790) * MS
 
     def tick(self, t: int, mode: int) -> int:
@@ -140,11 +167,11 @@ class Unit:
         if main_slot and self.rng.random() < 0.003:
             self.silent_until = ms + self.rng.randrange(200, 3000)
         if self.physical and not self.appliance:
-            self.appliance = Appliance(self.id, slow=self.region == CALM)
+            self.appliance = Appliance(self.kind(), self.is_slow())
         if self.appliance and main_slot:
             self.appliance.meter(t, self.frequency(t))
             response, order = self.appliance.order(t)
-            self.logs.power(f"{t},{self.feeder},{ms // 200},{response},{order},{self.appliance.watts:.0f}\n")
+            self.logs.power(f"{t},{self.my_feeder},{ms // 200},{response},{order},{self.appliance.watts:.0f}\n")
         sampling = mode < DRAIN and self.switch != MUTE and ms >= self.silent_until
         if sampling:
             self.sample(t, ms, main_slot)
@@ -164,10 +191,10 @@ class Unit:
         watts = rng.randint(-11_000, 11_000)
         if rng.random() < 0.001:
             watts = rng.choice((-1_000_001, -1_000_000, 1_000_000, 1_000_001))
-        state = rng.getrandbits(8) & ~7 | self.id % 4 | (t < self.hold_until) << 2
+        state = rng.getrandbits(8) & ~7 | self.kind() | (t < self.acts_until) << 2
         if self.appliance:
             watts, state = round(self.appliance.watts) + rng.randint(-20, 20), self.appliance.state(t)
-        values, slot = (self.code, ms, mhz, state, watts), ms % 200 // interval
+        values, slot = (self.code + 4 * wire.EDITION * self.has_reported, ms, mhz, state, watts), ms % 200 // interval
         frame = wire.reading(self.telemetry, self.seat, self.boot, *values)
         self.logs.sent(f"{t},{self.unit},{ms // 200},{slot},{ms},{interval},{mhz},{state},{watts}\n")
         if not self.pending:
@@ -185,18 +212,19 @@ class Unit:
 
     def keep_in_touch(self, t: int, window: int, sampling: bool) -> None:
         no_ack, no_command = t - self.last_ack if self.pending else 0, t - self.applied
-        turn = (window + self.feeder * 61 + self.phase // 20 * 10) % 100
-        if turn == 0:
+        turn = window + self.feeder * 61 + self.phase // 20 * 10
+        if turn % (max(1, self.tickets[-1].life_s * 5 // 3) if self.tickets else 100) == 0:
             self.greet(t)
         if no_ack > SECOND:
             self.reported_to = None
-        if turn == 0 or self.appliance and no_ack <= SECOND and self.reported_to != self.gateways[0]:
-            self.reported_to = self.gateways[0]
-            report = struct.pack("<hHH", BASELINE_W if self.appliance else 0, HEADROOM_W, HEADROOM_W)
+        if turn % 100 == 0 or no_ack <= SECOND and self.reported_to != self.gateways[0]:
+            self.reported_to, self.has_reported = self.gateways[0], True
+            report = struct.pack("<hHH", BASELINE_W * self.physical, HEADROOM_W, HEADROOM_W)
             self.send_counted(self.telemetry, 0xB0, self.gateways[0], report)
         if no_command > 900 * MS:
             self.greet(t, 3 * SECOND if self.disowned else min(no_command // 4, 800 * MS))
-        if no_ack > 3 * SECOND or not self.named >= {self.boots.get(relay) for relay in self.relays}:
+        lacks_a_clock = not self.named >= {self.boots.get(relay) for relay in self.relays}
+        if no_ack > 3 * SECOND or lacks_a_clock or self.held_by != self.told_held_by:
             self.greet(t, 3200 * MS)
         self.repeat_hellos(t)
         if no_ack > SECOND and t - self.joined > 390 * MS:
@@ -204,7 +232,8 @@ class Unit:
             self.send_counted(self.telemetry, 0x30, self.gateways[1])
         if self.pending and next(iter(self.pending)) // 8 < window - 3000:
             self.drop(t, "expired", [key for key in self.pending if key // 8 < window - 3000])
-        budget = min(self.credit << self.code, max(2, len(self.pending) // 8))
+        earned, self.saved_credit = divmod((self.credit << self.code) + self.saved_credit, 256)
+        budget = min(earned, max(2, len(self.pending) // 8))
         if no_ack > SECOND:
             budget = int(no_ack < 2 * SECOND or not sampling or t - self.retried > SECOND)
         for r in self.pending.values():
@@ -232,17 +261,16 @@ class Unit:
             if kind == wire.WELCOME:
                 self.on_welcome(t, frame, plain)
             elif kind == wire.ACK and frame[1:6] == self.seat:
-                self.on_ack(t, frame)
+                self.on_ack(t, frame, plain)
             elif frame[0] == 0x40 and frame[1:6] == self.seat and wire.number(plain[:8]) >= self.route_version:
                 self.route_version, self.gateways = wire.number(plain[:8]), wire.addresses(plain[8:])
 
-    def on_ack(self, t: int, frame: bytes) -> None:
-        verdict, first, slots = frame[0] & 15, wire.number(frame[6:11]), wire.number(frame[11:15])
+    def on_ack(self, t: int, frame: bytes, plain: bytes) -> None:
+        verdict = frame[0] & 7
         heard = self.loss.random() > 0.01  # An ack that is "lost" is recorded all the same: it was promised.
         if heard:
-            self.last_ack, self.credit = t, frame[15]
-        while slots:
-            key, slots = first * 8 + (slots & -slots).bit_length() - 1, slots & slots - 1
+            self.last_ack, self.credit = t, wire.number(plain[8:10])
+        for key in wire.acked_slots(frame, plain):
             self.logs.ack(f"{t},{self.unit},{self.feeder},{key // 8},{key % 8},{verdict}\n")
             if heard and (r := self.pending.get(key)):
                 self.answered = max(self.answered, r.sent)
@@ -276,10 +304,11 @@ class Unit:
             return
         asked, relay = self.asked.pop(counter)
         self.unanswered.discard(relay)
+        self.missed.discard(relay)
         if frame[0] == 0x60:
             self.disowned.add(relay)
-            if self.disowned >= set(self.relays):
-                self.bounds = {}
+            if self.refused or t - self.last_ack > SECOND:
+                self.tickets = []
             return
         trip, usual = t - asked, self.round_trip
         self.logs.welcome(f"{t},{self.unit},{trip},{cluster // MS - self.shared.ms()}\n")
@@ -292,7 +321,7 @@ class Unit:
         self.round_trip = trip if not usual or trip <= usual * 3 // 2 + 5 * MS else usual * 9 // 8
         self.rank = frame[15]
         self.disowned.clear()
-        region, _, version = struct.unpack_from("<HHQ", plain, 37)
+        region, moved, version = struct.unpack_from("<HHQ", plain, 37)
         if not self.seat:
             self.next_ms = (cluster // MS // 200 + 5) * 200
         before = set(self.relays)
@@ -301,6 +330,10 @@ class Unit:
         if version >= self.version:
             if region != self.region:
                 self.forget_commands()
+            if (feeder := wire.number(plain[32:34]) ^ moved) != self.my_feeder:
+                self.my_feeder, self.tickets = feeder, []
+                self.stand_down(t)
+            self.take_ticket(asked, *struct.unpack_from("<IIB", plain, 121))
             self.version, self.region, self.welcomed, self.relays = (
                 version,
                 region,
@@ -317,9 +350,33 @@ class Unit:
         if set(self.relays) != before:
             self.greet(t)
 
+    def take_ticket(self, asked: int, roll: int, number: int, life_s: int) -> None:
+        """My devices' claims never change, so every ticket is worth their whole headroom."""
+        if roll:
+            self.tickets.append(Ticket(roll, number, life_s, asked + life_s * SECOND * 498 // 499))
+        if len(self.tickets) > 4:
+            del self.tickets[self.tickets[0] is self.in_use]
+
+    def is_counted(self, c: wire.Command, hold_until: int) -> bool:
+        counted = (it for it in self.tickets[::-1] if any(it.roll == r and it.number <= n for r, n in c.counts))
+        self.in_use = next((it for it in counted if hold_until <= it.until), None)
+        return self.in_use is not None
+
+    def is_held(self, c: wire.Command) -> bool:
+        if c.switch and c.stamp > self.stop[0]:
+            self.stop = c.stamp, c.region if c.switch == 1 else None
+        stamp, region = self.stop
+        self.held_by = stamp if not c.switch and c.stamp <= stamp and region in (None, c.region) else 0
+        return bool(c.switch or self.held_by)
+
+    def stand_down(self, t: int) -> None:
+        self.acts_until = 0
+        if self.appliance:
+            self.appliance.stand_down(t)
+
     def on_command(self, t: int, data: bytes) -> None:
         c = wire.command(self.public, data)
-        if c is None or c.region != self.region or not c.first <= wire.number(self.welcomed[:2]) <= c.last:
+        if c is None or c.region != self.region or not c.first <= self.my_feeder <= c.last:
             return
         age, at, bounds = 2**62, fast(t), self.bounds
         for clock, issued, _ in c.anchors if c.signed else ():
@@ -332,9 +389,10 @@ class Unit:
         # The deadline: until when this device would take it, had it heard nothing newer. It was signed after `after`.
         deadline, after = (t + (c.accept - age) * 499 // 500, t - fast(age) - 1) if age < 2**62 else (0, 0)
         newer = c.signed and (c.epoch, c.seq) > self.pair
-        if applied := newer and age < c.accept:
+        applied = False
+        if valid := newer and age < c.accept:
             hold = max(0, min(c.hold_ms, 2000) * MS - age)
-            self.pair, self.applied, self.hold_until = (c.epoch, c.seq), t, t + hold - hold // 499
+            self.pair, self.hold_until = (c.epoch, c.seq), t + hold - hold // 499
             self.quota, self.last_command, later = c.quota, data, fast(age) + 2 - at
             self.taught = [anchor[0] for anchor in c.anchors[:3]]
             kept = self.taught + [self.boots[relay] for relay in self.relays if relay in self.boots]
@@ -342,16 +400,23 @@ class Unit:
             for clock, issued, slack in c.anchors:
                 if clock in kept:
                     bounds[clock] = min(issued + slack + later, bounds.get(clock, 2**63))
-            if self.appliance:
-                self.appliance.obey(t, c, self.feeder, self.hold_until)
-            self.shared.applied[c.region] = t
+            is_idle = self.is_held(c) or not c.classes >> self.kind() & 1
+            if applied := is_idle or self.is_counted(c, self.hold_until):
+                self.applied = self.shared.applied[c.region] = t
+            if is_idle or not applied:
+                self.stand_down(t)
+            else:
+                self.acts_until = self.hold_until
+                if self.appliance:
+                    self.appliance.obey(t, c, self.my_feeder, self.hold_until)
             if c.epoch > self.shared.epochs[c.region]:
                 self.shared.epochs[c.region] = c.epoch
         self.logs.command(
             f"{t},{self.unit},{c.region},{c.epoch},{c.seq},{c.response},{c.offset},{c.classes},{c.crc},"
-            f"{c.signed:d},{deadline},{after},{applied:d},{self.hold_until},{(t + self.offset) // MS}\n"
+            f"{c.signed:d},{deadline},{after},{applied:d},{self.hold_until},{(t + self.offset) // MS},"
+            f"{valid:d},{c.switch},{c.stamp},{self.held_by}\n"
         )
         if newer:
             self.named = {anchor[0] for anchor in c.anchors}
-            if not applied:
+            if not valid:
                 self.greet(t, 400 * MS)

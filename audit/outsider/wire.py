@@ -1,4 +1,4 @@
-"""The frames of docs/protocol.md, version 2, written from that page alone."""
+"""The frames of docs/protocol.md, version 3, written from that page alone."""
 
 import functools
 import ipaddress
@@ -13,7 +13,8 @@ from pyaegis import Aegis128L, DecryptionError
 AEGIS = Aegis128L(tag_size=16)
 Address = tuple[str, int]
 ACK, ROUTE, WELCOME, COMMAND, KEY_LIST = 2, 4, 6, 8, 9
-LENGTH = {ACK: 32, ROUTE: 76, WELCOME: 153, KEY_LIST: 135}
+EDITION = 1
+LENGTH = {ACK: 42, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 
 
 class Command(NamedTuple):
@@ -30,8 +31,11 @@ class Command(NamedTuple):
     quota: int
     hold_ms: int
     accept: int
+    switch: int
+    stamp: int
     anchors: list[tuple[int, int, int]]  # clock, issued, slack
     limits: list[tuple[int, int, int]]  # feeder, low, high
+    counts: list[tuple[int, int]]  # roll, up_to
     crc: int
     signed: bool
 
@@ -69,40 +73,57 @@ def unseal(key: bytes, frame: bytes) -> bytes | None:
 
 
 def reading(key: bytes, seat: bytes, boot: int, code: int, ms: int, mhz: int, state: int, watts: int) -> bytes:
+    """`code` is the interval plus four times the edition."""
     header = bytes([0x10 + code]) + seat + le(ms, 6) + le(boot, 4)
     return seal(key, header, le(mhz, 2) + le(state, 1) + le(watts, 3))
 
 
 def counted(key: bytes, first: int, seat: bytes, boot: int, counter: int, plain: bytes = b"") -> bytes:
-    """A join (0x30), a headroom report (0xB0) or a vote (0xC0)."""
-    return seal(key, struct.pack("<B5sIIH", first, seat, boot, counter, 0), plain)
+    """A join (0x30), a headroom report (0xB0) or a vote (0xC0). My devices' reports never change their edition."""
+    return seal(key, struct.pack("<B5sIIBB", first, seat, boot, counter, EDITION * (first == 0xB0), 0), plain)
 
 
-def hello(key: bytes, device: int, boot: int, counter: int, round_trip_ms: int) -> bytes:
-    return seal(key, struct.pack("<BIIIBH", 0x52, device, boot, counter, round_trip_ms, 0))
+def claim(watts: tuple[int, int, int], wh: tuple[int, int], delay_ms: int) -> bytes:
+    """The baseline, up and down, and the energy for up and down."""
+    return b"".join(le(value, 3) for value in (*watts, *wh)) + le(delay_ms, 2)
+
+
+def hello(key: bytes, head: tuple[int, int, int, int, int], flags: int, claim: bytes, held_by: int) -> bytes:
+    """`head` is the device, its boot count, the counter, the round trip in ms and the number of its key list."""
+    return seal(key, struct.pack("<BIIIBH", 0x54, *head), le(flags, 1) + claim + le(held_by, 8) + bytes(2))
+
+
+def acked_slots(frame: bytes, plain: bytes) -> list[int]:
+    """Each as 8 * window + slot."""
+    first, slots, stride = number(frame[6:11]), number(plain[:4]), 8 if frame[0] & 8 else 1
+    return [8 * first + stride * bit for bit in range(slots.bit_length()) if slots >> bit & 1]
 
 
 @functools.lru_cache(maxsize=256)  # Many devices get the same bytes, so a process verifies them once.
 def command(public_key: bytes, data: bytes) -> Command | None:
-    if len(data) < 107 or number(data[1:3]) != 2 or len(data) != 107 + 20 * data[41] + 6 * data[42]:
+    if len(data) < 117 or number(data[1:3]) != 3 or len(data) != 117 + 20 * data[50] + 6 * data[51] + 8 * data[52]:
         return None
     try:
         Ed25519PublicKey.from_public_bytes(public_key).verify(data[-64:], data[:-64])
         signed = True
     except InvalidSignature:
         signed = False
-    anchors = list(struct.iter_unpack("<QQI", data[43 : 43 + 20 * data[41]]))
-    limits = list(struct.iter_unpack("<Hhh", data[43 + 20 * data[41] : -64]))
-    return Command._make((*struct.unpack_from("<HHHQQHhhhBBHI", data, 3), anchors, limits, zlib.crc32(data), signed))
+    limits_at = 53 + 20 * data[50]
+    counts_at = limits_at + 6 * data[51]
+    lists = ("<QQI", data[53:limits_at]), ("<Hhh", data[limits_at:counts_at]), ("<II", data[counts_at:-64])
+    head = struct.unpack_from("<HHHQQHhhhBBHIBQ", data, 3)
+    return Command._make((*head, *(list(struct.iter_unpack(*it)) for it in lists), zlib.crc32(data), signed))
 
 
 def check_vectors() -> None:
     telemetry, control, seat = bytes(range(16)), bytes(range(16, 32)), le(17, 2) + le(1234, 3)
     ms = 1_800_000_000_048
     assert phase(17, 1234) == 48
-    assert reading(telemetry, seat, 3, 0, ms, 49987, 0x4C, -2500).hex().endswith("ffea6b7507ce8ee523ef666303ef")
+    assert reading(telemetry, seat, 3, 4, ms, 49987, 0x4C, -2500).hex().endswith("01b8a72593a0de0e6cb760ec")
     assert counted(control, 0xC0, seat, 3, 2, le(ms // 200, 5) + le(49987, 2)).hex().endswith("76bbce5d23a2fed589")
     assert counted(telemetry, 0x30, seat, 3, 1).hex().endswith("ece1151b4b5bca755ccd9d1f69346229")
-    assert hello(control, 70000, 3, 2, 10).hex().endswith("2ef870886fe97ed939bae846ffe8dec7")
-    ack = bytes.fromhex("201100d20400ff197118020101000004ae9323904407d79cafa37dc75f252cd2")
-    assert unseal(telemetry, ack) == b"" and unseal(control, ack) is None
+    assert counted(telemetry, 0xB0, seat, 3, 3, struct.pack("<hHH", -400, 3000, 4500)).hex().endswith("6a9e2edd29cdee")
+    claimed = claim((-400, 3000, 4500), (6000, 4000), 20)
+    assert hello(control, (70000, 3, 3, 10, 2), 4, claimed, 1000 * (ms - 48)).hex().endswith("7256ec96043a59bb91a9")
+    ack = bytes.fromhex("281100d20400ff197118020100000000d1f819cd3408dc8f6bcf70c20cd29b2bbb0e4ba8215d25cc8ac0")
+    assert acked_slots(ack, unseal(telemetry, ack) or b"") == [ms // 200 * 8] and unseal(control, ack) is None

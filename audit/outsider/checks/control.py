@@ -5,6 +5,10 @@ from .promise import IN_DISPATCH, IN_ORDER, QUIET, Promise, one
 OWED_RENEWAL = """select unit, c.t, hold_until from obeyed c, measured m
     where c.t > m.t0 and hold_until < m.t1 and not voteless(c.t, hold_until)
     and not exists (from outages o where hold_until between o.t0 and o.t1)"""
+OWED_COUNT = """from (from commands semi join (from units where steady) using (unit)) c, measured m
+    where valid and c.t between m.t0 and m.t1 and not voteless(c.t - 8000000, c.t)
+    and not exists (from outages o where c.t between o.t0 and o.t1)"""
+IN_TURN = "over (partition by region order by epoch, seq)"
 CONTROL = [
     Promise(
         "pairs",
@@ -61,6 +65,24 @@ CONTROL = [
                 where c.unit = h.unit and c.t > h.t and c.t <= h.hold_until"""
         ],
         OWED_RENEWAL,
+    ),
+    Promise(
+        "counted",
+        "No running device loses its order for want of a ticket, while a controller can serve it",
+        f"select c.t, unit, region, epoch, seq {OWED_COUNT} and not applied",
+        ["update commands set applied = false where seq % 5 = 0"],
+        f"select 1 {OWED_COUNT}",
+    ),
+    Promise(
+        "stamps",
+        "Each stop and arming has a higher stamp than the one before, and no device stays held after a resume",
+        f"""select t, region, epoch, seq, switch, stamp from signed
+           qualify switch != lag(switch) {IN_TURN} and stamp <= lag(stamp) {IN_TURN}
+               or (switch = 0) != (classes != 0)
+           union all select t, region, epoch, seq, switch, held_by from commands c
+           where valid and held_by > 0 and not {IN_ORDER}""",
+        ["update commands set stamp = 5", "update commands set held_by = 5"],
+        "from orders where activation is null",
     ),
     Promise(
         "reverts",

@@ -4,9 +4,9 @@ from .promise import Promise
 
 DELIVERED = """from deliveries d where t > done + if(region = 2, 10, 5) * 1000000
     and coalesce(t > limit_done + 3000000, true) and settled(d.region, d.t, 1500000)"""
-LIMITED = """from loads d where t > limit_done + if(region = 2, 12, 3) * 1000000
-    and settled(d.region, d.t, 2000000)
+UNDER_LIMIT = """from loads d where t > limit_done + if(region = 2, 12, 3) * 1000000
     and exists (from limits l where l.feeder = d.feeder and d.t between l.done and l.lift_asked - 400000)"""
+LIMITED = f"{UNDER_LIMIT} and settled(d.region, d.t, 2000000)"
 POWER = [
     Promise(
         "dispatch",
@@ -34,5 +34,13 @@ POWER = [
                     and x.lift_asked))""",
         ["update loads set load_w = load_w * 1.15"],
         LIMITED,
+    ),
+    Promise(
+        "no-push",
+        "At no time, in any fault, does control push a feeder beyond both its limit and its own demand",
+        f"""select t, feeder, load_w, limit_w, baseline_w {UNDER_LIMIT}
+            and abs(load_w) > 1.02 * greatest(limit_w, baseline_w)""",
+        ["update loads set load_w = 1.03 * greatest(limit_w, baseline_w) where w % 50 = 0"],
+        UNDER_LIMIT,
     ),
 ]

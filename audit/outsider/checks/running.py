@@ -13,6 +13,8 @@ RUNNING = [
     fact("agreed", "After a change of coordinators, all have one map, and show the true members"),
     fact("history", "Commands and megawatts survive the loss of one aggregator's disk"),
     fact("archive", "Files leave the gateways only for an archive that `rebuild` takes, and it names what is missing"),
+    fact("resumes", "A resume that doesn't say which stop it lifts, or that names an earlier one, is refused"),
+    fact("calm", "Without a fault, no feeder moves, even in a flood"),
     fact("tokens", "A revoked token works on no aggregator"),
     Promise(
         "time",

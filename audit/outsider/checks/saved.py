@@ -47,7 +47,7 @@ SAVED = [
                    and not exists (from roster o where o.device = r.device and o.ended = 'revoke' and o.w1 <= r.w)
            union all select t, unit, device, r.feeder, ms, valid, acked, refused from readings r
                semi join exported using (device, ms, mhz, watts)
-           where refused > 1 and acked is null
+           where refused > 1 and acked is null and not (refused = 3 and valid and doubled)
            union all select t, unit, device, feeder, w * 200, null, null, verdict from acks join units using (unit)
            anti join (from sent join units using (unit)) using (device, w, slot)""",
         [

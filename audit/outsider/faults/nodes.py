@@ -14,6 +14,23 @@ def calm(o: Operator) -> None:
         o.c.back_up(node)
 
 
+def flood(o: Operator) -> None:
+    """A tenfold flood of replays for 15 s, and no fault"""
+
+    def holders() -> list[tuple[int, int]]:
+        return [
+            (it["owner"], it["copy"]) for it in o.c.wait("the placement", lambda: o.c.get("/v1/placement"))["feeders"]
+        ]
+
+    before, o.shared.mode.value = holders(), STORM
+    moved: set[int] = set()
+    for _ in range(30):
+        time.sleep(0.5)
+        moved |= {feeder for feeder, pair in enumerate(holders()) if pair != before[feeder]}
+    o.shared.mode.value = RUN
+    o.c.fact("calm", not moved, f"these feeders moved: {sorted(moved)}")
+
+
 def storm(o: Operator) -> None:
     """A gateway's machine dies for 4 s, in a tenfold flood of replays"""
     o.shared.mode.value = STORM

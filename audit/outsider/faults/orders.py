@@ -1,5 +1,6 @@
 """Orders amid faults."""
 
+import itertools
 import time
 
 from ..client import HTTP_ERRORS
@@ -52,12 +53,12 @@ def abandoned_resume(o: Operator, how: str) -> None:
     """Give up on a `resume` that an aggregator can't pass on, stop through another, and let the first return"""
     node = o.pick("aggregator")
     client = o.c.client(node)
-    client.get("/v1/token")
+    version = o.c.wait("a status", lambda: client.get("/v1/status"))["map_version"]
     back = (
         o.pause(node) if how == "paused" else o.c.cut([node], o.c.nodes("coordinator"), o.rng.choice(("both", "out")))
     )
     try:
-        client.send("POST", "/v1/resume", "")
+        client.send("POST", "/v1/resume", "", If_Match=f'"{version}"')
         time.sleep(0.2)
     except HTTP_ERRORS:
         pass
@@ -65,6 +66,19 @@ def abandoned_resume(o: Operator, how: str) -> None:
     with o.order("stop"):
         back()
         time.sleep(4)
+
+
+def outdated_resume(o: Operator) -> None:
+    """Stop twice, and resume through each aggregator with what was known between the two"""
+    with o.order("stop"):
+        client = o.c.client(o.pick("aggregator"))
+        version = o.c.wait("a status", lambda: client.get("/v1/status"))["map_version"]
+        known = [{"If_Match": f'"{version}"'}, {"Given_At": client.cluster_time}, {}]
+        time.sleep(1)
+        o.insist("emergency-stop")
+        for node, headers in itertools.product(AGGREGATORS, known):
+            status, answer = o.c.client(node).ask("POST", "/v1/resume", "", **headers)
+            o.c.fact("resumes", status == (412 if headers else 428), f"{node} gave {status} {answer} for {headers}")
 
 
 def stop_without_aggregators(o: Operator) -> None:

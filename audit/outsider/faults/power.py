@@ -1,6 +1,7 @@
 """Dispatches and feeder limits amid faults. `checks/power.py` judges them by what the devices truly draw."""
 
 import contextlib
+import threading
 import time
 from collections.abc import Iterator
 
@@ -114,6 +115,29 @@ def limits_through_blips(o: Operator) -> None:
             o.switch(ON, *which)
             time.sleep(1.4)
         time.sleep(15)
+
+
+def limits_with_newcomers(o: Operator) -> None:
+    """Limit a feeder with two thirds of its devices off, push it against that limit, and switch them on and off"""
+    everyone = on_feeders(o, 13)
+    late = [unit for n, unit in enumerate(everyone) if n % 3]
+    o.switch(OFF, *late)
+    with limited(o, 13, 2200), dispatched(o, 1, -0.05):
+        for state, seconds in (OFF, 20), (ON, 12), (OFF, 3), (ON, 12):
+            o.switch(state, *late)
+            upset(o, seconds)
+
+
+def limits_through_blackouts(o: Operator) -> None:
+    """Limit a feeder that steps overload, and cut the power: of all, and with the gateways or relays back 5 s late"""
+    with limited(o, 13, 2500):
+        time.sleep(5)
+        for role in ("", "gateway", "relay:0", "aggregator"):
+            late = o.c.nodes(role) if role else []
+            with o.blackout(*late, seconds=3, devices=not role):
+                threading.Timer(8, o.c.start, late).start()
+            upset(o, 6)
+            o.settle()
 
 
 def limit_for_stuck_meters(o: Operator) -> None:

@@ -139,7 +139,7 @@ impl<'a> Aggregates<'a> {
     }
 
     fn is_doubted(&self, doubts: &Doubts, scope: Scope, window: u64) -> bool {
-        doubts.get(&scope).is_some_and(|it| it.contains(self.windows.start(window)))
+        doubts.get(&scope).is_some_and(|it| it.contains(self.windows.moment(window)))
     }
 
     fn check_stale(&self, excused: &Spans, doubts: &Doubts, findings: &mut Findings) {

@@ -77,6 +77,11 @@ impl Windows {
             && self.starts.range(window..window + 5).next().is_some()
     }
 
+    /// Its start, or for a window that cluster time leapt over, that of the first one after the leap.
+    pub fn moment(&self, window: u64) -> Micros {
+        self.starts.range(window..).next().map_or(Micros::MAX, |(_, start)| *start).min(self.start(window))
+    }
+
     pub fn start(&self, window: u64) -> Micros {
         let known = self.starts.range(..=window).next_back().or(self.starts.first_key_value());
         let apart = |known: u64| (window.wrapping_sub(known).cast_signed()).clamp(-1 << 40, 1 << 40);
