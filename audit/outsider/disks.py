@@ -31,13 +31,13 @@ def varints(data: bytes, at: int, count: int) -> tuple[list[int], int]:
 def planes(data: bytes) -> list[tuple[int, Plane, int]]:
     """Of a segment: each plane of my feeders with the end of its block, and a bit for each of its seats."""
     found, start = [], 0
-    while data[start : start + 4] == b"\xd7NB\x02":
+    while data[start : start + 4] == b"\xd7NB\x04":
         end = start + number(data[start + 8 : start + 12])
         if not start + 12 < end <= len(data):
             break  # Torn, or being written.
         (feeder, span, count), at = varints(data, start + 12, 3)
         for _ in range(count if feeder in MY_FEEDERS else 0):
-            (place, readings, *_), at = varints(data, at, 10)
+            (place, readings, *_), at = varints(data, at, 11)
             at += 2
             for _ in range(2):
                 (outliers,), at = varints(data, at, 1)

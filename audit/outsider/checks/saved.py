@@ -59,7 +59,8 @@ SAVED = [
         "copies",
         "When `status` shows two copies of a feeder, two running gateways have each acked reading on disk",
         """with spans as (select acked_on as feeder, w // 50 as span, list(acked) as acks, min(acked) as t0,
-            max(acked) as t1 from counted
+            max(acked) as t1 from (  -- A disk's bitmap of seats has one bit for twins.
+               select acked_on, device, w, slot, min(acked) as acked from counted group by all)
                where acked is not null group by all)
            select t, node, feeder, span, coalesce(readings, 0) as stored_twice,
                if(t1 < t, len(acks), len(list_filter(acks, lambda a: a < t))) as acked
