@@ -110,7 +110,8 @@ impl<'a> Admission<'a> {
                 return shed(&mut counters.shed_early);
             }
             Some(Sort::Unwanted(Verdict::Refused(Refusal::FutureDated)))
-        } else if head.time_ms < self.oldest_ms {
+        } else if !held && head.time_ms < self.oldest_ms {
+            // A ledger reaches further back than devices resend, so it has every retry that was saved.
             Some(Sort::Unwanted(Verdict::Refused(Refusal::TooOld)))
         } else if !held && limited() {
             // What a gateway with an older roster has saved must not be saved again on another seat.

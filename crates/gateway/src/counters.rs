@@ -22,6 +22,7 @@ counters! {
     /// Frames of readings that were decrypted, whatever then became of them.
     frames_opened,
     readings_accepted,
+    /// Those of them whose acks have been sent.
     readings_acked,
     duplicates_accepted,
     headroom_reports,
@@ -43,6 +44,8 @@ counters! {
     shed_disk_behind,
     shed_over_credit,
     shed_duplicates,
+    /// Their commit was given up or came too late, or the copy differs in a duplicate's window.
+    shed_acks,
     shed_joins,
     /// Repeated, overtaken, for another gateway's feeder, or part of a flood.
     shed_headroom_reports,

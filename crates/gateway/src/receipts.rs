@@ -6,6 +6,8 @@ use std::ops::Range;
 
 use nordlicht_wire::{Ack, Kind, Window};
 
+use crate::counters::Counters;
+
 /// Where a gateway's frames to devices go. Consecutive frames to one address may share a datagram.
 pub trait Replies {
     fn reply(&mut self, to: SocketAddr, frame: &[u8]);
@@ -50,6 +52,7 @@ pub struct Receipts {
     pub fresh: Acks,
     /// For duplicates, each with the first window and the slots that it covers.
     pub repeats: Vec<(Receipt, Window, u32)>,
+    /// The new readings. Of acks that are split, the part that leaves last has them.
     pub readings: u64,
 }
 
@@ -106,7 +109,12 @@ impl Receipts {
                 acks.push(Receipt { source, frame });
             }
         }
-        Some(Self { sources: self.sources.clone(), fresh: taken, ..Self::default() })
+        Some(Self {
+            sources: self.sources.clone(),
+            fresh: taken,
+            readings: std::mem::take(&mut self.readings),
+            repeats: Vec::new(),
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -123,31 +131,26 @@ fn windows(first: Window, slots: u32) -> impl Iterator<Item = Window> {
 }
 
 /// Confirmed acks, sent a few at a time so that readings are not kept waiting.
+///
+/// It drops none. No commit begins while it has any, so it is bounded by the commits that were in flight.
 #[derive(Default)]
 pub struct AckQueue {
     queue: VecDeque<Receipts>,
     /// How many runs of the first have been sent.
     sent: usize,
-    waiting: usize,
 }
 
 impl AckQueue {
-    /// Beyond this the oldest acks are dropped, and their devices send again.
-    const MOST_WAITING: usize = 4_000_000;
     /// Whole datagrams, and as many as one segmented send takes.
     const BUNDLED_BURST: usize = 54 * (nordlicht_wire::MAX_DATAGRAM / Ack::LEN);
     const DIRECT_BURST: usize = 128;
 
     pub fn push(&mut self, receipts: Receipts) {
-        self.waiting += receipts.count();
-        self.queue.push_back(receipts);
-        while self.waiting > Self::MOST_WAITING && self.queue.len() > 1 {
-            self.pop();
-        }
+        self.queue.extend((receipts.count() > 0).then_some(receipts));
     }
 
     /// False if there was nothing to send.
-    pub fn send_some(&mut self, replies: &mut impl Replies) -> bool {
+    pub fn send_some(&mut self, replies: &mut impl Replies, counters: &mut Counters) -> bool {
         let Some(receipts) = self.queue.front_mut() else { return false };
         let mut left = if receipts.are_bundled() { Self::BUNDLED_BURST } else { Self::DIRECT_BURST };
         let Acks { frames, runs } = &mut receipts.fresh;
@@ -158,14 +161,11 @@ impl AckQueue {
             self.sent += usize::from(run.start == run.end);
         }
         if self.sent == runs.len() {
-            self.pop();
+            counters.readings_acked += receipts.readings;
+            self.queue.pop_front();
+            self.sent = 0;
         }
         true
-    }
-
-    fn pop(&mut self) {
-        self.waiting -= self.queue.pop_front().map_or(0, |receipts| receipts.count());
-        self.sent = 0;
     }
 }
 

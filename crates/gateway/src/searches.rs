@@ -26,6 +26,8 @@ pub struct Searches {
     /// Each feeder's suspects, and its number of seats.
     waiting: BTreeMap<FeederId, (Vec<Suspect>, usize)>,
     count: usize,
+    /// Those that were dropped or searched for since the last search ended.
+    unanswered: usize,
     running_since: Option<Mono>,
     rested: Mono,
 }
@@ -37,6 +39,8 @@ impl Searches {
             let waiting = self.waiting.entry(feeder).or_default();
             waiting.0.extend(suspects);
             waiting.1 = seats;
+        } else {
+            self.unanswered += suspects.len();
         }
     }
 
@@ -46,7 +50,8 @@ impl Searches {
             return None;
         }
         let waiting = std::mem::take(&mut self.waiting);
-        (self.count, self.running_since) = (0, Some(now));
+        self.unanswered += std::mem::take(&mut self.count);
+        self.running_since = Some(now);
         let oldest = |(feeder, (mut suspects, seats)): (FeederId, (Vec<Suspect>, usize))| {
             let mut windows = suspects.iter().map(|it| it.row.window).sorted_unstable().dedup();
             if let Some(end) = windows.nth((MOST_READINGS / seats.max(1)).max(LEAST_WINDOWS)) {
@@ -57,9 +62,11 @@ impl Searches {
         Some(Read::Vet(waiting.into_iter().map(oldest).collect()))
     }
 
-    pub fn on_ended(&mut self, now: Mono) {
+    /// Returns how many suspects get no answer, if so many were `found`.
+    pub fn on_ended(&mut self, now: Mono, found: usize) -> usize {
         let took = self.running_since.take().map_or(Duration::ZERO, |since| now.since(since));
         self.rested = now + LONGEST_REST.min(RESTS * took);
+        std::mem::take(&mut self.unanswered) - found
     }
 }
 
@@ -89,7 +96,7 @@ mod tests {
             searches.add(feeder, 5, suspects(0..10));
             assert!(searches.start(Mono(0), false).is_none());
         }
-        searches.on_ended(Mono(0));
+        assert_eq!(searches.on_ended(Mono(0), 2), 1 + 1_000_000 - MOST_WAITING);
         let all = started(&mut searches);
         assert_eq!((all.len(), all.iter().map(|it| it.1.len()).sum()), (1000, MOST_WAITING));
     }
@@ -101,7 +108,7 @@ mod tests {
             let starts_one = |step: &u64| {
                 searches.add(0, 5, suspects(0..3));
                 let started = searches.start(Mono(step * 50_000), cores_are_short);
-                started.map(|_| searches.on_ended(Mono((step + 1) * 50_000))).is_some()
+                started.map(|_| searches.on_ended(Mono((step + 1) * 50_000), 0)).is_some()
             };
             (0..100).filter(starts_one).count()
         };

@@ -124,11 +124,31 @@ fn stored_bytes(blocks: &[Block]) -> u64 {
     disk.files().iter().map(|file| file.1).sum()
 }
 
+/// Uniting a log with blocks that it has, with the same readings cut differently, and with half as many again.
+fn uniting(traffic: &[Vec<Row>]) -> [f64; 3] {
+    let (all, mut encoder) = (traffic.concat(), Encoder::default());
+    let mut encode = |rows: &[Row]| encoder.encode(FEEDER, rows);
+    let blocks = Vec::from_iter(traffic.iter().map(|rows| encode(rows)));
+    let spans = all.chunk_by(|a, b| Span::of(a.window) == Span::of(b.window));
+    let recut = Vec::from_iter(spans.flat_map(|rows| rows.chunks(traffic[1].len() + 7)).map(&mut encode));
+    let thinned =
+        traffic.iter().map(|rows| Vec::from_iter(rows.iter().copied().filter(|it| it.seat % 3 > 0)));
+    let thinned = Vec::from_iter(thinned.map(|rows| encode(&rows)));
+    [(&blocks, &blocks), (&blocks, &recut), (&thinned, &recut)].map(|(held, offered)| {
+        time(all.len(), || {
+            let mut store = Store::open(Arc::new(MemoryDisk::new())).unwrap();
+            held.iter().for_each(|block| store.append(block.clone()));
+            store.commit().unwrap();
+            offered.chunks(4).for_each(|page| drop(store.unite(page).unwrap()));
+        })
+    })
+}
+
 fn main() {
     println!(
-        "| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns | Sealed bytes | Seal, ns | Verify, ns |"
+        "| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns | Sealed bytes | Seal, ns | Verify, ns | Unite, ns |"
     );
-    println!("|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|");
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with("--"));
     for shape in SHAPES.iter().filter(|shape| chosen.as_ref().is_none_or(|name| name == shape.name)) {
         let (traffic, mut encoder, mut decoded) = (traffic(shape), Encoder::default(), Vec::new());
@@ -156,6 +176,7 @@ fn main() {
             writer.finish().unwrap();
         });
         let verify = time(rows, || _ = sealed.verify(id, Check::Readings).unwrap());
-        println!("| {:.2} | {seal:.1} | {verify:.1} |", sealed.bytes() as f64 / rows as f64);
+        let (bytes, unite) = (sealed.bytes() as f64 / rows as f64, uniting(&traffic));
+        println!("| {bytes:.2} | {seal:.1} | {verify:.1} | {unite:.1?} |");
     }
 }

@@ -9,7 +9,6 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
 use crate::pool;
-use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
 use crate::vetting::Suspect;
 
@@ -56,7 +55,8 @@ impl Gateway {
     }
 
     pub(super) fn on_vetted(&mut self, now: Mono, all: Vec<(FeederId, Vec<(Suspect, bool)>)>) {
-        self.searches.on_ended(now);
+        let found = all.iter().map(|(_, findings)| findings.len()).sum();
+        self.counters.shed_duplicates += self.searches.on_ended(now, found) as u64;
         for (feeder, findings) in all {
             let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) else { continue };
             for (suspect, same) in findings {
@@ -93,7 +93,7 @@ impl Gateway {
                 }
                 self.on_vouched(pending.feeder, &answer);
                 if pending.fresh.first().is_some_and(|oldest| *oldest < settled) {
-                    pending.receipts = Receipts::default();
+                    self.counters.shed_acks += std::mem::take(&mut pending.receipts).count() as u64;
                 }
                 let from = differing.partition_point(|(feeder, _)| *feeder < pending.feeder);
                 let to = differing.partition_point(|(feeder, _)| *feeder <= pending.feeder);
@@ -110,6 +110,7 @@ impl Gateway {
     }
 
     fn give_up(&mut self, pending: &PendingAcks) {
+        self.counters.shed_acks += pending.receipts.count() as u64;
         if let Some(owned) = self.owned_mut(pending.feeder) {
             owned.agreement.on_lost(pending.number, pending.totals.iter().map(|(window, _)| *window));
         }
@@ -166,8 +167,9 @@ impl Gateway {
             }
             owned.agreement.on_saved(pending.number);
         }
+        let sealed = pending.receipts.count();
         pending.receipts.confirm(|window| window < floor || differs(window));
-        self.counters.readings_acked += pending.receipts.readings;
+        self.counters.shed_acks += (sealed - pending.receipts.count()) as u64;
         if let Some(time) = self.member.time(now) {
             let oldest = pending.fresh.first().copied();
             self.backlogs.on_saved((now, time.window()), peer, oldest, &mut pending.receipts);

@@ -275,8 +275,10 @@ impl Gateway {
     /// Does one short piece of deferred work. False when there is none.
     pub fn work(&mut self, now: Mono, replies: &mut impl Replies, out: &mut Outbox) -> bool {
         let Some(time) = self.member.time(now) else { return false };
-        // Acks go out whatever else waits, or an overload would breed retries.
-        let acked = self.ack_queue.send_some(replies);
+        // A commit can make more acks than one burst sends. If the two took turns, an overload would ack ever less.
+        if self.ack_queue.send_some(replies, &mut self.counters) {
+            return true;
+        }
         self.reseat(now, time, replies, out);
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
         let enrolled = self.enrol_next();
@@ -288,7 +290,7 @@ impl Gateway {
         } else if self.batches_due {
             self.send_batches(now, out);
         } else {
-            return acked || enrolled;
+            return enrolled;
         }
         true
     }
@@ -419,5 +421,52 @@ impl Gateway {
     fn next_unique(&mut self) -> u128 {
         self.unique = self.unique.wrapping_add(1);
         self.unique
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use nordlicht_core::message::lease::Stamp;
+    use nordlicht_core::message::member::Echo;
+    use nordlicht_wire::Ack;
+
+    use super::*;
+    use crate::receipts::{Receipt, Receipts};
+
+    struct Sent(u64);
+
+    impl Replies for Sent {
+        fn reply(&mut self, _: SocketAddr, _: &[u8]) {
+            self.0 += 1;
+        }
+    }
+
+    #[test]
+    fn no_commit_begins_while_acks_wait_and_none_counts_as_sent_before_it_is() {
+        let (me, coordinator, now) = (Role::Gateway.node(0), Role::Coordinator.node(0), Mono(0));
+        let (ledgers, log, mut out) = Default::default();
+        let mut gateway = Gateway::new(me, vec![coordinator], MasterKey([7; 32]), 0, ledgers, log);
+        let echo = Echo {
+            boot: 0,
+            sent: now,
+            time: Some(ClusterTime(1)),
+            stamp: Stamp { boot: 0, clock: now },
+            map_version: 0,
+        };
+        gateway.on_message(now, coordinator, Message::Member(MemberMessage::Echo(echo)), &mut out);
+        for _ in 0..3 {
+            let sources = vec![([127, 0, 0, 1], 1).into()];
+            let mut receipts = Receipts { sources, readings: 5000, ..Receipts::default() };
+            (0..5000).for_each(|_| receipts.fresh.push(Receipt { source: 0, frame: [0; Ack::LEN] }));
+            gateway.ack_queue.push(receipts);
+        }
+        gateway.to_commit.push_back(0);
+        let mut sent = Sent(0);
+        while gateway.work(now, &mut sent, &mut out) {
+            assert!(gateway.counters.readings_acked <= sent.0 && (gateway.commits == 0 || sent.0 == 15_000));
+        }
+        assert_eq!((gateway.counters.readings_acked, gateway.commits), (15_000, 1));
     }
 }

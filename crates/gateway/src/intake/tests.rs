@@ -117,7 +117,7 @@ impl Bench {
         let (mut receipts, mut queue, mut sent) = (self.commit(), AckQueue::default(), Sent(Vec::new()));
         receipts.confirm(|_| false);
         queue.push(receipts);
-        while queue.send_some(&mut sent) {}
+        while queue.send_some(&mut sent, &mut self.worker.counters) {}
         sent.0
     }
 
@@ -144,6 +144,17 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
         3,
         "a refusal doesn't take the slot, and older windows were enrolled"
     );
+}
+
+#[test]
+fn a_saved_reading_whose_retry_crosses_the_horizon_is_acked_and_not_refused() {
+    let (mut bench, [saved, unsaved]) = (bench(), [0, 1].map(|seat| reading(seat, 599_000)));
+    bench.take(&[sealed(saved)]);
+    bench.commit();
+    bench.now_ms += 2000;
+    bench.take(&[saved, unsaved].map(sealed));
+    assert_eq!(verdicts(&bench.acks(), 1, saved), [Verdict::Saved]);
+    assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::TooOld)]);
 }
 
 #[test]
