@@ -4,7 +4,7 @@ use nordlicht_wire::{Interval, State, Values};
 
 use crate::DeviceTime;
 
-const STATUS_SHIFT: u32 = 58;
+const STATUS_SHIFT: u32 = 60;
 const NEWEST: usize = 32;
 /// It divides a window, and 16 bits of it outlast the 10 minutes for which a reading is held.
 const SENT_STEP_MS: u32 = 20;
@@ -23,17 +23,24 @@ pub(crate) enum Status {
 pub struct Held {
     /// Its sample time in the high 48 bits, and when it was last sent, in [`SENT_STEP_MS`], in the low 16.
     times: u64,
-    /// From the lowest bits up: power (32), frequency (16), state (8), interval (2) and status.
+    /// From the lowest bits up: power (32), frequency (16), state (8), interval (2), edition (2) and status.
     rest: u64,
 }
 
 impl Held {
     #[inline]
-    pub(crate) fn new(time_ms: u64, interval: Interval, values: Values, sent: DeviceTime) -> Self {
+    pub(crate) fn new(
+        time_ms: u64,
+        interval: Interval,
+        values: Values,
+        edition: u8,
+        sent: DeviceTime,
+    ) -> Self {
         let rest = u64::from(values.power_w.cast_unsigned())
             | u64::from(values.frequency_mhz) << 32
             | u64::from(values.state.0) << 48
-            | (interval as u64) << 56;
+            | (interval as u64) << 56
+            | u64::from(edition) << 58;
         Self { times: time_ms << 16 | u64::from(sent_steps(sent)), rest }
     }
 
@@ -55,6 +62,11 @@ impl Held {
     #[inline]
     pub(crate) fn interval(&self) -> Interval {
         Interval::from_bits((self.rest >> 56) as u8)
+    }
+
+    #[inline]
+    pub(crate) fn edition(&self) -> u8 {
+        (self.rest >> 58) as u8 & 3
     }
 
     #[inline]

@@ -9,6 +9,13 @@ pub struct CommandKeys {
     last_signer: Option<VerifyingKey>,
 }
 
+/// What a new list has taken away.
+pub(crate) struct Withdrawn {
+    pub any: bool,
+    /// The key of the last command.
+    pub last_signer: bool,
+}
+
 impl CommandKeys {
     /// `list` is the last that [`crate::Host::save_key_list`] got, or else the flashed one.
     pub fn new(root: VerifyingKey, list: &KeyList) -> Result<Self, Rejected> {
@@ -26,9 +33,14 @@ impl CommandKeys {
         self.number
     }
 
-    /// Takes a list with a higher number. True if it withdraws the key of the last command.
-    pub(crate) fn take(&mut self, list: &KeyList) -> Result<bool, Rejected> {
+    /// Takes a list with a higher number.
+    pub(crate) fn take(&mut self, list: &KeyList) -> Result<Withdrawn, Rejected> {
+        let before = self.keys;
         (self.keys, self.number) = (list.verify(&self.root)?, list.number());
-        Ok(self.last_signer.take_if(|signer| !self.keys.contains(signer)).is_some())
+        let is_gone = |key: &VerifyingKey| !self.keys.contains(key);
+        Ok(Withdrawn {
+            any: before.iter().any(is_gone),
+            last_signer: self.last_signer.take_if(|key| is_gone(key)).is_some(),
+        })
     }
 }

@@ -3,9 +3,10 @@
 use nordlicht_wire::{Hello, Seat, WINDOW_MS, Window, phase_ms};
 
 use crate::DeviceTime;
+use crate::tickets::{Watts, least};
 
-/// The windows between two greetings. What a device knows of the servers' clocks loosens by 2 ms a second.
-const ROUTINE: u64 = 100;
+/// The windows between two greetings, until a ticket sets another pace.
+const ROUTINE: u16 = 100;
 /// The same while something is amiss that costs no command, and the most that a back-off reaches.
 const UNHURRIED: u64 = 16;
 /// The most that the back-off of a device reaches on which its region or its own commands depend.
@@ -38,6 +39,8 @@ pub(crate) struct Situation {
     pub has_concentrator: bool,
     pub lacks_acks: bool,
     pub has_order: bool,
+    pub headroom: Watts,
+    pub held_by: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +53,9 @@ pub(crate) struct Attempt {
     /// A bit for each of the two relays whose answer is still awaited.
     pub awaited: u8,
     pub is_answered: bool,
+    /// The least that it and any later attempt have claimed.
+    pub worth: Watts,
+    pub held_by: u64,
 }
 
 impl Attempt {
@@ -69,6 +75,9 @@ pub(crate) struct Greeter {
     misses: u8,
     /// A bit for each of its own relays whose answer it lacks.
     pub pending: u8,
+    /// A bit for each whose answer to the last hello has not come.
+    missed: u8,
+    routine: u16,
     /// The relay that a try to only one of them asks.
     next_relay: u8,
     /// Tries that were answered directly, since one was answered through the concentrator.
@@ -83,18 +92,28 @@ fn offset(seat: Seat) -> u64 {
     u64::from(seat.feeder) * 61 + u64::from(seat.index / 2000) * 7 + u64::from(phase_ms(seat) / 20) * 10
 }
 
-/// The first window after `now` in which a seat greets for no other cause than time.
-pub(crate) fn next_routine(seat: Seat, now: Window) -> Window {
-    now.plus(ROUTINE - (now.0 + offset(seat)) % ROUTINE)
-}
-
 impl Greeter {
     pub fn new(booted: DeviceTime) -> Self {
-        Self { booted, pending: BOTH, ..Self::default() }
+        Self { booted, pending: BOTH, routine: ROUTINE, ..Self::default() }
     }
 
-    pub fn last_sent(&self) -> DeviceTime {
-        self.sent[0].at
+    pub fn last(&self) -> &Attempt {
+        &self.sent[0]
+    }
+
+    pub fn missed(&self) -> [bool; 2] {
+        [0, 1].map(|relay| self.missed & 1 << relay != 0)
+    }
+
+    /// A device greets three times in a ticket's life, so that either relay's tickets alone leave no gap.
+    pub fn set_life(&mut self, life_s: u8) {
+        self.routine = (u16::from(life_s) * (1000 / WINDOW_MS) as u16 / 3).max(1);
+    }
+
+    /// The first window after `now` in which a seat greets for no other cause than time.
+    pub fn next_routine(&self, seat: Seat, now: Window) -> Window {
+        let period = u64::from(self.routine);
+        now.plus(period - (now.0 + offset(seat)) % period)
     }
 
     /// One direct answer may only mean that the servers are back. Between two, the concentrator has failed.
@@ -127,7 +146,8 @@ impl Greeter {
     }
 
     pub fn attempt(&mut self, now: DeviceTime, situation: &Situation) -> Attempt {
-        let Situation { seat, is_active, has_concentrator, lacks_acks, has_order, .. } = *situation;
+        let Situation { seat, is_active, has_concentrator, lacks_acks, has_order, headroom, held_by, .. } =
+            *situation;
         let detour = DETOURS[usize::from(seat.is_none())];
         let doubts_concentrator = self.direct_answers > 0
             || lacks_acks && (has_order || is_active)
@@ -143,7 +163,11 @@ impl Greeter {
             elsewhere: seat.is_none() || self.misses % ELSEWHERE == ELSEWHERE - 1,
             awaited: asked,
             is_answered: false,
+            worth: headroom,
+            held_by,
         };
+        self.sent[0].worth = least(self.sent[0].worth, headroom);
+        self.missed |= if attempt.elsewhere { 0 } else { asked };
         (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);
         self.misses = self.misses % (ELSEWHERE * DETOURS[1]) + 1;
         self.tries = self.tries.wrapping_add(1);
@@ -162,6 +186,7 @@ impl Greeter {
         if !core::mem::replace(&mut attempt.is_answered, true) {
             self.direct_answers = if attempt.bundled { 0 } else { self.direct_answers.saturating_add(1) };
         }
+        self.missed &= !(u8::from(!attempt.elsewhere) << relay);
         self.misses = 0;
         Some((relay, before))
     }
@@ -169,6 +194,7 @@ impl Greeter {
     /// Another relay has taken this one's place. It is the next to be asked.
     pub fn on_new_relay(&mut self, relay: usize) {
         self.sent.iter_mut().for_each(|attempt| attempt.awaited &= !(1 << relay));
+        self.missed &= !(1 << relay);
         (self.pending, self.next_relay, self.misses) = (BOTH, relay as u8, 0);
     }
 

@@ -4,7 +4,7 @@ use core::net::SocketAddr;
 
 use nordlicht_wire::{Command, Key, KeyList, Reading, Refusal, Rejected, Values};
 
-use crate::{CommandKeys, DeviceTime, Ignored, Order};
+use crate::{CommandKeys, DeviceTime, Ignored, Order, Stop};
 
 /// Where a frame goes.
 #[derive(Clone, Copy, Debug)]
@@ -18,7 +18,7 @@ pub trait Host {
     /// Reads the device's clock afresh. A command's deadline is checked by this, once its signature has been.
     fn now(&mut self) -> DeviceTime;
 
-    /// Takes a reading now. `None` skips this slot.
+    /// Takes a reading now. `None` skips this slot. The device sets the mode, unless it is a fault.
     fn measure(&mut self) -> Option<Values>;
 
     /// Sends one frame, from the socket on which the device hears everything.
@@ -37,7 +37,7 @@ pub trait Host {
     /// Whether [`CommandKeys::is_signed`] says so.
     fn is_signed(&mut self, command: &Command<'_>) -> bool;
 
-    /// `None` if the command key is fixed, and can't be replaced in the field.
+    /// `None` only in a simulation, whose devices are all given the newest key.
     #[inline]
     fn command_keys(&mut self) -> Option<&mut CommandKeys> {
         None
@@ -45,6 +45,9 @@ pub trait Host {
 
     /// Writes the list to flash, so that no restart brings a withdrawn key back.
     fn save_key_list(&mut self, _list: &KeyList) {}
+
+    /// Writes it to flash, for the next [`crate::Provision`]. The device has stopped acting already.
+    fn save_stop(&mut self, stop: Stop);
 
     #[inline]
     fn note(&mut self, _event: Event) {}

@@ -1,8 +1,9 @@
 //! The logic of one device, for firmware and for the simulator. It owns no socket, clock or heap.
 //!
 //! Firmware calls [`Device::wake`] at [`Device::next_wake`], passes each datagram to [`Device::receive`],
-//! and drives its hardware from [`Device::order`]. It keeps two things in flash: a boot count, raised and
-//! saved before each [`Device::boot`], and the newest list of [`CommandKeys`].
+//! and drives its hardware from [`Device::order`]. It calls [`Device::set_claim`] when its headroom changes.
+//! It keeps three things in flash: a boot count, raised and saved before each [`Device::boot`], the newest list of
+//! [`CommandKeys`], and the last [`Stop`].
 
 #![no_std]
 
@@ -17,6 +18,8 @@ mod greeter;
 mod host;
 mod orders;
 mod schedule;
+mod stop;
+mod tickets;
 mod time;
 
 pub use backlog::{Backlog, Held};
@@ -24,4 +27,5 @@ pub use command_keys::CommandKeys;
 pub use device::{Contacts, Device, Provision};
 pub use host::{Event, Host, Path};
 pub use orders::{Ignored, Order};
+pub use stop::Stop;
 pub use time::DeviceTime;

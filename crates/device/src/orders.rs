@@ -1,9 +1,12 @@
 //! Which commands a device obeys, how far, and for how long. `docs/safety.md` has the argument.
 
-use nordlicht_wire::{Command, FeederId, Fence, MAX_HOLD_MS, RegionId, Vote, drift};
+use nordlicht_wire::{
+    Class, Command, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Switch, Vote, drift,
+};
 
-use crate::DeviceTime;
 use crate::clocks::Clocks;
+use crate::tickets::{Kept, Tickets, Watts, least};
+use crate::{DeviceTime, Stop};
 
 /// A sample contradicts a command's frequency if it is more than this on the side that asks for less. The protocol
 /// lets a meter be off by as much, and the two together are the 100 mHz by which a response may be wrong.
@@ -24,17 +27,23 @@ pub struct Order {
     activations: [i16; 2],
     /// The meter's last sample.
     sample_mhz: u16,
+    /// The thousandths of its present headroom that are counted, up and down.
+    shares: [u16; 2],
     quota: u8,
-    pub classes: u8,
+    /// False if the command leaves the device to its own schedule: its class is not named, or a stop holds it.
+    pub acts: bool,
+    is_counted: bool,
     /// The device's own meter contradicts the frequency that the command answers, so it drops `response`.
     pub is_overruled: bool,
 }
 
 impl Order {
-    /// What this device is to give, in thousandths of its headroom, if its class is among `classes`.
+    /// What this device is to give, in thousandths of its present headroom.
     #[inline]
     pub fn activation(&self) -> i16 {
-        self.activations[usize::from(self.is_overruled)]
+        let asked = self.activations[usize::from(self.is_overruled)];
+        let share = self.shares[usize::from(asked < 0)] * u16::from(self.acts);
+        (i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION)) as i16
     }
 
     #[inline]
@@ -56,6 +65,8 @@ pub enum Ignored {
     Superseded,
     /// Its issuer's lease may have ended, or it may be older than this boot.
     Expired,
+    /// It was sized without this device, which is in its safe default from now on.
+    Uncounted,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -65,28 +76,112 @@ pub(crate) struct Orders {
     group: Option<(RegionId, FeederId)>,
     /// A bit for each of the device's relays whose clock the last signed command lacked.
     pub unnamed_relays: u8,
-    /// What sampling uses starts behind the order's fence, and this makes that the start of a cache line.
-    _padding: u64,
+    /// The saved stop has overruled the last valid command.
+    is_held: bool,
+    /// Whether a newer ticket than `ticket` may be counted next.
+    awaits_count: bool,
+    class: Class,
+    headroom: Watts,
+    /// The one in use.
+    ticket: Option<Kept>,
+    pub stop: Stop,
+    /// What sampling uses starts behind its fence.
     pub order: Order,
 }
 
 impl Orders {
+    pub fn new(stop: Stop) -> Self {
+        Self { stop, ..Self::default() }
+    }
+
     #[inline]
     pub fn in_force(&self, now: DeviceTime) -> Option<&Order> {
-        (now < self.order.hold_until).then_some(&self.order)
+        (now < self.order.hold_until && !self.is_uncounted()).then_some(&self.order)
+    }
+
+    /// Whether the last valid command was sized without this device.
+    #[inline]
+    pub fn is_uncounted(&self) -> bool {
+        self.order.acts && !self.order.is_counted
+    }
+
+    #[inline]
+    pub fn mode(&self, now: DeviceTime) -> Mode {
+        match self.in_force(now).filter(|order| order.acts) {
+            None => Mode::Scheduled,
+            Some(order) if order.is_overruled => Mode::Overruling,
+            Some(_) => Mode::Following,
+        }
+    }
+
+    /// The stamp that hellos state.
+    pub fn held_by(&self) -> u64 {
+        self.stop.stamp * u64::from(self.is_held)
     }
 
     #[inline]
     pub fn quota(&self, now: DeviceTime) -> u8 {
-        self.in_force(now).map_or(Vote::NOMINAL_QUOTA, |order| order.quota)
+        if now < self.order.hold_until { self.order.quota } else { Vote::NOMINAL_QUOTA }
     }
 
-    /// Epochs compare only within a region, so a device that changes region starts as after a boot.
-    pub fn join(&mut self, region: RegionId, feeder: FeederId) {
-        if self.group.is_some_and(|(known, _)| known != region) {
-            *self = Self::default();
+    /// Epochs compare only within a region, so a device that changes region starts as after a boot. A claim is counted
+    /// only on the feeder where it was made.
+    pub fn join(&mut self, region: RegionId, feeder: FeederId, tickets: &mut Tickets) {
+        let Some(known) = self.group.replace((region, feeder)) else { return };
+        if known.0 != region {
+            self.start_over();
         }
-        self.group = Some((region, feeder));
+        if known != (region, feeder) {
+            self.drop_tickets(tickets);
+        }
+    }
+
+    /// Forgets the order, the highest fence and all clocks.
+    pub fn start_over(&mut self) {
+        (self.clocks, self.order, self.unnamed_relays) = Default::default();
+    }
+
+    pub fn drop_tickets(&mut self, tickets: &mut Tickets) {
+        (*tickets, self.ticket, self.order.is_counted) = Default::default();
+    }
+
+    pub fn on_ticket(&mut self, feeder: FeederId, kept: Kept, tickets: &mut Tickets) {
+        if self.group.is_some_and(|(_, known)| known == feeder) {
+            tickets.add(kept);
+            self.awaits_count = true;
+        }
+    }
+
+    /// The device has sent a hello with this claim.
+    pub fn on_claimed(&mut self, claimed: Watts, tickets: &mut Tickets) {
+        tickets.on_claim(claimed);
+        self.ticket.iter_mut().for_each(|kept| kept.worth = least(kept.worth, claimed));
+    }
+
+    pub fn set_headroom(&mut self, class: Class, headroom: Watts) {
+        (self.class, self.headroom) = (class, headroom);
+        self.order.shares = self.shares();
+    }
+
+    #[inline]
+    fn shares(&self) -> [u16; 2] {
+        let (full, worth) = (FULL_ACTIVATION as u64, self.ticket.map_or([0; 2], |kept| kept.worth));
+        [0, 1].map(|way| {
+            let (worth_w, present_w) = (u64::from(worth[way]), u64::from(self.headroom[way]));
+            (if worth_w >= present_w { full } else { full * worth_w / present_w }) as u16
+        })
+    }
+
+    /// Takes into use the newest ticket that a command counts, if there is one.
+    #[inline(always)]
+    fn count(&mut self, command: &Command<'_>, hold_until: DeviceTime, tickets: &Tickets) -> bool {
+        let still_counts = self.ticket.is_some_and(|kept| kept.is_counted(command, hold_until));
+        if still_counts && !self.awaits_count {
+            return true;
+        }
+        let Some((kept, is_newest)) = tickets.counted(command, hold_until) else { return still_counts };
+        (self.ticket, self.awaits_count) = (Some(kept), !is_newest);
+        true
     }
 
     /// Holds the order against a sample of the device's own meter. Says whether that changed it.
@@ -95,7 +190,7 @@ impl Orders {
         self.order.sample_mhz = sample_mhz;
         let is_overruled = self.order.is_contradicted();
         core::mem::replace(&mut self.order.is_overruled, is_overruled) != is_overruled
-            && now < self.order.hold_until
+            && self.in_force(now).is_some()
     }
 
     /// The cheap checks, which come before the signature's.
@@ -109,13 +204,14 @@ impl Orders {
         }
     }
 
-    /// Applies a signed command that [`Self::wants`] passed.
+    /// Applies a signed command that [`Self::wants`] passed. The caller saves the stop if that changes.
     #[inline(always)]
     pub fn apply(
         &mut self,
         now: DeviceTime,
         command: &Command<'_>,
         feeder: FeederId,
+        tickets: &Tickets,
     ) -> Result<Order, Ignored> {
         let head = &command.head;
         assert!(head.fence > self.order.fence, "a device applies only rising fences");
@@ -126,20 +222,26 @@ impl Orders {
         let hold_us = u64::from(head.hold_ms.min(MAX_HOLD_MS)) * 1000;
         let left_us = hold_us.checked_sub(age_us).ok_or(Ignored::Expired)?;
         self.clocks.learn(now, command, age_us);
+        let hold_until = DeviceTime(now.0 + drift::at_least(left_us));
+        self.stop = self.stop.successor(head).unwrap_or(self.stop);
+        self.is_held = self.stop.outranks(head);
+        let is_counted = self.count(command, hold_until, tickets);
         let mut order = Order {
             fence: head.fence,
-            hold_until: DeviceTime(now.0 + drift::at_least(left_us)),
+            hold_until,
             response: head.response,
             frequency_mhz: head.frequency_mhz,
             activations: [command.order_for(feeder), command.overruled_order_for(feeder)],
             sample_mhz: self.order.sample_mhz,
             quota: head.quota,
-            classes: head.classes,
+            shares: self.shares(),
+            acts: head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0,
+            is_counted,
             is_overruled: false,
         };
         // The last sample may be older than the event, so it can only keep up a verdict on an earlier command.
         order.is_overruled = self.order.is_overruled && order.is_contradicted();
         self.order = order;
-        Ok(order)
+        if self.is_uncounted() { Err(Ignored::Uncounted) } else { Ok(order) }
     }
 }

@@ -13,10 +13,10 @@ use bytes::Bytes;
 use nordlicht_core::message::control::Purpose;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeInfo, NodeState, Placement, Role, Roster, Settings};
-use nordlicht_device::{Device, DeviceTime, Held, Host, Path, Provision};
+use nordlicht_device::{Device, DeviceTime, Held, Host, Path, Provision, Stop};
 use nordlicht_relay::{Dispatch, Reception};
 use nordlicht_wire::{
-    Ack, Anchor, Class, Command, CommandHead, Epoch, Fence, Hello, Key, Kind, MAX_DATAGRAM, MasterKey,
+    Ack, Anchor, Claim, Class, Command, CommandHead, Epoch, Fence, Hello, Key, Kind, MAX_DATAGRAM, MasterKey,
     Reading, Seat, SigningKey, State, Values, Verdict,
 };
 
@@ -92,6 +92,8 @@ impl Host for Wires {
     fn flashed_relay(&self, number: u32) -> SocketAddr {
         server(number as u16 % 2)
     }
+
+    fn save_stop(&mut self, _: Stop) {}
 
     fn is_signed(&mut self, _: &Command<'_>) -> bool {
         true
@@ -220,7 +222,14 @@ struct Second {
 fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
     let boot = |id: u32| {
         let (telemetry_key, control_key) = (Key([1; 16]), KEY.device_key(id));
-        let provision = Provision { id, telemetry_key, control_key, has_concentrator: true };
+        let provision = Provision {
+            id,
+            telemetry_key,
+            control_key,
+            has_concentrator: true,
+            claim: Claim { up_w: 3000, down_w: 3000, ..Claim::default() },
+            stop: Stop::default(),
+        };
         let at = DeviceTime(u64::from(id.wrapping_mul(0x9E37_79B1) % 20_000) * 1000);
         Device::boot(&provision, 1, at, VecDeque::<Held>::new())
     };

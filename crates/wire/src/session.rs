@@ -23,7 +23,7 @@ pub struct Claim {
     /// The energy that it has left for each, or [`Self::UNLIMITED_WH`].
     pub up_wh: u32,
     pub down_wh: u32,
-    /// How long the appliance takes to reach an order.
+    /// How long the appliance takes to give two thirds of an order.
     pub delay_ms: u16,
 }
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use nordlicht_core::Role;
-use nordlicht_device::{Device, DeviceTime, Event, Held, Host, Order, Path, Provision};
+use nordlicht_device::{Device, DeviceTime, Event, Held, Host, Order, Path, Provision, Stop};
 use nordlicht_scenario::Meter;
-use nordlicht_wire::{Class, Command, DeviceId, FeederId, Interval, State, Values, VerifyingKey};
+use nordlicht_wire::{Claim, Class, Command, DeviceId, FeederId, Interval, State, Values, VerifyingKey};
 use rand::Rng;
 
 use crate::clock::Clock;
@@ -36,6 +36,10 @@ pub fn factory_id(number: u32) -> DeviceId {
     number.wrapping_mul(0x2545_F491)
 }
 
+fn class(id: DeviceId) -> Class {
+    Class::ALL[id as usize % 4]
+}
+
 pub struct Home {
     pub feeder: FeederId,
     pub id: DeviceId,
@@ -47,6 +51,7 @@ pub struct Home {
     /// When it last was not dropping a response that the true frequency calls for.
     pub willing_at: Micros,
     boots: u32,
+    stop: Stop,
     clock: Clock,
 }
 
@@ -55,6 +60,7 @@ struct Firmware<'a, 'b> {
     id: DeviceId,
     meter: Meter,
     now: DeviceTime,
+    stop: &'a mut Stop,
     datagram: &'a [u8],
     around: &'a mut Surroundings<'b>,
 }
@@ -70,6 +76,7 @@ impl Home {
             right_at: 0,
             willing_at: 0,
             boots: 0,
+            stop: Stop::default(),
             clock: Clock::draw(rng),
         }
     }
@@ -82,6 +89,8 @@ impl Home {
             telemetry_key: TELEMETRY.device_key(id),
             control_key: CONTROL.device_key(id),
             has_concentrator,
+            claim: Claim { class: class(self.id), up_w: 500, down_w: 500, ..Claim::default() },
+            stop: self.stop,
         };
         let now = DeviceTime(self.clock.read(network.now + network.rng.random_range(0..200 * MS)));
         self.device = Some(Device::boot(&provision, self.boots, now, VecDeque::new()));
@@ -106,7 +115,15 @@ impl Home {
         device.set_interval(rate.unwrap_or(Interval::Ms200));
         device.wake(
             now,
-            &mut Firmware { feeder: self.feeder, id: self.id, meter: self.meter, now, datagram: &[], around },
+            &mut Firmware {
+                feeder: self.feeder,
+                id: self.id,
+                meter: self.meter,
+                now,
+                stop: &mut self.stop,
+                datagram: &[],
+                around,
+            },
         );
     }
 
@@ -122,7 +139,15 @@ impl Home {
             device.receive(
                 now,
                 datagram,
-                &mut Firmware { feeder: self.feeder, id: self.id, meter: self.meter, now, datagram, around },
+                &mut Firmware {
+                    feeder: self.feeder,
+                    id: self.id,
+                    meter: self.meter,
+                    now,
+                    stop: &mut self.stop,
+                    datagram,
+                    around,
+                },
             );
         }
     }
@@ -146,7 +171,7 @@ impl Host for Firmware<'_, '_> {
             } else {
                 self.meter.read((network.now / MS) as i64, hz)
             },
-            state: State::new(Class::ALL[self.id as usize % 4], false, 7),
+            state: State::new(class(self.id), false, 7),
         })
     }
 
@@ -162,6 +187,10 @@ impl Host for Firmware<'_, '_> {
 
     fn flashed_relay(&self, number: u32) -> SocketAddr {
         End::Node(Role::Relay.node(number as u16 % 2)).address()
+    }
+
+    fn save_stop(&mut self, stop: Stop) {
+        *self.stop = stop;
     }
 
     fn is_signed(&mut self, command: &Command<'_>) -> bool {

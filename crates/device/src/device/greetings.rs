@@ -4,23 +4,21 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    ClusterTime, Hello, Join, KeyList, Place, Rejected, Seat, Servers, Welcome, Window, phase_ms,
+    Claim, ClusterTime, Hello, Join, KeyList, Place, Rejected, Seat, Servers, Welcome, Window, phase_ms,
 };
 
+use super::headroom::has_changed;
 use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
 use crate::backlog::Status;
-use crate::clocks::Clocks;
-use crate::greeter::{Attempt, BOTH, Need, Situation, next_routine};
-use crate::orders::Orders;
+use crate::greeter::{BOTH, Need, Situation};
 use crate::schedule::FIRST_ROUND_TRIP_MS;
-use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
+use crate::tickets::Kept;
+use crate::{Backlog, DeviceTime, Event, Held, Host, Path, Stop};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
-/// A seat that gets no verdict for this long, while welcomes name another, may be one that a restore has undone.
+/// A seat that gets no verdict for this long may be one that a restore has undone.
 const STRANDED_MS: u64 = 10_000;
-/// Beside the bits of the device's two relays, this one stands for those of its provision.
-const FLASHED: u8 = 0b100;
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Looks for a gateway or a relay, when one has gone silent or a greeting may be due.
@@ -49,18 +47,23 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     fn situation(&self, now: DeviceTime) -> Situation {
-        let Contacts { greeter, has_concentrator, turned_away, .. } = self.contacts();
+        let Contacts { greeter, has_concentrator, is_turned_away, .. } = self.contacts();
         let direct_answers = if *has_concentrator { greeter.direct_answers } else { 0 };
+        let claim = self.claim();
         let is_active = self.is_active(now) || direct_answers > 0;
         // While acks come and no command does, the trouble is upstream, or the neighbours' hellos will mend it.
         let lacks_commands = now.ms_since(self.last_command) >= COMMAND_SILENCE_MS
             && (is_active || self.lacks_acks(now) || self.hears_expired(now));
-        let unnamed = if is_active { self.orders.unnamed_relays } else { 0 };
-        let need = if *turned_away == BOTH {
+        let need = if *is_turned_away {
             Need::Unhurried
-        } else if greeter.pending != 0 || lacks_commands || unnamed == BOTH || direct_answers == 1 {
+        } else if greeter.pending != 0 || lacks_commands || direct_answers == 1 {
             Need::Urgent
-        } else if now.ms_since(self.last_ack) >= LOST_MS || unnamed != 0 || direct_answers > 0 {
+        } else if now.ms_since(self.last_ack) >= LOST_MS
+            || is_active && self.orders.unnamed_relays != 0
+            || direct_answers > 0
+            || self.orders.is_uncounted()
+            || self.has_news()
+        {
             Need::Unhurried
         } else {
             Need::Routine
@@ -72,7 +75,24 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             has_concentrator: *has_concentrator,
             lacks_acks: self.lacks_acks(now),
             has_order: self.order(now).is_some(),
+            headroom: [claim.up_w, claim.down_w],
+            held_by: self.orders.held_by(),
         }
+    }
+
+    /// A device that a forgotten stop holds is no reserve.
+    fn claim(&self) -> Claim {
+        let claim = self.contacts().claim;
+        if self.orders.held_by() == 0 { claim } else { Claim { up_w: 0, down_w: 0, ..claim } }
+    }
+
+    /// Whether its next hello would tell the relays something that matters to control.
+    pub(super) fn has_news(&self) -> bool {
+        let (greeter, claim) = (&self.contacts().greeter, self.claim());
+        let [up_w, down_w] = greeter.last().worth;
+        has_changed(up_w, claim.up_w)
+            || has_changed(down_w, claim.down_w)
+            || greeter.last().held_by != self.orders.held_by()
     }
 
     fn hears_expired(&self, now: DeviceTime) -> bool {
@@ -92,7 +112,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[cold]
     pub(super) fn ask_again(&mut self, now: DeviceTime, after_ms: u64) {
         let contacts = self.contacts_mut();
-        contacts.next_routine = contacts.next_routine.min(contacts.greeter.last_sent().plus_ms(after_ms));
+        contacts.next_routine = contacts.next_routine.min(contacts.greeter.last().at.plus_ms(after_ms));
         self.greet_at = now;
     }
 
@@ -108,7 +128,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     fn greet(&mut self, now: DeviceTime, host: &mut impl Host) {
         let situation = self.situation(now);
-        let attempt = self.contacts_mut().greeter.attempt(now, &situation);
+        let Contacts { greeter, tickets, .. } = self.contacts.borrow_mut();
+        let (missed, attempt) = (greeter.missed(), greeter.attempt(now, &situation));
+        self.orders.on_claimed(attempt.worth, tickets);
         let Contacts { id, greeter, relays, control_key, .. } = self.contacts();
         for relay in (0..2).filter(|relay| attempt.awaited & 1 << relay != 0) {
             let hello = Hello {
@@ -117,21 +139,28 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 counter: attempt.counter(relay),
                 bundled: attempt.bundled,
                 round_trip_ms: greeter.round_trip_ms,
-                key_list: host.command_keys().map_or(0, |keys| keys.number()),
-                ..Hello::default()
+                key_list: host.command_keys().map_or(u16::MAX, |keys| keys.number()),
+                claim: self.claim(),
+                missed,
+                held_by: attempt.held_by,
+                generation: 0,
             };
             let flashed = greeter.tries.wrapping_add(u32::from(relay == 1 && attempt.awaited == BOTH));
             let server = if attempt.elsewhere { host.flashed_relay(flashed) } else { relays[relay] };
             host.send(Path { server: &server, bundled: attempt.bundled }, &hello.seal(control_key));
         }
         self.greet_at = now;
-        if let Some(seat) = situation.seat {
-            let routine = next_routine(seat, Window::of_ms(self.schedule.time_ms(now)));
-            self.contacts_mut().next_routine = self.schedule.local(routine.start_ms());
+        if self.schedule.synced {
+            self.contacts_mut().next_routine = self.next_routine(now);
             if attempt.elsewhere {
                 self.join(self.contacts().owner, Servers::Relays, host);
             }
         }
+    }
+
+    fn next_routine(&self, now: DeviceTime) -> DeviceTime {
+        let window = Window::of_ms(self.schedule.time_ms(now));
+        self.schedule.local(self.contacts().greeter.next_routine(self.seat, window).start_ms())
     }
 
     pub(super) fn on_welcome(&mut self, now: DeviceTime, welcome: &Welcome, host: &mut impl Host) {
@@ -142,23 +171,30 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         };
         let round_trip_ms = now.ms_since(attempt.at);
-        let Some(place) = &welcome.place else { return self.on_turned_away(now, relay, &attempt) };
+        let Some(place) = &welcome.place else { return self.on_turned_away(now) };
         if !self.schedule.synced && round_trip_ms > FIRST_ROUND_TRIP_MS {
             return;
         }
         let is_current = place.version >= self.contacts().route_version;
         if is_current {
-            self.orders.join(place.region, place.feeder);
+            self.orders.join(place.region, place.feeder, &mut self.contacts.borrow_mut().tickets);
         }
         let usual_ms = u64::from(self.contacts().greeter.round_trip_ms);
         if self.schedule.synced {
             self.schedule.correct(now, attempt.at, welcome.cluster_time, round_trip_ms <= usual_ms + 5);
             if is_current {
-                self.change_seat_when_drained(now, place.seat);
+                self.change_seat(now, place.seat);
                 self.repeat_moved(now, host);
             }
         } else {
             self.attach(now, attempt.at, welcome.cluster_time, place.seat, host);
+        }
+        if let Some(ticket) = place.ticket {
+            let Contacts { greeter, tickets, .. } = self.contacts.borrow_mut();
+            self.orders.on_ticket(place.feeder, Kept::new(ticket, attempt.at, attempt.worth), tickets);
+            greeter.set_life(ticket.life_s);
+            let routine = self.next_routine(now).min(self.contacts().next_routine);
+            (self.contacts_mut().next_routine, self.greet_at) = (routine, self.greet_at.min(routine));
         }
         if !attempt.elsewhere {
             let reading = (welcome.relay_boot, welcome.relay_clock);
@@ -172,7 +208,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if !attempt.is_answered {
             self.contacts_mut().greeter.on_round_trip(round_trip_ms);
         }
-        (self.rank, self.contacts_mut().turned_away) = (place.rank, 0);
+        (self.rank, self.contacts_mut().is_turned_away) = (place.rank, false);
         let has_failed = self.contacts().greeter.has_concentrator_failed() && self.lacks_acks(now);
         self.bundled = attempt.bundled || (self.bundled && !has_failed);
         let Place { version, gateways, relays, .. } = *place;
@@ -180,17 +216,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.follow(now, version, Servers::Relays, relays, host);
     }
 
-    /// One relay's roster may be out of date, so its word alone takes nothing away. But the other may be dead, and a
-    /// revoked device learns of no successor. So a repeated word is enough while no gateway saves its readings.
-    fn on_turned_away(&mut self, now: DeviceTime, relay: usize, attempt: &Attempt) {
-        let before = self.contacts().turned_away;
-        let after = before | if attempt.elsewhere { FLASHED } else { 1 << relay };
-        let is_unsaved = self.unseated || self.lacks_acks(now);
-        let is_out = !self.schedule.synced || after & BOTH == BOTH || before != 0 && is_unsaved;
-        self.contacts_mut().turned_away = if is_out { BOTH } else { after };
-        if is_out {
-            // The order lapses by itself.
-            self.orders.clocks = Clocks::default();
+    /// One relay's roster may be out of date, so its word counts only while no gateway saves the device's readings.
+    fn on_turned_away(&mut self, now: DeviceTime) {
+        self.contacts_mut().is_turned_away = true;
+        if self.unseated || self.lacks_acks(now) {
+            self.orders.drop_tickets(&mut self.contacts.borrow_mut().tickets);
         }
     }
 
@@ -231,10 +261,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let Some(keys) = host.command_keys().filter(|keys| list.number() > keys.number()) else {
             return Ok(());
         };
-        // A thief may have raised the fence out of any controller's reach.
-        if keys.take(list)? {
-            self.orders = Orders::default();
+        // A thief may have raised the fence, or a stop's stamp, out of any controller's reach.
+        let withdrawn = keys.take(list)?;
+        if withdrawn.last_signer {
+            self.orders.start_over();
             self.ask_again(now, 0);
+        }
+        if withdrawn.any && core::mem::take(&mut self.orders.stop) != Stop::default() {
+            host.save_stop(Stop::default());
         }
         host.save_key_list(list);
         Ok(())
@@ -271,18 +305,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     /// A reading counts on the seat that its window belongs to, so the old seat's readings go first.
-    fn change_seat_when_drained(&mut self, now: DeviceTime, seat: Seat) {
-        let since = self.contacts_mut().misseated_since.take().unwrap_or(now);
-        if seat == self.seat {
-            return;
-        }
-        let drained = self.backlog.count() > 0 && self.backlog.at(0).is(Status::Moved);
-        if !(drained || self.unseated || now.ms_since(since.max(self.last_ack)) >= STRANDED_MS) {
-            self.contacts_mut().misseated_since = Some(since);
+    fn change_seat(&mut self, now: DeviceTime, seat: Seat) {
+        let is_drained = self.backlog.count() > 0 && self.backlog.at(0).is(Status::Moved);
+        if seat == self.seat || !(is_drained || self.unseated || now.ms_since(self.last_ack) >= STRANDED_MS) {
             return;
         }
         (self.seat, self.unseated) = (seat, false);
         self.schedule.set_phase(phase_ms(seat));
+        self.report_soon();
         for index in 0..self.backlog.count() {
             let held = self.backlog.at_mut(index);
             if held.is(Status::Moved) {

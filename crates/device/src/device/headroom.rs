@@ -2,7 +2,7 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::{Headroom, HeadroomReport, Window};
+use nordlicht_wire::{Claim, Headroom, HeadroomReport, Window};
 
 use super::{Contacts, Device};
 use crate::{Backlog, DeviceTime, Host};
@@ -16,34 +16,45 @@ const CHANGE_GAP_MS: u64 = 5000;
 /// A figure has changed once it is this far, and a twentieth, from what was reported.
 const LEAST_CHANGE_W: u64 = 50;
 
-#[derive(Default)]
+pub fn has_changed(old_w: impl Into<i64>, new_w: impl Into<i64>) -> bool {
+    let old_w = old_w.into();
+    old_w.abs_diff(new_w.into()) > LEAST_CHANGE_W.max(old_w.unsigned_abs() / 20)
+}
+
 pub struct Reporter {
-    /// `None` if the firmware knows none.
-    current: Option<Headroom>,
-    reported: Headroom,
-    /// A change waits to be reported.
-    is_pending: bool,
+    last: Option<Headroom>,
+    edition: u8,
     next_change: DeviceTime,
 }
 
 impl Reporter {
-    fn has_changed(&self) -> bool {
-        let figures = |it: Headroom| [it.baseline_w.into(), it.up_w.into(), i64::from(it.down_w)];
-        let differs =
-            |(old, new): (i64, i64)| old.abs_diff(new) > LEAST_CHANGE_W.max(old.unsigned_abs() / 20);
-        self.current.is_some_and(|new| figures(self.reported).into_iter().zip(figures(new)).any(differs))
+    /// A gateway may still have the last boot's first report.
+    pub fn new(boot: u32) -> Self {
+        Self { last: None, edition: (boot % 3) as u8, next_change: DeviceTime(0) }
+    }
+
+    fn is_outdated(&self, claim: &Claim) -> bool {
+        self.last.is_none_or(|last| {
+            has_changed(last.baseline_w, claim.baseline_w)
+                || has_changed(last.up_w, claim.up_w)
+                || has_changed(last.down_w, claim.down_w)
+        })
     }
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
-    /// Call it at the start, and whenever a figure may have changed. Without it the device counts for no reserve.
-    pub fn set_headroom(&mut self, now: DeviceTime, headroom: Headroom) {
-        let reporter = &mut self.contacts_mut().reporter;
-        reporter.current = Some(headroom);
-        if reporter.has_changed() {
-            reporter.is_pending = true;
-            let wait = reporter.next_change.ms_since(now).div_ceil(nordlicht_wire::WINDOW_MS);
-            self.report_in = self.report_in.min(wait as u8);
+    /// Call it whenever a figure may have changed, before the next sample. It can change [`Self::order`].
+    pub fn set_claim(&mut self, now: DeviceTime, claim: Claim) {
+        self.orders.set_headroom(claim.class, [claim.up_w, claim.down_w]);
+        let contacts: &mut Contacts = self.contacts.borrow_mut();
+        contacts.claim = claim;
+        self.edition = contacts.reporter.edition;
+        if contacts.reporter.is_outdated(&claim) {
+            let wait = contacts.reporter.next_change.ms_since(now).div_ceil(nordlicht_wire::WINDOW_MS);
+            (self.edition, self.report_in) = (0, self.report_in.min(wait as u8));
+        }
+        if self.has_news() {
+            self.greet_at = now;
         }
     }
 
@@ -67,15 +78,18 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let place =
             (window.0 + u64::from(self.seat.index) + u64::from(self.seat.feeder)) % u64::from(ROUTINE);
         self.report_in = (u64::from(ROUTINE) - 1 - place) as u8;
-        let synced = self.schedule.synced;
-        let reporter = &mut self.contacts_mut().reporter;
-        let Some(headroom) = reporter.current.filter(|_| synced) else { return };
-        if core::mem::take(&mut reporter.is_pending) {
-            reporter.next_change = now.plus_ms(CHANGE_GAP_MS);
+        if !self.schedule.synced {
+            return;
         }
-        reporter.reported = headroom;
+        let Contacts { reporter, claim, .. } = self.contacts.borrow_mut();
+        if reporter.is_outdated(claim) {
+            (reporter.edition, reporter.next_change) = (reporter.edition % 3 + 1, now.plus_ms(CHANGE_GAP_MS));
+        }
+        let headroom = Headroom { baseline_w: claim.baseline_w, up_w: claim.up_w, down_w: claim.down_w };
+        (reporter.last, self.edition) = (Some(headroom), reporter.edition);
         let number = (self.boot, self.next_counter());
-        let report = HeadroomReport { seat: self.seat, number, edition: 1, headroom: headroom.into() };
+        let report =
+            HeadroomReport { seat: self.seat, number, edition: self.edition, headroom: headroom.into() };
         host.send(self.to_gateway(&self.contacts().owner), &report.seal(&self.telemetry_key));
     }
 }

@@ -12,8 +12,8 @@ use core::net::{Ipv4Addr, SocketAddr};
 use core::ops::Range;
 
 use nordlicht_wire::{
-    Ack, Command, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected, Route, Seat,
-    Welcome, Window, frames,
+    Ack, Claim, Command, Credit, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected,
+    Route, Seat, Welcome, Window, frames,
 };
 
 use self::bypass::Way;
@@ -21,7 +21,8 @@ use crate::backlog::Status;
 use crate::greeter::Greeter;
 use crate::orders::Orders;
 use crate::schedule::Schedule;
-use crate::{Backlog, DeviceTime, Event, Held, Host, Order, Path};
+use crate::tickets::Tickets;
+use crate::{Backlog, DeviceTime, Event, Held, Host, Ignored, Order, Path, Stop};
 
 /// Where no later reading can show that one was lost, it is sent again when it has gone unacked this long.
 const RESEND_MS: u32 = 1200;
@@ -32,13 +33,17 @@ const LOST_MS: u64 = 3000;
 /// Longer than a controller's takeover, and short enough to subscribe again before the setpoint lapses.
 const COMMAND_SILENCE_MS: u64 = 900;
 
-/// What a factory or installer gives a device.
+/// What a device starts with.
 #[derive(Clone, Copy)]
 pub struct Provision {
     pub id: DeviceId,
     pub telemetry_key: Key,
     pub control_key: Key,
     pub has_concentrator: bool,
+    /// Until the first [`Device::set_claim`].
+    pub claim: Claim,
+    /// The last that [`Host::save_stop`] got.
+    pub stop: Stop,
 }
 
 /// What a device needs only now and then: whom it talks to, and how far its greetings have come.
@@ -52,8 +57,8 @@ pub struct Contacts {
     next_routine: DeviceTime,
     /// When a signed command last came that the device could not apply.
     last_expired: Option<DeviceTime>,
-    /// Since when welcomes have named another seat than the one that it uses.
-    misseated_since: Option<DeviceTime>,
+    claim: Claim,
+    tickets: Tickets,
     id: DeviceId,
     /// Keeps the nonces of joins, votes and headroom reports apart.
     counter: u32,
@@ -61,8 +66,8 @@ pub struct Contacts {
     trials: bypass::Trials,
     last_vote_mhz: u16,
     has_concentrator: bool,
-    /// A bit for each relay that has said, since the last welcome, that the device is not enrolled.
-    turned_away: u8,
+    /// The last welcome said that the device is not enrolled.
+    is_turned_away: bool,
 }
 
 /// The fields are in the order of their use: commands, then sampling and acks.
@@ -73,10 +78,12 @@ pub struct Device<B, C = Contacts> {
     /// Until then no greeting is due, unless acks or commands stop.
     greet_at: DeviceTime,
     rank: u8,
-    credit: u8,
     bundled: bool,
     /// The oldest reading or its ack was lost: a newer one has been acked, or the gateway has changed.
     overtaken: bool,
+    /// That of the last headroom report, or 0 while it is outdated.
+    edition: u8,
+    credit: Credit,
     boot: u32,
     telemetry_key: Key,
     schedule: Schedule,
@@ -123,17 +130,18 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             greeter: Greeter::new(now),
             next_routine: DeviceTime(u64::MAX),
             last_expired: None,
-            misseated_since: None,
+            claim: provision.claim,
+            tickets: Tickets::default(),
             id: provision.id,
             counter: 0,
-            reporter: headroom::Reporter::default(),
+            reporter: headroom::Reporter::new(boot),
             trials: bypass::Trials::default(),
             last_vote_mhz: 0,
             has_concentrator: provision.has_concentrator,
-            turned_away: 0,
+            is_turned_away: false,
         };
-        Self {
-            orders: Orders::default(),
+        let mut device = Self {
+            orders: Orders::new(provision.stop),
             last_command: now,
             greet_at: now,
             telemetry_key: provision.telemetry_key,
@@ -141,7 +149,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             seat: Seat::default(),
             boot,
             rank: u8::MAX,
-            credit: 0,
+            edition: 0,
+            credit: Credit::whole(1),
             bundled: provision.has_concentrator,
             overtaken: false,
             unseated: false,
@@ -150,7 +159,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             last_ack: now,
             contacts: keep(contacts),
             backlog,
-        }
+        };
+        device.set_claim(now, provision.claim);
+        device
     }
 
     /// The command in force, or `None` for the safe default. Ask at the moment of acting.
@@ -262,16 +273,21 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         // A microcontroller may have spent longer on the signature than the issuer's lease had left.
         let now = host.now();
-        let outcome = self.orders.apply(now, command, feeder);
-        if outcome.is_ok() {
-            self.last_command = now;
-        } else {
+        let (stop, held_by) = (self.orders.stop, self.orders.held_by());
+        let outcome = self.orders.apply(now, command, feeder, &self.contacts.borrow().tickets);
+        if outcome == Err(Ignored::Expired) {
             self.on_expired(now);
+        } else {
+            self.last_command = now;
         }
-        if self.orders.unnamed_relays != 0 && self.is_active(now) {
+        let lacks_relay = self.orders.unnamed_relays != 0 && self.is_active(now);
+        if lacks_relay || self.orders.is_uncounted() || self.orders.held_by() != held_by {
             self.greet_at = now;
         }
         host.note(outcome.map_or_else(Event::Ignored, Event::Applied));
+        if self.orders.stop != stop {
+            host.save_stop(self.orders.stop);
+        }
     }
 
     #[inline]
@@ -317,7 +333,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             time_ms: held.time_ms(),
             interval: held.interval(),
             boot: self.boot,
-            report: 1,
+            report: held.edition(),
         };
         Reading { head, values: held.values() }
     }

@@ -17,8 +17,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.orders.on_sample(now, values.frequency_mhz) {
             host.note(Event::Checked(self.orders.order));
         }
-        if self.orders.order.is_overruled && values.state.mode() == Mode::Following {
-            values.state = values.state.with_mode(Mode::Overruling);
+        if values.state.mode() != Mode::Fault {
+            values.state = values.state.with_mode(self.orders.mode(now));
         }
         // Just after a boot, or after the clock was set back, the slot may have a reading.
         let is_unused = self.schedule.is_unused(slot);
@@ -32,7 +32,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.backlog.is_full() {
             self.forget_oldest(host);
         }
-        let held = Held::new(slot.time_ms, slot.interval, values, now);
+        let held = Held::new(slot.time_ms, slot.interval, values, self.edition, now);
         self.backlog.push_newest(held);
         if !self.schedule.synced {
             return;
@@ -98,7 +98,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 continue;
             }
             // Only news counts as a sign of life, so a replayed ack changes nothing.
-            (self.last_ack, self.credit, newest_ms) = (now, (ack.credit.0 >> 8) as u8, Some(held.time_ms()));
+            (self.last_ack, self.credit, newest_ms) = (now, ack.credit, Some(held.time_ms()));
             oldest_ms = oldest_ms.min(held.time_ms());
             self.backlog.at_mut(index).mark(Status::Settled);
             match ack.verdict {

@@ -42,7 +42,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         }
         let most = if self.bundles_readings() { usize::MAX } else { (count / DIRECT_REPLAY_WINDOWS).max(2) };
-        let credit = (usize::from(self.credit) << slot.interval as u8).clamp(1, most);
+        let credit = self.frames_due(slot).min(most);
         if !samples {
             return self.resend_due(count, RESEND_MS, credit, now, host);
         }
@@ -52,6 +52,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let gaps = self.gaps(count.saturating_sub(RECENT)..answered);
         let credit = (credit >> gaps).max(credit.min(LEAST_ON_A_FULL_LINK));
         self.resend_due(answered, self.backlog.at(answered).ms_since_sent(now), credit, now, host);
+    }
+
+    /// This window's part of the credit. Seats take turns at its fraction.
+    fn frames_due(&self, slot: &Slot) -> usize {
+        let per_window = usize::from(self.credit.0) << slot.interval as u8;
+        let turn = usize::from((Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index)) as u8);
+        (turn + 1) * per_window / 256 - turn * per_window / 256
     }
 
     /// How often a reading with a verdict is followed by one without.

@@ -10,6 +10,15 @@ pub const CONTROL: Key = Key([2; 16]);
 pub const SEAT: Seat = Seat { feeder: 4, index: 9 };
 /// Cluster time, less the test's.
 const CLUSTER_US: u64 = 1_800_000_000_000_000;
+pub const BATTERY: Claim = Claim {
+    class: Class::Battery,
+    baseline_w: 500,
+    up_w: 3000,
+    down_w: 4000,
+    up_wh: 0,
+    down_wh: 0,
+    delay_ms: 0,
+};
 pub const ACCEPT_MS: u64 = 200;
 
 pub fn address(port: u16) -> SocketAddr {
@@ -24,6 +33,7 @@ pub fn signing() -> SigningKey {
 pub struct Wires {
     pub sent: Vec<(SocketAddr, bool, Vec<u8>)>,
     pub events: Vec<Event>,
+    pub stop: Stop,
     pub keys: Option<CommandKeys>,
     /// What the meter shows, above 50 Hz.
     pub meter_mhz: i16,
@@ -50,6 +60,10 @@ impl Host for Wires {
 
     fn flashed_relay(&self, number: u32) -> SocketAddr {
         address(1 + number as u16 % 3)
+    }
+
+    fn save_stop(&mut self, stop: Stop) {
+        self.stop = stop;
     }
 
     fn is_signed(&mut self, command: &Command<'_>) -> bool {
@@ -94,12 +108,27 @@ pub struct Bench {
     /// The next command, but for its fence.
     pub head: CommandHead,
     pub limits: Vec<Limit>,
+    /// The tickets that commands count: those of hellos up to this counter.
+    pub counted: u32,
+    pub life_s: u8,
+    pub region: RegionId,
     seq: u64,
 }
 
 impl Bench {
     pub fn boot(boot: u32, now: DeviceTime, has_concentrator: bool) -> Self {
-        let provision = Provision { id: 1, telemetry_key: TELEMETRY, control_key: CONTROL, has_concentrator };
+        Self::boot_after(Stop::default(), boot, now, has_concentrator)
+    }
+
+    pub fn boot_after(stop: Stop, boot: u32, now: DeviceTime, has_concentrator: bool) -> Self {
+        let provision = Provision {
+            id: 1,
+            telemetry_key: TELEMETRY,
+            control_key: CONTROL,
+            has_concentrator,
+            claim: BATTERY,
+            stop,
+        };
         let head = CommandHead {
             last_feeder: u16::MAX,
             offset: 500,
@@ -127,6 +156,9 @@ impl Bench {
             under_way: VecDeque::new(),
             head,
             limits: Vec::new(),
+            counted: u32::MAX,
+            life_s: 60,
+            region: 0,
             seq: 0,
         }
     }
@@ -193,10 +225,10 @@ impl Bench {
     pub fn welcome(&self, relay: SocketAddr, hello: &Hello) -> [u8; Welcome::LEN] {
         let (gateways, relays) = ([address(10), address(11)], self.relays.map(address));
         let place = Place {
-            ticket: Some(nordlicht_wire::Ticket { roll: 1, number: 0, life_s: 60 }),
+            ticket: Some(Ticket { roll: 1, number: hello.counter, life_s: self.life_s }),
             seat: self.seat,
             feeder: self.moved_to.unwrap_or(self.seat.feeder),
-            region: 0,
+            region: self.region,
             rank: self.rank,
             version: 1,
             gateways,
@@ -224,12 +256,13 @@ impl Bench {
         let relays = self.relays.iter().filter(|port| !self.dead.contains(port)).map(|&port| port.into());
         let anchor = |clock| Anchor { clock, issued: Mono(self.reading_us(clock)), slack_us: 5000 };
         let anchors: Vec<_> = self.coordinators.iter().copied().chain(relays).map(anchor).collect();
-        let head = CommandHead { fence: Fence { epoch: Epoch(epoch), seq }, ..self.head };
+        let head =
+            CommandHead { fence: Fence { epoch: Epoch(epoch), seq }, region: self.region, ..self.head };
         Command::sign(
             &head,
             &anchors,
             &self.limits,
-            &[nordlicht_wire::Counted { roll: 1, up_to: 0 }],
+            &[Counted { roll: 1, up_to: self.counted }],
             key,
             &mut [0; MAX_DATAGRAM],
         )
@@ -261,22 +294,24 @@ impl Bench {
     pub fn give(&mut self, verdict: Verdict, reading: &Reading) {
         let (seat, first, slots) = (reading.head.seat, reading.head.window(), 1 << reading.head.slot());
         self.receive(
-            &Ack {
-                seat,
-                verdict,
-                first,
-                slots,
-                dense: false,
-                fingerprint: 0,
-                credit: nordlicht_wire::Credit::whole(4),
-            }
-            .seal(&TELEMETRY, 0),
+            &Ack { seat, verdict, first, slots, dense: false, fingerprint: 0, credit: Credit::whole(4) }
+                .seal(&TELEMETRY, 0),
         );
     }
 
     pub fn readings_sent(&self) -> Vec<(SocketAddr, Reading)> {
         let sent = self.wires.sent.iter();
         sent.filter_map(|(to, _, frame)| Some((*to, Reading::open(frame, &TELEMETRY).ok()?))).collect()
+    }
+
+    pub fn activation(&self) -> Option<i16> {
+        self.device.order(self.now).map(Order::activation)
+    }
+
+    /// Runs with acks and commands until it greets.
+    pub fn next_hello(&mut self) -> Hello {
+        while self.hellos(1, [true; 2]) == [0] {}
+        self.wires.sent.iter().rev().find_map(|sent| Hello::open(&sent.2, &CONTROL).ok()).unwrap()
     }
 
     pub fn sampled(&self) -> Vec<Reading> {

@@ -14,7 +14,7 @@ fn reports(
 ) -> Vec<(usize, u16, HeadroomReport)> {
     let mut reports = Vec::new();
     for window in 0..windows {
-        bench.device.set_headroom(bench.now, battery(baseline_w(window)));
+        bench.device.set_claim(bench.now, Claim { baseline_w: baseline_w(window), ..BATTERY });
         bench.hellos(1, [true; 2]);
         let opened = |(to, _, frame): &(std::net::SocketAddr, bool, Vec<u8>)| {
             Some((window, to.port(), HeadroomReport::open(frame, &TELEMETRY).ok()?))
@@ -26,8 +26,11 @@ fn reports(
 
 #[test]
 fn a_steady_device_reports_at_once_and_then_every_twenty_seconds() {
-    let sent = reports(&mut Bench::served(SEAT, u8::MAX), 500, |window| 500 + window as i32 % 2 * 40);
-    assert_eq!((sent[0].0, sent[0].2.seat, sent[0].2.headroom), (0, SEAT, battery(500).into()));
+    let sent = reports(&mut Bench::boot(1, DeviceTime(0), true), 600, |window| 500 + window as i32 % 2 * 40);
+    assert!(
+        sent[0].0 <= 6 && sent.iter().all(|it| (it.2.seat, it.2.edition) == (SEAT, sent[0].2.edition)),
+        "{sent:?}"
+    );
     assert!(sent.len() >= 5 && sent[1..].windows(2).all(|pair| pair[1].0 - pair[0].0 == 100), "{sent:?}");
     assert!(sent.is_sorted_by(|a, b| a.2.number < b.2.number));
 }
@@ -51,4 +54,24 @@ fn a_new_gateway_and_one_that_was_silent_hear_it_within_a_second() {
     assert!(matches!(reports(&mut bench, 6, |_| 500)[..], [(_, 11, _)]));
     bench.hellos(8, [false, true]);
     assert_eq!(reports(&mut bench, 6, |_| 500).len(), 1);
+}
+
+#[test]
+fn a_reading_names_a_report_only_while_that_is_true() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    let (mut held, mut named) = (None, 0);
+    for window in 0..600 {
+        let baseline_w = 500 + 1000 * (window / 40 % 2) + 2000 * i32::from(window % 100 < 3);
+        let sent = reports(&mut bench, 1, |_| baseline_w);
+        let edition = bench.sampled().pop().unwrap().head.report;
+        if let Some(HeadroomReport { headroom, .. }) =
+            held.filter(|it: &HeadroomReport| it.edition == edition)
+        {
+            assert_eq!(Headroom::from(headroom).baseline_w, baseline_w, "in window {window}");
+            named += 1;
+        }
+        // Every third is lost.
+        held = sent.last().filter(|_| window % 3 != 0).map(|it| it.2).or(held);
+    }
+    assert!(named > 200, "{named}");
 }

@@ -7,3 +7,5 @@ mod headroom;
 mod nonces;
 mod orders;
 mod readings;
+mod stops;
+mod tickets;

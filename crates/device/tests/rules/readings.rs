@@ -138,8 +138,6 @@ fn sends_a_moved_reading_again_after_a_welcome_that_names_no_other_seat() {
 fn leaves_a_seat_that_gets_no_verdict_for_long_while_welcomes_name_another() {
     let mut bench = Bench::attached();
     let first = bench.sampled()[0];
-    // The silence from before the first such welcome doesn't count.
-    bench.run_ms(20_000);
     bench.seat = Seat { feeder: 5, index: 0 };
     bench.run_ms(9000);
     bench.give(Verdict::Saved, &bench.sampled()[1]);

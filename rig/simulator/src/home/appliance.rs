@@ -1,7 +1,7 @@
 //! The hardware behind a device: what it draws by itself, and how it answers an activation.
 
 use fastrand::Rng;
-use nordlicht_wire::{Class, FULL_ACTIVATION, Headroom};
+use nordlicht_wire::{Claim, Class, FULL_ACTIVATION};
 
 use super::WINDOW_US;
 
@@ -11,6 +11,7 @@ pub const LAG_US: [f32; 4] = [100e3, 20e6, 2e6, 400e3];
 const LEAST_GAP_W: f32 = 0.25;
 /// A battery that has lost its commands idles this long before it returns to self-consumption.
 const IDLE_MS: u16 = 60_000;
+const BATTERY_WH: u32 = 9000;
 const CHARGER_DEFAULT_W: f32 = 4200.0;
 const CHARGER_LEAST_W: f32 = 4100.0;
 /// Without commands, an inverter sheds this share of its output for each hertz above `CUT_FROM_HZ`.
@@ -87,9 +88,22 @@ impl Appliance {
     }
 
     /// `extra_w` is what its home draws on top.
-    pub fn headroom(&self, extra_w: f32) -> Headroom {
-        let baseline_w = (self.schedule_w + extra_w).round() as i32;
-        Headroom { baseline_w, up_w: self.shed_w.into(), down_w: self.take_w.into() }
+    pub fn claim(&self, extra_w: f32) -> Claim {
+        let stored_wh = BATTERY_WH * u32::from(self.charge) / 15;
+        let [up_wh, down_wh] = if self.class == Class::Battery {
+            [stored_wh, BATTERY_WH - stored_wh]
+        } else {
+            [Claim::UNLIMITED_WH; 2]
+        };
+        Claim {
+            class: self.class,
+            baseline_w: (self.schedule_w + extra_w).round() as i32,
+            up_w: self.shed_w.into(),
+            down_w: self.take_w.into(),
+            up_wh,
+            down_wh,
+            delay_ms: (LAG_US[self.class as usize] / 1000.0) as u16,
+        }
     }
 
     #[inline(always)]

@@ -14,10 +14,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision};
+use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision, Stop};
 use nordlicht_record::{Outcome, Recorder};
 use nordlicht_scenario::{Gaussian, Meter, Zone};
-use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading};
+use nordlicht_wire::{Claim, Class, DeviceId, Key, MasterKey, Reading};
 
 pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
@@ -48,12 +48,14 @@ pub struct Factory {
 }
 
 impl Factory {
-    fn provision(&self, id: DeviceId, has_concentrator: bool) -> Provision {
+    fn provision(&self, id: DeviceId, has_concentrator: bool, claim: Claim, stop: Stop) -> Provision {
         Provision {
             id,
             telemetry_key: self.telemetry.device_key(id),
             control_key: self.control.device_key(id),
             has_concentrator,
+            claim,
+            stop,
         }
     }
 }
@@ -162,8 +164,7 @@ impl Household {
     /// The device's order has changed.
     #[inline(always)]
     fn obey(&mut self, world: &mut World, index: u32, now_us: u64, order: &Order) {
-        let acts = order.classes & self.appliance.class.bit() != 0;
-        self.activate(world, index, now_us, order.activation() * i16::from(acts));
+        self.activate(world, index, now_us, order.activation());
     }
 
     #[inline(never)]
@@ -210,6 +211,8 @@ pub struct Papers {
     telemetry_key: Key,
     boot: u32,
     replay: Option<Reading>,
+    /// What it has in flash.
+    stop: Stop,
     id: DeviceId,
     /// Its feeder's number in the fleet.
     feeder: u16,
@@ -260,7 +263,7 @@ impl Home {
         (appliance, meter): (Appliance, Meter),
         factory: &Factory,
     ) -> (Self, Papers) {
-        let provision = factory.provision(id, false);
+        let provision = factory.provision(id, false, appliance.claim(0.0), Stop::default());
         let household = Household {
             appliance,
             clock: Clock::new(0, DeviceTime(0), 0),
@@ -274,8 +277,14 @@ impl Home {
             following: false,
         };
         let device = Device::boot_with(&provision, 0, DeviceTime(0), ShortBacklog::default(), Box::new);
-        let papers =
-            Papers { telemetry_key: provision.telemetry_key, boot: 0, replay: None, id, feeder: feeder.0 };
+        let papers = Papers {
+            telemetry_key: provision.telemetry_key,
+            boot: 0,
+            replay: None,
+            stop: provision.stop,
+            id,
+            feeder: feeder.0,
+        };
         (Self { household, device, meter }, papers)
     }
 
@@ -285,14 +294,15 @@ impl Home {
             return;
         }
         line.set_gateway(None);
-        let provision = world.factory.provision(papers.id, line.concentrator != NO_CONCENTRATOR);
+        let claim = self.household.appliance.claim(0.0);
+        let provision =
+            world.factory.provision(papers.id, line.concentrator != NO_CONCENTRATOR, claim, papers.stop);
         let start = DeviceTime(world.rng.u64(..MAX_CLOCK_START_US));
         self.household.clock = Clock::new(now_us, start, self.household.clock.drift_ppm());
         self.household.appliance.at_us = now_us;
         self.household.powered = true;
         papers.boot = world.factory.boot;
         self.device = Device::boot_with(&provision, papers.boot, start, ShortBacklog::default(), Box::new);
-        self.device.set_headroom(start, self.household.appliance.headroom(0.0));
         world.unseated += 1;
         world.hold(index, 1);
         self.set_alarm(world, index, now_us);
@@ -333,8 +343,7 @@ impl Home {
     pub fn update_headroom(&mut self, world: &World, index: u32, now_us: u64) {
         let is_overloaded = world.network.lines[index as usize].faults & fault::OVERLOAD != 0;
         let extra_w = if is_overloaded { world.overload_w[usize::from(self.household.feeder)] } else { 0.0 };
-        self.device
-            .set_headroom(self.household.clock.read(now_us), self.household.appliance.headroom(extra_w));
+        self.device.set_claim(self.household.clock.read(now_us), self.household.appliance.claim(extra_w));
     }
 
     pub fn set_drift(&mut self, world: &mut World, index: u32, now_us: u64, ppm: i32) {

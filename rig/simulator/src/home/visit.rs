@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_device::{DeviceTime, Event, Host, Order, Path};
+use nordlicht_device::{DeviceTime, Event, Host, Order, Path, Stop};
 use nordlicht_record::{Applied, Outcome, Sample};
 use nordlicht_scenario::Meter;
 use nordlicht_wire::{Command, Key, Reading, State, Values};
@@ -26,8 +26,6 @@ struct Sampling<'a> {
     now_us: u64,
     due_us: u64,
     true_power_w: i32,
-    /// A command is in force that names its class.
-    acts: bool,
     /// The next reading that it sends is one that it has just taken.
     fresh: bool,
 }
@@ -66,7 +64,7 @@ impl Host for Sampling<'_> {
         Some(Values {
             power_w: (power_w + POWER_NOISE_W * world.gaussian.draw(random >> 24)) as i32,
             frequency_mhz: mhz,
-            state: State::new(household.appliance.class, self.acts, household.appliance.charge),
+            state: State::new(household.appliance.class, false, household.appliance.charge),
         })
     }
 
@@ -107,6 +105,10 @@ impl Host for Sampling<'_> {
     #[inline(always)]
     fn is_signed(&mut self, _: &Command<'_>) -> bool {
         false
+    }
+
+    fn save_stop(&mut self, stop: Stop) {
+        self.world.papers[self.index as usize].stop = stop;
     }
 
     #[inline(always)]
@@ -172,6 +174,10 @@ impl Host for Hearing<'_> {
     #[inline(always)]
     fn is_signed(&mut self, _: &Command<'_>) -> bool {
         self.command.is_some_and(|command| command.is_signed(&self.world.verifier))
+    }
+
+    fn save_stop(&mut self, stop: Stop) {
+        self.world.papers[self.index as usize].stop = stop;
     }
 
     #[inline(always)]
@@ -268,24 +274,12 @@ impl Home {
             }
             _ => {}
         }
-        let classes = device.order(clock.read(now_us)).map(|order| order.classes);
-        household.set_following(world, classes.is_some());
-        let acts = classes.is_some_and(|classes| classes & household.appliance.class.bit() != 0);
+        household.set_following(world, device.order(clock.read(now_us)).is_some());
         device.set_interval(world.network.lines[index as usize].interval);
         let due_us = now_us.saturating_add_signed(clock.until(now_us, due));
         device.wake(
             due,
-            &mut Sampling {
-                world,
-                household,
-                meter,
-                index,
-                now_us,
-                due_us,
-                true_power_w: 0,
-                acts,
-                fresh: false,
-            },
+            &mut Sampling { world, household, meter, index, now_us, due_us, true_power_w: 0, fresh: false },
         );
         self.set_alarm(world, index, now_us);
     }
@@ -370,11 +364,16 @@ impl Home {
         let before = device.order(now).copied();
         let mut hearing = Hearing::new(world, index, (now_us, now), Some(parsed));
         device.receive_command(&parsed.command, &mut hearing);
-        let order = hearing.applied?;
+        let Some(order) = hearing.applied else {
+            if before.is_some() && device.order(now).is_none() {
+                // It was not counted. The appliance falls back at its next sample, as when a hold ends.
+                household.set_following(world, false);
+                world.acts(index, now_us, 0);
+            }
+            return None;
+        };
         // A renewal changes nothing in the home.
-        if before
-            .is_none_or(|before| (before.activation(), before.classes) != (order.activation(), order.classes))
-        {
+        if before.is_none_or(|before| before.activation() != order.activation()) {
             if before.is_none() {
                 household.set_following(world, true);
             }

@@ -1,0 +1,57 @@
+//! The receipts for a device's claims. It pushes only with watts that the command in force was sized for.
+
+use nordlicht_wire::{Command, Ticket, drift};
+
+use crate::DeviceTime;
+
+/// A device that greets both relays twice while a count is on its way still has the tickets that it names.
+const KEPT: usize = 4;
+
+/// Watts up, and down.
+pub(crate) type Watts = [u32; 2];
+
+pub(crate) fn least(a: Watts, b: Watts) -> Watts {
+    [a[0].min(b[0]), a[1].min(b[1])]
+}
+
+/// A ticket as a device keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Kept {
+    ticket: Ticket,
+    until: DeviceTime,
+    /// The least that the device has claimed since it asked for the ticket. A relay keeps only the last claim.
+    pub worth: Watts,
+}
+
+impl Kept {
+    pub fn new(ticket: Ticket, asked: DeviceTime, worth: Watts) -> Self {
+        let life_us = drift::at_least(u64::from(ticket.life_s) * 1_000_000);
+        Self { ticket, until: DeviceTime(asked.0 + life_us), worth }
+    }
+
+    #[inline]
+    pub fn is_counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> bool {
+        hold_until <= self.until && command.counts(&self.ticket)
+    }
+}
+
+/// The last tickets, newest first.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tickets([Option<Kept>; KEPT]);
+
+impl Tickets {
+    pub fn add(&mut self, kept: Kept) {
+        self.0.rotate_right(1);
+        self.0[0] = Some(kept);
+    }
+
+    pub fn on_claim(&mut self, claimed: Watts) {
+        self.0.iter_mut().flatten().for_each(|kept| kept.worth = least(kept.worth, claimed));
+    }
+
+    /// The newest that a command counts, and whether it is the newest of all.
+    pub fn counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> Option<(Kept, bool)> {
+        let mut all = self.0.iter().flatten().enumerate();
+        all.find(|(_, kept)| kept.is_counted(command, hold_until)).map(|(age, kept)| (*kept, age == 0))
+    }
+}

@@ -1,0 +1,93 @@
+//! A device pushes only with watts that a command has counted.
+
+use crate::bench::*;
+
+fn mode(bench: &mut Bench) -> Mode {
+    bench.run_ms(200);
+    bench.sampled().pop().unwrap().values.state.mode()
+}
+
+#[test]
+fn each_command_must_count_it_anew() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    for (counted, activation, expected) in
+        [(0, None, Mode::Scheduled), (u32::MAX, Some(500), Mode::Following), (0, None, Mode::Scheduled)]
+    {
+        bench.counted = counted;
+        assert_eq!(bench.obeys_next(), activation.is_some());
+        assert_eq!((bench.activation(), mode(&mut bench)), (activation, expected));
+    }
+    assert!(bench.hellos(16, [true; 2]).contains(&1), "it asks for another ticket");
+}
+
+#[test]
+fn a_command_that_does_not_count_it_still_fences_older_ones() {
+    let mut bench = Bench::attached();
+    let older = bench.next_command();
+    bench.counted = 0;
+    assert!(!bench.obeys_next() && !bench.obeys(&older));
+}
+
+#[test]
+fn headroom_that_grows_is_used_only_once_it_is_counted() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.counted = bench.next_hello().counter;
+    bench.device.set_claim(bench.now, Claim { up_w: 4 * BATTERY.up_w, ..BATTERY });
+    assert_eq!(bench.activation(), Some(125));
+    let grown = bench.now;
+    let hello = bench.next_hello();
+    assert!(hello.claim.up_w == 12_000 && bench.now.0 - grown.0 <= 3_400_000);
+    assert!(bench.obeys_next() && bench.activation() == Some(125));
+    bench.head.offset = -500;
+    assert!(bench.obeys_next() && bench.activation() == Some(-500));
+    (bench.counted, bench.head.offset) = (hello.counter, 500);
+    assert!(bench.obeys_next() && bench.activation() == Some(500));
+}
+
+#[test]
+fn a_lower_claim_binds_though_its_welcome_is_lost() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.answers = [false; 2];
+    bench.device.set_claim(bench.now, Claim { up_w: BATTERY.up_w / 2, ..BATTERY });
+    bench.next_hello();
+    bench.device.set_claim(bench.now, BATTERY);
+    assert!(bench.obeys_next() && bench.activation() == Some(250));
+}
+
+#[test]
+fn it_renews_short_tickets_in_time_and_never_pushes_beyond_one() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.life_s = 8;
+    bench.next_hello();
+    let hellos: usize = bench.hellos(260, [true; 2]).iter().sum();
+    assert_eq!(hellos, 20);
+    assert!(bench.wires.events.iter().all(|event| !matches!(event, Event::Ignored(_))));
+    bench.next_hello();
+    bench.answers = [false; 2];
+    bench.hellos(28, [true; 2]);
+    assert!(bench.activation().is_some());
+    bench.hellos(11, [true; 2]);
+    assert_eq!(bench.activation(), None);
+}
+
+#[test]
+fn a_move_to_another_feeder_ends_its_order_until_it_is_counted_there() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.counted = bench.next_hello().counter;
+    bench.moved_to = Some(SEAT.feeder + 1);
+    let hello = bench.next_hello();
+    assert!(bench.activation().is_none() && !bench.obeys_next());
+    bench.counted = hello.counter;
+    assert!(bench.obeys_next());
+}
+
+#[test]
+fn a_hello_names_the_relay_that_did_not_answer() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    assert_eq!(bench.next_hello().missed, [false; 2]);
+    bench.dead = vec![2];
+    let missed = [(); 4].map(|()| bench.next_hello().missed);
+    assert_eq!(missed[2..], [[false, true]; 2]);
+    bench.dead.clear();
+    assert_eq!([(); 3].map(|()| bench.next_hello().missed)[2], [false; 2]);
+}
