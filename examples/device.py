@@ -18,7 +18,7 @@ import select
 import socket
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -34,6 +34,7 @@ COMMAND, KEY_LIST, HEADROOM, VOTE = 0x80, 0x90, 0xB0, 0xC0
 LENGTHS = {ACK: 42, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
 BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
+ARMED, DISARMED, STOPPED = range(3)
 CIPHER = Aegis128L(tag_size=16)
 
 
@@ -62,6 +63,10 @@ def number(data: bytes) -> int:
 
 def clamp(order: int) -> int:
     return max(-1000, min(order, 1000))
+
+
+def has_changed(old: Iterable[int], new: Iterable[int]) -> bool:
+    return any(abs(now - then) > max(50, abs(then) // 20) for then, now in zip(old, new, strict=True))
 
 
 def fast(span: int) -> int:
@@ -93,6 +98,7 @@ class Seat:
 class Command:
     anchors: list[tuple[int, int, int]]
     limits: list[tuple[int, int, int]]
+    counts: list[tuple[int, int]]
     region: int
     first_feeder: int
     last_feeder: int
@@ -106,15 +112,21 @@ class Command:
     quota: int
     hold_ms: int
     accept: int
+    switch: int
+    stamp: int
 
     @staticmethod
     def parse(data: bytes) -> "Command | None":
-        if len(data) < 117 or number(data[1:3]) != 3 or len(data) != 117 + 20 * data[50] + 6 * data[51] + 8 * data[52]:
+        if len(data) < 117 or number(data[1:3]) != 3 or data[41] > STOPPED:
             return None
-        split = 53 + 20 * data[50]
-        anchors = list(struct.iter_unpack("<QQI", data[53:split]))
-        limits = list(struct.iter_unpack("<Hhh", data[split : split + 6 * data[51]]))
-        return Command(anchors, limits, *struct.unpack_from("<HHHQQHhhhBBHI", data, 3))
+        limits_at = 53 + 20 * data[50]
+        counts_at = limits_at + 6 * data[51]
+        if len(data) != counts_at + 8 * data[52] + 64:
+            return None
+        anchors = list(struct.iter_unpack("<QQI", data[53:limits_at]))
+        limits = list(struct.iter_unpack("<Hhh", data[limits_at:counts_at]))
+        counts = list(struct.iter_unpack("<II", data[counts_at:-64]))
+        return Command(anchors, limits, counts, *struct.unpack_from("<HHHQQHhhhBBHIBQ", data, 3))
 
     def is_contradicted(self, frequency_mhz: int) -> bool:
         above = frequency_mhz - self.frequency_mhz
@@ -183,10 +195,28 @@ class Clocks:
         self.first_heard = {clock: first for clock, first in self.first_heard.items() if clock in kept}
 
 
+@dataclass
+class Ticket:
+    roll: int
+    number: int
+    until: int
+    worth: tuple[int, int]
+
+    def is_counted(self, command: Command, hold_until: int) -> bool:
+        return hold_until <= self.until and any(r == self.roll and n >= self.number for r, n in command.counts)
+
+
+@dataclass
+class Hello:
+    relay: Address
+    asked: int
+    worth: tuple[int, int]
+
+
 class Battery:
     """The hardware. Left alone it idles, and that is its safe default."""
 
-    charge = 8
+    kind, charge, delay_ms = BATTERY, 8, 20
 
     def __init__(self, meter: Path | None = None) -> None:
         self.meter = meter
@@ -202,11 +232,17 @@ class Battery:
         """Its baseline, and how far it can go up and down."""
         return 0, 3_000, 3_000
 
+    def energy_wh(self) -> tuple[int, int]:
+        """What it has left for going up, and down."""
+        stored = 10_000 * self.charge // 15
+        return stored, 10_000 - stored
+
 
 @dataclass
 class Reading:
     time_ms: int
     values: bytes
+    edition: int
     sent: int
     moved: bool = False
 
@@ -224,12 +260,17 @@ class Device:
         report: Callable[..., object],
         clock: Callable[[], int] | None = None,
     ) -> None:
-        """`clock` reads the clock that gives `now`. Leave it out only where time is simulated."""
+        """`clock` reads the clock that gives `now`. Leave it out only where time is simulated.
+
+        Save what `report` gets as `key_list` and as `stop`, and give it back under those names in `keys`.
+        """
         self.id, self.boot_count, self.booted = int(keys["id"]), boot_count, now
         self.telemetry_key = bytes.fromhex(keys["telemetry_key"])
         self.control_key = bytes.fromhex(keys["control_key"])
-        self.root_key = bytes.fromhex(keys.get("root_public_key") or "")
-        self.key_list = bytes.fromhex(keys.get("key_list") or "0000" + 2 * keys["command_public_key"])
+        self.root_key = bytes.fromhex(keys["root_public_key"])
+        self.key_list = bytes.fromhex(keys["key_list"])
+        stamp, _, region = keys.get("stop", "0").partition(" ")
+        self.stop_stamp, self.stop_region = int(stamp), int(region) if region else None
         self.last_signer: bytes | None = None
         self.send, self.battery, self.report, self.clock = send, battery, report, clock
 
@@ -239,15 +280,15 @@ class Device:
         self.gateways: list[Address] = []
         self.seat: Seat | None = None
         self.welcomed_seat: Seat | None = None
-        self.misseated_since: int | None = None
         self.feeder: int | None = None
         self.region: int | None = None
         self.clock_offset: int | None = None
         self.map_version = self.rank = self.round_trip = self.counter = 0
 
-        self.hellos: dict[int, tuple[Address, int]] = {}
+        self.hellos: dict[int, Hello] = {}
         self.unanswered: set[Address] = set()
-        self.disowned_by: set[Address] = set()
+        self.is_turned_away = False
+        self.told, self.told_stop, self.routine = (0, 0), 0, 100
         self.slow: set[Address] = set()
         self.hello_counter = self.failed_tries = self.troubled_windows = 0
         self.window, self.welcomed, self.must_greet = -1, False, True
@@ -255,25 +296,37 @@ class Device:
 
         self.unacked: dict[int, Reading] = {}
         self.sampled_window = self.next_window = self.answered_sent = 0
-        self.credit, self.acked, self.is_refused = 1, now, False
+        self.credit, self.acked, self.is_refused = 256, now, False
         self.frequency_mhz = self.voted_mhz = 50_000
         self.has_read = False
         self.headroom: tuple[int, int, int] | None = None
-        self.headroom_sent = now
+        self.edition, self.next_change, self.must_report = boot_count % 3, now, True
 
         self.clocks = Clocks()
         self.named: set[int] | None = None
         self.command: Command | None = None
         self.highest = (0, 0)
+        self.tickets: list[Ticket] = []
+        self.ticket: Ticket | None = None
         self.applied = self.hold_until = self.checked = now
-        self.has_applied = self.overruled = self.undated = False
+        self.is_counted = self.overruled = self.undated = False
+        self.held_by = 0
 
     @property
     def order(self) -> int | None:
-        """In thousandths of the headroom, or None for the safe default."""
-        if self.command is None or self.feeder is None or not self.command.classes >> BATTERY & 1:
+        """In thousandths of the present headroom, or None for the safe default."""
+        if not (self.command and self.is_asked() and self.is_counted and self.ticket) or self.feeder is None:
             return None
-        return self.command.order(self.feeder, self.overruled)
+        order = self.command.order(self.feeder, self.overruled)
+        worth, present = self.ticket.worth[order < 0], self.battery.headroom_w()[1:][order < 0]
+        return order if worth >= present else int(order * worth / present)
+
+    def is_asked(self) -> bool:
+        """Whether the command in force wants this device to act."""
+        command = self.command
+        return bool(
+            command and command.switch == ARMED and command.classes >> self.battery.kind & 1 and not self.held_by
+        )
 
     def tick(self, now: int) -> None:
         self.expire(now)
@@ -288,8 +341,8 @@ class Device:
             return
         # A tick may be some milliseconds late, and must still fall into the window.
         if self.window != self.sampled_window and cluster_time % WINDOW >= min(self.seat.phase_ms() - 2, 190) * MS:
-            self.sample(now, self.seat)
             self.tell_headroom(now, self.seat)
+            self.sample(now, self.seat)
         elif now - self.checked >= WINDOW + 5 * MS:  # The clock was set back.
             self.check(now)
         if now - self.acked > SECOND and now - self.joined >= 400 * MS:
@@ -326,12 +379,29 @@ class Device:
     def greeting_period(self, now: int) -> int:
         """Call it once a window. A direct device is always active, so it greets both relays."""
         lacking = [self.named is not None and self.clocks.of_relay.get(r) not in self.named for r in self.relays]
-        starved = now - self.applied > 900 * MS or all(lacking)
-        if self.unanswered or self.slow or (starved and not self.disowned_by):
+        if not self.is_turned_away and (self.unanswered or self.slow or now - self.applied > 900 * MS):
             self.troubled_windows += 1
             return max(period for period in (1, 2, 4) if period == 1 or period <= self.troubled_windows // 2)
         self.troubled_windows = 0
-        return 16 if now - self.acked > 3 * SECOND or self.disowned_by or any(lacking) else 100
+        has_news = has_changed(self.told, self.claim()) or self.told_stop != self.held_by
+        is_uncounted = self.is_asked() and not self.is_counted
+        is_amiss = now - self.acked > 3 * SECOND or self.is_turned_away or is_uncounted or has_news or any(lacking)
+        return 16 if is_amiss else self.routine
+
+    def claim(self) -> tuple[int, int]:
+        return (0, 0) if self.held_by else self.battery.headroom_w()[1:]
+
+    def status(self, now: int) -> bytes:
+        """A hello's plaintext. Relays keep only the last claim, so no ticket is worth more from now on."""
+        self.told, self.told_stop = self.claim(), self.held_by
+        receipts: list[Ticket | Hello] = [*self.tickets, *self.hellos.values(), *filter(None, [self.ticket])]
+        for receipt in receipts:
+            receipt.worth = min(receipt.worth[0], self.told[0]), min(receipt.worth[1], self.told[1])
+        flags = [relay in self.unanswered for relay in self.relays] + [now - self.acked > 3 * SECOND]
+        first = self.battery.kind + sum(flag << 2 + bit for bit, flag in enumerate(flags) if self.seat)
+        baseline = self.battery.headroom_w()[0].to_bytes(3, "little", signed=True)
+        figures = b"".join(figure.to_bytes(3, "little") for figure in (*self.told, *self.battery.energy_wh()))
+        return bytes([first]) + baseline + figures + struct.pack("<HQH", self.battery.delay_ms, self.held_by, 0)
 
     def greet(self, now: int) -> None:
         if not self.welcomed:
@@ -340,19 +410,19 @@ class Device:
                 return
             self.hello_counter = counter - 1
         self.must_greet, self.greeted = False, now
-        self.hellos = {c: hello for c, hello in self.hellos.items() if now - hello[1] < 5 * SECOND}
+        self.hellos = {c: hello for c, hello in self.hellos.items() if now - hello.asked < 5 * SECOND}
         self.failed_tries = self.failed_tries + 1 if self.unanswered else 0
         relays = self.relays or [self.flashed_relay(self.failed_tries // 5 + n) for n in (0, 1)]
-        self.unanswered = set(relays)
+        status, self.unanswered = self.status(now), set(relays)
         if self.seat and self.failed_tries and self.failed_tries % 5 == 0:
             relays = [*relays, self.flashed_relay(self.failed_tries // 5)]
             self.send(seal(self.telemetry_key, self.counted(JOIN + 1, self.seat)), self.gateways[0])
         for relay in dict.fromkeys(relays):
             self.hello_counter += 1
-            self.hellos[self.hello_counter] = (relay, now)
+            self.hellos[self.hello_counter] = Hello(relay, now, self.told)
             trip_ms = min(max(self.round_trip // MS, int(self.welcomed)), 255)
             header = struct.pack("<BIIIB", HELLO, self.id, self.boot_count, self.hello_counter, trip_ms)
-            self.send(seal(self.control_key, header + self.key_list[:2], bytes(28)), relay)
+            self.send(seal(self.control_key, header + self.key_list[:2], status), relay)
 
     def flashed_relay(self, turn: int) -> Address:
         return self.flashed_relays[(self.id + turn) % len(self.flashed_relays)]
@@ -361,27 +431,33 @@ class Device:
         boot_count, counter, relay_boot, relay_clock, cluster_time = struct.unpack_from("<IIQQQ", body)
         if boot_count != self.boot_count or counter not in self.hellos:
             return
-        relay, asked = self.hellos.pop(counter)
+        hello = self.hellos.pop(counter)
+        relay, asked = hello.relay, hello.asked
         self.unanswered.discard(relay)
         if header[0] == WELCOME:
             self.report("not_enrolled")
-            is_confirmed = bool(self.disowned_by) and (self.is_refused or now - self.acked > SECOND)
-            self.disowned_by.add(relay)
-            if is_confirmed or self.disowned_by >= set(self.relays):
-                self.clocks = Clocks()
+            self.is_turned_away = True
+            if self.is_refused or now - self.acked > SECOND:
+                self.drop_tickets()
             return
-        self.disowned_by, self.welcomed, self.rank = set(), True, header[15]
+        self.is_turned_away, self.welcomed, self.rank = False, True, header[15]
         region, moved, version = struct.unpack_from("<HHQ", body, 37)
+        seat = Seat(number(body[32:34]), number(body[34:37]))
+        feeder = seat.feeder ^ moved
         if version >= self.map_version:
             if region != self.region:
                 self.forget_commands(now)
-            self.region, self.map_version = region, version
-            self.welcomed_seat = Seat(number(body[32:34]), number(body[34:37]))
-            self.feeder = self.welcomed_seat.feeder ^ moved
+            if (region, feeder) != (self.region, self.feeder):
+                self.drop_tickets()
+            self.region, self.feeder, self.map_version, self.welcomed_seat = region, feeder, version, seat
             self.take_gateways(addresses(body[49:85]))
             self.take_relays(addresses(body[85:121]))
             self.change_seat(now)
             self.repeat_moved(now)
+        roll, serial, life = struct.unpack_from("<IIB", body, 121)
+        if roll and feeder == self.feeder:
+            ticket = Ticket(roll, serial, asked + life * SECOND - life * SECOND // 499 - 1, hello.worth)
+            self.tickets, self.routine = [ticket, *self.tickets[:3]], max(1, life * 5 // 3)
         if relay in self.relays:
             self.clocks.on_welcome(now, relay, asked, relay_boot, relay_clock)
             if self.clocks.bounds[relay_boot] + fast(now) - relay_clock > 120 * MS:
@@ -403,11 +479,11 @@ class Device:
 
     def take_gateways(self, gateways: list[Address]) -> None:
         if gateways[:1] != self.gateways[:1]:
-            self.headroom = None
+            self.must_report = True
         self.gateways = gateways
 
     def take_relays(self, relays: list[Address]) -> None:
-        greeted = self.relays or [*self.unanswered, *(relay for relay, _ in self.hellos.values())]
+        greeted = self.relays or [*self.unanswered, *(hello.relay for hello in self.hellos.values())]
         self.must_greet |= any(relay not in greeted for relay in relays)
         self.relays = relays
         self.unanswered &= set(relays)
@@ -415,18 +491,15 @@ class Device:
         self.clocks.keep_relays(relays)
 
     def change_seat(self, now: int) -> None:
-        since, self.misseated_since = self.misseated_since or now, None
         if self.welcomed_seat in (None, self.seat):
             return
         oldest = next(iter(self.unacked.values()), None)
-        is_stranded = now - max(since, self.acked) >= 10 * SECOND
+        is_stranded = now - self.acked >= 10 * SECOND
         if self.seat is None or self.is_refused or is_stranded or (oldest is not None and oldest.moved):
-            self.seat, self.headroom = self.welcomed_seat, None
+            self.seat, self.must_report = self.welcomed_seat, True
             for reading in self.unacked.values():
                 reading.moved = False
             self.report("seated", region=self.region, **vars(self.seat))
-        else:
-            self.misseated_since = since
 
     def repeat_moved(self, now: int) -> None:
         oldest = next(iter(self.unacked.values()), None)
@@ -460,17 +533,18 @@ class Device:
     def take_reading(self, now: int, seat: Seat) -> None:
         time_ms, power_w = self.window * 200 + seat.phase_ms(), self.battery.power_w(self.order or 0)
         mode = 0 if self.order is None else OVERRULING if self.overruled else FOLLOWING
-        state = BATTERY | mode | self.battery.charge << 3
+        state = self.battery.kind | mode | self.battery.charge << 3
         values = struct.pack("<HB", self.frequency_mhz, state) + power_w.to_bytes(3, "little", signed=True)
         self.report("sampled", time=time_ms, frequency_mhz=self.frequency_mhz, state=state, power_w=power_w)
-        self.unacked[self.window] = Reading(time_ms, values, now)
+        self.unacked[self.window] = Reading(time_ms, values, 0 if self.is_outdated() else self.edition, now)
         self.transmit(now, seat, self.unacked[self.window])
 
     def retry(self, now: int, seat: Seat) -> None:
         self.unacked = {w: r for w, r in self.unacked.items() if self.window - w < 600 * SECOND // WINDOW}
         due = [r for r in self.unacked.values() if not r.moved and now - r.sent > 1200 * MS]
         if now - self.acked < SECOND:
-            most = min(self.credit, max(2, len(self.unacked) // 8))
+            turn = self.window + seat.index
+            most = min((turn + 1) * self.credit // 256 - turn * self.credit // 256, max(2, len(self.unacked) // 8))
             due = [r for r in due if r.sent < self.answered_sent][:most]
         else:
             due = due[:1] if now - self.acked < 2 * SECOND or self.window % 5 == 0 else []
@@ -479,33 +553,37 @@ class Device:
 
     def transmit(self, now: int, seat: Seat, reading: Reading) -> None:
         reading.sent = now
-        header = struct.pack("<B5s6sI", READING, bytes(seat), reading.time_ms.to_bytes(6, "little"), self.boot_count)
+        first, time_ms = READING + 4 * reading.edition, reading.time_ms.to_bytes(6, "little")
+        header = struct.pack("<B5s6sI", first, bytes(seat), time_ms, self.boot_count)
         self.send(seal(self.telemetry_key, header, reading.values), self.gateways[0])
 
+    def is_outdated(self) -> bool:
+        return self.headroom is None or has_changed(self.headroom, self.battery.headroom_w())
+
     def tell_headroom(self, now: int, seat: Seat) -> None:
-        figures = self.battery.headroom_w()
-        if self.headroom is not None and (self.window + seat.feeder + seat.index) % 100:
-            pairs = zip(figures, self.headroom, strict=True)
-            changed = any(abs(new - old) > max(50, abs(old) / 20) for new, old in pairs)
-            if not changed or now - self.headroom_sent < 5 * SECOND:
-                return
-        self.headroom, self.headroom_sent = figures, now
-        baseline, up, down = figures
+        is_routine = (self.window + seat.feeder + seat.index) % 100 == 0
+        if not (self.must_report or is_routine or (self.is_outdated() and now >= self.next_change)):
+            return
+        if self.is_outdated():
+            self.edition, self.next_change = self.edition % 3 + 1, now + 5 * SECOND
+        self.headroom, self.must_report = self.battery.headroom_w(), False
+        baseline, up, down = self.headroom
         scale = next(s for s in range(6) if abs(baseline) >> s < 2**15 and max(up, down) >> s < 2**16)
+        header = self.counted(HEADROOM + scale, seat) + bytes([self.edition])
         report = struct.pack("<hHH", baseline >> scale, up >> scale, down >> scale)
-        self.send(seal(self.telemetry_key, self.counted(HEADROOM + scale, seat), report), self.gateways[0])
+        self.send(seal(self.telemetry_key, header, report), self.gateways[0])
 
     def on_ack(self, now: int, header: bytes, body: bytes) -> None:
-        if header[0] - ACK >= len(VERDICTS):
+        if header[0] & 7 >= len(VERDICTS):
             return
-        verdict, first, slots = VERDICTS[header[0] - ACK], number(header[6:11]), number(body[:4])
-        for offset in range(4):
+        verdict, first, slots = VERDICTS[header[0] & 7], number(header[6:11]), number(body[:4])
+        for offset, bit in enumerate(range(0, 32, 1 if header[0] & 8 else 8)):
             reading = self.unacked.get(first + offset)
-            if reading is None or not slots >> 8 * offset & 1:
+            if reading is None or not slots >> bit & 1:
                 continue
             if now - self.acked > SECOND:
-                self.headroom = None
-            self.acked, self.credit = now, body[9]
+                self.must_report = True
+            self.acked, self.credit = now, number(body[8:])
             self.is_refused = verdict == "not_enrolled" or (self.is_refused and verdict != "saved")
             self.answered_sent = max(self.answered_sent, reading.sent)
             if verdict == "moved":
@@ -514,7 +592,7 @@ class Device:
                 del self.unacked[first + offset]
                 self.report("acked", time=reading.time_ms, verdict=verdict)
             if verdict in ("moved", "future_dated", "not_enrolled"):
-                self.must_greet |= now - self.greeted > (16 if self.disowned_by else 2) * WINDOW
+                self.must_greet |= now - self.greeted > (16 if self.is_turned_away else 2) * WINDOW
         self.change_seat(now)
 
     # Commands
@@ -525,15 +603,25 @@ class Device:
     def on_key_list(self, now: int, key_list: bytes) -> None:
         if number(key_list[:2]) <= number(self.key_list[:2]) or not is_signed(key_list, self.root_key):
             return
-        self.key_list = key_list
+        before, self.key_list = self.command_keys(), key_list
         self.report("key_list", key_list=key_list.hex())
+        if self.stop_stamp and not before <= self.command_keys():
+            self.save_stop(0, None)
         if self.last_signer and self.last_signer not in self.command_keys():
             self.last_signer, self.must_greet = None, True
             self.forget_commands(now)
 
+    def save_stop(self, stamp: int, region: int | None) -> None:
+        self.stop_stamp, self.stop_region = stamp, region
+        self.report("stop", stop=f"{stamp}" if region is None else f"{stamp} {region}")
+
+    def drop_tickets(self) -> None:
+        if self.order is not None:
+            self.report("reverted")
+        self.tickets, self.ticket, self.is_counted = [], None, False
+
     def forget_commands(self, now: int) -> None:
         self.hold_until, self.highest, self.clocks, self.named = now, (0, 0), Clocks(), None
-        self.has_applied = False
         self.expire(now)
 
     def on_command(self, now: int, datagram: bytes) -> str | None:
@@ -550,16 +638,29 @@ class Device:
         self.last_signer, self.named = signer, {clock for clock, _, _ in command.anchors}
 
         now = self.clock() if self.clock else now  # The signature may have taken longer than the lease had left.
-        age = self.clocks.age(now, command, is_first=not self.has_applied)
+        age = self.clocks.age(now, command, is_first=self.highest == (0, 0))
         if age is None and not self.undated:
             self.undated, self.troubled_windows = True, 0
         if age is None or age >= command.accept:
             return "stale"
         self.clocks.on_applied(now, command, age)
         hold = max(0, min(command.hold_ms, 2000) * MS - age)
+        was_acting = self.order is not None
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + hold - hold // 499
-        self.applied, self.has_applied, self.undated = now, True, False
+        self.applied, self.undated = now, False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)
+        if command.switch != ARMED and command.stamp > self.stop_stamp:
+            self.save_stop(command.stamp, command.region if command.switch == DISARMED else None)
+        is_held = (
+            command.switch == ARMED and command.stamp <= self.stop_stamp and self.stop_region in (None, self.region)
+        )
+        self.held_by = self.stop_stamp if is_held else 0
+        counted = [t for t in (*self.tickets, self.ticket) if t and t.is_counted(command, self.hold_until)]
+        self.ticket, self.is_counted = next(iter(counted), self.ticket), bool(counted)
+        if self.is_asked() and not self.is_counted:
+            if was_acting:
+                self.report("reverted")
+            return "uncounted"
         facts = {name: getattr(command, name) for name in ("epoch", "seq", "response", "offset")}
         self.report("applied", **facts, order=self.order, issued_after_us=now - fast(age), until_us=self.hold_until)
         self.expire(now)
@@ -617,9 +718,8 @@ def main() -> None:
         parser.error(f"{arguments.meter}: {error}")
     try:
         keys = json.loads(path.read_text())
-        listed = path.with_name(path.name + ".list")
-        if listed.exists():
-            keys["key_list"] = listed.read_text()
+        flash = {name: path.with_name(f"{path.name}.{name}") for name in ("key_list", "stop")}
+        keys |= {name: file.read_text().strip() for name, file in flash.items() if file.exists()}
         boot_count = raise_boot_count(path.with_name(path.name + ".boots"))
     except (OSError, ValueError) as error:
         parser.error(f"{path}: {error}")
@@ -635,8 +735,8 @@ def main() -> None:
             link.sendto(datagram, (f"::ffff:{host}" if is_dual and ":" not in host else host, port))
 
     def report(event: str, **facts: object) -> None:
-        if event == "key_list":
-            save(listed, facts["key_list"])
+        if event in flash:
+            save(flash[event], facts[event])
         print(json.dumps({"at_us": clock(), "event": event, **facts}), flush=True)
 
     device = Device(keys, boot_count, clock(), send, battery, report, clock)

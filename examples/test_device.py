@@ -15,11 +15,11 @@ from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from device import FOLLOWING, MS, OVERRULING, SECOND, WELCOME, Address, Battery, Command, Device, Seat
+from device import FOLLOWING, HELLO, MS, OVERRULING, SECOND, STOPPED, WELCOME, Address, Battery, Command, Device, Seat
 from testbed import Cluster, DeviceProcess, Json, wait_for
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
-NAMES = "reading vote ack join headroom route hello waiting welcome public_key command root list"
+NAMES = "reading vote ack join headroom route hello waiting held welcome public_key command root list batch slow rekey"
 ONE = struct.pack("<IIH", 1, 0, 1024)
 LOW_REGION = "[[grid]]\nat = 0\nregions = [3]\nhz = 49.85\n"
 
@@ -27,6 +27,10 @@ LOW_REGION = "[[grid]]\nat = 0\nregions = [3]\nhz = 49.85\n"
 def vectors() -> dict[str, bytes]:
     block = PAGE.read_text().split("```")[-2]
     return dict(zip(NAMES.split(), map(bytes.fromhex, re.split(r"(?m)(?:^#.*\n)+", block)[1:]), strict=True))
+
+
+def signed(body: bytes, seed: int = 0x20) -> bytes:
+    return body + Ed25519PrivateKey.from_private_bytes(bytes(range(seed, seed + 32))).sign(body)
 
 
 class StillBattery(Battery):
@@ -50,16 +54,19 @@ class Vectors(unittest.TestCase):
         self.sent: list[tuple[bytes, Address]] = []
         self.events: list[Json] = []
         self.battery = StillBattery()
-        keys: Json = {
+        self.keys: Json = {
             "id": 70000,
             "telemetry_key": bytes(range(16)).hex(),
             "control_key": bytes(range(16, 32)).hex(),
             "root_public_key": self.vectors["root"].hex(),
-            "command_public_key": self.vectors["public_key"].hex(),
+            "key_list": self.vectors["list"].hex(),
             "relays": ["192.0.2.3:7003"],
         }
+        self.boot()
+
+    def boot(self) -> None:
         self.device = Device(
-            keys,
+            self.keys,
             boot_count=3,
             now=0,
             send=lambda datagram, address: self.sent.append((datagram, address)),
@@ -76,7 +83,7 @@ class Vectors(unittest.TestCase):
         self.assertEqual(self.device.relays, [("192.0.2.3", 7003), ("192.0.2.4", 7004)])
 
     def test_a_hello_before_any_welcome_tells_the_uptime(self) -> None:
-        self.device.round_trip, self.device.welcomed = 0, False
+        self.device.round_trip, self.device.welcomed, self.device.acked = 0, False, 5 * SECOND
         self.device.greet(5 * SECOND)
         self.assertEqual(self.sent[1][0], self.vectors["waiting"])
 
@@ -85,26 +92,30 @@ class Vectors(unittest.TestCase):
         self.device.greet(5 * SECOND)
         self.assertEqual(self.sent[1][0][13], 1)
 
-    def test_one_relay_that_keeps_turning_it_away_ends_its_orders_only_if_its_gateway_agrees(self) -> None:
+    def test_a_relay_that_turns_it_away_ends_its_orders_only_if_its_gateway_agrees(self) -> None:
         for is_refused in (False, True):
             self.device.is_refused = is_refused
-            for _ in range(2):
-                self.device.greet(SECOND)
-                body = struct.pack("<II", 3, self.device.hello_counter) + bytes(113)
-                self.device.on_welcome(SECOND, bytes([WELCOME]), body)
-            self.assertEqual(bool(self.device.clocks.bounds), not is_refused)
+            self.device.greet(SECOND)
+            self.device.on_welcome(
+                SECOND, bytes([WELCOME]), struct.pack("<II", 3, self.device.hello_counter) + bytes(122)
+            )
+            self.assertEqual(bool(self.device.tickets), not is_refused)
 
     def test_reading_vote_headroom_and_ack(self) -> None:
         self.device.command, self.device.hold_until = Command.parse(self.vectors["command"]), 2 * SECOND
+        self.device.ticket, self.device.is_counted = self.device.tickets[0], True
+        self.device.counter = 2
+        self.device.tell_headroom(SECOND, Seat(17, 1234))
         self.device.counter = 1
         with mock.patch.object(Command, "is_contradicted", return_value=False):  # The vector's device follows.
             self.device.tick(SECOND + 48 * MS)
         gateway, relay = ("192.0.2.1", 7001), ("192.0.2.3", 7003)
-        expected = ("reading", gateway), ("vote", relay), ("headroom", gateway)
-        self.assertEqual(self.sent[-3:], [(self.vectors[name], address) for name, address in expected])
+        expected = ("headroom", gateway), ("reading", gateway), ("vote", relay)
+        sent = [(datagram, address) for datagram, address in self.sent if datagram[0] != HELLO]
+        self.assertEqual(sent, [(self.vectors[name], address) for name, address in expected])
         self.device.receive(SECOND + 60 * MS, self.vectors["ack"])
         self.assertEqual(self.events[-1], {"event": "acked", "time": 1_800_000_000_048, "verdict": "saved"})
-        self.assertEqual(self.device.credit, 4)
+        self.assertEqual(self.device.credit, 1024)
 
     def test_it_votes_only_from_its_first_reading_on(self) -> None:
         self.device.next_window = 9_000_000_001
@@ -150,7 +161,7 @@ class Vectors(unittest.TestCase):
 
     def test_it_leaves_a_seat_that_gets_no_verdict_while_welcomes_name_another(self) -> None:
         self.device.welcomed_seat = Seat(18, 1)
-        for second, feeder in (30, 17), (39, 17), (40, 18):
+        for second, feeder in (2, 17), (10, 17), (11, 18):
             self.device.change_seat(second * SECOND)
             self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
 
@@ -178,9 +189,9 @@ class Vectors(unittest.TestCase):
 
     def test_a_command_teaches_the_clocks_that_it_names(self) -> None:
         def command(seq: int, *anchors: tuple[int, int]) -> bytes:
-            head = self.vectors["command"][:17] + seq.to_bytes(8, "little") + self.vectors["command"][25:41]
-            body = head + bytes([len(anchors), 0]) + b"".join(struct.pack("<QQI", *a, 700) for a in anchors)
-            return body + Ed25519PrivateKey.from_private_bytes(bytes(range(32, 64))).sign(body)
+            head = self.vectors["command"][:17] + seq.to_bytes(8, "little") + self.vectors["command"][25:50]
+            body = head + bytes([len(anchors), 0, 1]) + b"".join(struct.pack("<QQI", *a, 700) for a in anchors)
+            return signed(body + struct.pack("<II", 77, 500))
 
         for at_ms, datagram, event in (
             (110, command(1, (7, 100 * MS)), "rejected"),
@@ -192,6 +203,41 @@ class Vectors(unittest.TestCase):
         ):
             self.device.receive(SECOND + at_ms * MS, datagram)
             self.assertEqual(self.events[-1]["event"], event, at_ms)
+
+    def obeys(self, seq: int, switch: int = 0, stamp: int = 0, up_to: int = 500) -> int | None:
+        """Its order under the vectors' command, with these changes."""
+        body = bytearray(self.vectors["command"][:-64])
+        body[17:25], body[41:50], body[-4:] = (
+            struct.pack("<Q", seq),
+            struct.pack("<BQ", switch, stamp),
+            struct.pack("<I", up_to),
+        )
+        self.device.receive(SECOND + 150 * MS, signed(bytes(body)))
+        return self.device.order
+
+    def test_it_pushes_only_with_what_a_command_has_counted(self) -> None:
+        self.assertEqual(
+            [self.obeys(seq, up_to=up_to) for seq, up_to in enumerate([499, 500, 499, 501])], [None, -200] * 2
+        )
+        with mock.patch.object(StillBattery, "headroom_w", return_value=(0, 3_000, 9_000)):
+            self.assertEqual((self.device.order, self.device.greeting_period(SECOND)), (-100, 16))
+        with mock.patch.object(StillBattery, "headroom_w", return_value=(0, 3_000, 450)):
+            self.device.greet(SECOND)
+        self.assertEqual(self.device.order, -20)
+
+    def test_only_a_later_arming_lifts_a_stop_even_after_a_reboot(self) -> None:
+        self.assertIsNone(self.obeys(1, switch=STOPPED, stamp=20))
+        self.keys["stop"] = next(event["stop"] for event in self.events if event["event"] == "stop")
+        self.boot()
+        self.assertEqual((self.obeys(2, stamp=20), self.device.held_by, self.device.claim()), (None, 20, (0, 0)))
+        self.assertEqual(self.obeys(3, stamp=21), -200)
+
+    def test_a_reading_names_no_report_that_is_outdated(self) -> None:
+        self.device.tick(SECOND + 48 * MS)
+        with mock.patch.object(StillBattery, "headroom_w", return_value=(2_000, 3_000, 4_500)):
+            for ms in 248, 5_248:
+                self.device.tick(SECOND + ms * MS)
+        self.assertEqual([reading.edition for reading in self.device.unacked.values()], [1, 0, 2])
 
     def test_join_and_route(self) -> None:
         self.device.tick(2 * SECOND + MS)
@@ -211,13 +257,11 @@ class Vectors(unittest.TestCase):
         self.assertIsNone(self.device.order)
 
     def test_only_a_signed_key_list_is_taken(self) -> None:
-        listed = b"\x90" + bytes(4) + self.vectors["list"]
-        self.device.receive(SECOND, listed[:9] + bytes([listed[9] ^ 1]) + listed[10:])
-        self.assertEqual(len(self.device.command_keys()), 1)
-        self.device.receive(SECOND, listed)
-        self.assertEqual(len(self.device.command_keys()), 2)
-        self.device.receive(SECOND + 150 * MS, self.vectors["command"])
-        self.assertEqual(self.device.order, -200)
+        body = struct.pack("<H", 3) + 2 * self.vectors["public_key"]
+        for seed, keys in (0x20, 2), (0x40, 1):
+            self.device.receive(SECOND, b"\x90" + bytes(4) + signed(body, seed))
+            self.assertEqual(len(self.device.command_keys()), keys)
+        self.assertEqual(self.obeys(1), -200)
 
     def test_late_command_is_stale(self) -> None:
         self.device.receive(SECOND + 400 * MS, self.vectors["command"])

@@ -83,7 +83,7 @@ pub(crate) struct Orders {
     class: Class,
     headroom: Watts,
     /// The one in use.
-    ticket: Option<Kept>,
+    ticket: Kept,
     pub stop: Stop,
     /// What sampling uses starts behind its fence.
     pub order: Order,
@@ -155,7 +155,7 @@ impl Orders {
     /// The device has sent a hello with this claim.
     pub fn on_claimed(&mut self, claimed: Watts, tickets: &mut Tickets) {
         tickets.on_claim(claimed);
-        self.ticket.iter_mut().for_each(|kept| kept.worth = least(kept.worth, claimed));
+        self.ticket.worth = least(self.ticket.worth, claimed);
     }
 
     pub fn set_headroom(&mut self, class: Class, headroom: Watts) {
@@ -165,7 +165,7 @@ impl Orders {
 
     #[inline]
     fn shares(&self) -> [u16; 2] {
-        let (full, worth) = (FULL_ACTIVATION as u64, self.ticket.map_or([0; 2], |kept| kept.worth));
+        let (full, worth) = (FULL_ACTIVATION as u64, self.ticket.worth);
         [0, 1].map(|way| {
             let (worth_w, present_w) = (u64::from(worth[way]), u64::from(self.headroom[way]));
             (if worth_w >= present_w { full } else { full * worth_w / present_w }) as u16
@@ -175,12 +175,12 @@ impl Orders {
     /// Takes into use the newest ticket that a command counts, if there is one.
     #[inline(always)]
     fn count(&mut self, command: &Command<'_>, hold_until: DeviceTime, tickets: &Tickets) -> bool {
-        let still_counts = self.ticket.is_some_and(|kept| kept.is_counted(command, hold_until));
+        let still_counts = self.ticket.is_counted(command, hold_until);
         if still_counts && !self.awaits_count {
             return true;
         }
         let Some((kept, is_newest)) = tickets.counted(command, hold_until) else { return still_counts };
-        (self.ticket, self.awaits_count) = (Some(kept), !is_newest);
+        (self.ticket, self.awaits_count) = (kept, !is_newest);
         true
     }
 

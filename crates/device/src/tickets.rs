@@ -14,10 +14,11 @@ pub(crate) fn least(a: Watts, b: Watts) -> Watts {
     [a[0].min(b[0]), a[1].min(b[1])]
 }
 
-/// A ticket as a device keeps it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A ticket as a device keeps it. The default has expired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Kept {
-    ticket: Ticket,
+    roll: u32,
+    number: u32,
     until: DeviceTime,
     /// The least that the device has claimed since it asked for the ticket. A relay keeps only the last claim.
     pub worth: Watts,
@@ -26,32 +27,32 @@ pub(crate) struct Kept {
 impl Kept {
     pub fn new(ticket: Ticket, asked: DeviceTime, worth: Watts) -> Self {
         let life_us = drift::at_least(u64::from(ticket.life_s) * 1_000_000);
-        Self { ticket, until: DeviceTime(asked.0 + life_us), worth }
+        Self { roll: ticket.roll, number: ticket.number, until: DeviceTime(asked.0 + life_us), worth }
     }
 
     #[inline]
     pub fn is_counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> bool {
-        hold_until <= self.until && command.counts(&self.ticket)
+        hold_until < self.until && command.counts(self.roll, self.number)
     }
 }
 
 /// The last tickets, newest first.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Tickets([Option<Kept>; KEPT]);
+pub(crate) struct Tickets([Kept; KEPT]);
 
 impl Tickets {
     pub fn add(&mut self, kept: Kept) {
         self.0.rotate_right(1);
-        self.0[0] = Some(kept);
+        self.0[0] = kept;
     }
 
     pub fn on_claim(&mut self, claimed: Watts) {
-        self.0.iter_mut().flatten().for_each(|kept| kept.worth = least(kept.worth, claimed));
+        self.0.iter_mut().for_each(|kept| kept.worth = least(kept.worth, claimed));
     }
 
     /// The newest that a command counts, and whether it is the newest of all.
     pub fn counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> Option<(Kept, bool)> {
-        let mut all = self.0.iter().flatten().enumerate();
+        let mut all = self.0.iter().enumerate();
         all.find(|(_, kept)| kept.is_counted(command, hold_until)).map(|(age, kept)| (*kept, age == 0))
     }
 }

@@ -4,7 +4,7 @@ use ed25519_dalek::{Signature, Signer};
 
 use crate::bytes::{Reader, Writer};
 use crate::{
-    FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, Mono, RegionId, Rejected, SigningKey, Ticket, VERSION,
+    FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, Mono, RegionId, Rejected, SigningKey, VERSION,
     VerifyingKey,
 };
 
@@ -129,7 +129,7 @@ pub struct Limit {
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct Counted {
     pub roll: u32,
-    /// The highest [`Ticket::number`].
+    /// The highest [`crate::Ticket::number`].
     pub up_to: u32,
 }
 
@@ -255,10 +255,10 @@ impl<'a> Command<'a> {
         })
     }
 
-    /// Whether it was sized for the claim that got this ticket.
+    /// Whether it was sized for the claim that got the ticket with this roll and number.
     #[inline]
-    pub fn counts(&self, ticket: &Ticket) -> bool {
-        self.counted().any(|it| it.roll == ticket.roll && it.up_to >= ticket.number)
+    pub fn counts(&self, roll: u32, number: u32) -> bool {
+        self.counted().any(|it| it.roll == roll && it.up_to >= number)
     }
 
     /// The activation for one feeder's devices, after boost and limits.

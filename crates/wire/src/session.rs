@@ -54,6 +54,8 @@ pub struct Hello {
     pub claim: Claim,
     /// For each of its two relays, whether the last hello to it went unanswered.
     pub missed: [bool; 2],
+    /// It has had no ack for 3 s, so no gateway may know its demand.
+    pub lacks_acks: bool,
     /// The stamp of a saved stop for which the device refuses armed commands, or 0.
     pub held_by: u64,
     /// That of its keys: see [`crate::Rekey`]. The flashed ones have 0.
@@ -87,7 +89,8 @@ impl Hello {
         seal(key, Self::FIRST | u8::from(self.bundled), |writer| {
             writer.uint::<4>(self.device).uint::<4>(self.boot).uint::<4>(self.counter);
             writer.uint::<1>(self.round_trip_ms).uint::<2>(self.key_list);
-            writer.uint::<1>(class as u8 | u8::from(self.missed[0]) << 2 | u8::from(self.missed[1]) << 3);
+            let [first, second, lacks_acks] = [self.missed[0], self.missed[1], self.lacks_acks].map(u8::from);
+            writer.uint::<1>(class as u8 | first << 2 | second << 3 | lacks_acks << 4);
             writer.uint::<3>(i24(baseline_w));
             for figure in [up_w, down_w, up_wh, down_wh] {
                 writer.uint::<3>(figure.min(Claim::MAX));
@@ -120,6 +123,7 @@ impl Hello {
             key_list: head.u16(),
             claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms: body.u16() },
             missed: [flags & 4 != 0, flags & 8 != 0],
+            lacks_acks: flags & 16 != 0,
             held_by: body.uint::<8>(),
             generation: body.u16(),
         })

@@ -70,7 +70,13 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ..Hello::default()
     };
     let waiting = Hello { counter: Hello::counter_after(5000), round_trip_ms: 0, ..hello };
-    let held = Hello { counter: 3, missed: [true, false], held_by: 1_800_000_000_000_000, ..hello };
+    let held = Hello {
+        counter: 3,
+        missed: [true, false],
+        lacks_acks: true,
+        held_by: 1_800_000_000_000_000,
+        ..hello
+    };
     let ticket = Ticket { roll: 77, number: 500, life_s: 60 };
     assert_eq!([waiting, hello].map(|it| it.waited_ms()), [Some(5000), None]);
     let relays = addresses("192.0.2.3:7003", "192.0.2.4:7004");
@@ -134,11 +140,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let parsed = Command::parse(&command).unwrap();
     assert_eq!((parsed.head, parsed.order_for(17), parsed.order_for(18)), (command_head, -200, -450));
     assert_eq!(parsed.overruled_order_for(17), 100);
-    assert!(
-        parsed.counts(&ticket)
-            && !parsed.counts(&Ticket { number: 501, ..ticket })
-            && !parsed.counts(&Ticket { roll: 76, ..ticket })
-    );
+    assert!(parsed.counts(77, 500) && !parsed.counts(77, 501) && !parsed.counts(76, 500));
 
     let [root, next] = [0x40, 0x60].map(|first| SigningKey::from_bytes(&bytes_from(first)));
     let keys = [next.verifying_key(), signing.verifying_key()];
@@ -154,7 +156,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),
         ("hello: direct, counter 2, round trip 10 ms, key list 2, a battery with that headroom,\n# 6000 Wh up, 4000 Wh down, delay 20 ms".into(), hello.seal(&control).into()),
         ("hello: the same, 5 s after the boot and before any welcome; counter 52".into(), waiting.seal(&control).into()),
-        ("hello: the first with counter 3, relay 0 missed, held by 1800000000000000".into(), held.seal(&control).into()),
+        ("hello: the first with counter 3, relay 0 missed, no acks, held by 1800000000000000".into(), held.seal(&control).into()),
         (
             "welcome: relay_boot 99, relay_clock 5000000, time 1800000000000000, rank 9,\n\
              # the route's version and gateways, relays 192.0.2.3:7003 and 192.0.2.4:7004, ticket (77, 500, 60 s)"

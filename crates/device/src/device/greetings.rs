@@ -142,6 +142,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 key_list: host.command_keys().map_or(u16::MAX, |keys| keys.number()),
                 claim: self.claim(),
                 missed,
+                lacks_acks: self.schedule.synced && now.ms_since(self.last_ack) >= LOST_MS,
                 held_by: attempt.held_by,
                 generation: 0,
             };
