@@ -148,7 +148,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert_eq!(KeyList::parse(&list.frame(70_000)).and_then(|it| it.verify(&root.verifying_key())), Ok(keys));
 
     vec![
-        (format!("reading: phase {phase}, time {time_ms}, 49987 mHz, state 0x4c, -2500 W, report 1; its print is {}", reading.print()), reading.seal(&telemetry).into()),
+        (format!("reading: phase {phase}, time {time_ms}, 49987 mHz, state 0x4c, -2500 W, edition 1; its print is {}", reading.print()), reading.seal(&telemetry).into()),
         ("vote for it: counter 2, no news".into(), vote.seal(&control).into()),
         ("ack for it: saved, dense, first 8999999999, slots 2, credit 1024, unique 1".into(), ack.seal(&telemetry, 1).into()),
         ("join: counter 1".into(), join.seal(&telemetry).into()),
