@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 
 use nordlicht_wire::{FeederId, Window};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::{Block, Damage, Encoder, Plane};
 
@@ -98,14 +98,17 @@ impl Union {
     fn subtract(&mut self, block: &Block, mut met: Vec<usize>) -> Result<Option<Block>, Damage> {
         let mut rows = Vec::new();
         block.rows(&mut rows)?;
-        let mut new = FxHashSet::from_iter(rows.drain(..));
+        rows.sort();
+        let mut is_new = vec![true; rows.len()];
         met.sort_unstable();
         met.dedup();
-        for held in met {
-            // One that doesn't decode has nothing, and must not keep out its own repair.
-            _ = self.blocks[held].block.rows(&mut rows);
-            rows.drain(..).for_each(|row| _ = new.remove(&row));
+        for (row, is_same) in
+            met.into_iter().flat_map(|held| self.blocks[held].block.compare(&rows, |row| row))
+        {
+            is_new[row] &= !is_same;
         }
-        Ok((!new.is_empty()).then(|| self.encoder.encode(block.feeder(), &Vec::from_iter(new))))
+        let new =
+            Vec::from_iter(rows.into_iter().zip(is_new).filter_map(|(row, is_new)| is_new.then_some(row)));
+        Ok((!new.is_empty()).then(|| self.encoder.encode(block.feeder(), &new)))
     }
 }

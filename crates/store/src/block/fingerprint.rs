@@ -26,6 +26,6 @@ impl Hasher {
 
 #[inline]
 fn fold(value: u64) -> u64 {
-    let product = u128::from(value) * 0x9E37_79B9_7F4A_7C15;
+    let product = u128::from(value).wrapping_mul(0x9E37_79B9_7F4A_7C15);
     (product >> 64) as u64 ^ product as u64
 }
