@@ -61,7 +61,7 @@ def black_hole_leader(stage: Stage) -> Wrong | None:
 
 @case
 def rollback_unnoticed(stage: Stage) -> Wrong | None:
-    """The disks of all servers go back to before a stop, while the devices stay on.
+    """The disks of all servers go back to before a stop, while half of the devices reboot.
 
     A file that is put back within 2 s looks like an original, as one in a snapshot of a whole disk does.
     """
@@ -72,14 +72,20 @@ def rollback_unnoticed(stage: Stage) -> Wrong | None:
     time.sleep(0.3)
     snapshot = {file: file.read_bytes() for data in folders for file in data.rglob("*") if file.is_file()}
     cluster.order("emergency-stop")
+    wait_for("the devices to stop", lambda: not any(fleet.orders()))
     cluster.stop()
     for file, content in snapshot.items():
         file.write_bytes(content)
     if time.monotonic() - began > 1.8:
         raise NoVerdict("the files were put back too late to look like originals")
+    fleet.switch_on(range(0, 20, 2))
     time.sleep(3)
     cluster.start()
-    return undone_stop(fleet)
+    if wrong := undone_stop(fleet):
+        return wrong
+    cluster.order("resume")
+    wait_for("the devices to follow after a resume", lambda: all(fleet.orders()))
+    return None
 
 
 @case

@@ -90,6 +90,8 @@ class Fleet:
         def report(event: str, **facts: Any) -> None:
             if event == "acked" and facts["verdict"] == "saved":
                 self.saved[id].append(facts["time"])
+            elif event in ("key_list", "stop"):
+                self.flash[id][event] = facts[event]
 
         def send(datagram: bytes, address: Address) -> None:
             if (delay_s := self.delay_s(id, address[1])) is not None:

@@ -75,13 +75,14 @@ class Unit:
         self.gateways: list[Address] = []
         # Greetings.
         self.hellos = self.counter = self.greeted = self.tries = self.retry_at = 0
-        self.asked: dict[int, tuple[int, Address]] = {}
+        self.asked: dict[int, tuple[int, Address, int]] = {}
         self.unanswered: set[Address] = set()
         self.missed: set[Address] = set()
         self.disowned: set[Address] = set()
         self.tickets: list[Ticket] = []
         self.in_use: Ticket | None = None
-        self.held_by = self.told_held_by = 0
+        self.is_uncounted = False
+        self.held_by = self.told_held_by = self.renounced = 0
         # Readings.
         self.recent: collections.deque[bytes] = collections.deque(maxlen=22)
         self.next_ms = self.silent_until = self.joined = self.retried = self.answered = self.saved_credit = 0
@@ -130,13 +131,16 @@ class Unit:
             return
         self.tries += 1
         flags = self.kind() | sum(4 << r for r, relay in enumerate(self.relays) if relay in self.missed and self.seat)
-        watts = BASELINE_W * self.physical, HEADROOM_W, HEADROOM_W
-        claim = wire.claim(watts, (0xFFFFFF, 0xFFFFFF), 6000 if self.is_slow() else 100)
+        flags |= 16 * bool(self.pending and t - self.last_ack > 3 * SECOND)
+        watts = BASELINE_W * self.physical, HEADROOM_W * (not self.held_by), HEADROOM_W * (not self.held_by)
+        claim = wire.claim(watts, (0xFFFFFF, 0xFFFFFF), 2200 if self.is_slow() else 55)
+        if self.held_by:
+            self.tickets, self.renounced = [], t
         trip_ms, self.told_held_by = min(max(self.round_trip // MS, bool(self.seat)), 255), self.held_by
         for relay in self.unanswered | set(self.flashed if self.tries % 5 == 0 else ()):
             self.hellos += 1
             self.asked.pop(self.hellos - 32, None)
-            self.asked[self.hellos] = now(), relay
+            self.asked[self.hellos] = now(), relay, watts[1]
             self.missed.add(relay)
             head = self.id, self.boot, self.hellos, trip_ms, 0
             self.send(wire.hello(self.control, head, flags, claim, self.held_by), relay)
@@ -224,7 +228,7 @@ class Unit:
         if no_command > 900 * MS:
             self.greet(t, 3 * SECOND if self.disowned else min(no_command // 4, 800 * MS))
         lacks_a_clock = not self.named >= {self.boots.get(relay) for relay in self.relays}
-        if no_ack > 3 * SECOND or lacks_a_clock or self.held_by != self.told_held_by:
+        if no_ack > 3 * SECOND or lacks_a_clock or self.is_uncounted or self.held_by != self.told_held_by:
             self.greet(t, 3200 * MS)
         self.repeat_hellos(t)
         if no_ack > SECOND and t - self.joined > 390 * MS:
@@ -302,7 +306,7 @@ class Unit:
         boot_count, counter, boot, clock, cluster = struct.unpack_from("<IIQQQ", plain)
         if boot_count != self.boot or counter not in self.asked:
             return
-        asked, relay = self.asked.pop(counter)
+        asked, relay, worth_w = self.asked.pop(counter)
         self.unanswered.discard(relay)
         self.missed.discard(relay)
         if frame[0] == 0x60:
@@ -333,7 +337,6 @@ class Unit:
             if (feeder := wire.number(plain[32:34]) ^ moved) != self.my_feeder:
                 self.my_feeder, self.tickets = feeder, []
                 self.stand_down(t)
-            self.take_ticket(asked, *struct.unpack_from("<IIB", plain, 121))
             self.version, self.region, self.welcomed, self.relays = (
                 version,
                 region,
@@ -341,6 +344,8 @@ class Unit:
                 wire.addresses(plain[85:121]),
             )
             self.change_seat()
+        if wire.number(plain[32:34]) ^ moved == self.my_feeder:
+            self.take_ticket(asked, worth_w, *struct.unpack_from("<IIB", plain, 121))
         if relay in self.relays:
             if self.bounds.get(boot, clock) + fast(t) < clock:
                 self.bounds = {c: bound for c, bound in self.bounds.items() if c != boot and c not in self.taught}
@@ -350,12 +355,11 @@ class Unit:
         if set(self.relays) != before:
             self.greet(t)
 
-    def take_ticket(self, asked: int, roll: int, number: int, life_s: int) -> None:
-        """My devices' claims never change, so every ticket is worth their whole headroom."""
-        if roll:
+    def take_ticket(self, asked: int, worth_w: int, roll: int, number: int, life_s: int) -> None:
+        """My devices claim all of their headroom or, while held, none. Tickets that are worth nothing aren't kept."""
+        if roll and worth_w and asked > self.renounced:
             self.tickets.append(Ticket(roll, number, life_s, asked + life_s * SECOND * 498 // 499))
-        if len(self.tickets) > 4:
-            del self.tickets[self.tickets[0] is self.in_use]
+        self.tickets = [it for it in self.tickets[:-4] if it is self.in_use] + self.tickets[-4:]
 
     def is_counted(self, c: wire.Command, hold_until: int) -> bool:
         counted = (it for it in self.tickets[::-1] if any(it.roll == r and it.number <= n for r, n in c.counts))
@@ -402,7 +406,8 @@ class Unit:
                     bounds[clock] = min(issued + slack + later, bounds.get(clock, 2**63))
             is_idle = self.is_held(c) or not c.classes >> self.kind() & 1
             if applied := is_idle or self.is_counted(c, self.hold_until):
-                self.applied = self.shared.applied[c.region] = t
+                self.shared.applied[c.region] = t
+            self.applied, self.is_uncounted = t, not applied
             if is_idle or not applied:
                 self.stand_down(t)
             else:

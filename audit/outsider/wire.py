@@ -124,6 +124,10 @@ def check_vectors() -> None:
     assert counted(telemetry, 0x30, seat, 3, 1).hex().endswith("ece1151b4b5bca755ccd9d1f69346229")
     assert counted(telemetry, 0xB0, seat, 3, 3, struct.pack("<hHH", -400, 3000, 4500)).hex().endswith("6a9e2edd29cdee")
     claimed = claim((-400, 3000, 4500), (6000, 4000), 20)
-    assert hello(control, (70000, 3, 3, 10, 2), 4, claimed, 1000 * (ms - 48)).hex().endswith("7256ec96043a59bb91a9")
+    assert (
+        hello(control, (70000, 3, 3, 10, 2), 4 + 16, claimed, 1000 * (ms - 48))
+        .hex()
+        .endswith("2b7114c48461e21dfffac084")
+    )
     ack = bytes.fromhex("281100d20400ff197118020100000000d1f819cd3408dc8f6bcf70c20cd29b2bbb0e4ba8215d25cc8ac0")
     assert acked_slots(ack, unseal(telemetry, ack) or b"") == [ms // 200 * 8] and unseal(control, ack) is None
