@@ -50,7 +50,7 @@ impl Job {
     /// It may wait for others, so that one wake-up serves them all.
     pub fn is_routine(&self) -> bool {
         match self {
-            Self::Plan(planner::Input::Lead(round)) => round.changes.is_empty(),
+            Self::Plan(planner::Input::Lead(round)) => round.agreed.changes.is_empty(),
             Self::Plan(planner::Input::Report(..)) => true,
             Self::Plan(planner::Input::Sealed(_, message)) => matches!(**message, SealedMessage::Progress(_)),
             _ => false,

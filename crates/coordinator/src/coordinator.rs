@@ -16,7 +16,7 @@ use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 
 use crate::absences::Absences;
 use crate::background::{Background, Job, Worker};
-use crate::duties::{ProposalGate, Succession, agreed_changes};
+use crate::duties::{ProposalGate, Succession};
 use crate::history::Thresholds;
 use crate::node_changes::NodeChanges;
 use crate::notices::{self, Notices};
@@ -28,7 +28,7 @@ use crate::shown::{Seen, Shown};
 use crate::state::{Cluster, Command, Format, Founding, Restore, State, Step};
 use crate::timekeeper::{TimeMark, Timekeeper};
 use crate::warnings::Warnings;
-use crate::watch::Liveness;
+use crate::watch::{Liveness, Opinion};
 
 /// How often [`Coordinator::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(20);
@@ -408,6 +408,7 @@ impl<B: Background> Coordinator<B> {
             (MemberMessage::Heartbeat(beat), _) => {
                 if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out) {
                     self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
+                    self.liveness.on_map_version(now, from, beat.map_version, state.map_version());
                 }
                 if state.unadopted.contains(&from)
                     && self.adoption_pace.take(now, state.unadopted.len() as u64)
@@ -454,9 +455,7 @@ impl<B: Background> Coordinator<B> {
             }
             (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
-                if report.gateway.is_some() {
-                    self.liveness.on_report(from);
-                }
+                self.liveness.on_report(now, from);
                 self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
             }
             (MemberMessage::MayAdopt, Some(_)) => {
@@ -625,9 +624,9 @@ impl<B: Background> Coordinator<B> {
         {
             self.proposals.push(Command::NodesKnown { version });
         }
-        let changes = agreed_changes(now, self.me.index, &self.peers, voters);
+        let agreed = Opinion::agreed(voters, |voter| Some(&self.peers.recent(now, voter)?.opinion));
         let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
-        let round = Round { time, term: self.term, changes, unheard: unheard.copied().collect() };
+        let round = Round { time, term: self.term, agreed, unheard: unheard.copied().collect() };
         self.run(now, Job::Plan(Input::Lead(round)), out);
     }
 

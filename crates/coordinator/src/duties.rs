@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::{Mono, NodeId, Role};
+use nordlicht_core::{Mono, Role};
 use nordlicht_lease::SIT_OUT;
 
 use crate::peers::Peers;
@@ -28,20 +28,6 @@ impl ProposalGate {
         }
         allowed
     }
-}
-
-/// The changes of state on which a majority of coordinators agrees. One that is cut off can't depose a node.
-pub fn agreed_changes(now: Mono, me: u16, peers: &Peers, voters: &Voters) -> Vec<(NodeId, bool)> {
-    let opinions = voters.members().chain([me]).filter_map(|voter| peers.recent(now, voter));
-    let mut changes: Vec<_> = opinions.flat_map(|gossip| gossip.opinion.0.iter().copied()).collect();
-    changes.sort_unstable();
-    changes.dedup();
-    changes.retain(|change| {
-        let agrees =
-            |voter| peers.recent(now, voter).filter(|gossip| gossip.opinion.0.contains(change)).map(drop);
-        voters.majority(agrees).is_some()
-    });
-    changes
 }
 
 /// Brings the voters in line with the map's coordinators, by way of both majorities.

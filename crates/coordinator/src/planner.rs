@@ -9,7 +9,7 @@ use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Outbox, Role};
 use crate::duties::ProposalGate;
 use crate::history::{History, Thresholds};
 use crate::state::{Command, State};
-use crate::watch::Watch;
+use crate::watch::{Opinion, Watch};
 
 pub enum Input {
     /// Of a coordinator that has caught up.
@@ -23,8 +23,7 @@ pub enum Input {
 pub struct Round {
     pub time: ClusterTime,
     pub term: u64,
-    /// The nodes that a majority sees otherwise than its map, each with whether it is running.
-    pub changes: Vec<(NodeId, bool)>,
+    pub agreed: Opinion,
     /// Those that have not been ready since they or this coordinator last started.
     pub unheard: Vec<NodeId>,
 }
@@ -66,14 +65,14 @@ impl Planner {
                 } else if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
                     self.history.on_report(now, from.index, &report, cluster);
                     self.watch.on_report(now, from, report, cluster);
-                } else if let (Role::Aggregator, Some(report)) = (from.role, report.aggregator) {
-                    self.watch.aggregators.on_report(now, from.index, report);
+                } else if let (Role::Aggregator, Some(regions)) = (from.role, report.aggregator) {
+                    self.watch.on_aggregator(now, from, regions, report.disk_failed);
                 }
             }
             Input::Sealed(from, message) => self.history.on_message(from, *message, cluster, out),
-            Input::Lead(Round { time, term, mut changes, unheard }) => {
+            Input::Lead(Round { time, term, mut agreed, unheard }) => {
                 // Opinions lag behind the map.
-                changes.retain(|(node, running)| {
+                agreed.changes.retain(|(node, running)| {
                     cluster
                         .map
                         .nodes
@@ -81,7 +80,7 @@ impl Planner {
                         .is_some_and(|info| *running == (info.state == NodeState::Down))
                 });
                 if self.pace.allows(now, cluster.map.version)
-                    && let Some(plan) = self.watch.plan(now, time, cluster, changes, &unheard)
+                    && let Some(plan) = self.watch.plan(now, time, cluster, agreed, &unheard)
                 {
                     self.pace.take(now, cluster.map.version);
                     proposals.push(Command::Plan(plan));

@@ -233,6 +233,7 @@ impl Member {
         let brief = Report {
             gateway: report.gateway.take(),
             aggregator: report.aggregator.clone(),
+            disk_failed: report.disk_failed,
             ..Report::default()
         };
         if self.me.role == Role::Relay {

@@ -47,6 +47,8 @@ pub struct Log {
     /// Of those that are appended, and of those that are united.
     unsaved_bytes: [usize; 2],
     uniting_since: Option<Mono>,
+    /// Since the last report.
+    united_for: Duration,
     last_commit_ms: u32,
 }
 
@@ -65,6 +67,7 @@ impl Log {
             unsaved: BTreeMap::new(),
             unsaved_bytes: [0; 2],
             uniting_since: None,
+            united_for: Duration::ZERO,
             last_commit_ms: 0,
         };
         to_unite.into_iter().for_each(|block| log.unite(block));
@@ -151,6 +154,13 @@ impl Log {
     pub fn on_united(&mut self, now: Mono) {
         let took = self.uniting_since.take().map_or(Duration::ZERO, |since| now.since(since));
         self.pending.iter_mut().for_each(|(_, since)| *since = now.min(*since + took));
+        self.united_for += took;
+    }
+
+    /// For how long uniting has held up commits since the last call, with all of a spell that still lasts.
+    pub fn take_time_uniting(&mut self, now: Mono) -> Duration {
+        std::mem::take(&mut self.united_for)
+            + self.uniting_since.map_or(Duration::ZERO, |since| now.since(since))
     }
 
     pub fn on_written(&mut self, now: Mono, state: LogState) {

@@ -30,6 +30,8 @@ pub enum Fault {
         to: Option<Party>,
         delay: Option<Micros>,
     },
+    /// A firewall drops the node's TCP, and lets its UDP pass.
+    NoStreams(NodeId, Ways),
     /// Everywhere: this percentage of datagrams is lost, and as many are repeated or held back.
     BadWeather(u32),
     /// Each datagram from the field reaches its gateway so many times, within 600 ms.

@@ -24,6 +24,7 @@ mod twin;
 mod world;
 
 pub use fault::{Damage, Fault, Ways};
+use nordlicht_core::ClusterMap;
 pub use oracle::Tally;
 pub use overload::{Overload, Trouble};
 pub use party::Party;
@@ -45,4 +46,12 @@ pub fn run(seed: u64) -> Result<Tally, String> {
 /// Plays a given plan. The seed decides the rest.
 pub fn play(plan: Plan, seed: u64) -> Result<Tally, String> {
     world::World::new(plan, seed).run()
+}
+
+/// The same, and shows `watch` the agreed map after each step, with the time in µs.
+pub fn play_watched(plan: Plan, seed: u64, mut watch: impl FnMut(u64, &ClusterMap)) -> Result<Tally, String> {
+    world::World::new(plan, seed).run_watched(|world| {
+        let cluster = world.log.states.last().and_then(|state| state.cluster.as_ref());
+        cluster.into_iter().for_each(|it| watch(world.network.now, &it.map));
+    })
 }

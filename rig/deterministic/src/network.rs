@@ -8,7 +8,7 @@ use nordlicht_core::{Lane, Message, Role};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::fault::Fault;
+use crate::fault::{Fault, Ways};
 use crate::party::{End, Party};
 use crate::{MS, Micros};
 
@@ -81,7 +81,13 @@ impl Network {
         let mut strikes =
             |one_in: u32| weather.is_some_and(|percent| self.rng.random_ratio(percent, 100 * one_in));
         if matches!(&payload, Payload::Message(message) if message.lane() == Lane::Bulk) {
-            if !strikes(4) {
+            let is_blocked = |fault: &Fault| match *fault {
+                Fault::NoStreams(node, ways) => {
+                    from == End::Node(node) && ways != Ways::In || to == End::Node(node) && ways != Ways::Out
+                }
+                _ => false,
+            };
+            if !strikes(4) && !self.faults.iter().any(is_blocked) {
                 let last = self.streams.entry((from, to)).or_default();
                 *last = (self.now + delay).max(*last);
                 let at = *last;

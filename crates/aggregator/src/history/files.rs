@@ -153,6 +153,7 @@ impl HistoryStore {
         let bytes: u64 = lock(&self.regions).values().map(|files| files.bytes.load(Relaxed)).sum();
         report.gauges.insert("history_bytes".to_owned(), bytes as f64);
         report.gauges.insert("history_unreadable_files".to_owned(), self.aside.count() as f64);
+        report.disk_failed = self.counters.stalled.load(Relaxed);
         report.aggregator = lock(&self.report).clone();
         let regions = report.aggregator.iter_mut().flat_map(|it| it.regions.values_mut());
         regions.for_each(|region| region.ready &= !self.counters.stalled.load(Relaxed));

@@ -29,7 +29,7 @@ impl<B: Background> Coordinator<B> {
             .nodes
             .iter()
             .filter(|(node, it)| node.role != Role::Coordinator && it.state != NodeState::Down);
-        let heard = nodes.clone().filter(|(node, _)| self.liveness.is_running(now, **node) == Some(true));
+        let heard = nodes.clone().filter(|(node, _)| self.liveness.is_heard(now, **node) == Some(true));
         2 * heard.count() > nodes.count()
     }
 
@@ -152,7 +152,7 @@ impl<B: Background> Coordinator<B> {
         }
         // One at the old address may have outlived the restore.
         if map.settings.restored_to.is_none()
-            || !is_reached && self.liveness.is_running(now, node) == Some(true)
+            || !is_reached && self.liveness.is_heard(now, node) == Some(true)
         {
             self.liveness.on_wrong_place(node, boot, has, listed);
         } else if self.address_pace.take(now, map.version) {

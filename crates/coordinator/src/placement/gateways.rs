@@ -3,15 +3,16 @@
 //! Every move is made of two steps. A *swap* makes the copy the owner, and moves no data. A *new copy* must
 //! fetch the feeder's readings, so few are started by choice at a time.
 
+use std::cmp::Reverse;
 use std::net::IpAddr;
 
 use nordlicht_core::{ClusterMap, NodeId, NodeInfo, Placement, Role};
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, GatewayCondition, Readiness, has_several_sites, moves_at_once, worth_moving};
+use super::{Conditions, GatewayCondition, Pace, Readiness, has_several_sites, moves_at_once, worth_moving};
 
-/// A gateway less busy than this has time to spare.
-pub const COOL: f32 = 0.6;
+/// No move by choice may make a gateway busier than this.
+pub const FULL: f32 = 0.8;
 /// Each gateway that has copies of an owner's feeders costs both some messages a second. This many can share its
 /// death well enough, and keep that cost from growing with the cluster.
 const ENOUGH_HEIRS: u64 = 16;
@@ -23,6 +24,17 @@ struct Load {
     held: u64,
     /// The gateways that have copies of what it owns.
     heirs: u64,
+}
+
+/// What one round of moves by choice may still do.
+struct Round {
+    swaps: usize,
+    new_copies: usize,
+    /// The frames a second that each gateway's feeders bring, and that a saturated one should still shed.
+    offered: FxHashMap<u16, u64>,
+    to_shed: FxHashMap<u16, u64>,
+    /// The share of its time that this round's moves have added to each.
+    added: FxHashMap<u16, f32>,
 }
 
 /// The load on each gateway, kept up to date as placements change.
@@ -85,6 +97,8 @@ impl<'a> Holders<'a> {
         // One that was out of reach a while ago is still better than one that is gone.
         let new_copy = |owner| self.best_copy(owner, Readiness::Draining, |_| true);
         let promoted = (second.readiness <= Readiness::Draining).then_some(copy);
+        // An owner that is behind fails in the same ways as one that is cut off, and so does one whose copy is.
+        let can_own = |it: GatewayCondition| !it.cannot_own && it.pace < Pace::Behind;
         match (first.readiness == Readiness::Gone, second.readiness == Readiness::Gone) {
             (true, true) => {
                 self.best_owner(Readiness::Draining).and_then(|owner| Some([owner, new_copy(owner)?]))
@@ -97,16 +111,18 @@ impl<'a> Holders<'a> {
                 let stays = promoted.filter(|_| foes(copy) < foes(owner)).unwrap_or(owner);
                 Some([stays, in_reach(stays)?])
             }
-            _ if first.cannot_own && !second.cannot_own => promoted.map(|heir| [heir, owner]),
+            _ if first.cannot_own && !second.cannot_own => {
+                promoted.filter(|_| can_own(second)).map(|heir| [heir, owner])
+            }
             _ if first.cannot_own => Some([
                 owner,
                 self.best_copy(owner, Readiness::Fit, |other| {
-                    !self.condition(other).cannot_own && !self.are_apart(owner, other)
+                    can_own(self.condition(other)) && !self.are_apart(owner, other)
                 })?,
             ]),
             _ if self.conditions.feeders[feeder].shunned == Some(owner)
                 && second.readiness < Readiness::Draining
-                && !second.cannot_own =>
+                && can_own(second) =>
             {
                 Some([copy, owner])
             }
@@ -126,107 +142,139 @@ impl<'a> Holders<'a> {
     /// Drains, relieves and evens out.
     pub fn improve(&mut self, order: &[usize], placements: &mut [Placement]) {
         let feeders = &self.conditions.feeders;
-        let ready: Vec<usize> = order.iter().copied().filter(|&feeder| feeders[feeder].two_copies).collect();
-        let mut swaps = moves_at_once(order.len());
-        let mut new_copies = swaps.saturating_sub(order.len() - ready.len());
-        let mut relief = self.relief_needed(placements);
-        let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway));
+        let mut ready = Vec::from_iter(order.iter().copied().filter(|&feeder| feeders[feeder].two_copies));
+        let mut round = self.round(placements, order.len(), order.len() - ready.len());
+        let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway, 0.0));
         let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
-        let mut hottest_first = ready;
-        if !relief.is_empty() {
-            hottest_first.sort_by_key(|&feeder| std::cmp::Reverse(feeders[feeder].offered));
+        if !round.to_shed.is_empty() {
+            // The hottest feeders go first, and those that need only a swap before those that need a new copy.
+            let needs_copy = |feeder: usize| !self.has_room(placements[feeder].copy, 0.0);
+            ready.sort_by_key(|&it| {
+                (
+                    !round.to_shed.contains_key(&placements[it].owner),
+                    needs_copy(it),
+                    Reverse(feeders[it].offered),
+                )
+            });
         }
-        for feeder in hottest_first {
+        for feeder in ready {
             let Placement { owner, copy, .. } = placements[feeder];
+            let (cost, offered) = (self.cost(feeder, owner, &round), feeders[feeder].offered);
+            let relieves = round.to_shed.get(&owner).is_some_and(|it| *it > 0)
+                && self.load(owner).owned > feeders[feeder].weight;
+            let fits = |other| self.has_room(other, round.added.get(&other).unwrap_or(&0.0) + cost);
             // This spares a cluster at rest the search through every gateway for every feeder.
             let misplaced = self.condition(copy).readiness == Readiness::Draining
-                || relief.contains_key(&copy)
                 || worth_moving(self.load(copy).held, lightest, feeders[feeder].weight)
                 || self.several_sites && self.share_a_site(owner, copy);
-            // Relief has a budget of its own.
-            if (swaps > 0 || relief.contains_key(&owner))
-                && self.should_swap(feeder, [owner, copy], &mut relief)
+            let (pair, heir) = if round.swaps > 0
+                && self.should_swap(feeder, [owner, copy], relieves, fits(copy))
             {
-                swaps = swaps.saturating_sub(1);
-                self.assign(feeder, &mut placements[feeder], [copy, owner]);
-            } else if new_copies > 0
-                && misplaced
-                && let Some(new) = self.better_copy(feeder, [owner, copy], &mut relief)
+                round.swaps -= 1;
+                ([copy, owner], Some(copy))
+            } else if round.new_copies == 0 {
+                continue;
+            } else if let Some(new) = relieves.then(|| self.next_owner(feeder, [owner, copy], fits)).flatten()
             {
-                new_copies -= 1;
-                self.assign(feeder, &mut placements[feeder], [owner, new]);
+                round.new_copies -= 1;
+                ([owner, new], Some(new))
+            } else if let Some(new) = misplaced.then(|| self.better_copy(feeder, [owner, copy])).flatten() {
+                round.new_copies -= 1;
+                ([owner, new], None)
+            } else {
+                continue;
+            };
+            if let Some(heir) = heir {
+                *round.added.entry(heir).or_default() += cost;
+                round.to_shed.entry(owner).and_modify(|left| *left = left.saturating_sub(offered));
             }
+            self.assign(feeder, &mut placements[feeder], pair);
         }
     }
 
-    /// The frames a second that each saturated gateway should shed in this round.
-    /// When nobody has time to spare, as in a flood, that is none.
-    fn relief_needed(&self, placements: &[Placement]) -> FxHashMap<u16, u64> {
-        let mut relief = FxHashMap::default();
-        if self.conditions.gateways.keys().any(|&gateway| self.has_room(gateway)) {
-            for (placement, feeder) in placements.iter().zip(&self.conditions.feeders) {
-                for (gateway, work) in
-                    [(placement.owner, feeder.offered), (placement.copy, feeder.weight / 2)]
-                {
-                    if self.condition(gateway).saturated {
-                        *relief.entry(gateway).or_default() += work / 4;
-                    }
-                }
-            }
+    /// A saturated gateway sheds up to a quarter of its frames in a round. Feeders that are `copying` use up its budget.
+    fn round(&self, placements: &[Placement], feeders: usize, copying: usize) -> Round {
+        let mut offered = FxHashMap::<u16, u64>::default();
+        for (placement, feeder) in placements.iter().zip(&self.conditions.feeders) {
+            *offered.entry(placement.owner).or_default() += feeder.offered;
         }
-        relief
+        let saturated =
+            offered.iter().filter(|(gateway, _)| self.condition(**gateway).pace == Pace::Saturated);
+        let to_shed = saturated.map(|(gateway, frames)| (*gateway, frames / 4)).collect();
+        let swaps = moves_at_once(feeders);
+        Round {
+            swaps,
+            new_copies: swaps.saturating_sub(copying),
+            offered,
+            to_shed,
+            added: FxHashMap::default(),
+        }
     }
 
-    fn should_swap(&self, feeder: usize, [owner, copy]: [u16; 2], relief: &mut FxHashMap<u16, u64>) -> bool {
+    /// The share of its owner's time that a feeder takes.
+    fn cost(&self, feeder: usize, owner: u16, round: &Round) -> f32 {
+        let all = round.offered.get(&owner).copied().unwrap_or(0).max(1);
+        self.condition(owner).busy * (self.conditions.feeders[feeder].offered as f32 / all as f32).min(1.0)
+    }
+
+    fn should_swap(&self, feeder: usize, [owner, copy]: [u16; 2], relieves: bool, fits: bool) -> bool {
         let (feeder, heir) = (self.conditions.feeders[feeder], self.condition(copy));
         if self.condition(owner).readiness == Readiness::Draining {
-            return heir.readiness < Readiness::Draining && !heir.cannot_own;
+            return heir.readiness < Readiness::Draining && !heir.cannot_own && heir.pace < Pace::Behind;
         }
-        !feeder.new_owner
-            && feeder.shunned != Some(copy)
-            && self.has_room(copy)
-            && (worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight)
-                || self.load(owner).owned > feeder.weight && spend(relief, owner, feeder.offered))
+        let evens_out = self.condition(owner).pace < Pace::Behind
+            && heir.pace == Pace::KeepsUp
+            && worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight);
+        !feeder.new_owner && feeder.shunned != Some(copy) && fits && (relieves || evens_out)
     }
 
-    fn better_copy(
-        &self,
-        feeder: usize,
-        [owner, copy]: [u16; 2],
-        relief: &mut FxHashMap<u16, u64>,
-    ) -> Option<u16> {
-        let feeder = self.conditions.feeders[feeder];
+    /// The copy to which a saturated owner could then hand the feeder, if the present one has no room for it.
+    fn next_owner(&self, feeder: usize, [owner, copy]: [u16; 2], fits: impl Fn(u16) -> bool) -> Option<u16> {
+        let keeps_sites = |other| !self.share_a_site(owner, other) || self.share_a_site(owner, copy);
+        (!self.conditions.feeders[feeder].new_copy && !fits(copy)).then_some(())?;
+        self.best_copy(owner, Readiness::Fit, |it| fits(it) && keeps_sites(it) && !self.are_apart(owner, it))
+    }
+
+    fn better_copy(&self, feeder: usize, [owner, copy]: [u16; 2]) -> Option<u16> {
+        let (feeder, pace) = (self.conditions.feeders[feeder], |it| self.condition(it).pace);
+        // The owner has to send the new copy all that it has.
+        if pace(owner) >= Pace::Behind {
+            return None;
+        }
         if self.condition(copy).readiness == Readiness::Draining {
-            return self.best_copy(owner, Readiness::Wary, |other| !self.are_apart(owner, other));
+            let best = self.best_copy(owner, Readiness::Wary, |other| !self.are_apart(owner, other));
+            return best.filter(|it| pace(*it) < Pace::Behind);
         }
         if feeder.new_copy {
             return None;
         }
-        let held = self.load(copy).held;
-        let lighter = |other| worth_moving(held, self.load(other).held, feeder.weight);
-        let relieves = relief.get(&copy).is_some_and(|&left| left > 0);
         let together = |other| self.share_a_site(owner, other);
         let better = |other| match (together(copy), together(other)) {
             (true, false) => true,
             (false, true) => false,
-            _ => relieves || lighter(other),
+            _ => worth_moving(self.load(copy).held, self.load(other).held, feeder.weight),
         };
-        let new = self.best_copy(owner, Readiness::Fit, |other| {
-            other != copy && self.has_room(other) && !self.are_apart(owner, other) && better(other)
-        })?;
-        spend(relief, copy, feeder.weight / 2);
-        Some(new)
+        self.best_copy(owner, Readiness::Fit, |other| {
+            let is_free = pace(other) == Pace::KeepsUp && self.has_room(other, 0.0);
+            other != copy && is_free && !self.are_apart(owner, other) && better(other)
+        })
     }
 
     fn best_owner(&self, worst: Readiness) -> Option<u16> {
         let able = self.conditions.gateways.iter().filter(|(_, condition)| condition.readiness <= worst);
         let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
-            (condition.readiness, condition.cannot_own, self.load(gateway).owned, gateway)
+            (
+                condition.readiness,
+                condition.cannot_own,
+                condition.pace >= Pace::Behind,
+                self.load(gateway).owned,
+                gateway,
+            )
         };
-        able.map(rank).min().map(|rank| rank.3)
+        able.map(rank).min().map(|rank| rank.4)
     }
 
-    /// Prefers another site, then a light load, and spreads one owner's copies so that its death does too.
+    /// Prefers another site, then one that keeps up and has a light load, and spreads one owner's copies so that its death does too.
     fn best_copy(&self, owner: u16, worst: Readiness, allowed: impl Fn(u16) -> bool) -> Option<u16> {
         let able = self.conditions.gateways.iter().filter(|&(&gateway, condition)| {
             gateway != owner
@@ -243,7 +291,7 @@ impl<'a> Holders<'a> {
                     self.are_apart(owner, gateway),
                     if has_recovered { Readiness::Fit } else { condition.readiness },
                 ),
-                (self.share_a_site(owner, gateway), condition.readiness),
+                (self.share_a_site(owner, gateway), condition.readiness, condition.pace >= Pace::Behind),
                 (inherits == 0 && has_enough_heirs, self.load(gateway).held + 2 * inherits),
                 gateway,
             )
@@ -266,9 +314,10 @@ impl<'a> Holders<'a> {
         self.conditions.apart.contains(&(owner, copy))
     }
 
-    fn has_room(&self, gateway: u16) -> bool {
-        let condition = self.condition(gateway);
-        condition.readiness == Readiness::Fit && !condition.cannot_own && condition.busy < COOL
+    /// Whether it could give `more` of its time to feeders that it doesn't own yet.
+    fn has_room(&self, gateway: u16, more: f32) -> bool {
+        let GatewayCondition { readiness, cannot_own, pace, busy, .. } = self.condition(gateway);
+        readiness == Readiness::Fit && !cannot_own && pace < Pace::Behind && busy + more < FULL
     }
 
     fn condition(&self, gateway: u16) -> GatewayCondition {
@@ -298,9 +347,4 @@ impl<'a> Holders<'a> {
             add(&mut self.loads.entry(gateway).or_default().held);
         }
     }
-}
-
-/// Takes `work` off what a gateway still has to shed, and returns whether there was any.
-fn spend(relief: &mut FxHashMap<u16, u64>, gateway: u16, work: u64) -> bool {
-    relief.get_mut(&gateway).filter(|left| **left > 0).map(|left| *left = left.saturating_sub(work)).is_some()
 }

@@ -8,7 +8,7 @@ mod relays;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use gateways::COOL;
+pub use gateways::FULL;
 use gateways::Holders;
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
 use nordlicht_wire::{FeederId, WINDOW_MS};
@@ -25,10 +25,24 @@ pub enum Readiness {
     Wary,
     /// The same, and it gives up what it has, bit by bit.
     Draining,
-    /// It has only just appeared. It keeps what it has and is given nothing, in case the rest are about to follow.
-    Arriving,
+    /// It has only just appeared, or has missed heartbeats. It keeps what it has and is given nothing, since the rest
+    /// may be about to follow.
+    Unsure,
     /// It gives up everything at once.
     Gone,
+}
+
+/// How a gateway copes with its work. The order is that of preference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pace {
+    #[default]
+    KeepsUp,
+    /// It was saturated lately. It takes load off others that are, but none just to even out.
+    Recovering,
+    /// It is given only what would otherwise go unacked, or have both copies in one site.
+    Behind,
+    /// The same, and it has had no time to spare for a while, so others relieve it if they have room.
+    Saturated,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,8 +54,7 @@ pub struct GatewayCondition {
     pub is_suspect: bool,
     /// The share of time that it works, 0 to 1.
     pub busy: f32,
-    /// It has had no time to spare for a while.
-    pub saturated: bool,
+    pub pace: Pace,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,4 +1,4 @@
-//! What the aggregators last said of their regions, and for how long each has been away.
+//! What the aggregators last said of their regions, and for how long each has been away or of no use.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,6 +6,8 @@ use std::time::Duration;
 use nordlicht_core::message::history::AggregatorReport;
 use nordlicht_core::{Mono, NodeId, NodeState, Role};
 
+use super::gateways::LASTING;
+use super::probation::Probation;
 use crate::placement::aggregators::{Condition, Conditions, Presence};
 use crate::state::Cluster;
 
@@ -19,6 +21,8 @@ pub struct Aggregators {
     pub replace_after: Duration,
     /// Since when this coordinator has seen each that is down so.
     down: BTreeMap<u16, Mono>,
+    /// Those that run and can't keep their regions count as down too, from this moment until their next trial.
+    broken: BTreeMap<u16, (Probation, Mono)>,
     reports: BTreeMap<u16, (Mono, AggregatorReport)>,
 }
 
@@ -30,15 +34,28 @@ impl Aggregators {
         self.reports.retain(|index, _| !self.down.contains_key(index));
     }
 
-    pub fn on_report(&mut self, now: Mono, from: u16, report: AggregatorReport) {
+    pub fn on_report(&mut self, now: Mono, from: NodeId, report: AggregatorReport, fault: Option<&str>) {
+        let (probation, since) = self.broken.entry(from.index).or_default();
+        if !probation.lasts(now) {
+            *since = now;
+        }
+        if probation.observe(now, fault.map(|_| LASTING)) {
+            tracing::warn!("{from} {}", fault.unwrap_or_default());
+        }
         self.reports.retain(|_, (heard, _)| now.since(*heard) < REPORT_LIFE);
-        self.reports.insert(from, (now, report));
+        self.reports.insert(from.index, (now, report));
     }
 
     pub fn conditions(&self, now: Mono, cluster: &Cluster) -> Conditions<'_> {
         let condition = |node: NodeId| {
             let report = self.reports.get(&node.index).filter(|(heard, _)| now.since(*heard) < REPORT_LIFE);
-            let presence = match self.down.get(&node.index).map(|since| now.since(*since)) {
+            let broken = self.broken.get(&node.index).filter(|(it, _)| it.lasts(now)).map(|(_, since)| since);
+            let presence = match broken
+                .into_iter()
+                .chain(self.down.get(&node.index))
+                .min()
+                .map(|since| now.since(*since))
+            {
                 None => Presence::Running,
                 Some(down) if down < RESTART => Presence::Restarting,
                 Some(down) if down < self.replace_after => Presence::Away,

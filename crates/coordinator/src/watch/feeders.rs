@@ -81,14 +81,14 @@ impl Feeders {
         }
     }
 
-    /// Takes the joins that a gateway hears for others' feeders. Those of an owner that `is_calm` count as a desertion
+    /// Takes the joins that a gateway hears for others' feeders. Those of an owner that `is_at_ease` count as a desertion
     /// of that one feeder, as when its access network has lost a route.
     pub fn on_strays(
         &mut self,
         now: Mono,
         gateway: u16,
         strays: &[(FeederId, u32)],
-        is_calm: impl Fn(u16) -> bool,
+        is_at_ease: impl Fn(u16) -> bool,
     ) {
         let is_deserted = |it: &Feeder| it.deserted.is_some_and(|(_, last)| now.since(last) < JOINS_LIFE);
         let mut is_rare = None;
@@ -99,11 +99,11 @@ impl Feeders {
             let Some(feeder) = self.all.get_mut(usize::from(id)).filter(counts) else { continue };
             let since = feeder.deserted.filter(|_| is_deserted(feeder)).map_or(now, |(since, _)| since);
             let owner = feeder.placement.owner;
-            feeder.deserted = is_calm(owner).then_some((since, now));
+            feeder.deserted = is_at_ease(owner).then_some((since, now));
             // What ails many feeders is a whole gateway's trouble, or is not cured by moving them.
             let few_are =
                 || 3 * self.all.iter().filter(|it| is_deserted(it)).count() <= self.all.len().max(3);
-            if is_calm(owner) && now.since(since) >= DESERTION && *is_rare.get_or_insert_with(few_are) {
+            if is_at_ease(owner) && now.since(since) >= DESERTION && *is_rare.get_or_insert_with(few_are) {
                 self.all[usize::from(id)].shunned = Some((owner, now));
             }
         }

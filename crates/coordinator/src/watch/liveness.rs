@@ -1,22 +1,51 @@
-//! Which nodes one coordinator hears. The map changes only when a majority agrees.
+//! Which nodes one coordinator takes to be running. The map changes only when a majority agrees.
+//!
+//! Heartbeats show only that a process has a core and that datagrams pass. Readings, windows and seat tables go by
+//! streams. So a node that works with those must also get its reports through, and follow the map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::Place;
-use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState};
+use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState, Role};
 use serde::{Deserialize, Serialize};
 
 /// Five heartbeats.
 const SILENCE: Duration = Duration::from_millis(500);
+/// Two missed heartbeats. Gateways that fall silent together reach this before the first of them counts as down.
+const FALTERING: Duration = Duration::from_millis(250);
+/// For how long a node's streams may stand still. TCP has sent a lost packet four times by then.
+const STUCK: Duration = Duration::from_millis(3000);
 /// How long a node has to appear after this coordinator starts, and a gateway to recover after it does.
 const START_UP: Duration = Duration::from_millis(3000);
 /// A longer gap between ticks means that this coordinator was stalled, and the silence may be its own.
 const STALL: Duration = Duration::from_millis(100);
 
-/// The nodes that a coordinator sees otherwise than the map does, each with whether it is running.
+/// What one coordinator, or a majority, sees otherwise than the map does.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Opinion(pub Vec<(NodeId, bool)>);
+pub struct Opinion {
+    /// Each with whether it is running.
+    pub changes: Vec<(NodeId, bool)>,
+    /// Gateways that may be about to count as down.
+    pub faltering: Vec<u16>,
+}
+
+impl Opinion {
+    /// What a majority of the voters shares. One coordinator that is cut off deposes nobody.
+    pub fn agreed<'a>(voters: &Voters, of: impl Fn(u16) -> Option<&'a Self>) -> Self {
+        fn shared<'a, T: Copy + Ord + 'a>(voters: &Voters, of: impl Fn(u16) -> Option<&'a Vec<T>>) -> Vec<T> {
+            let all = BTreeSet::from_iter(voters.members().filter_map(&of).flatten().copied());
+            let is_agreed =
+                |item: &T| voters.majority(|voter| of(voter)?.contains(item).then_some(())).is_some();
+            all.into_iter().filter(is_agreed).collect()
+        }
+        Self {
+            changes: shared(voters, |voter| Some(&of(voter)?.changes)),
+            faltering: shared(voters, |voter| Some(&of(voter)?.faltering)),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Heard {
@@ -26,6 +55,16 @@ struct Heard {
     /// A gateway is ready once it reports.
     ready: bool,
     left: bool,
+    reported: Mono,
+    /// A version of the map that it lacks, and since when.
+    lacks: Option<(u64, Mono)>,
+}
+
+impl Heard {
+    /// Until when its streams were seen to work both ways.
+    fn streamed(&self) -> Mono {
+        self.lacks.map_or(self.reported, |(_, since)| since.min(self.reported))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -41,7 +80,7 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn on_heartbeat(&mut self, now: Mono, node: NodeId, boot: u64, ready: bool) {
-        let new = Heard { boot, first: now, last: now, ready, left: false };
+        let new = Heard { boot, first: now, last: now, ready, left: false, reported: now, lacks: None };
         let heard = self.heard.entry(node).or_insert(new);
         *heard =
             if heard.boot == boot { Heard { last: now, ready: heard.ready || ready, ..*heard } } else { new };
@@ -59,8 +98,15 @@ impl Liveness {
         }
     }
 
-    pub fn on_report(&mut self, node: NodeId) {
-        self.heard.entry(node).and_modify(|heard| heard.ready = true);
+    pub fn on_report(&mut self, now: Mono, node: NodeId) {
+        self.heard.entry(node).and_modify(|heard| (heard.ready, heard.reported) = (true, now));
+    }
+
+    /// Its last heartbeat has this version of the map.
+    pub fn on_map_version(&mut self, now: Mono, node: NodeId, has: u64, newest: u64) {
+        let Some(heard) = self.heard.get_mut(&node) else { return };
+        heard.lacks =
+            heard.lacks.filter(|(version, _)| has < *version).or((has < newest).then_some((newest, now)));
     }
 
     pub fn on_leave(&mut self, node: NodeId, boot: u64) {
@@ -80,22 +126,52 @@ impl Liveness {
         self.heard.get(&node).is_some_and(|heard| heard.ready)
     }
 
+    pub fn opinion(&self, now: Mono, me: NodeId, map: &ClusterMap) -> Opinion {
+        let stuck = self.stuck(now, map);
+        let differs = |(&node, info): (&NodeId, &NodeInfo)| {
+            let running = match stuck.get(&node) {
+                _ if node == me => true,
+                Some(since) if self.has_waited(now, *since, STUCK) => false,
+                Some(_) => self.is_heard(now, node).filter(|is_heard| !is_heard)?,
+                None => self.is_heard(now, node)?,
+            };
+            (running == (info.state == NodeState::Down)).then_some((node, running))
+        };
+        let falters = |(node, info): &(NodeId, &NodeInfo)| {
+            let is_late = |heard: &Heard| heard.left || self.has_waited(now, heard.last, FALTERING);
+            info.state != NodeState::Down && self.heard.get(node).is_some_and(is_late)
+        };
+        Opinion {
+            changes: map.nodes.iter().filter_map(differs).collect(),
+            faltering: map.with_role(Role::Gateway).filter(falters).map(|(node, _)| node.index).collect(),
+        }
+    }
+
+    fn has_waited(&self, now: Mono, since: Mono, span: Duration) -> bool {
+        now.since(since.max(self.awake_since)) >= span
+    }
+
     /// None while it is too early to say.
-    pub fn is_running(&self, now: Mono, node: NodeId) -> Option<bool> {
-        let waited = |since: Mono, span| now.since(since.max(self.awake_since)) >= span;
+    pub fn is_heard(&self, now: Mono, node: NodeId) -> Option<bool> {
         match self.heard.get(&node) {
-            None => waited(self.started?, START_UP).then_some(false),
-            Some(heard) if heard.left || waited(heard.last, SILENCE) => Some(false),
-            Some(heard) if !heard.ready => waited(heard.first, START_UP).then_some(false),
+            None => self.has_waited(now, self.started?, START_UP).then_some(false),
+            Some(heard) if heard.left || self.has_waited(now, heard.last, SILENCE) => Some(false),
+            Some(heard) if !heard.ready => self.has_waited(now, heard.first, START_UP).then_some(false),
             Some(heard) => (now.since(heard.last) < SILENCE).then_some(true),
         }
     }
 
-    pub fn opinion(&self, now: Mono, me: NodeId, map: &ClusterMap) -> Opinion {
-        let differs = |(&node, info): (&NodeId, &NodeInfo)| {
-            let running = if node == me { true } else { self.is_running(now, node)? };
-            (running == (info.state == NodeState::Down)).then_some((node, running))
+    /// The nodes that are heard while their streams stand still, each with since when. If that goes for most of a
+    /// role, the fault is this coordinator's or the network's, and the rest could not take their work.
+    fn stuck(&self, now: Mono, map: &ClusterMap) -> BTreeMap<NodeId, Mono> {
+        let of_role = |role| {
+            let heard = map.with_role(role).filter(|(node, _)| self.is_heard(now, *node) == Some(true));
+            let all = Vec::from_iter(heard.map(|(node, _)| (node, self.heard[&node].streamed())));
+            let longer_than = |span| all.iter().copied().filter(move |(_, since)| now.since(*since) >= span);
+            // Streams that stop together were last seen to work up to one report apart.
+            let is_common = 2 * longer_than(STUCK / 2).count() > all.len();
+            Vec::from_iter(longer_than(STUCK).filter(|_| !is_common))
         };
-        Opinion(map.nodes.iter().filter_map(differs).collect())
+        [Role::Gateway, Role::Relay, Role::Aggregator].into_iter().flat_map(of_role).collect()
     }
 }

@@ -4,19 +4,21 @@
 
 mod aggregators;
 mod feeders;
+mod gateways;
 mod liveness;
-mod symptoms;
+mod probation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use aggregators::Aggregators;
 use feeders::Feeders;
+use gateways::Gateways;
 pub use liveness::{Liveness, Opinion};
 use nordlicht_core::deaf_relays::DeafRelays;
+use nordlicht_core::message::history::AggregatorReport;
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
-use symptoms::Symptoms;
 
 use crate::placement::{self, Conditions, Readiness};
 use crate::state::{Cluster, Plan};
@@ -31,7 +33,7 @@ const CHOICE_ROUND: Duration = Duration::from_millis(1000);
 
 #[derive(Debug, Default)]
 pub struct Watch {
-    symptoms: Symptoms,
+    gateways: Gateways,
     feeders: Feeders,
     pub aggregators: Aggregators,
     pub relays: DeafRelays,
@@ -39,6 +41,8 @@ pub struct Watch {
     stocked: BTreeSet<u16>,
     /// Whether the map has each node running, and when that changed, if this coordinator saw it.
     running: BTreeMap<NodeId, (bool, Option<Mono>)>,
+    /// The gateways that were faltering at the last plan.
+    faltering: Vec<u16>,
     next_repair: Mono,
     next_choice: Mono,
 }
@@ -63,27 +67,37 @@ impl Watch {
     pub fn on_report(&mut self, now: Mono, gateway: NodeId, report: GatewayReport, cluster: &Cluster) {
         if cluster.map.nodes.contains_key(&gateway) {
             self.feeders.on_report(now, gateway.index, &report, &cluster.map);
-            self.feeders.on_strays(now, gateway.index, &report.strays, |it| self.symptoms.is_calm(now, it));
+            self.feeders
+                .on_strays(now, gateway.index, &report.strays, |it| self.gateways.is_at_ease(now, it));
             self.relays.on_readings(now, &report, &cluster.map);
             self.stocked.extend((report.log.saved.position > 0).then_some(gateway.index));
-            self.symptoms.on_report(now, gateway.index, report, &cluster.map, &self.feeders);
+            self.gateways.on_report(now, gateway.index, report, &cluster.map, &self.feeders);
         }
     }
 
-    /// What the leader should propose, given the nodes that a majority sees differently from the map.
+    pub fn on_aggregator(&mut self, now: Mono, node: NodeId, report: AggregatorReport, disk_failed: bool) {
+        let fault = match disk_failed {
+            true => Some("can't write to its disk"),
+            false => self.gateways.miss(now, node).then_some("is out of most gateways' reach"),
+        };
+        self.aggregators.on_report(now, node, report, fault);
+    }
+
+    /// What the leader should propose, given what a majority sees differently from the map.
     pub fn plan(
         &mut self,
         now: Mono,
         time: ClusterTime,
         cluster: &Cluster,
-        running: Vec<(NodeId, bool)>,
+        Opinion { changes: running, faltering }: Opinion,
         unheard: &[NodeId],
     ) -> Option<Plan> {
-        if running.is_empty() && now < self.next_repair {
+        // A failover may be waiting for a gateway that was faltering.
+        if running.is_empty() && faltering == self.faltering && now < self.next_repair {
             return None;
         }
-        self.next_repair = now + REPAIR_ROUND;
-        let by_choice = running.is_empty() && now >= self.next_choice;
+        (self.next_repair, self.faltering) = (now + REPAIR_ROUND, faltering);
+        let by_choice = running.is_empty() && self.faltering.is_empty() && now >= self.next_choice;
         if by_choice {
             self.next_choice = now + CHOICE_ROUND;
         }
@@ -116,15 +130,18 @@ impl Watch {
             let change = changes.iter().find(|(changed, _)| *changed == node);
             let state = change.map(|&(_, running)| (running, Some(now))).or(self.running.get(&node).copied());
             match state {
-                Some((true, Some(since))) if now.since(since) < ARRIVAL => Readiness::Arriving,
-                Some((false, Some(since))) if now.since(since) < absence => Readiness::Arriving,
+                Some((true, Some(since))) if now.since(since) < ARRIVAL => Readiness::Unsure,
+                Some((false, Some(since))) if now.since(since) < absence => Readiness::Unsure,
                 Some((false, _)) => Readiness::Gone,
-                _ if unheard.contains(&node) => Readiness::Arriving,
+                _ if unheard.contains(&node) => Readiness::Unsure,
                 _ => by_map,
             }
         };
         for (&index, condition) in &mut conditions.gateways {
             condition.readiness = readiness(Role::Gateway.node(index), condition.readiness, Duration::ZERO);
+            if self.faltering.contains(&index) {
+                condition.readiness = condition.readiness.max(Readiness::Unsure);
+            }
         }
         for (&index, condition) in &mut conditions.relays {
             *condition = readiness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
@@ -133,7 +150,7 @@ impl Watch {
             }
         }
         self.feeders.describe(now, &mut conditions.feeders);
-        self.symptoms.describe(now, &cluster.map, &mut conditions);
+        self.gateways.describe(now, &cluster.map, &mut conditions);
         conditions
     }
 }

@@ -68,6 +68,27 @@ fn the_first_placement_is_even_spread_over_sites_and_left_alone() {
     }
 }
 
+/// Entries of the log place new feeders, so a release that placed them otherwise would read an old log as another map.
+#[test]
+fn new_feeders_are_placed_as_every_release_has_placed_them() {
+    let digests =
+        [(3, 2, 30, 3), (4, 2, 480, 6), (7, 3, 300, 3), (20, 9, 900, 12)].map(|(g, r, feeders, regions)| {
+            let founding = founding(g, r, feeders, regions);
+            let mut map = ClusterMap {
+                version: 1,
+                nodes: founding.nodes.clone(),
+                placements: Vec::new(),
+                owners: Vec::new(),
+                roster_version: 1,
+                settings: founding.settings.clone(),
+            };
+            place_new_feeders(&mut map, &founding.roster);
+            let all = map.placements.iter().flat_map(|it| [it.owner, it.copy, it.relays[0], it.relays[1]]);
+            all.fold(0u32, |digest, index| digest.wrapping_mul(31).wrapping_add(index.into()))
+        });
+    assert_eq!(digests, [4_102_595_422, 1_263_097_186, 2_907_456_506, 1_555_353_132]);
+}
+
 #[test]
 fn a_dead_gateways_feeders_go_to_their_copies_and_come_back_gradually() {
     let mut world = World::start(founding(6, 2, 300, 3));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use nordlicht_core::Role;
+use nordlicht_core::message::admin::Order;
 
 use crate::placement::{assert_at_rest, assert_even, gateway, holds_anything, owned};
 use crate::world::{World, founding};
@@ -287,5 +288,103 @@ fn one_feeder_that_is_cut_off_from_its_owner_goes_to_its_copy_and_stays_there() 
         assert_eq!(owners[10] == cut.copy, moves == 1);
         owners.dedup();
         assert_eq!(owners.len() - 1, moves);
+    }
+}
+
+#[test]
+fn gateways_that_fall_silent_together_keep_their_feeders() {
+    for count in [3, 6] {
+        let mut world = World::start(founding(count, 2, 120, 3));
+        for index in 0..count {
+            world.kill(gateway(index));
+            world.run(120 / u64::from(count));
+        }
+        world.run(10_000);
+        for index in (0..count).rev() {
+            world.boot(gateway(index));
+            world.run(40);
+        }
+        world.run(10_000);
+        assert_eq!(world.moves, 0, "with {count} gateways");
+    }
+}
+
+#[test]
+fn a_lost_sites_feeders_move_once_and_as_soon_as_a_lone_gateways() {
+    let mut world = World::start(founding(6, 2, 120, 3));
+    let struck = world.map().placements.iter().filter(|it| it.owner % 3 == 0 || it.copy % 3 == 0).count();
+    world.kill(gateway(0));
+    world.run(100);
+    world.kill(gateway(3));
+    world.run(500);
+    assert!(!holds_anything(&world, 0));
+    world.run(100);
+    assert!(!holds_anything(&world, 3));
+    assert_eq!(world.moves, struck);
+}
+
+#[test]
+fn a_dead_gateways_feeders_go_even_to_copies_that_are_behind() {
+    let mut world = World::start(founding(4, 2, 120, 3));
+    world.ailment = Box::new(|_, _, report| (report.busy, report.is_behind) = (1.0, true));
+    world.run(2000);
+    world.kill(gateway(1));
+    world.run(600);
+    assert!(!holds_anything(&world, 1));
+}
+
+#[test]
+fn nothing_moves_by_choice_while_backlogs_drain() {
+    for is_drained in [false, true] {
+        let mut world = World::start(founding(4, 2, 120, 3));
+        if !is_drained {
+            world.kill(gateway(1));
+            world.run(12_000);
+        }
+        world.ailment = Box::new(|index, _, report| report.is_behind = index != 1);
+        world.run(400);
+        let moves = world.moves;
+        match is_drained {
+            true => drop(world.order(Order::DrainNode { node: gateway(1) }).unwrap()),
+            false => world.boot(gateway(1)),
+        }
+        world.run(15_000);
+        assert_eq!(world.moves, moves);
+        world.ailment = Box::new(|_, _, _| {});
+        world.run(40_000);
+        assert_eq!(holds_anything(&world, 1), !is_drained);
+    }
+}
+
+#[test]
+fn a_partner_that_is_behind_is_not_taken_for_cut_off_and_a_saturated_one_not_for_a_slow_disk() {
+    for is_saturated in [false, true] {
+        let mut world = World::start(founding(4, 2, 120, 3));
+        world.ailment = Box::new(move |index, _, report| match (index, is_saturated) {
+            (0, false) => report.is_behind = true,
+            (0, true) => (report.busy, report.commit_ms) = (1.0, 3000),
+            _ => {
+                (report.busy, report.unreachable) = (if is_saturated { 0.85 } else { 0.3 }, vec![gateway(0)])
+            }
+        });
+        world.run(10_000);
+        assert_eq!(world.moves, 0, "saturated: {is_saturated}");
+    }
+}
+
+#[test]
+fn relief_moves_a_twentieth_of_the_feeders_in_a_round_and_no_more_than_the_others_have_room_for() {
+    for (others_busy, most) in [(0.1, 12), (0.76, 6), (0.8, 0)] {
+        let mut world = World::start(founding(3, 2, 240, 3));
+        world.ailment =
+            Box::new(move |index, _, report| report.busy = if index == 0 { 1.0 } else { others_busy });
+        let owners = |world: &World| Vec::from_iter(world.map().placements.iter().map(|it| it.owner));
+        let moved_in_a_round = |_| {
+            let before = owners(&world);
+            world.run(100);
+            before.into_iter().zip(owners(&world)).filter(|(old, new)| old != new).count()
+        };
+        let largest = (0..25).map(moved_in_a_round).max().unwrap();
+        assert!((most.min(1)..=most).contains(&largest), "{largest} at {others_busy}");
     }
 }

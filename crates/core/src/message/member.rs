@@ -212,7 +212,7 @@ pub struct Report {
     pub has_gone_back: bool,
     /// An aggregator's: whether a majority has confirmed since its start that it lacks no revocation.
     pub knows_revocations: Option<bool>,
-    /// A coordinator's: its disk takes no writes.
+    /// A coordinator's or aggregator's: its disk takes no writes.
     pub disk_failed: bool,
     pub gateway: Option<GatewayReport>,
     pub aggregator: Option<super::history::AggregatorReport>,
@@ -295,11 +295,15 @@ pub struct GatewayReport {
     pub deleted_by: u64,
     /// The share of the last half second that the ingest thread worked, 0 to 1.
     pub busy: f32,
+    /// It is working off a backlog of readings, or of blocks to unite.
+    pub is_behind: bool,
     /// How long the last commit took, or the unfinished one has taken if that is longer.
     pub commit_ms: u32,
     pub log: Box<LogReport>,
     /// It can't save readings: its last write failed, or it can't read, or its log is trimmed beyond the horizon.
     pub disk_failed: bool,
+    /// Its disk has too little room to seal its log, so the log must not grow.
+    pub is_cramped: bool,
     /// Gateways that have left its copies unanswered for half a second, and aggregators that it can't reach.
     pub unreachable: Vec<NodeId>,
     /// One entry for each feeder that it owns.

@@ -41,6 +41,8 @@ impl Gateway {
                 self.unshared.note(owned.feeder, windows);
             }
             self.searches.add(owned.feeder, owned.intake.seats(), std::mem::take(&mut owned.intake.suspects));
+            let old = blocks.iter().flat_map(Block::planes).filter(|it| it.window.plus(10) < time.window());
+            self.backlog_saved += old.map(|plane| plane.totals.readings).sum::<u32>();
             blocks.into_iter().for_each(|block| self.log.append(block));
             self.counters.readings_accepted += pending.receipts.readings;
             self.replication.add(owned.placement.copy, batch, pending);

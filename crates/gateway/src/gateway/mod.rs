@@ -110,6 +110,8 @@ pub struct Gateway {
     trouble: Option<Trouble>,
     ticked: Mono,
     reported: Mono,
+    /// The readings that it has committed since then, though they were seconds old.
+    backlog_saved: u32,
     idle: Duration,
     ran: Duration,
     /// The shares of the time in which its thread had work, and had a core.
@@ -172,6 +174,7 @@ impl Gateway {
             trouble: None,
             ticked: Mono(0),
             reported: Mono(0),
+            backlog_saved: 0,
             idle: Duration::ZERO,
             ran: Duration::ZERO,
             busy: 0.0,

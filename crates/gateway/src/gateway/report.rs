@@ -10,6 +10,10 @@ use super::Gateway;
 use crate::counters::Counters;
 use crate::offers::Scope;
 
+/// Some devices always have a backlog. A gateway is behind if more than one in so many of its new readings are old, or
+/// if it spends that share of the time uniting.
+const BEHIND_ONE_IN: u32 = 10;
+
 impl Gateway {
     /// One of its counters, over all threads.
     pub fn count(&self, of: impl Fn(&Counters) -> u64) -> u64 {
@@ -59,7 +63,11 @@ impl Gateway {
                         && self.offers.owed(copy) != Some(Scope::Shared),
                 }
             });
-        let owned = owned.collect();
+        let owned: Vec<FeederReport> = owned.collect();
+        let accepted_per_s = owned.iter().map(|it| it.accepted_per_s).sum::<u32>();
+        let is_behind = per_s(std::mem::take(&mut self.backlog_saved)) > accepted_per_s / BEHIND_ONE_IN;
+        let is_behind =
+            is_behind | (self.log.take_time_uniting(now).as_secs_f32() > seconds / BEHIND_ONE_IN as f32);
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
         let joins = self.strays.take_joins();
         let fenced = Vec::from_iter(self.fence.partings(now));
@@ -71,6 +79,8 @@ impl Gateway {
             copy_boots: self.copy_boots.clone(),
             gathered: self.gathered.clone(),
             busy: self.busy,
+            is_behind,
+            is_cramped: false,
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
             deleted_by: self.files.deleted_by,

@@ -1,0 +1,311 @@
+//! The judgement of each running gateway: it keeps up with its work, it is behind, or it is broken.
+//!
+//! Readings go unacked in the last two cases alike, but the remedies are opposite. A broken gateway has time to spare
+//! and fails all the same, so its feeders must leave. One that is behind lacks only time, and every move costs it
+//! more. So nothing is held against a gateway while it is behind, or that most others have too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Role};
+
+use super::feeders::{Feeders, REPORT_LIFE};
+use super::probation::Probation;
+use crate::placement::{Conditions, FULL, Pace, Readiness};
+
+/// Shares of the time that a gateway works. Over the first it has no time to spare. Over the second, congestion may
+/// lose its acks and copies just as a cut would.
+const SATURATED: f32 = 0.9;
+const COOL: f32 = 0.6;
+const SLOW_COMMIT_MS: u32 = 250;
+/// With commits this slow, acks are about to stop.
+const STALLED_COMMIT_MS: u32 = 2000;
+/// Four reports.
+pub const LASTING: Duration = Duration::from_millis(900);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Verdict {
+    #[default]
+    KeepsUp,
+    Behind,
+    Broken(Fault),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    FailedDisk,
+    FullDisk,
+    SlowDisk,
+    NoAggregator,
+    /// Its devices' frames don't reach it.
+    Deaf,
+    /// Its acks don't reach them.
+    Mute,
+}
+
+impl Fault {
+    fn must_last(self) -> Duration {
+        match self {
+            Self::FailedDisk => Duration::from_millis(200),
+            Self::Deaf => Duration::from_millis(400),
+            Self::FullDisk | Self::SlowDisk | Self::NoAggregator => LASTING,
+            // Lost acks on the devices' own links look the same, and pass.
+            Self::Mute => Duration::from_secs(4),
+        }
+    }
+
+    /// With any other it may still hold copies.
+    fn is_of_the_disk(self) -> bool {
+        matches!(self, Self::FailedDisk | Self::FullDisk | Self::SlowDisk)
+    }
+
+    fn words(self) -> &'static str {
+        match self {
+            Self::FailedDisk => "can't write to its disk",
+            Self::FullDisk => "has too little room on its disk",
+            Self::SlowDisk => "has a slow disk",
+            Self::NoAggregator => "reaches no aggregator",
+            Self::Deaf => "doesn't hear its devices",
+            Self::Mute => "isn't heard by its devices",
+        }
+    }
+}
+
+/// A gateway's last report, and what the map and the other gateways' reports add to it.
+#[derive(Debug, Default)]
+struct Evidence {
+    at: Mono,
+    report: GatewayReport,
+    /// Without feeders, its last word on its disk may be stale for good.
+    holds_feeders: bool,
+    /// It reaches none of some region's running aggregators.
+    lacks_aggregator: bool,
+    /// The devices of most of its active feeders look for another gateway.
+    is_deserted: bool,
+    /// And it hears nothing from them.
+    is_deaf: bool,
+    /// It reaches the copy of some feeder that it owns, or holds nothing and so is untried.
+    may_pair: bool,
+}
+
+impl Evidence {
+    fn gather(
+        now: Mono,
+        index: u16,
+        report: GatewayReport,
+        map: &ClusterMap,
+        strays: &BTreeSet<u16>,
+    ) -> Self {
+        let holds_feeders = map.placements.iter().any(|it| it.owner == index || it.copy == index);
+        let mut copies =
+            map.placements.iter().filter(|it| it.owner == index).map(|it| Role::Gateway.node(it.copy));
+        let reaches_none = |owners: &Owners| {
+            let all = owners.serving.iter().map(|it| Role::Aggregator.node(*it));
+            let mut running = all.filter(|it| runs(map, *it)).peekable();
+            running.peek().is_some() && running.all(|it| report.unreachable.contains(&it))
+        };
+        // A feeder whose devices send nothing to anyone doesn't speak for the gateway.
+        let active =
+            report.owned.iter().filter(|it| it.offered_per_s > 0 || strays.contains(&it.feeder)).count();
+        let deserting = report.owned.iter().filter(|it| strays.contains(&it.feeder));
+        Self {
+            at: now,
+            holds_feeders,
+            lacks_aggregator: !report.unreachable.is_empty() && map.owners.iter().any(reaches_none),
+            is_deserted: 2 * deserting.clone().count() > active,
+            is_deaf: 2 * deserting.filter(|it| it.offered_per_s == 0).count() > active,
+            may_pair: !holds_feeders || copies.any(|copy| !report.unreachable.contains(&copy)),
+            report,
+        }
+    }
+
+    fn is_fresh(&self, now: Mono) -> bool {
+        now.since(self.at) < REPORT_LIFE
+    }
+
+    /// Whether nothing of its own keeps acks from its devices, or answers from its partners.
+    fn is_at_ease(&self) -> bool {
+        self.report.busy < COOL && !self.report.is_behind && self.report.commit_ms < SLOW_COMMIT_MS
+    }
+
+    /// `peers` are the other gateways that own feeders. An idle one fails at nothing, and so is no yardstick.
+    fn judge(&self, peers: &[&Self]) -> Verdict {
+        let Self { report, holds_feeders, .. } = self;
+        let is_rare =
+            |has: &dyn Fn(&Self) -> bool| 2 * peers.iter().filter(|it| !has(it)).count() > peers.len();
+        let is_slow = *holds_feeders && report.commit_ms >= SLOW_COMMIT_MS;
+        let awaits_copy = report.unreachable.iter().any(|it| it.role == Role::Gateway);
+        if *holds_feeders && report.disk_failed {
+            Verdict::Broken(Fault::FailedDisk)
+        } else if report.is_cramped && is_rare(&|it| it.report.is_cramped) {
+            Verdict::Broken(Fault::FullDisk)
+        } else if report.busy >= SATURATED {
+            Verdict::Behind
+        } else if self.is_deaf && report.busy < COOL {
+            Verdict::Broken(Fault::Deaf)
+        } else if is_slow && is_rare(&|it| it.report.commit_ms > report.commit_ms / 4) {
+            Verdict::Broken(Fault::SlowDisk)
+        } else if self.lacks_aggregator && is_rare(&|it| it.lacks_aggregator) {
+            Verdict::Broken(Fault::NoAggregator)
+        } else if is_slow || report.is_behind {
+            Verdict::Behind
+        } else if self.is_deserted && self.is_at_ease() && !awaits_copy && is_rare(&|it| it.is_deserted) {
+            Verdict::Broken(Fault::Mute)
+        } else {
+            Verdict::KeepsUp
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Gateway {
+    evidence: Evidence,
+    verdict: Verdict,
+    /// The last that counted.
+    fault: Option<Fault>,
+    broken: Probation,
+    saturated: Probation,
+    /// The partners that have not answered it, though both were at ease.
+    cuts: BTreeMap<u16, Probation>,
+}
+
+#[derive(Debug, Default)]
+pub struct Gateways(BTreeMap<u16, Gateway>);
+
+impl Gateways {
+    pub fn on_report(
+        &mut self,
+        now: Mono,
+        index: u16,
+        report: GatewayReport,
+        map: &ClusterMap,
+        feeders: &Feeders,
+    ) {
+        let (mut gateway, node) = (self.0.remove(&index).unwrap_or_default(), Role::Gateway.node(index));
+        let strays = self.fresh(now).flat_map(|it| &it.report.strays);
+        let strays =
+            strays.filter(|(feeder, joins_per_s)| feeders.is_more_than_a_trickle(*feeder, *joins_per_s));
+        let evidence = Evidence::gather(now, index, report, map, &strays.map(|it| it.0).collect());
+        gateway.verdict =
+            evidence.judge(&Vec::from_iter(self.fresh(now).filter(|it| !it.report.owned.is_empty())));
+
+        let fault = if let Verdict::Broken(fault) = gateway.verdict { Some(fault) } else { None };
+        let is_new = gateway.broken.observe(now, fault.map(Fault::must_last));
+        if let Some(fault) =
+            fault.filter(|it| is_new || gateway.broken.is_confirmed && gateway.fault != Some(*it))
+        {
+            tracing::warn!("{node} {}", fault.words());
+            gateway.fault = Some(fault);
+        }
+        if gateway.saturated.observe(now, (evidence.report.busy >= SATURATED).then_some(LASTING)) {
+            tracing::warn!("{node} has no time to spare");
+        }
+        for (other, _) in map.with_role(Role::Gateway) {
+            // A gateway goes on naming a former partner that was dead, for a while after it is back.
+            let is_cut = evidence.report.unreachable.contains(&other)
+                && evidence.is_at_ease()
+                && self.is_at_ease(now, other.index)
+                && runs(map, other)
+                && map.placements.iter().any(|it| (it.owner, it.copy) == (index, other.index));
+            if (is_cut || gateway.cuts.contains_key(&other.index))
+                && gateway.cuts.entry(other.index).or_default().observe(now, is_cut.then_some(LASTING))
+            {
+                tracing::warn!("{node} can't reach {other}");
+            }
+        }
+        self.0.insert(index, Gateway { evidence, ..gateway });
+    }
+
+    pub fn is_at_ease(&self, now: Mono, index: u16) -> bool {
+        self.0.get(&index).is_some_and(|it| it.evidence.is_fresh(now) && it.evidence.is_at_ease())
+    }
+
+    /// Whether most of the gateways with feeders say that they can't reach this node, though they are at ease.
+    pub fn miss(&self, now: Mono, node: NodeId) -> bool {
+        let owners = || self.fresh(now).filter(|it| !it.report.owned.is_empty());
+        2 * owners().filter(|it| it.is_at_ease() && it.report.unreachable.contains(&node)).count()
+            > owners().count()
+    }
+
+    /// `conditions` come with the readiness that heartbeats show.
+    pub fn describe(&self, now: Mono, map: &ClusterMap, conditions: &mut Conditions) {
+        let can_spare = self.can_spare(now, map, conditions);
+        // Where no pair works, new pairs would not either.
+        let may_pair = self.fresh(now).any(|it| it.may_pair);
+        for (&index, condition) in &mut conditions.gateways {
+            let Some(gateway) = self.0.get(&index).filter(|it| it.evidence.is_fresh(now)) else {
+                (condition.readiness, condition.is_suspect) =
+                    (condition.readiness.max(Readiness::Wary), true);
+                condition.pace = Pace::Behind;
+                continue;
+            };
+            let Gateway { evidence: Evidence { report, .. }, broken, saturated, .. } = gateway;
+            let is_stalled = report.commit_ms >= STALLED_COMMIT_MS;
+            match gateway.fault.filter(|_| broken.lasts(now)) {
+                None => {}
+                Some(fault) if !fault.is_of_the_disk() => condition.cannot_own = true,
+                Some(fault) => {
+                    let must_go = fault != Fault::SlowDisk || can_spare(index, is_stalled);
+                    let worst =
+                        if broken.is_confirmed && must_go { Readiness::Gone } else { Readiness::Wary };
+                    condition.readiness = condition.readiness.max(worst);
+                }
+            }
+            let mut cuts = self.0.values().filter_map(|other| other.cuts.get(&index));
+            let relapses = gateway.fault.is_some_and(Fault::is_of_the_disk) && broken.recurs(now);
+            condition.is_suspect = report.disk_failed
+                || report.is_cramped
+                || is_stalled
+                || relapses
+                || cuts.any(|it| it.recurs(now));
+            condition.busy = report.busy;
+            condition.pace = match gateway.verdict {
+                _ if saturated.is_confirmed => Pace::Saturated,
+                Verdict::Behind | Verdict::Broken(Fault::SlowDisk) => Pace::Behind,
+                _ if saturated.lasts(now) => Pace::Recovering,
+                _ => Pace::KeepsUp,
+            };
+        }
+        let cuts =
+            self.0.iter().flat_map(|(one, it)| it.cuts.iter().map(move |(other, cut)| (*one, *other, cut)));
+        for (one, other, _) in cuts.filter(|(.., cut)| may_pair && cut.lasts(now)) {
+            conditions.apart.extend([(one, other), (other, one)]);
+        }
+        // If most can't own, the fault is not theirs, and the few others could not carry the fleet.
+        let running = conditions.gateways.values().filter(|condition| condition.readiness != Readiness::Gone);
+        if 2 * running.clone().filter(|condition| condition.cannot_own).count() > running.count() {
+            conditions.gateways.values_mut().for_each(|condition| condition.cannot_own = false);
+        }
+    }
+
+    /// Whether the others could do without a gateway whose disk is slow, or has stalled. Late acks from one gateway are
+    /// better than an overload of all the others, and a slow copy is better than none, or than a second in one site.
+    fn can_spare(
+        &self,
+        now: Mono,
+        map: &ClusterMap,
+        conditions: &Conditions,
+    ) -> impl Fn(u16, bool) -> bool + use<> {
+        let verdict = |index: u16| self.0.get(&index).map(|it| it.verdict);
+        let has_disk = |it: Verdict| !matches!(it, Verdict::Broken(fault) if fault.is_of_the_disk());
+        let fit =
+            conditions.gateways.iter().filter(|(_, it)| it.readiness == Readiness::Fit).map(|(it, _)| *it);
+        let sound = Vec::from_iter(fit.filter(|it| verdict(*it).is_some_and(has_disk)));
+        let site = |index: u16| map.nodes.get(&Role::Gateway.node(index)).map(|info| &info.site);
+        let sites = BTreeSet::from_iter(sound.iter().map(|it| site(*it)));
+        let have_room = self.fresh(now).map(|it| it.report.busy).sum::<f32>() < FULL * sound.len() as f32
+            && sound.iter().all(|it| verdict(*it) != Some(Verdict::Behind));
+        let keeps_sites = |index: &u16| sites.len() >= 2 || sites.contains(&site(*index));
+        let spare = BTreeSet::from_iter(self.0.keys().copied().filter(|it| have_room && keeps_sites(it)));
+        move |index, is_stalled| sound.len() >= 2 && (is_stalled || spare.contains(&index))
+    }
+
+    fn fresh(&self, now: Mono) -> impl Iterator<Item = &Evidence> {
+        self.0.values().map(|it| &it.evidence).filter(move |it| it.is_fresh(now))
+    }
+}
+
+fn runs(map: &ClusterMap, node: NodeId) -> bool {
+    map.nodes.get(&node).is_some_and(|info| info.state != NodeState::Down)
+}

@@ -1,0 +1,54 @@
+//! When a trouble counts, and for how long it is held against a node.
+
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+
+/// A node that has given up its work can't fail at it, so it is tried again after this, doubled at each relapse.
+const FIRST_PENALTY: Duration = Duration::from_secs(5);
+const MAX_DOUBLINGS: u32 = 6;
+/// A node that stays well for this long is forgiven its record.
+const FORGIVEN: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Probation {
+    showing_since: Option<Mono>,
+    /// The trouble shows, and has lasted long enough to count.
+    pub is_confirmed: bool,
+    until: Mono,
+    relapses: u32,
+    /// It last came back during the penalty.
+    is_stubborn: bool,
+}
+
+impl Probation {
+    /// Takes how long the trouble must last to count, or None if it doesn't show. True if it counts from now on.
+    pub fn observe(&mut self, now: Mono, must_last: Option<Duration>) -> bool {
+        self.showing_since = must_last.map(|_| self.showing_since.unwrap_or(now));
+        let has_lasted =
+            self.showing_since.zip(must_last).is_some_and(|(since, span)| now.since(since) >= span);
+        let is_new = has_lasted && !self.is_confirmed;
+        if is_new {
+            self.is_stubborn = self.lasts(now);
+        }
+        if has_lasted && !self.lasts(now) {
+            let is_first = self.until == Mono(0) || now.since(self.until) > FORGIVEN;
+            self.relapses = if is_first { 0 } else { (self.relapses + 1).min(MAX_DOUBLINGS) };
+        }
+        if has_lasted {
+            self.until = now + FIRST_PENALTY * (1 << self.relapses);
+        }
+        self.is_confirmed = has_lasted;
+        is_new
+    }
+
+    /// Whether the trouble counts, or did so too lately for another trial.
+    pub fn lasts(&self, now: Mono) -> bool {
+        now < self.until
+    }
+
+    /// Whether it has come back since it first passed, and is not forgiven yet.
+    pub fn recurs(&self, now: Mono) -> bool {
+        (self.is_stubborn || self.relapses > 0) && now.since(self.until) <= FORGIVEN
+    }
+}
