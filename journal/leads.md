@@ -46,7 +46,6 @@ Not tried: torn writes or cuts between sites during a restore, memos of thousand
 All are from reading.
 
 - If the cut of [backlog-short-after-two-step-move](bugs/backlog-short-after-two-step-move.md) outlasts the horizon, short rows may be saved unmarked. Read before that fix. See aggregator/src/recent.rs, `graded`.
-- A saved reading whose acks were lost for 10 minutes is refused as too old, although it counts. See gateway/src/admission.rs, `sort`.
 
 ## Restores, removals and the archive, at 736d681 and eed3a47
 
@@ -61,7 +60,7 @@ All are from reading.
 
 ## The outside check and the known issues
 
-- `drills/heatwave.toml` ended with a few hundred readings unacked in [2 of 3 runs](../docs/performance.md#04-against-03), on a host that withheld some CPU time. Not traced. It may be the cost of [holding a backlog's first acks](bugs/torn-tail-unnoticed.md).
+- `drills/heatwave.toml` ended with a few hundred readings unacked in [2 of 3 runs](../docs/performance.md#04-against-03), on a host that withheld some CPU time. Not traced, and [not the hold of a backlog's first acks](acks-first.md#the-heatwave).
 - One of 7 collapses of `drills/worst-day.toml` on 2,400 feeders was judged not safe. Its record was not kept, so the violation is unknown. Four more were safe. See [worst-day-collapses](bugs/worst-day-collapses.md).
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
 - On starved cores, with coordinators' fsyncs of 2.5 s, `enrol` had not ended after 90 s in 2 of 4 runs. It ended in both runs on quiet cores.

@@ -20,3 +20,7 @@ The protocol forbids a device to change its interval within a window.
 
 The window is now always named as a loss, and `stale`. Within the horizon the owner's ledger finds it: `two_intervals_that_two_owners_have_taken_are_found_when_their_blocks_meet`.
 A later block was not checked. It now is, when it is united with a log or makes a supplement: `uniting_names_a_window_in_which_a_seat_has_two_intervals` in `store/tests/contests.rs`.
+
+## Ended in 0.5
+
+Both readings [stay](../keep-both.md), and the window has `conflicts` in place of a loss. The test is `a_window_counts_a_device_once_and_says_that_its_readings_conflict` in `store/tests/conflicts.rs`.

@@ -26,3 +26,7 @@ With the coordinators killed within 0.3 s, none of 36 rounds waits now.
 
 **Left:** if a gateway is away too, and no coordinator has named the tenures or checked the other holder's disk, readings from before the owner's start still wait for that gateway or for the coordinators.
 It may have acked another reading for one of those slots.
+
+## Ended in 0.5
+
+What was left went with the waiting itself: a backlog no longer waits for any former holder, since [both readings of a slot are kept](../keep-both.md).

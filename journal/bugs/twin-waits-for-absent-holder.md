@@ -21,3 +21,7 @@ handed over or is removed, since it may have the twin's reading for the slot.
 **Remedy:** bring the gateway back, or remove it, within 10 minutes.
 
 **Test:** `known_twin_waits_for_absent_holder`.
+
+## Ended in 0.5
+
+Taking the slot costs nothing once [both readings are kept](../keep-both.md), so nothing waits. The known test now passes, as `a_twin_waits_for_no_gateway_that_stays_away`.

@@ -99,3 +99,8 @@ A lease for gateways would only bound the windows in question, and would stop al
 After some second faults an acked reading can also still [lose to one that never was](unacked-rival-still-replaces-acked-reading.md).
 
 So the simulation still lets a slot get two readings in those three cases, and demands that a loss names it.
+
+## Ended in 0.5
+
+The proof shows that both readings get acked, and not that one must go. Now [both are kept](../keep-both.md), and all the waiting, voting and replacing above is deleted.
+The test is `two_acked_readings_of_a_slot_both_stay`, and the simulation has no excuse for a lost ack.

@@ -23,3 +23,7 @@ Putting them off only for an empty or damaged log missed old disks, and zeroed b
 - One successor misses the sealing, and after further moves the other is not a holder of every tenure of the period.
 
 The former holder could also take the owner's reading when it hands over. That was not built: it takes a new exchange that must outlast cuts and restarts, and does nothing for a holder that returns after the horizon.
+
+## Ended in 0.5
+
+No reading replaces another any more: [both are kept](../keep-both.md). The known test now passes, as `an_owner_that_has_lost_its_log_keeps_the_acked_reading_though_its_copy_is_slow`.
