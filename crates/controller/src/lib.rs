@@ -6,11 +6,11 @@ mod driver;
 pub mod estimator;
 mod fitness;
 mod line;
+mod loads;
 mod logbook;
 pub mod pace;
 mod region;
 mod relays;
-mod reports;
 pub mod steering;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -114,12 +114,9 @@ impl Controller {
             (Role::Aggregator | Role::Controller, Message::Control(ControlMessage::Loads(loads))) => {
                 self.on_loads(now, from.role, &loads, out);
             }
-            (Role::Aggregator | Role::Controller, Message::Power(PowerMessage::Feeders(powers))) => {
-                self.on_powers(now, from.role, &powers, out);
-            }
             (Role::Relay, Message::Census(CensusMessage::Returns { region, feeders })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
-                    region.census.on_returns(now, from.index, feeders);
+                    region.steering.on_returns(now, from.index, feeders);
                 }
             }
             (Role::Controller, Message::Power(PowerMessage::Told(told))) => {
@@ -132,9 +129,10 @@ impl Controller {
             }
             (Role::Controller, Message::Power(PowerMessage::Learned { region, feeders })) => {
                 if self.holder.held(region, now).is_none()
-                    && let Some(region) = self.regions.get_mut(&region)
+                    && let (Some(time), Some(region)) =
+                        (self.member.sure_time(now), self.regions.get_mut(&region))
                 {
-                    region.steering.on_learned(now, &feeders);
+                    region.steering.on_learned(now, time, &feeders);
                 }
             }
             (Role::Aggregator, Message::Control(ControlMessage::Recall { region, from: first })) => {

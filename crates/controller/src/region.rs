@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use nordlicht_core::census::Census;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster, Settings};
@@ -47,18 +46,13 @@ impl Wanted {
     /// `None` if no class is to act.
     fn asked(self) -> Option<Asked> {
         let is_armed = !matches!(self.basis, Basis::Disarmed | Basis::EmergencyStop);
-        is_armed.then_some(Asked {
-            response: self.response,
-            offset: self.offset,
-            is_dispatch: self.basis == Basis::Droop,
-        })
+        is_armed.then_some(Asked { response: self.response, offset: self.offset })
     }
 }
 
 pub struct Region {
     id: RegionId,
     pub estimator: Estimator,
-    pub census: Census,
     pub steering: Steering,
     /// Until when the loads that aggregators have sent are fresh.
     pub informed_until: Mono,
@@ -82,7 +76,6 @@ impl Region {
         Self {
             id,
             estimator: Estimator::default(),
-            census: Census::default(),
             steering,
             informed_until: Mono(0),
             pace,
@@ -98,7 +91,7 @@ impl Region {
     }
 
     pub fn configure(&mut self, now: Mono, roster: &Roster, map: &ClusterMap) {
-        self.steering.configure(self.id, roster, &map.settings);
+        self.steering.configure(now, self.id, roster, &map.settings);
         let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
         let feeders: Vec<_> = self.steering.feeders().filter_map(with_relays).collect();
         self.estimator.configure(&feeders);
@@ -117,10 +110,8 @@ impl Region {
 
     /// Keeps the steering in step.
     pub fn follow(&mut self, context: &Context<'_>) {
-        let meters_of = |feeder| self.estimator.meters_of(context.time, feeder);
+        let meters_of = |feeder| self.estimator.meters_of(feeder);
         self.steering.follow(context.now, self.estimator.meters(context.time), meters_of);
-        let (seats, share) = self.estimator.voters(context.time);
-        self.steering.on_voters(context.now, seats, share);
         let Some(frequency_mhz) = self.estimator.frequency_mhz(context.time) else { return };
         let asked = self.wanted(&context.map.settings, context.time, frequency_mhz).asked();
         self.binds = asked.is_some_and(|asked| self.steering.binds(asked));
@@ -153,6 +144,7 @@ impl Region {
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
         let purpose = if changed { Purpose::Change } else { Purpose::Renewal };
+        let standing = wanted.map(|_| self.steering.standing(now, dispatch_w)).unwrap_or_default();
         let anchors = context.clocks.anchors(now, self.relays(now));
         assert!(now < lease.until, "a command is signed only within its lease");
 
@@ -183,7 +175,7 @@ impl Region {
                 &head,
                 &anchors,
                 limits,
-                self.census.counted(),
+                self.steering.counted(),
                 context.key,
                 &mut buffer,
             ));
@@ -210,11 +202,11 @@ impl Region {
                 limits: limits.to_vec(),
                 basis,
                 changed,
-                standing: Default::default(),
+                standing: standing.clone(),
             };
             logbook.enter(issued, map, out);
         }
-        let feeders = self.steering.share(now);
+        let feeders = self.steering.share(now, &told);
         for &standby in &self.line.rivals {
             out.send(standby, Message::Power(PowerMessage::Told(Box::new(told.clone()))));
             if !feeders.is_empty() {
@@ -239,7 +231,8 @@ impl Region {
         let answers_mhz =
             frequency_mhz.clamp(50_000u16.saturating_sub(full_mhz), full_mhz.saturating_add(50_000));
         let response = region.droop.activation(frequency_mhz);
-        let (offset, dispatch_w) = self.steering.offset(region.dispatch, time);
+        let asked_w = region.dispatch.and_then(|dispatch| dispatch.asked_w(time));
+        let (offset, dispatch_w) = (self.steering.offset(asked_w), asked_w.unwrap_or(0));
         Wanted { basis: Basis::Droop, response, answers_mhz, offset, dispatch_w }
     }
 }

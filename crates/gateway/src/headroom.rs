@@ -84,21 +84,20 @@ impl Seat {
         load.devices += 1;
         load.power_w += power_w;
         load.overruling += u32::from(mode == Mode::Overruling);
-        load.batteries += u32::from(self.state.class() == Class::Battery);
-        load.obeying += u32::from(matches!(mode, Mode::Following | Mode::Overruling));
-        load.gross_w += power_w.unsigned_abs();
-        load.largest_w = load.largest_w.max(self.power_w.unsigned_abs());
         match (mode, self.reported.map(Headroom::from)) {
             (Mode::Fault, _) | (Mode::Scheduled, None) => {}
             (Mode::Scheduled, Some(report)) => load.idle += offered(report, self.state),
-            (_, None) => load.unreported += 1,
+            (_, None) => load.unsure += 1,
             (_, Some(report)) => {
                 let is_slow = matches!(self.state.class(), Class::HeatPump | Class::Charger);
                 let holding = if is_slow { &mut load.slow } else { &mut load.quick };
                 holding.headroom += offered(report, self.state);
                 match self.report_for(self.named) {
                     Some(report) => holding.delivered_w += i64::from(report.baseline_w) - power_w,
-                    None => holding.outdated += offered(report, self.state),
+                    None => {
+                        holding.outdated += offered(report, self.state);
+                        load.unsure += 1;
+                    }
                 }
             }
         }

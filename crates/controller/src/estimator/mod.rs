@@ -15,7 +15,7 @@ use std::time::Duration;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
-use nordlicht_wire::{FeederId, Seat, WINDOW_MS};
+use nordlicht_wire::{FeederId, WINDOW_MS};
 
 use self::members::{Member, Members};
 use self::record::Suspects;
@@ -34,8 +34,8 @@ const STALL_US: u64 = 42_000;
 const ALIVE_US: u64 = 700_000;
 /// The fewest meters that speak for a region, unless it has fewer than twice as many, or has lost a relay.
 const QUORUM: u32 = 16;
-/// So many members can stand for a feeder of any size.
-const FEEDER_SAMPLE: f32 = 8.0;
+/// A feeder's meters are within so many standard errors of what its members show.
+const SURE_ERRORS: f32 = 3.0;
 /// Devices take this long to find the relay that replaces a dead one.
 const REPLACEMENT_US: u64 = 30_000_000;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
@@ -180,19 +180,15 @@ impl Estimator {
         self.frequency_mhz(now).map(|_| self.census.running)
     }
 
-    /// The same for one feeder, if it has enough members to tell.
-    pub fn meters_of(&self, now: ClusterTime, feeder: FeederId) -> Option<f32> {
-        let feeder =
-            &self.members.feeders[self.members.feeders.binary_search_by_key(&feeder, |it| it.id).ok()?];
-        let share = self.panel.share(self.quota());
-        let is_sample = share == 1.0 || share * feeder.enrolled as f32 >= FEEDER_SAMPLE;
-        self.frequency_mhz(now).filter(|_| is_sample).map(|_| feeder.running as f32 / share)
-    }
-
-    /// The seats of the members that are alive, and the share of all meters that are members.
-    pub fn voters(&self, now: ClusterTime) -> (impl Iterator<Item = Seat>, f32) {
-        let alive = self.members.heard(now.0.saturating_sub(ALIVE_US)).filter(|row| row.rank < self.quota());
-        (alive.map(|row| row.seat), self.panel.share(self.quota()))
+    /// The least and the most of those that are on one feeder. They differ where only a sample votes.
+    pub fn meters_of(&self, feeder: FeederId) -> [f32; 2] {
+        let Ok(index) = self.members.feeders.binary_search_by_key(&feeder, |it| it.id) else {
+            return [0.0, f32::MAX];
+        };
+        let (voters, share) = (self.members.feeders[index].running as f32, self.panel.share(self.quota()));
+        // The root of such a count has a standard error of a half, whatever its size.
+        let error = SURE_ERRORS / 2.0 * (1.0 - share).sqrt();
+        [-error, error].map(|error| (voters.sqrt() + error).max(0.0).powi(2) / share)
     }
 
     /// Devices whose rank is below it are to vote.

@@ -1,13 +1,14 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
+use nordlicht_core::message::census::{Claims, Cover, Return};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::message::lease::Stamp;
-use nordlicht_core::roster::Roll;
+use nordlicht_core::message::power::Headroom;
 use nordlicht_core::settings::{Droop, Manual};
 use nordlicht_core::{Lane, Placement, Roster};
-use nordlicht_wire::{Epoch, Seat, Window, phase_ms};
+use nordlicht_wire::{Epoch, Seat, phase_ms};
 
 use super::*;
 
@@ -148,18 +149,8 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
     for relay_count in [2, 16, 40] {
         let mut bench = Bench::new(relay_count);
         for feeder in 0..FEEDERS {
-            let load = Load {
-                obeying: 100,
-                gross_w: 0,
-                largest_w: 0,
-                feeder,
-                time: ClusterTime(START_MS * 1000),
-                overruling: 0,
-                devices: 10,
-                batteries: 3,
-                power_w: 100_000,
-                ..Load::default()
-            };
+            let time = ClusterTime(START_MS * 1000);
+            let load = Load { feeder, time, devices: 10, power_w: 100_000, ..Load::default() };
             bench.region.steering.on_load(Mono(START_MS * 1000), load.time, &load);
         }
         let sent = bench.run(240, Some(0));
@@ -181,85 +172,26 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
     }
 }
 
-/// For how many devices the push of feeder 0 is sized, after loads of so many.
-fn pushed_after(bench: &mut Bench, seconds: u64, heard: u32) -> f32 {
-    for _ in 0..10 * seconds {
-        let time = ClusterTime(bench.ms * 1000);
-        let load = Load { time, devices: heard, batteries: heard, obeying: heard, ..Load::default() };
-        bench.region.steering.on_load(Mono(time.0), time, &load);
-        bench.run(100, Some(0));
-    }
-    let (time, asked) =
-        (ClusterTime(bench.ms * 1000), Asked { response: -1000, offset: 0, is_dispatch: false });
-    let low = bench.region.steering.order(Mono(time.0), time, Some(asked)).limits[0].low;
-    bench.region.steering.order(Mono(time.0), time, Some(Asked { response: 0, ..asked }));
-    // Each is taken to have 5 kW, and all may draw 9.7.
-    (-1940.0 / f32::from(low)).round()
+/// The first command after feeder 0, which may draw 9.7 kW, has got so many devices of 5 kW with tickets up to `up_to`.
+fn command_for(bench: &mut Bench, seats: u32, up_to: u32) -> Bytes {
+    let mut claims = Claims { seats, ..Claims::default() };
+    claims.headroom[0] = Headroom { up_w: 0, down_w: 5000 * i64::from(seats) };
+    let covers = vec![Cover { roll: 7, feeders: 1, up_to, life_ms: 9000 }];
+    bench.region.steering.on_returns(Mono(bench.ms * 1000), 0, vec![Return { feeder: 0, claims, covers }]);
+    bench.run(160, Some(300)).pop().unwrap().1
 }
 
-/// One file gives feeder 0 five more seats, and ends five seats on each of the feeders in `leaving`, with whether their
-/// devices move. Seats 0 to 4 of feeder 0 never run, and the others do. The new ones are heard if they `arrive`.
-/// Returns for how many devices its push is sized, 3 s and 8 s later.
-fn devices_pushed_after(leaving: &[(u16, bool)], arrive: bool) -> [f32; 2] {
+#[test]
+fn a_command_counts_exactly_the_tickets_for_which_its_push_is_sized() {
     let mut bench = Bench::new(2);
     bench.map.settings.feeder_limits_w.insert(0, 10_000);
-    bench.by_phase.iter_mut().for_each(|seats| seats.retain(|seat| seat.feeder > 0 || seat.index >= 5));
-    let before = Roster::numbered(&[10; FEEDERS as usize], 1);
-    let change = |feeder: u16| {
-        let (table, moved) = (before.table(feeder).unwrap(), leaving.iter().find(|it| it.0 == feeder));
-        let first = if arrive { 5 } else { 0 };
-        let leaving = Vec::from_iter(moved.iter().flat_map(|it| (first..first + 5).map(|seat| (seat, it.1))));
-        let joining = Vec::from_iter((9000..9005).filter(|_| feeder == 0));
-        Roll::new(0, table.changed(table.ids_with(&joining), &leaving, Window(1)))
-    };
-    let after = Roster::new(2, (0..FEEDERS).map(change).collect());
-    // As a coordinator tells it.
-    let configure = |bench: &mut Bench, roster: &Roster| {
-        let (map, roster) = (bench.map.clone().into(), roster.counts(true).into());
-        let update = MapUpdate::between(None, &Edition { id: MapId::default(), map, roster }, false);
-        let update: MapUpdate = postcard::from_bytes(&postcard::to_stdvec(&update).unwrap()).unwrap();
-        bench.region.configure(Mono(bench.ms * 1000), &update.apply(None).unwrap().roster, &bench.map);
-    };
-    configure(&mut bench, &before);
-    assert_eq!(pushed_after(&mut bench, 3, 5), 5.0);
-    configure(&mut bench, &after);
-    if arrive {
-        bench.by_phase.iter_mut().for_each(|seats| seats.retain(|seat| seat.feeder > 0));
-        for seat in (10..15).map(|index| Seat { feeder: 0, index }) {
-            bench.by_phase[usize::from(phase_ms(seat))].push(seat);
-        }
+    bench.region.configure(Mono(0), &Roster::numbered(&[10; FEEDERS as usize], 1), &bench.map);
+    bench.run(500, Some(300));
+    let mut seen = BTreeSet::new();
+    for seats in [2, 2, 5, 10, 10, 10] {
+        let signed = command_for(&mut bench, seats, seats);
+        let command = Command::parse(&signed).unwrap();
+        seen.extend(command.counted().map(|it| (it.up_to, command.order_for(0))));
     }
-    [3, 5].map(|seconds| pushed_after(&mut bench, seconds, 5))
-}
-
-#[test]
-fn room_is_kept_for_devices_that_are_moved_in_as_others_leave() {
-    for moved_out in [false, true] {
-        assert_eq!(devices_pushed_after(&[(0, moved_out), (1, true)], false), [10.0; 2]);
-    }
-}
-
-#[test]
-fn their_votes_end_that_though_no_more_devices_are_heard_than_before() {
-    assert_eq!(devices_pushed_after(&[(0, true), (1, true)], true), [5.0; 2]);
-}
-
-#[test]
-fn room_is_kept_for_new_devices_only_until_those_that_run_would_be_heard() {
-    for leaving in [&[][..], &[(1, false)]] {
-        assert_eq!(devices_pushed_after(leaving, false), [10.0, 5.0]);
-    }
-}
-
-#[test]
-fn a_push_is_sized_for_all_that_vote_however_few_are_heard() {
-    let mut bench = Bench::new(2);
-    bench.map.settings.feeder_limits_w.insert(0, 10_000);
-    let mut sizes = [10; FEEDERS as usize];
-    sizes[0] = 26;
-    bench.region.configure(Mono(bench.ms * 1000), &Roster::numbered(&sizes, 1), &bench.map);
-    for seat in (10..26).map(|index| Seat { feeder: 0, index }) {
-        bench.by_phase[usize::from(phase_ms(seat))].push(seat);
-    }
-    assert_eq!(pushed_after(&mut bench, 15, 1), 26.0);
+    assert!(seen.iter().all(|&(seats, order)| order == -1940 / seats as i16) && seen.len() > 1, "{seen:?}");
 }

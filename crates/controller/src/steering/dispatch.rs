@@ -1,68 +1,172 @@
 //! Turns a dispatch in watts into an offset of the activation.
 //!
-//! The offset is the watts over the headroom of all that obey. No error is integrated: what is delivered only
-//! corrects how far the devices' word is trusted, so neither limits nor the frequency can wind it up.
+//! The offset is the watts over the headroom that obeys. No error is integrated, so neither limits nor the frequency
+//! can wind it up. Two corrections follow a change of the dispatch, and fade or rest once it is old: quick devices
+//! *lead* by what slow ones have yet to give, and the *gain* is what devices give over what they say.
 
 use std::time::Duration;
 
-use nordlicht_core::ClusterTime;
-use nordlicht_core::message::power::{ByClass, Dispatching};
-use nordlicht_core::settings::Dispatch;
+use nordlicht_core::message::control::Load;
+use nordlicht_core::message::power::Dispatching;
 
-use super::LEAST_OBEYING;
-use super::response::{FULL, Response, STEP, Swing, side_of, sides};
+use super::FULL;
+use super::feeder::Feeder;
+use super::swing::Swing;
 
-/// Slow classes are made up for with at most so many times what the devices' word asks, in case they are not slow.
-const MOST_LEAD: f32 = 4.0 / 3.0;
-const LEAST_QUICK: f32 = 0.2;
+/// The time constant of the slowest devices, which are heat pumps.
+const SLOWEST: Duration = Duration::from_secs(20);
+/// The most lead, as a share of the change. It bounds the overshoot of devices that are not as slow as their class.
+const MOST_LEAD: f32 = 0.25;
+/// Outside these, something other than the devices' strength is amiss.
+const GAINS: [f32; 2] = [0.55, 1.6];
+/// The looks of the time for which devices may wait before they act, and of a second.
+const LOOKS: usize = 27;
+const SECOND: usize = 10;
+/// Devices have settled once their gain moves by less than this in a second. A ramp or a lag moves it by more.
+const SETTLED: f32 = 0.02;
+/// What a smaller order gives is lost in the errors of the baselines.
+const LEAST_MEASURED: f32 = 0.03;
+/// Once less than this share of the order is new, a difference is more likely one of the baselines. The gain then
+/// only returns towards the devices' word.
+const NEW: f32 = 0.2;
+/// A feeder's devices with current baselines stand for at most so many times their headroom,
+const MOST_ALIKE: f32 = 50.0;
+/// and the gain is measured only if those of all feeders stand for this share of the region.
+const WHOLE: f32 = 0.9;
 /// A smaller offset is too coarse, so it goes back and forth between two steps,
 const COARSE: f32 = 50.0;
 /// and makes up for its rounding within about this time.
 const ROUNDING: Duration = Duration::from_millis(500);
 
+/// What some devices with current baselines give, and are to give without the lead.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    swing: Swing,
+    delivered_w: f32,
+    aim_w: f32,
+}
+
+/// A region's feeders, added up.
 #[derive(Default)]
+pub struct Delivery {
+    quick: Tally,
+    slow: Tally,
+    /// Heard or not.
+    all_quick: Swing,
+    all_slow: Swing,
+    obeying: Swing,
+}
+
+impl Delivery {
+    /// `aims` are the feeder's orders without the lead, for the devices that follow and those that overrule.
+    pub fn add(&mut self, feeder: &Feeder, load: Option<&Load>, [follow, overrule]: [f32; 2]) {
+        self.all_slow = self.all_slow + feeder.slow();
+        self.all_quick = self.all_quick + (feeder.counted() - feeder.slow());
+        self.obeying = self.obeying + feeder.obeying;
+        let Some(load) = load else { return };
+        let aim = follow + (overrule - follow) * load.overruling as f32 / load.devices.max(1) as f32;
+        let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
+        let weight = (feeder.obeying.size() / (quick + slow).size().max(1.0)).min(MOST_ALIKE);
+        for (tally, swing, holding) in
+            [(&mut self.quick, quick, load.quick), (&mut self.slow, slow, load.slow)]
+        {
+            tally.swing = tally.swing + swing * weight;
+            tally.delivered_w += weight * holding.delivered_w as f32;
+            tally.aim_w += weight * swing.at(aim);
+        }
+    }
+}
+
+/// Shares of the headroom heard, at one time.
+#[derive(Clone, Copy, Default)]
+struct Look {
+    aim: f32,
+    delivered: f32,
+}
+
 pub struct Dispatcher {
     /// All that a standby needs to go on without a step.
     pub state: Dispatching,
-    /// The share by which the swing is above the devices' word.
-    pub surplus: f32,
-    aim: f32,
+    /// By the devices' word, unless there is no dispatch.
+    order: Option<f32>,
+    /// The newest first.
+    looks: [Look; LOOKS],
+    /// The offset before and after rounding, and the rounding that is still to be made up for.
+    exact: f32,
+    rounded: f32,
     owed: f32,
 }
 
+impl Default for Dispatcher {
+    fn default() -> Self {
+        let (order, looks, exact, rounded, owed) = Default::default();
+        Self { state: Dispatching { gain: 1.0, lead: 0.0, settled: 0.0 }, order, looks, exact, rounded, owed }
+    }
+}
+
 impl Dispatcher {
-    /// The offset, and the watts that it stands for.
-    pub fn offset(&mut self, dispatch: Option<Dispatch>, time: ClusterTime) -> (i16, i64) {
-        let Some((dispatch, asked_w)) = dispatch.and_then(|it| Some((it, it.asked_w(time)?))) else {
-            (self.aim, self.owed) = (0.0, 0.0);
-            return (0, 0);
+    /// The offset for a dispatch that needs this order by the devices' word.
+    pub fn offset(&mut self, order: Option<f32>) -> i16 {
+        let Some(order) = order else {
+            *self = Self::default();
+            return 0;
         };
-        let reserve = [[dispatch.reserve_w as f32; 2], [0.0; 2], [0.0; 2], [0.0; 2]];
-        // Where next to nothing can be given, a higher order gains nothing. The headroom's return must not find it.
-        let can_give = |swing: &ByClass| {
-            Swing(*swing).total()[side_of(asked_w as f32)] >= LEAST_OBEYING * asked_w.abs() as f32
-        };
-        let swing = Swing(self.state.swing.filter(can_give).unwrap_or(reserve));
-        let aim = Response(self.state.response).order_for(&swing, asked_w as f32, LEAST_QUICK);
-        let settled = swing.order_for(asked_w as f32);
-        let size = self
-            .state
-            .response
-            .as_flattened()
-            .iter()
-            .fold(settled.abs(), |most, it| most.max(FULL * it / MOST_LEAD));
-        let lead = size * (MOST_LEAD * (1.0 + self.surplus.max(0.0)) - 1.0);
-        self.aim = (settled + (aim - settled).max(-lead).min(lead)).clamp(-FULL, FULL);
-        let owed = if self.aim != 0.0 && self.aim.abs() < COARSE { self.owed } else { 0.0 };
-        ((self.aim + owed).round() as i16, asked_w)
+        self.order = Some(order);
+        self.exact = FULL * (order / self.state.gain + self.state.lead).clamp(-1.0, 1.0);
+        let owed = if self.exact != 0.0 && self.exact.abs() < COARSE { self.owed } else { 0.0 };
+        self.rounded = (self.exact + owed).round();
+        self.rounded as i16
     }
 
-    /// Lets a step pass, in which the last offset held or had lapsed.
-    pub fn step(&mut self, holds: bool) {
-        let told = if holds { f32::from(self.state.offset) } else { 0.0 };
-        let mut response = Response(self.state.response);
-        response.step(sides(told));
-        self.state.response = response.0;
-        self.owed = (self.owed + (self.aim - told) * STEP.div_duration_f32(ROUNDING)).clamp(-0.5, 0.5);
+    pub fn is_idle(&self) -> bool {
+        self.order.is_none()
+    }
+
+    /// Call it ten times a second. Slow devices fall back while the region `is_ignored`.
+    pub fn follow(&mut self, elapsed: Duration, delivery: &Delivery, is_ignored: bool) {
+        let owed = self.owed + (self.exact - self.rounded) * elapsed.div_duration_f32(ROUNDING);
+        self.owed = owed.clamp(-0.5, 0.5);
+        let (order, closed) =
+            (self.order.unwrap_or(0.0).clamp(-1.0, 1.0), elapsed.div_duration_f32(SLOWEST).min(1.0));
+        self.state.settled += closed * (if is_ignored { 0.0 } else { order } - self.state.settled);
+        let new = order - self.state.settled;
+
+        if let Some(gain) = self.measured_gain(delivery) {
+            let (old, is_new) = (self.state.gain, new.abs() >= NEW * order.abs());
+            self.state.gain = if is_new { gain } else { gain.clamp(old.min(1.0), old.max(1.0)) };
+        }
+
+        let (Delivery { slow, all_quick, all_slow, .. }, Dispatching { gain, lead, .. }) =
+            (delivery, self.state);
+        let lead = match slow.swing.towards(order) {
+            0.0 => lead * (1.0 - closed),
+            heard_w => {
+                let lacking = (slow.aim_w - slow.delivered_w / gain) / heard_w;
+                lacking * (all_slow.towards(order) / all_quick.towards(order).max(1.0)).min(1.0)
+            }
+        };
+        // It only ever adds to the change, so slow devices that overshoot are not pulled back, and can't ring.
+        let most = MOST_LEAD * new / gain;
+        self.state.lead = lead.clamp(most.min(0.0), most.max(0.0));
+    }
+
+    /// The nearest gain that explains what devices give by some order of late, if they have settled.
+    fn measured_gain(&mut self, Delivery { quick, slow, obeying, .. }: &Delivery) -> Option<f32> {
+        let aim_w = quick.aim_w + slow.aim_w;
+        let heard_w = (quick.swing + slow.swing).towards(aim_w).max(1.0);
+        let look = Look { aim: aim_w / heard_w, delivered: (quick.delivered_w + slow.delivered_w) / heard_w };
+        self.looks.rotate_right(1);
+        self.looks[0] = look;
+
+        let gain = look.delivered / look.aim;
+        let is_settled =
+            self.looks[..SECOND].iter().all(|it| (it.delivered / it.aim - gain).abs() <= SETTLED * gain);
+        let is_measured = heard_w >= WHOLE * obeying.towards(aim_w)
+            && self.looks.iter().all(|it| it.aim * look.aim.signum() >= LEAST_MEASURED);
+        let gains = self.looks.iter().map(|it| look.delivered / it.aim);
+        let [least, most] =
+            gains.fold([f32::MAX, f32::MIN], |[least, most], it| [least.min(it), most.max(it)]);
+        (is_settled && is_measured && (GAINS[0]..=GAINS[1]).contains(&gain))
+            .then(|| self.state.gain.clamp(least, most))
     }
 }

@@ -1,67 +1,48 @@
-//! The megawatts of one region: its dispatch, its feeders' limits, and the boost that makes up for those.
+//! The megawatts of one region: its feeders' limits, its dispatch, and the boost that makes up for limited feeders.
 //!
-//! Both loops work from what each feeder was told and what it has reported, each with its time. The holder tells the
-//! standbys every order, so they know the same. `docs/control.md` and `docs/power.md` explain the rules.
+//! It works from what it is told. The census says who can push, loads say what devices draw and would draw, and the
+//! holder tells the standbys every order. `docs/control.md` gives the reasons.
 
-mod arrivals;
-mod baseline;
+mod demand;
 mod dispatch;
-mod doubts;
 mod feeder;
-mod gauge;
-mod limit;
-mod makeup;
-mod overloads;
-mod peak;
-mod reach;
-mod response;
-mod speeds;
-mod trust;
-mod voters;
+mod orders;
+mod swing;
 
 use std::time::Duration;
 
-use nordlicht_core::message::control::Load;
-use nordlicht_core::message::power::{Dispatching, FeederPower, Learned, Told};
-use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
-use nordlicht_core::settings::Dispatch;
+use nordlicht_core::census::Census;
+use nordlicht_core::message::census::Return;
+use nordlicht_core::message::control::{Load, Standing};
+use nordlicht_core::message::power::{Learned, Told};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
-use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId, Seat};
+use nordlicht_wire::{Counted, FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
 
-use self::dispatch::Dispatcher;
-use self::feeder::{Context, Feeder};
-use self::peak::Peak;
-use self::response::{FULL, OLDEST, Past, STEP, Swing, WINDOW, side_of};
+use self::dispatch::{Delivery, Dispatcher};
+use self::feeder::Feeder;
+use self::orders::Orders;
+use self::swing::Swing;
 
+const FULL: f32 = FULL_ACTIVATION as f32;
 const HOLD: Duration = Duration::from_millis(MAX_HOLD_MS as u64);
-/// How often the region's headroom is added up.
+/// How often the census is taken in, and the region's headroom added up.
 const STOCKTAKING: Duration = Duration::from_millis(100);
-/// A sender's clock may be this far ahead.
-const MOST_LEAD_US: u64 = 200_000;
-/// Reports that are older say nothing of who obeys now.
-const RECENT: Duration = Duration::from_millis(1200);
-/// If less of the headroom obeys, commands are not getting through. Their return must not find the full order.
-const LEAST_OBEYING: f32 = 0.1;
-/// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
-const MOST_TAKEN: f32 = 0.2;
-/// A count of voters shows more devices than are known if it is so many standard errors higher.
-const SURE: f32 = 3.0;
-/// Those who have lost their vote are counted for at most this long.
-const FORMER_VOTERS: Duration = Duration::from_millis(1500);
-/// Devices that leave a feeder's roll have stopped voting on their former seats after this long.
-const LEAVING: Duration = Duration::from_secs(4);
-/// A controller that starts has a report of every feeder within this time.
-const FIRST_REPORTS: Duration = Duration::from_secs(5);
 /// How often the holder passes on what it has learned.
 const SHARING: Duration = Duration::from_millis(300);
+/// A sender's clock may be this far ahead.
+const CLOCK_LEAD_US: u64 = 200_000;
+/// If less of the headroom obeys, commands are not getting through. Their return must not find the full order.
+const LEAST_OBEYING: f32 = 0.1;
+/// If less of the headroom that is heard holds a command, the region gets none, as in a stop.
+const NONE_OBEYING: f32 = 0.02;
+/// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
+const MOST_TAKEN: f32 = 0.2;
 
 /// What the law and the operator ask of a region's devices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Asked {
     pub response: i16,
     pub offset: i16,
-    /// The offset serves a dispatch, and no setpoint.
-    pub is_dispatch: bool,
 }
 
 impl Asked {
@@ -70,6 +51,13 @@ impl Asked {
     }
 }
 
+/// One region's, on its holder and its standbys alike.
+///
+/// Pass it the messages as they come, and call [`Self::follow`] every 20 ms or so. For a command, get the
+/// [`Self::offset`], then the [`Self::order`], and sign that with [`Self::counted`].
+///
+/// **Invariant:** if every counted device gives all that it has claimed, no order takes a feeder from within its limit
+/// to beyond it, at the demand that is known.
 #[derive(Default)]
 pub struct Steering {
     region: RegionId,
@@ -77,74 +65,37 @@ pub struct Steering {
     feeders: Vec<Feeder>,
     /// Their ids, apart, so that a search touches few cache lines.
     ids: Vec<FeederId>,
-    /// The seats of all regions that were left for another feeder.
-    moved: Option<u32>,
-    /// When it last counted the voters on new seats.
-    polled: Mono,
-    dispatcher: Dispatcher,
-    has_dispatch: bool,
-    /// What it asked when that last moved by a tenth.
-    settled_w: i64,
-    /// When the last known order was given, and since when they have named the classes without a gap.
-    told: Option<Mono>,
-    armed_since: Option<Mono>,
-    /// When the frequency last cancelled most of the offset. What is delivered then is mostly the baselines' error.
-    cancelled: Option<Mono>,
-    /// Until then the holder's sum of the headroom stands, unless every feeder has reported.
-    inherits_until: Mono,
-    shared: Mono,
-    /// Until then it shares every feeder, so that no standby keeps the trust of a dispatch that has ended.
-    shares_all_until: Mono,
-    stepped: Mono,
-    counted: Mono,
-    /// The mean headroom of a device of each class.
-    typical: Swing,
-    /// Whether any feeder reports, and whether hardly any of their devices obey.
-    is_heard: bool,
+    census: Census,
+    /// The census as the feeders' bounds have it.
+    counted: Vec<Counted>,
+    /// No feeder's bounds are narrower, so most orders need no look at any.
+    narrowest: [i16; 2],
+    /// The headroom that is counted, and the part of it that obeys.
+    all_counted: Swing,
+    obeying: Swing,
+    /// Hardly any of the devices heard hold a command.
     is_ignored: bool,
-    /// The share of its devices that vote, unless the quota is raised.
-    voting: f32,
-    /// Until then, counts have voters of a larger share.
-    counts_from: Mono,
-    meters: Peak,
-    /// Until then, votes may be of devices that have left, or come from two seats. They don't raise that peak.
-    leaving_until: Mono,
-    alive: f32,
-    /// The share of the devices that no gateway hears which still vote, and so obey.
-    unheard_alive: f32,
+    orders: Orders,
+    /// When the last known order was given, and what it wanted.
+    told: Option<(Mono, [i16; 2])>,
+    dispatcher: Dispatcher,
+    stocktaken: Mono,
+    shared: Mono,
 }
 
 impl Steering {
-    pub fn configure(&mut self, region: RegionId, roster: &Roster, settings: &Settings) {
-        let moved = roster.feeders().iter().fold(0, |sum, roll| roll.moved().saturating_add(sum));
-        let just_moved = self.moved.replace(moved).map(|before| moved.saturating_sub(before));
-        let before: u32 = self.feeders.iter().map(|feeder| feeder.enrolled).sum();
+    pub fn configure(&mut self, now: Mono, region: RegionId, roster: &Roster, settings: &Settings) {
         let mut known = std::mem::take(&mut self.feeders).into_iter().peekable();
         for (id, roll) in (0..=FeederId::MAX).zip(roster.feeders()).filter(|(_, roll)| roll.region == region)
         {
             while known.next_if(|feeder| feeder.id < id).is_some() {}
-            let mut feeder = known.next_if(|feeder| feeder.id == id).unwrap_or_default();
-            if roll.open() < feeder.enrolled {
-                feeder.makeup.on_departure(self.stepped, feeder.enrolled - roll.open());
-                self.leaving_until = self.stepped + LEAVING;
-            }
-            feeder.arrivals.on_roll(self.stepped, roll, just_moved);
-            (feeder.id, feeder.enrolled) = (id, roll.open());
-            let limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
-            feeder.bounds.on_limit([std::mem::replace(&mut feeder.limit_w, limit_w), limit_w]);
-            if feeder.enrolled == 0 {
-                feeder.bounds = Default::default();
-            }
+            let mut feeder = known.next_if(|feeder| feeder.id == id).unwrap_or_else(|| Feeder::new(id));
+            (feeder.enrolled, feeder.limit_w) =
+                (roll.open(), settings.feeder_limit_w(id, roll.open()) as f32);
             self.feeders.push(feeder);
         }
-        let enrolled = self.feeders.iter().map(|feeder| feeder.enrolled).sum();
-        self.meters.lower(before.saturating_sub(enrolled) as f32);
-        let voting = Panel::of(enrolled).share(NOMINAL_QUOTA);
-        if voting < 0.95 * std::mem::replace(&mut self.voting, voting) {
-            self.counts_from = self.stepped + FORMER_VOTERS;
-        }
-        self.feeders.iter_mut().for_each(|feeder| feeder.voters.is_sample = self.voting < 1.0);
         (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());
+        self.take_stock(now);
     }
 
     /// Each feeder, with its enrolled devices.
@@ -152,109 +103,83 @@ impl Steering {
         self.feeders.iter().map(|feeder| (feeder.id, feeder.enrolled))
     }
 
-    /// Every aggregator passes on the same loads, some of them late. Only a newer one counts.
-    pub fn on_load(&mut self, now: Mono, time: ClusterTime, load: &Load) {
-        if let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time)) {
-            self.step_to(now);
-            let armed_since = self.armed_since.filter(|_| self.is_told(now));
-            self.feeders[index].on_load([at, now], load, &self.typical, armed_since);
-        }
+    pub fn on_returns(&mut self, now: Mono, relay: u16, returns: Vec<Return>) {
+        self.census.on_returns(now, relay, returns);
     }
 
-    pub fn on_power(&mut self, now: Mono, time: ClusterTime, power: &FeederPower) {
-        let end = ClusterTime(power.window.end_ms().saturating_mul(1000));
-        let (Ok(index), Some(at)) = (self.ids.binary_search(&power.feeder), date(now, time, end)) else {
+    pub fn on_load(&mut self, now: Mono, time: ClusterTime, load: &Load) {
+        let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time)) else {
             return;
         };
-        self.step_to(now);
-        let armed_since = self.armed_since.filter(|_| self.is_told(now) && !self.is_ignored);
-        let is_told = self.told.is_some_and(|last| at < last + HOLD + WINDOW);
-        let is_dispatching =
-            self.dispatcher.state.offset != 0 && self.cancelled.is_none_or(|it| at > it + RECENT);
-        let context = Context { typical: &self.typical, is_told, armed_since, is_dispatching };
-        self.feeders[index].on_power([at, now], power, context);
+        let feeder = &mut self.feeders[index];
+        if feeder.wants(at, load) {
+            let sampled = Mono(at.0.saturating_sub(1000 * u64::from(load.age_ms)));
+            feeder.on_load(at, load, self.orders.before(load, sampled));
+            feeder.set_bounds(now);
+            self.narrowest = narrower(self.narrowest, feeder);
+        }
     }
 
     /// Takes the order of another controller, which holds the lease.
     pub fn on_told(&mut self, now: Mono, time: ClusterTime, told: &Told) {
-        let is_news = |at: &Mono| self.told.is_none_or(|last| *at >= last);
-        let Some(at) = date(now, time, told.time).filter(is_news) else { return };
-        self.step_to(at);
-        if self.told.is_none() {
-            self.inherits_until = now + FIRST_REPORTS;
+        if let Some(at) = date(now, time, told.time).filter(|at| self.told.is_none_or(|last| *at >= last.0)) {
+            self.note(at, told);
+            self.dispatcher.state = told.dispatching;
         }
-        self.note_order(at, told, true);
-        let own = self.dispatcher.state.swing.filter(|_| self.is_heard);
-        self.dispatcher.state = Dispatching { swing: own.or(told.dispatching.swing), ..told.dispatching };
     }
 
-    /// What the standbys should know, if it is time to tell them.
-    pub fn share(&mut self, now: Mono) -> Vec<Learned> {
+    /// What the standbys should know, if it is time to tell them. `told` is the order just given.
+    pub fn share(&mut self, now: Mono, told: &Told) -> Vec<Learned> {
         if now.since(self.shared) < SHARING {
             return Vec::new();
         }
         self.shared = now;
-        self.feeders.iter().filter_map(|it| it.learned(now, now < self.shares_all_until)).collect()
+        let is_limited = |id| told.limits.binary_search_by_key(&id, |it| it.feeder).is_ok();
+        self.feeders.iter().filter_map(|it| it.learned(now, is_limited(it.id))).collect()
     }
 
     /// Takes what the holder has shared.
-    pub fn on_learned(&mut self, now: Mono, feeders: &[Learned]) {
-        for learned in feeders {
-            if let Ok(index) = self.ids.binary_search(&learned.feeder) {
-                self.feeders[index].adopt(now, learned);
+    pub fn on_learned(&mut self, now: Mono, time: ClusterTime, feeders: &[Learned]) {
+        for Learned { load, demand_w } in feeders {
+            self.on_load(now, time, load);
+            if let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time))
+            {
+                self.feeders[index].adopt(at, *demand_w);
             }
         }
     }
 
-    /// Takes the seats that vote, which are this share of those that run. It reads them only while it awaits some.
-    pub fn on_voters(&mut self, now: Mono, seats: impl Iterator<Item = Seat>, share: f32) {
-        if now.since(self.polled) < STOCKTAKING {
+    /// Lets time pass. Votes show how many devices are `running` in the region, unless there are too few for an
+    /// estimate, and the least and the most that are on each feeder.
+    pub fn follow(&mut self, now: Mono, running: Option<f32>, running_on: impl Fn(FeederId) -> [f32; 2]) {
+        let elapsed = now.since(self.stocktaken);
+        if elapsed < STOCKTAKING {
             return;
         }
-        self.polled = now;
-        if self.feeders.iter().all(|feeder| feeder.arrivals.first().is_none()) {
-            return;
+        self.stocktaken = now;
+        if let Some((at, _)) = self.told.filter(|(at, _)| now >= *at + HOLD) {
+            self.orders.note(at + HOLD, [0; 2], &[]);
         }
-        let mut voters = vec![0.0; self.feeders.len()];
-        for seat in seats {
-            if let Ok(index) = self.ids.binary_search(&seat.feeder) {
-                voters[index] +=
-                    f32::from(self.feeders[index].arrivals.first().is_some_and(|it| seat.index >= it));
-            }
+        self.feeders.iter_mut().for_each(|feeder| feeder.claims = self.census.of(feeder.id));
+        self.counted = self.census.counted().to_vec();
+        if let Some(running) = running {
+            let [heard, unheard] =
+                [0, 1].map(|at| self.feeders.iter().map(|it| it.attendance(now)[at]).sum::<f32>());
+            let share = (running - heard) / unheard.max(1.0);
+            self.feeders.iter_mut().for_each(|feeder| feeder.on_votes(now, share, running_on(feeder.id)));
         }
-        self.feeders.iter_mut().zip(voters).for_each(|(it, voters)| it.arrivals.on_voters(voters, share));
-    }
-
-    /// Lets time pass. Call it every 20 ms or so, with the meters that votes show to be alive: the region's, and
-    /// each feeder's.
-    pub fn follow(&mut self, now: Mono, meters: Option<f32>, meters_of: impl Fn(FeederId) -> Option<f32>) {
-        self.step_to(now);
-        if now.since(self.counted) >= STOCKTAKING {
-            self.counted = now;
-            let is_sound = now >= self.counts_from;
-            for feeder in &mut self.feeders {
-                feeder.voters.on_count(now, meters_of(feeder.id).filter(|_| is_sound));
-            }
-            self.take_stock(now, meters.filter(|_| is_sound));
+        self.take_stock(now);
+        if !self.dispatcher.is_idle() {
+            self.dispatcher.follow(elapsed, &self.delivery(now), self.is_ignored);
         }
     }
 
-    /// The offset for a dispatch, and the watts that it stands for.
-    pub fn offset(&mut self, dispatch: Option<Dispatch>, time: ClusterTime) -> (i16, i64) {
-        let (offset, asked_w) = self.dispatcher.offset(dispatch, time);
-        if std::mem::replace(&mut self.has_dispatch, asked_w != 0) && asked_w == 0 {
-            // What was measured in one dispatch says little of the next.
-            self.feeders.iter_mut().for_each(|feeder| feeder.makeup.trust = Default::default());
-            self.shares_all_until = self.stepped + HOLD;
-        }
-        if asked_w.abs_diff(self.settled_w) > asked_w.unsigned_abs() / 10 {
-            self.settled_w = asked_w;
-            self.feeders.iter_mut().for_each(|feeder| feeder.makeup.trust.restart());
-        }
-        (offset, asked_w)
+    /// The offset for a dispatch of these watts.
+    pub fn offset(&mut self, asked_w: Option<i64>) -> i16 {
+        self.dispatcher.offset(asked_w.map(|watts| self.order_for(watts as f32)))
     }
 
-    /// Whether any feeder can't follow this.
+    /// Whether any feeder may be unable to follow this.
     pub fn binds(&self, asked: Asked) -> bool {
         self.binds_at(asked.activation()) || self.binds_at(asked.offset)
     }
@@ -262,128 +187,83 @@ impl Steering {
     /// The boost and the limits that go with what is asked, or with `None` for a disarmed region. It takes them to be
     /// ordered now.
     pub fn order(&mut self, now: Mono, time: ClusterTime, asked: Option<Asked>) -> Told {
-        self.step_to(now);
         let boost = asked.map_or(0, |asked| self.boost(asked));
         let wanted = asked.map_or([0; 2], |asked| [asked.activation() + boost, asked.offset]);
-        let is_limited =
-            |feeder: &&Feeder| asked.is_some() && wanted.map(|it| feeder.bounds.apply(it)) != wanted;
-        let limit = |it: &Feeder| {
-            let [low, high] = it.bounds.orders();
-            Limit { feeder: it.id, low, high }
-        };
-        let limits = self.feeders.iter().filter(is_limited).map(limit).collect();
-        self.dispatcher.state.offset = asked.filter(|it| it.is_dispatch).map_or(0, |it| it.offset);
-        let (region, dispatching, is_armed) = (self.region, self.dispatcher.state, asked.is_some());
-        let told = Told { region, time, wanted, is_armed, boost, limits, dispatching };
-        self.note_order(now, &told, false);
+        let mut limits = Vec::new();
+        if asked.is_some() && wanted.into_iter().any(|order| self.binds_at(order)) {
+            let limited = self.feeders.iter().filter(|feeder| wanted.map(|it| feeder.bounded(it)) != wanted);
+            limits.extend(limited.map(Feeder::limit));
+        }
+        let told =
+            Told { region: self.region, time, wanted, boost, limits, dispatching: self.dispatcher.state };
+        self.note(now, &told);
         told
     }
 
-    /// Whether an order that it knows is in force.
-    fn is_told(&self, now: Mono) -> bool {
-        self.told.is_some_and(|last| now < last + HOLD)
+    /// The tickets for which the limits are sized.
+    pub fn counted(&self) -> &[Counted] {
+        &self.counted
     }
 
-    fn note_order(&mut self, at: Mono, told: &Told, is_anothers: bool) {
-        let has_lapsed = self.told.replace(at).is_none_or(|last| at >= last + HOLD);
-        self.armed_since = told.is_armed.then(|| self.armed_since.filter(|_| !has_lapsed).unwrap_or(at));
-        if 2 * told.wanted[0].abs() < told.wanted[1].abs() {
-            self.cancelled = Some(at);
-        }
-        let mut limits = told.limits.iter().peekable();
-        for feeder in &mut self.feeders {
-            while limits.next_if(|limit| limit.feeder < feeder.id).is_some() {}
-            let limit = limits.next_if(|limit| limit.feeder == feeder.id);
-            feeder.on_told(at, told.wanted, limit);
-            match limit {
-                _ if !(is_anothers && told.is_armed) => {}
-                Some(limit) => feeder.bounds.inherit(at, [limit.low, limit.high]),
-                None => feeder.bounds.allow(at, told.wanted),
+    /// How an armed region stands with a dispatch of these watts. Its reserve is what the devices that obey would give
+    /// at full activation, within their feeders' bounds.
+    pub fn standing(&self, now: Mono, dispatch_w: i64) -> Standing {
+        let mut classes = [Swing::default(); 4];
+        for feeder in &self.feeders {
+            let obeying =
+                if self.is_ignored { feeder.seen_obeying(now).into_iter().sum() } else { feeder.obeying };
+            let ([low, high], counted) = (feeder.bounds.map(|it| f32::from(it) / FULL), feeder.counted());
+            let up = high.max(0.0) * obeying.up / counted.up.max(1.0);
+            let down = (-low).max(0.0) * obeying.down / counted.down.max(1.0);
+            for (sum, class) in classes.iter_mut().zip(feeder.claims.headroom.map(Swing::from)) {
+                *sum = *sum + Swing { up: up * class.up, down: down * class.down };
             }
         }
-    }
-
-    fn step_to(&mut self, now: Mono) {
-        let earliest = now.0.saturating_sub(Past::STEPS as u64 * STEP.as_micros() as u64);
-        self.stepped = self.stepped.max(Mono(earliest));
-        while self.stepped + STEP <= now {
-            self.stepped = self.stepped + STEP;
-            let holds = self.is_told(self.stepped);
-            self.feeders.iter_mut().for_each(|feeder| feeder.step(holds));
-            self.dispatcher.step(holds);
+        let reserve_w = classes.into_iter().sum::<Swing>().towards(dispatch_w as f32) as i64;
+        Standing {
+            reserve: classes.map(Swing::into),
+            capped: self.feeders.iter().filter(|it| it.is_capped(now)).map(|it| it.id).collect(),
+            shortfall_w: (dispatch_w.abs() - reserve_w).max(0),
         }
     }
 
-    /// Adds up the headroom of all devices that obey, heard or not.
-    fn take_stock(&mut self, now: Mono, meters: Option<f32>) {
-        let unheard_vote = self.unheard_alive >= 0.5;
-        for feeder in &mut self.feeders {
-            feeder.makeup.expire(now, unheard_vote);
-            feeder.bounds.expire(now, unheard_vote, feeder.voters.any());
-            feeder.returned.expire(now);
-            feeder.arrivals.expire(now);
-        }
-        let sum = |part: &dyn Fn(&Feeder) -> f32| self.feeders.iter().map(part).sum::<f32>();
-        let (heard, enrolled) = (sum(&|it| it.makeup.heard()), sum(&|it| it.enrolled as f32));
-        let mut twice = 0.0;
-        if let Some(meters) = meters {
-            let span = makeup::FAILOVER * 3 / 4;
-            let most = if now < self.leaving_until { self.meters.note(now, 0.0, span) } else { meters };
-            let alive = self.meters.note(now, meters.min(most), span).max(meters);
-            twice = (heard - alive).max(0.0);
-            // Where a sample votes, its error must not pass for devices that no gateway has ever heard.
-            let known = sum(&|it| it.makeup.most_heard().min(it.enrolled as f32));
-            self.alive = if alive < known + SURE * (known / self.voting - known).sqrt() {
-                alive.min(known)
-            } else {
-                alive
-            };
-        }
-        self.unheard_alive = ((self.alive - heard) / (enrolled - heard).max(0.5)).clamp(0.0, 1.0);
-        self.typical = makeup::typical(self.feeders.iter().flat_map(|it| &it.makeup.whole).map(|it| &it.1));
-
-        let lacks_reports = now < self.inherits_until && self.feeders.iter().any(Feeder::awaits_report);
-        (self.is_ignored, self.is_heard) = (self.hardly_any_obey(), heard > 0.0 && !lacks_reports);
-
-        let known = self.feeders.iter().filter_map(|it| Some((it.each(&self.typical)?, it.enrolled as f32)));
-        let (sum, devices) =
-            known.fold((Swing::default(), 0.0), |sum, it| (sum.0 + it.0 * it.1, sum.1 + it.1));
-        let mean = if devices > 0.0 { sum * (1.0 / devices) } else { makeup::guess(1.0) };
-        // Devices that have moved are in their former feeder's last report, and may be in the new one's too.
-        let departed = self.feeders.iter().map(|it| it.makeup.heard_of_departed(it.enrolled)).sum::<f32>();
-        let twice = (twice / departed.max(1.0)).min(1.0);
-        let mut all = Swing::default();
-        for feeder in &mut self.feeders {
-            let each = feeder.makeup.each(&self.typical).unwrap_or(mean);
-            let swing =
-                feeder.makeup.obeying(feeder.enrolled as f32, self.unheard_alive, &self.typical, each);
-            let gone = twice * feeder.makeup.heard_of_departed(feeder.enrolled);
-            let swing = swing * (1.0 - gone / feeder.makeup.heard().max(1.0));
-            (feeder.headroom_w, all) = (swing.total(), all + swing);
-            feeder.update_bounds(now, &self.typical);
-        }
-        // With no feeder heard, the dispatch holds.
-        if self.is_heard {
-            self.dispatcher.state.swing = Some(all.0);
-            let surplus =
-                self.feeders.iter().map(|it| it.makeup.trust.surplus * it.enrolled as f32).sum::<f32>();
-            self.dispatcher.surplus = surplus / enrolled.max(1.0);
-        }
+    fn note(&mut self, at: Mono, told: &Told) {
+        self.told = Some((at, told.wanted));
+        self.orders.note(at, told.wanted, &told.limits);
     }
 
-    fn hardly_any_obey(&self) -> bool {
-        let latest = self.feeders.iter().filter_map(|it| Some((&it.makeup, it.makeup.latest.as_ref()?)));
-        let newest = latest.clone().map(|(_, (at, _))| *at).max().unwrap_or_default();
-        let (mut offered_w, mut obeying_w) = (0.0, 0.0);
-        for (makeup, (_, power)) in latest.filter(|(_, (at, _))| newest.since(*at) < RECENT) {
-            let [all_w, following_w] = makeup.obedience(power, &self.typical).map(|[up, down]| up + down);
-            (offered_w, obeying_w) = (offered_w + all_w, obeying_w + following_w);
+    fn take_stock(&mut self, now: Mono) {
+        let (mut holding, mut heard) = (0.0, 0.0);
+        for feeder in self.feeders.iter().filter(|it| it.attendance(now)[0] > 0.0) {
+            let [theirs, unheard] = feeder.seen_obeying(now);
+            (holding, heard) = (holding + theirs.size(), heard + (feeder.counted() - unheard).size());
         }
-        obeying_w < LEAST_OBEYING * offered_w
+        self.is_ignored = holding < NONE_OBEYING * heard;
+        self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, self.is_ignored));
+        self.all_counted = self.feeders.iter().map(Feeder::counted).sum();
+        self.obeying = self.feeders.iter().map(|feeder| feeder.obeying).sum();
+        self.narrowest = self.feeders.iter().fold([-FULL_ACTIVATION, FULL_ACTIVATION], narrower);
+    }
+
+    fn delivery(&self, now: Mono) -> Delivery {
+        let lead = (FULL * self.dispatcher.state.lead) as i16;
+        let aims = self.told.map_or([0; 2], |(_, wanted)| wanted.map(|order| order - lead));
+        let mut delivery = Delivery::default();
+        for feeder in &self.feeders {
+            delivery.add(feeder, feeder.fresh(now), aims.map(|aim| f32::from(feeder.bounded(aim)) / FULL));
+        }
+        delivery
+    }
+
+    /// The order that gives these watts by the devices' word, before limits. It may be beyond the full one. Where next
+    /// to nothing obeys, it is that for all, since a higher one would be too much once the rest are back.
+    fn order_for(&self, watts: f32) -> f32 {
+        let [obeying_w, counted_w] = [self.obeying, self.all_counted].map(|swing| swing.towards(watts));
+        watts / (if obeying_w < LEAST_OBEYING * counted_w { counted_w } else { obeying_w }).max(1.0)
     }
 
     fn binds_at(&self, order: i16) -> bool {
-        self.feeders.iter().any(|feeder| feeder.bounds.apply(order) != order)
+        !(self.narrowest[0]..=self.narrowest[1]).contains(&order)
     }
 
     /// The least boost with which the region gives the watts of the response and those of the offset. Beside limited
@@ -395,10 +275,7 @@ impl Steering {
             return 0;
         }
         let given_w = |order: i16| self.feeders.iter().map(|feeder| feeder.gives_w(order)).sum::<f32>();
-        let free_w = |order: i16| {
-            let headroom_w = self.feeders.iter().map(|feeder| feeder.headroom_w[side_of(order.into())]);
-            f32::from(order) / FULL * headroom_w.sum::<f32>()
-        };
+        let free_w = |order: i16| self.obeying.at(f32::from(order) / FULL);
         let (wanted_w, least) = if are_opposed {
             let (response_w, sign) = (free_w(asked.response), asked.offset.signum());
             let most_w = given_w(sign * FULL_ACTIVATION).abs() + MOST_TAKEN * response_w.abs();
@@ -419,9 +296,11 @@ impl Steering {
     }
 }
 
-/// When something of cluster time `then` was, unless that is too long ago or ahead.
+fn narrower([low, high]: [i16; 2], feeder: &Feeder) -> [i16; 2] {
+    [low.max(feeder.bounds[0]), high.min(feeder.bounds[1])]
+}
+
+/// When something of cluster time `then` was, unless that is ahead.
 fn date(now: Mono, time: ClusterTime, then: ClusterTime) -> Option<Mono> {
-    let age_us = time.0.saturating_sub(then.0);
-    (then.0 <= time.0 + MOST_LEAD_US && age_us <= OLDEST.as_micros() as u64)
-        .then(|| Mono(now.0.saturating_sub(age_us)))
+    (then.0 <= time.0 + CLOCK_LEAD_US).then(|| Mono(now.0.saturating_sub(time.0.saturating_sub(then.0))))
 }

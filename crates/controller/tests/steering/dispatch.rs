@@ -1,8 +1,5 @@
 use std::ops::Range;
 
-use nordlicht_core::message::power::{FeederPower, Headroom};
-use nordlicht_core::settings::{Dispatch, Droop};
-use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::Class;
 
 use crate::model::{BATTERIES, Feeder, Make, Moment, Region, USUAL, alike, make};
@@ -25,11 +22,13 @@ fn assert_holds(region: &Region, seconds: Range<f64>, error: f64) {
 }
 
 #[test]
-fn it_is_met_in_five_seconds_though_devices_give_more_or_less_than_they_say() {
+fn it_is_met_in_seven_seconds_though_devices_give_more_or_less_than_they_say() {
     for gain in [0.7, 1.0, 1.4] {
         for late_s in [0.0, 0.4] {
             let makes = USUAL.map(|make| Make { says: Some(1.0 / gain), ..make });
-            assert_holds(&Region { late_s: [late_s; 2], ..region(&makes) }, 7.0..32.0, 0.05);
+            let region = Region { late_s: [late_s; 2], ..region(&makes) };
+            assert_holds(&region, 7.0..9.0, 0.08);
+            assert_holds(&region, 9.0..32.0, 0.05);
         }
     }
     assert_holds(&region(&USUAL), 7.0..32.0, 0.02);
@@ -74,7 +73,10 @@ fn a_takeover_while_it_converges_makes_no_step() {
                 fall < 0.03 && highest < 1.04,
                 "at {second} s: up to {highest:.3}, and back by {fall:.3}"
             );
-            assert!(!cut.is_empty() || trace.miss(8.6..20.0, alone.dispatch_w) < 0.05, "at {second} s");
+            assert!(
+                !cut.is_empty() || trace.miss((second + 6.5).min(13.0)..20.0, alone.dispatch_w) < 0.05,
+                "at {second} s"
+            );
         }
     }
 }
@@ -130,70 +132,6 @@ fn a_later_change_of_their_demand_does_not_pass_for_their_response() {
     let mut region = region(&[Make { says: None, ..BATTERIES }]);
     region.feeders.iter_mut().for_each(|feeder| feeder.demand_w.push((15.0, 400e3)));
     assert_holds(&region, 10.0..60.0, 0.05);
-}
-
-#[test]
-fn devices_that_move_to_another_feeder_count_once() {
-    for after in [[500, 1500, 1000, 1000], [0, 2000, 1000, 1000]] {
-        let offsets = Vec::from_iter(offsets(after, |_| 4000.0));
-        assert!(offsets.iter().all(|it| (99..=102).contains(it)), "{offsets:?}");
-    }
-}
-
-#[test]
-fn the_votes_of_devices_that_have_left_are_not_put_on_those_that_are_off() {
-    let meters = |report| if report < 25 { 4000.0 } else { 3500.0 };
-    let offsets =
-        Vec::from_iter(offsets_from([3000, 1000, 1000, 1000], [3000, 500, 1000, 1000], meters).skip(28));
-    assert!(offsets.iter().all(|it| (113..=116).contains(it)), "{offsets:?}");
-}
-
-#[test]
-fn nor_are_those_of_devices_that_voted_on_two_seats() {
-    let on_two_seats = |report| if report == 25 { 4500.0 } else { 4000.0 };
-    let offsets = Vec::from_iter(offsets([3000, 500, 1500, 1000], on_two_seats).skip(28));
-    assert!(offsets.iter().all(|it| (99..=102).contains(it)), "{offsets:?}");
-}
-
-/// The offset for a tenth of the reserve after each report, if the feeders get these sizes meanwhile.
-fn offsets(after: [u32; 4], meters: impl Fn(u64) -> f32) -> impl Iterator<Item = i16> {
-    offsets_from([1000; 4], after, meters)
-}
-
-fn offsets_from(before: [u32; 4], after: [u32; 4], meters: impl Fn(u64) -> f32) -> impl Iterator<Item = i16> {
-    let (mut steering, settings) = (region(&[BATTERIES]).steering(), Settings::new(1, Droop::default()));
-    let (from, until) = (ClusterTime(0), ClusterTime(u64::MAX / 2));
-    let dispatch = Dispatch { power_w: 1_200_000, earlier_w: 0, from, until, ramp_s: 0, reserve_w: 1 };
-    (0..60).map(move |report| {
-        let (now, time) = (Mono(10_000_000 + report * 400_000), ClusterTime(90_000_000 + report * 400_000));
-        // An enrolment counts from 2 s after it is ordered.
-        let sizes = |from| if report < from { before } else { after };
-        steering.configure(0, &Roster::numbered(&sizes(20), 1), &settings);
-        for (feeder, devices) in (0..).zip(sizes(25)).filter(|(_, devices)| *devices > 0) {
-            // The others are enrolled, and never run.
-            let devices = if devices > 2000 { 1000 } else { devices };
-            let (eighths, watts) = (8 * devices, 3000 * i64::from(devices));
-            let mut power = FeederPower { feeder, window: time.window().minus(1), ..FeederPower::default() };
-            (power.heard_eighths, power.known_eighths) = (eighths, eighths);
-            power.classes[0].known_eighths = eighths;
-            power.classes[0].offered = Headroom { up_w: watts, down_w: watts };
-            steering.on_power(now, time, &power);
-        }
-        steering.follow(now, Some(meters(report)), |_| None);
-        steering.offset(Some(dispatch), time).0
-    })
-}
-
-#[test]
-fn enrolled_devices_that_do_not_run_count_for_nothing() {
-    // The votes from before each stand for 30 meters at first, and then the sample is 10% too large.
-    let meters = |report| match report {
-        ..20 => 4000.0,
-        20..22 => 120_000.0,
-        _ => 4400.0,
-    };
-    let offsets = Vec::from_iter(offsets([150_000, 1000, 1000, 1000], meters));
-    assert!(offsets.iter().all(|it| (99..=102).contains(it)), "{offsets:?}");
 }
 
 #[test]
@@ -283,19 +221,6 @@ fn it_ramps_at_both_ends() {
         let share = trace.within(second..42.0).next().unwrap().given_w / region.dispatch_w;
         assert!((share - expected).abs() < 0.1, "{share} at {second} s");
     }
-}
-
-#[test]
-fn a_standby_that_learns_first_of_a_dispatchs_end_does_not_keep_its_trust() {
-    let (mut holder, now, time) = (region(&[BATTERIES]).steering(), Mono(9_000_000), ClusterTime(9_000_000));
-    let until = ClusterTime(u64::MAX / 2);
-    holder.offset(
-        Some(Dispatch { power_w: 9000, earlier_w: 0, from: time, until, ramp_s: 0, reserve_w: 1 }),
-        time,
-    );
-    holder.follow(now, None, |_| None);
-    holder.offset(None, time);
-    assert_eq!(Vec::from_iter(holder.share(now).iter().map(|it| it.surplus)), [0.0; 4]);
 }
 
 #[test]

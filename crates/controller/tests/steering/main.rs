@@ -1,8 +1,10 @@
 //! The dispatch and the feeder limits in closed loop with a model of a region, judged by its devices' true power.
 
+mod counting;
 mod dispatch;
 mod limits;
 mod mishaps;
 mod model;
 mod outages;
 mod seeded;
+mod slowness;

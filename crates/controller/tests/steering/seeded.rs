@@ -62,10 +62,21 @@ fn a_feeder_that_can_be_held_is_held_without_oscillating() {
         feeder.rise_s = rng.random_range(0.1..4.0);
         feeder.unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..0.9));
         feeder.overrules = rng.random_range(0.0..2.0 * END_S)..END_S;
+        // Unheard devices tell their demand once they miss their acks. And a push hides how fast a demand rises.
+        let is_unseen = feeder.unheard.0.start < 3.0 + feeder.rise_s + 5.0;
+        let is_pushed = region.response[0].0 < 3.0 + feeder.rise_s;
+        let most_s = region.late_s[0]
+            + if is_unseen {
+                5.0
+            } else if is_pushed {
+                3.0
+            } else {
+                2.0
+            };
         let trace = region.run(END_S);
         let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
         let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
-        let is_right = over_s < 2.0 + region.late_s[0] && high < 1.0 && fall < 0.05 && low > 0.8;
+        let is_right = over_s < most_s && high < 1.0 && fall < 0.05 && low > 0.8;
         is_right
             .then_some(())
             .ok_or(format!("over for {over_s:.2} s, and then at {low:.3} to {high:.3}, falling by {fall:.3}"))
@@ -133,10 +144,8 @@ fn it_does_so_beside_a_feeder_of_which_hardly_any_are_heard() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_loops_miss_rarely() {
+fn and_on_the_seeds_that_a_model_of_lags_once_missed() {
     for seed in [1317, 3805, 4404, 4784] {
-        dispatch(seed, &mut SmallRng::seed_from_u64(seed))
-            .unwrap_or_else(|why| panic!("known issue: seed {seed}: {why}"));
+        dispatch(seed, &mut SmallRng::seed_from_u64(seed)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
 }

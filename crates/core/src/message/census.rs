@@ -74,6 +74,9 @@ pub struct Claims {
     pub seats: u32,
     /// What they would draw if left alone, as of their last hellos.
     pub baseline_w: i64,
+    /// The part of both from devices which say that they get no acks. They greet every few seconds.
+    pub unacked_seats: u32,
+    pub unacked_baseline_w: i64,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub headroom: [Headroom; 4],
     /// The part of that from devices which say that they act slowly.
@@ -93,6 +96,8 @@ impl std::ops::AddAssign for Claims {
     fn add_assign(&mut self, other: Self) {
         self.seats += other.seats;
         self.baseline_w += other.baseline_w;
+        self.unacked_seats += other.unacked_seats;
+        self.unacked_baseline_w += other.unacked_baseline_w;
         self.headroom.iter_mut().zip(other.headroom).for_each(|(mine, theirs)| *mine += theirs);
         self.slow += other.slow;
         self.energy_up_wh += other.energy_up_wh;

@@ -82,30 +82,23 @@ pub struct Listener {
     pub urgency: u8,
 }
 
-/// A feeder's load over 200 ms of sample time, from readings that need not be saved yet.
+/// A feeder's load, from each device's newest reading, which need not be saved yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub feeder: FeederId,
-    /// When the 200 ms ended.
+    /// When it was summed.
     pub time: ClusterTime,
-    /// The devices heard.
+    /// The devices heard in the 2 s before, those among them that overrule, and what all of them draw.
     pub devices: u32,
-    /// The batteries among them, and the devices that overrule.
-    pub batteries: u32,
     pub overruling: u32,
-    /// Those that hold a command, rounded up.
-    pub obeying: u32,
-    /// What they draw together, the same without signs, and the most that one of them draws or feeds in.
     pub power_w: i64,
-    pub gross_w: u64,
-    pub largest_w: u32,
     /// The mean age at `time` of the readings of the devices heard.
     pub age_ms: u16,
-    /// The devices heard that hold a command and have reported. Heat pumps and chargers are slow, and all that say so.
+    /// The devices heard that hold a command and have reported. Heat pumps and chargers are slow.
     pub quick: Holding,
     pub slow: Holding,
-    /// Those that hold a command, and whose report the gateway lacks.
-    pub unreported: u32,
+    /// Those that hold a command, and whose report is outdated or lacking.
+    pub unsure: u32,
     /// The headroom of those that hold none.
     pub idle: Headroom,
     pub silent: Silent,

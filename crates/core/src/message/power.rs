@@ -6,6 +6,7 @@ use nordlicht_wire::{FeederId, Limit, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use super::control::Load;
 use crate::ClusterTime;
 use crate::settings::FeederLimit;
 
@@ -32,8 +33,8 @@ impl PowerMessage {
             Self::Feeders(_) | Self::Repeat { .. } | Self::Repeated { .. } | Self::Learned { .. } => {
                 Lane::Bulk
             }
-            // A limit takes at most 9 bytes, and the rest 120.
-            Self::Told(told) if 9 * told.limits.len() + 120 > Lane::URGENT_BYTES => Lane::Bulk,
+            // A limit takes at most 9 bytes, and the rest 50.
+            Self::Told(told) if 9 * told.limits.len() + 50 > Lane::URGENT_BYTES => Lane::Bulk,
             Self::Told(_) => Lane::Urgent,
         }
     }
@@ -111,9 +112,6 @@ impl std::iter::Sum for Headroom {
     }
 }
 
-/// A figure for each class in the order of [`nordlicht_wire::Class::ALL`], up and down.
-pub type ByClass = [[f32; 2]; 4];
-
 /// What a region's devices were told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Told {
@@ -121,8 +119,6 @@ pub struct Told {
     pub time: ClusterTime,
     /// Before limits: the order of the devices that follow, and of those that overrule.
     pub wanted: [i16; 2],
-    /// False if the commands name no class.
-    pub is_armed: bool,
     /// It is part of the first.
     pub boost: i16,
     /// Sorted by feeder.
@@ -130,32 +126,20 @@ pub struct Told {
     pub dispatching: Dispatching,
 }
 
-/// For each class, the two classes whose usual lags the halves of its devices have.
-pub type Lags = [[u8; 2]; 4];
-
-/// What a holder has learned of a feeder.
+/// A holder's last load of a feeder, and its demand towards the limits on drawing and on feeding in.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Learned {
-    pub feeder: FeederId,
-    /// What its devices without a report give, over what is assumed of them.
-    pub gain: Option<f32>,
-    pub lags: Option<Lags>,
-    /// The share by which the others give more than they say.
-    pub surplus: f32,
-    /// The shares of their headroom that its classes give for the orders so far.
-    pub response: ByClass,
-    /// Its last whole window, if it is limited, or many of its devices have gone unheard since.
-    pub whole: Option<FeederPower>,
-    /// Its lowest and highest order, while its loads don't come. Commands name those only while they act.
-    pub bounds: Option<[i16; 2]>,
+    pub load: Load,
+    pub demand_w: [f32; 2],
 }
 
 /// How far a dispatch has got.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Dispatching {
-    pub offset: i16,
-    /// The shares of their headroom that the classes give for the offsets so far.
-    pub response: ByClass,
-    /// The watts of all devices that obey, once any were heard.
-    pub swing: Option<ByClass>,
+    /// What the devices give over what they say.
+    pub gain: f32,
+    /// The share of their headroom by which quick devices stand in for slow ones.
+    pub lead: f32,
+    /// The order that even the slowest devices have had time to give.
+    pub settled: f32,
 }

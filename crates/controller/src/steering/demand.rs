@@ -1,0 +1,94 @@
+//! A feeder's demand: what its devices would draw if they were told nothing.
+//!
+//! Devices say it themselves, since a load has their power and how far that is from their baselines. So the demand is
+//! right however late or slowly they act. Feedback covers only what their word leaves out: a baseline that is outdated
+//! or wrong, and relief that doesn't come. Each load gives a floor and a ceiling for the demand, and the demand moves
+//! only when it is outside them. A device that is merely on its way moves nothing, so the loop doesn't ring.
+
+use nordlicht_core::settings::LIMIT_TARGET;
+
+use super::orders::{Recent, Span};
+use super::swing::Swing;
+
+/// A device is believed to give at most so many times what it was told. Beyond that, its baseline is wrong.
+const MOST_GAIN: f32 = 1.5;
+/// Quick devices stand in for slow ones with at most so many times an excess on top.
+const MOST_STAND_IN: f32 = 1.0;
+/// A device that is heard stands for at most so many that are not.
+const MOST_ALIKE: f32 = 20.0;
+/// Devices that have given this share of their relief have begun to act. They are weak or slow, and no longer waiting.
+const BEGUN: f32 = 0.05;
+/// Under this share of the limit, relief beyond the devices' word is taken back without patience.
+const AMPLE: f32 = 0.93;
+
+/// The headroom that a load shows to obey.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Obeying {
+    /// Of the devices that hold a command: those whose baselines are current, and the others.
+    pub current: Swing,
+    pub unsure: Swing,
+    /// Of the counted devices that the load lacks, and which still vote.
+    pub unheard: Swing,
+}
+
+/// A load as seen from one of the two limits: watts are positive towards it, and so is relief.
+pub struct Evidence {
+    /// 1 for the limit on drawing, and -1 for that on feeding in.
+    pub sign: f32,
+    pub limit_w: f32,
+    /// What the devices heard draw, and what the others would.
+    pub power_w: f32,
+    pub unheard_w: f32,
+    /// The whole feeder's demand by its devices' hellos, if the gateway has yet to hear of many.
+    pub claimed_w: Option<f32>,
+    /// What those with current baselines say that they give.
+    pub delivered_w: f32,
+    pub obeying: Obeying,
+    /// The share of the counted headroom that acts slowly.
+    pub slow: f32,
+    pub orders: Recent,
+}
+
+impl Evidence {
+    /// The feeder's demand, if it was `before`. It includes relief that was ordered and fails to come.
+    pub fn demand_w(&self, before: Option<f32>) -> f32 {
+        let Self { limit_w, orders: Recent { prompt, patient, followed }, .. } = *self;
+        let Obeying { current, unsure, unheard } = self.obeying;
+        // Devices that obey unheard are taken to act like those that are heard, if enough are.
+        let alike = (unheard.size() / current.size().max(1.0)).min(MOST_ALIKE);
+        let (unlike, current) = (unheard - current * alike, current * (1.0 + alike));
+        let (power_w, said_w) = (self.power_w - alike * self.delivered_w, (1.0 + alike) * self.delivered_w);
+
+        let ([least_w, most_w], [due_w, lately_w]) =
+            (self.relief_w(current, patient), self.relief_w(current, prompt));
+        let [lowest_w, highest_w] = self.relief_w(current * MOST_GAIN, followed);
+        let (lowest_w, highest_w) = (lowest_w.min(MOST_GAIN * least_w), highest_w.max(MOST_GAIN * most_w));
+        // A baseline that the orders can't explain may cap a push, but only a measured load calls for relief.
+        let room_w = LIMIT_TARGET * limit_w - power_w - self.unheard_w;
+        let word_w = said_w.clamp(lowest_w.min(0.0), highest_w.max(room_w).max(0.0));
+        let by_word_w = power_w + word_w + self.relief_w(unsure, prompt)[1];
+        let unheard_w =
+            self.claimed_w.map_or(self.unheard_w, |claimed_w| self.unheard_w.max(claimed_w - by_word_w));
+        let load_w = power_w + unheard_w - self.relief_w(unlike, prompt)[1];
+        let excess_w = load_w - LIMIT_TARGET * limit_w;
+
+        // Relief that is due and has not come counts as demand, but only while the feeder needs it.
+        let mut floor_w = if excess_w > 0.0 { word_w.max(least_w) } else { word_w };
+        if load_w > limit_w {
+            let unseen = unsure.towards(self.sign) / (unsure + current).towards(self.sign).max(1.0);
+            let stand_in = (self.slow / (1.0 - self.slow).max(1e-3) + unseen).min(MOST_STAND_IN);
+            floor_w = floor_w.max(due_w.min(word_w + word_w.abs() / BEGUN)) + stand_in * excess_w;
+        }
+        let ceiling_w = word_w.max(if load_w < AMPLE * limit_w { lately_w } else { most_w });
+
+        let floor_w = power_w + floor_w + self.relief_w(unsure, prompt)[0];
+        let ceiling_w = power_w + ceiling_w + self.relief_w(unsure, patient)[1];
+        before.unwrap_or(power_w + word_w + unheard_w).min(ceiling_w + unheard_w).max(floor_w + unheard_w)
+    }
+
+    /// The least and the most relief that these orders ask of these devices.
+    fn relief_w(&self, swing: Swing, orders: Span) -> [f32; 2] {
+        let [one, other] = [orders.least, orders.most].map(|order| self.sign * swing.at(order));
+        [one.min(other), one.max(other)]
+    }
+}

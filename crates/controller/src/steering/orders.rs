@@ -1,0 +1,105 @@
+//! What each feeder was told in the last seconds.
+//!
+//! However a device lags, ramps or waits, what it gives lies between the least and the most that it was told of late.
+//! That is all that steering assumes of its speed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::control::Load;
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
+
+/// A quick device has given most of an order this long after it was signed.
+const PROMPT: Duration = Duration::from_millis(350);
+/// So has one that waits before it acts, as behind a gateway that polls it.
+pub const PATIENT: Duration = Duration::from_millis(2500);
+/// A load that is older than the rest of this says nothing of how devices follow.
+const KEPT: Duration = Duration::from_secs(8);
+
+/// The least and the most of some orders.
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    pub least: f32,
+    pub most: f32,
+}
+
+/// The orders that a load's devices may have been acting on.
+#[derive(Clone, Copy, Debug)]
+pub struct Recent {
+    /// If they are quick.
+    pub prompt: Span,
+    /// If they wait before they act.
+    pub patient: Span,
+    /// The same before any overruled, as each may have followed until its last sample.
+    pub followed: Span,
+}
+
+impl Recent {
+    /// For devices of which some have only just got a command.
+    pub fn or_none(self) -> Self {
+        let Span { least, most } = self.patient;
+        Self { patient: Span { least: least.min(0.0), most: most.max(0.0) }, ..self }
+    }
+}
+
+/// Each change with its time, the oldest first: the order of the devices that follow, and of those that overrule.
+#[derive(Clone, Default)]
+struct Changes(VecDeque<(Mono, [i16; 2])>);
+
+impl Changes {
+    fn note(&mut self, at: Mono, orders: [i16; 2]) {
+        if self.0.back().is_none_or(|last| last.1 != orders) {
+            self.0.push_back((at, orders));
+        }
+        while self.0.get(1).is_some_and(|next| next.0 + KEPT < at) {
+            self.0.pop_front();
+        }
+    }
+
+    /// From `lead` before `sampled` until now. Before the first known order, any may have held.
+    fn span(&self, sampled: Mono, lead: Duration, overruling: f32) -> Span {
+        let mut span = Span { least: 1.0, most: -1.0 };
+        for &(at, [follow, overrule]) in self.0.iter().rev() {
+            let mean = f32::from(follow) + overruling * f32::from(overrule - follow);
+            let order = mean / f32::from(FULL_ACTIVATION);
+            span = Span { least: span.least.min(order), most: span.most.max(order) };
+            if at + lead <= sampled {
+                return span;
+            }
+        }
+        Span { least: -1.0, most: 1.0 }
+    }
+}
+
+/// A region's. A feeder has a record of its own only while a limit sets it apart.
+#[derive(Default)]
+pub struct Orders {
+    region: Changes,
+    /// Each with the time when a command last named its limit.
+    limited: BTreeMap<FeederId, (Mono, Changes)>,
+}
+
+impl Orders {
+    /// Calls come in the order of their times, and `limits` in that of their feeders.
+    pub fn note(&mut self, at: Mono, wanted: [i16; 2], limits: &[Limit]) {
+        for limit in limits {
+            self.limited.entry(limit.feeder).or_insert_with(|| (at, self.region.clone())).0 = at;
+        }
+        self.region.note(at, wanted);
+        self.limited.retain(|feeder, (named, changes)| {
+            let limit = limits.binary_search_by_key(feeder, |it| it.feeder).ok().map(|index| limits[index]);
+            changes.note(at, wanted.map(|it| limit.map_or(it, |limit| it.max(limit.low).min(limit.high))));
+            at < *named + KEPT
+        });
+    }
+
+    /// For a load whose readings were taken at about `sampled`.
+    pub fn before(&self, load: &Load, sampled: Mono) -> Recent {
+        let changes = self.limited.get(&load.feeder).map_or(&self.region, |(_, changes)| changes);
+        let overruling = load.overruling as f32 / load.devices.max(1) as f32;
+        let [prompt, patient] = [PROMPT, PATIENT].map(|lead| changes.span(sampled, lead, overruling));
+        let followed = if load.overruling == 0 { patient } else { changes.span(sampled, PATIENT, 0.0) };
+        Recent { prompt, patient, followed }
+    }
+}

@@ -1,0 +1,173 @@
+//! Devices that start, stop and move, and servers that know nothing yet. A push is sized for those that are counted, and
+//! the reserve says what that leaves.
+
+use nordlicht_core::message::power::Headroom;
+use nordlicht_wire::Class;
+
+use crate::limits::{assert_held, overloaded};
+use crate::model::{ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Moment, Outage, Region, USUAL, make};
+
+const LIMIT_W: f64 = 1e6;
+
+/// Batteries that can draw three times the limit, in makes of these sizes.
+fn feeder(sizes: &[u32], mishaps: &[(usize, Mishap, std::ops::Range<f64>)]) -> Feeder {
+    let makes = Vec::from_iter(sizes.iter().map(|&count| Make { count, ..BATTERIES }));
+    Feeder { mishaps: mishaps.to_vec(), ..Feeder::of(&makes) }
+}
+
+/// Such feeders get short tickets.
+fn tight(feeders: Vec<Feeder>) -> Region {
+    Region { limit_w: LIMIT_W, ticket_s: 9.0, ..Region::of(feeders) }
+}
+
+fn pushed(feeder: Feeder) -> Region {
+    Region { response: vec![(3.0, -1000)], ..tight(vec![feeder]) }
+}
+
+fn reserve(moment: &Moment) -> Headroom {
+    moment.standing.reserve.into_iter().sum()
+}
+
+#[test]
+fn after_a_blackout_the_push_is_capped_until_loads_come() {
+    for (demand_w, loads_s) in
+        [0.0, 5e5, -5e5].into_iter().flat_map(|it| [(it, 19.0), (it, 24.0), (it, 90.0)])
+    {
+        let feeder = Feeder { demand_w: vec![(0.0, demand_w)], ..Feeder::of(&[BATTERIES]) };
+        let region = Region {
+            outage: (Outage::Dead, 15.0..19.0),
+            cut: [15.0..loads_s, 15.0..loads_s],
+            ..pushed(feeder)
+        };
+        assert_held(&region, 0.0..100.0, 0.0, 0.98);
+        let trace = assert_held(&region, 21.0..100.0, 0.95, 0.98);
+        assert!(trace.within(20.0..loads_s).all(|moment| moment.standing.capped == [0]));
+        assert!(trace.within(loads_s + 1.0..100.0).all(|moment| moment.standing.capped.is_empty()));
+    }
+}
+
+#[test]
+fn and_an_overload_is_relieved_by_what_the_hellos_say() {
+    let outage = (Outage::Dead, 15.0..19.0);
+    let region = Region { outage, cut: [15.0..99.0, 15.0..99.0], ..overloaded(&[BATTERIES], 1.4) };
+    assert_held(&region, 21.0..90.0, 0.95, 0.98);
+}
+
+#[test]
+fn a_demand_that_changes_while_no_load_comes_is_followed() {
+    for (before, after) in [(0.2, 0.8), (0.8, 0.2)] {
+        let demand_w = vec![(0.0, before * LIMIT_W), (15.0, after * LIMIT_W)];
+        let feeder = Feeder { demand_w, ..Feeder::of(&[BATTERIES]) };
+        let shed = pushed(Feeder { unheard: (10.0..99.0, 1.0), ..feeder.clone() });
+        assert_held(&shed, 19.0..90.0, 0.95, 0.98);
+        let cut = Region { cut: [10.0..99.0, 10.0..99.0], ..pushed(feeder) };
+        assert_held(&cut, 19.0..90.0, 0.0, 0.98);
+        assert_held(&cut, 41.0..90.0, 0.95, 0.98);
+    }
+}
+
+#[test]
+fn devices_that_start_or_arrive_push_only_once_there_is_room_for_them() {
+    for mishap in [Mishap::Off, Mishap::Elsewhere, Mishap::Offline, Mishap::Empty] {
+        for (start_s, is_heard) in [(20.0, true), (20.04, true), (20.09, true), (20.0, false)] {
+            let unheard = if is_heard { 0.0..0.0 } else { ALWAYS };
+            let feeder = feeder(&[667, 333], &[(0, mishap, 0.0..start_s), (0, Mishap::Unheard, unheard)]);
+            assert_held(&pushed(feeder.clone()), 4.0..40.0, 0.9, 0.98);
+            let miss = Region { dispatch_w: -9e5, ..tight(vec![feeder]) }.run(40.0).miss(3.0..40.0, -9e5);
+            assert!(miss < 0.05, "{mishap:?} until {start_s} s: off by {miss:.3}");
+        }
+    }
+}
+
+#[test]
+fn devices_that_arrive_unheard_bring_their_own_demand() {
+    let mut feeder = feeder(&[400, 600], &[(0, Mishap::Elsewhere, 0.0..20.0), (0, Mishap::Unheard, ALWAYS)]);
+    (feeder.demand_w, feeder.first_draws) = (vec![(0.0, 1.5 * LIMIT_W)], Some(0.8));
+    assert_held(&pushed(feeder), 20.8..60.0, 0.9, 1.0);
+}
+
+#[test]
+fn devices_that_never_run_take_no_room() {
+    let region = Region { dispatch_w: -9e5, ..tight(vec![feeder(&[650, 350], &[(0, Mishap::Off, ALWAYS)])]) };
+    let trace = region.run(30.0);
+    assert!(trace.miss(3.0..30.0, -9e5) < 0.02);
+    assert!(trace.within(3.0..30.0).all(|moment| moment.standing.shortfall_w == 0));
+}
+
+#[test]
+fn feeders_that_exchange_running_devices_keep_their_dispatch() {
+    let mishaps = [(0, Mishap::Elsewhere, 20.0..99.0), (1, Mishap::Elsewhere, 0.0..20.0)];
+    let region = Region { dispatch_w: 1.7e6, ..tight(vec![feeder(&[330, 330, 340], &mishaps); 2]) };
+    let trace = region.run(50.0);
+    assert!(trace.miss(3.0..20.0, 1.7e6).max(trace.miss(20.6..50.0, 1.7e6)) < 0.02);
+    assert!(trace.span(0.0..50.0, |moment| moment.loads[0].abs()).1 < 0.98);
+}
+
+#[test]
+fn devices_that_return_do_not_add_to_a_dispatch() {
+    for mishap in [Mishap::Off, Mishap::Offline, Mishap::Empty] {
+        let feeders = vec![feeder(&[500, 500], &[(0, mishap, 10.0..30.0)]); 2];
+        let trace = Region { limit_w: 4e7, dispatch_w: 1e6, ..tight(feeders) }.run(50.0);
+        assert!(trace.miss(15.0..50.0, 1e6) < 0.05, "{mishap:?}");
+    }
+}
+
+#[test]
+fn the_reserve_is_what_full_activation_gives() {
+    let mishaps = [Mishap::Off, Mishap::Deaf, Mishap::Empty, Mishap::Unheard, Mishap::Offline];
+    for (mishap, ticket_s) in mishaps.into_iter().flat_map(|it| [(it, 9.0), (it, 60.0)]) {
+        for (response, limit_w) in [(1000, LIMIT_W), (-1000, LIMIT_W), (1000, 4e6)] {
+            let feeder =
+                Feeder { demand_w: vec![(0.0, 3e5)], ..feeder(&[600, 400], &[(0, mishap, 10.0..99.0)]) };
+            let region =
+                Region { limit_w, ticket_s, response: vec![(25.0, response)], ..tight(vec![feeder]) };
+            let trace = region.run(27.0);
+            let promised_w =
+                reserve(trace.within(24.9..25.0).next().unwrap()).at(f64::from(response) / 1000.0);
+            let miss = trace.miss(26.0..27.0, promised_w);
+            assert!(
+                miss < 0.02,
+                "{mishap:?} with tickets of {ticket_s} s: {promised_w} W is off by {miss:.3}"
+            );
+        }
+    }
+}
+
+#[test]
+fn there_is_no_reserve_while_commands_reach_nobody() {
+    let trace = tight(vec![Feeder { deaf: 10.0..20.0, ..Feeder::of(&USUAL) }]).run(30.0);
+    assert!(trace.within(12.6..20.0).all(|moment| reserve(moment) == Headroom::default()));
+    assert!(trace.within(21.0..30.0).all(|moment| reserve(moment).up_w > 9 * LIMIT_W as i64 / 10));
+}
+
+#[test]
+fn a_rolling_restart_dents_neither_the_reserve_nor_a_dispatch_nor_a_limit() {
+    for limit_w in [LIMIT_W, 4e6] {
+        let feeder = Feeder {
+            demand_w: vec![(0.0, 0.0), (5.0, 7e5)],
+            new_gateway_s: vec![10.0, 14.0],
+            ..feeder(&[250; 4], &[])
+        };
+        let (holder, restarts) = (vec![(18.0, 1), (24.0, 0)], vec![(17.0, 1), (23.0, 0)]);
+        let cut = [28.0..29.5, 28.0..29.5];
+        let region =
+            Region { limit_w, dispatch_w: -5e5, holder, restarts, cut, ..Region::of(vec![feeder; 2]) };
+        let trace = region.run(35.0);
+        for side in [1.0, -1.0] {
+            let (least_w, most_w) = trace.span(8.0..35.0, |moment| reserve(moment).towards(side));
+            assert!(least_w > 0.95 * most_w, "{least_w} to {most_w} W under a limit of {limit_w} W");
+        }
+        assert!(trace.miss(8.0..35.0, -5e5) < 0.05);
+        assert!(trace.span(8.0..35.0, |moment| moment.loads[0]).1 < 0.99);
+    }
+}
+
+#[test]
+fn a_dispatch_that_cannot_be_given_says_by_how_much() {
+    let makes = [600, DEVICES - 600].map(|count| make(Class::Battery, count, 3000.0, 3000.0));
+    let feeder = Feeder { mishaps: vec![(0, Mishap::Empty, 10.0..20.0)], ..Feeder::of(&makes) };
+    let trace = Region { dispatch_w: 2e6, ..Region::of(vec![feeder]) }.run(30.0);
+    let unexplained = |it: &Moment| (it.given_w + it.standing.shortfall_w as f64 - 2e6).abs() / 2e6;
+    assert!([3.0..10.0, 11.0..20.0, 21.0..30.0].into_iter().all(|it| trace.span(it, unexplained).1 < 0.02));
+    assert_eq!(trace.span(11.0..20.0, |it| it.standing.shortfall_w as f64), (8e5, 8e5));
+}

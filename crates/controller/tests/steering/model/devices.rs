@@ -1,0 +1,250 @@
+//! Devices that act alike, by the rules of `docs/protocol.md`, and what their relay and their gateway know of them.
+
+use std::ops::Range;
+
+use nordlicht_core::message::census::Claims;
+use nordlicht_core::message::control::Load;
+use nordlicht_core::message::power::Headroom;
+use nordlicht_wire::Class;
+
+use super::run::ticks;
+use super::{Feeder, Make, Mishap, TICK_S};
+
+const CUT_OFF: [Mishap; 3] = [Mishap::Offline, Mishap::Off, Mishap::Elsewhere];
+const ABSENT: [Mishap; 2] = [Mishap::Off, Mishap::Elsewhere];
+
+/// What they say together, in a hello or a report.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Word {
+    second: f64,
+    baseline_w: f64,
+    headroom: Headroom,
+    lacks_acks: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    second: f64,
+    power_w: f64,
+    order: i16,
+    holds: bool,
+    overrules: bool,
+    report: Option<Word>,
+    is_outdated: bool,
+}
+
+pub struct Group {
+    make: Make,
+    count: f64,
+    /// Of the feeder's demand.
+    share: f64,
+    mishaps: Vec<(Mishap, Range<f64>)>,
+    pub given_w: f64,
+    /// Until when they hold a command, its two orders, and the headroom that it has counted.
+    command: (f64, [i16; 2], Headroom),
+    /// With their numbers, the oldest first.
+    tickets: Vec<(u32, Word)>,
+    report: Word,
+    /// When a change last caused a report.
+    changed_s: f64,
+    /// One for each tick.
+    past: Vec<Reading>,
+    /// What the relay has, and the gateway.
+    claim: Option<Word>,
+    newest: Option<Reading>,
+}
+
+impl Group {
+    /// Each make in two, if a share of the feeder goes unheard. Those that are heard come last.
+    pub fn all_of(feeder: &Feeder) -> Vec<Self> {
+        let parts = [(feeder.unheard.1, feeder.unheard.0.clone()), (1.0 - feeder.unheard.1, super::NEVER)];
+        let of_make = |(index, make): (usize, &Make)| {
+            let own = feeder.mishaps.iter().filter(|it| it.0 == index).map(|it| (it.1, it.2.clone()));
+            let mut mishaps = Vec::from_iter(own);
+            mishaps.extend([(Mishap::Deaf, feeder.deaf.clone()), (Mishap::Off, feeder.off.clone())]);
+            mishaps.push((Mishap::Offline, make.offline_s..f64::MAX));
+            let (make, share) = (*make, feeder.share_of_demand(index));
+            parts.clone().into_iter().filter(|it| it.0 > 0.0).map(move |(part, unheard)| Self {
+                make,
+                count: part * f64::from(make.count),
+                share: part * share,
+                mishaps: [&mishaps[..], &[(Mishap::Unheard, unheard)]].concat(),
+                given_w: 0.0,
+                command: Default::default(),
+                tickets: Vec::new(),
+                report: Word { second: f64::MIN, ..Word::default() },
+                changed_s: f64::MIN,
+                past: Vec::new(),
+                claim: None,
+                newest: None,
+            })
+        };
+        feeder.makes.iter().enumerate().flat_map(of_make).collect()
+    }
+
+    fn has(&self, any: &[Mishap], second: f64) -> bool {
+        self.mishaps.iter().any(|(it, seconds)| seconds.contains(&second) && any.contains(it))
+    }
+
+    pub fn power_w(&self) -> f64 {
+        self.past.last().map_or(0.0, |it| it.power_w)
+    }
+
+    pub fn order(&self) -> i16 {
+        self.past.last().map_or(0, |it| it.order)
+    }
+
+    /// A vote counts for 700 ms, and the first comes a window after a boot.
+    pub fn voters(&self, second: f64) -> f64 {
+        self.count * f64::from([0.2, 0.7].iter().any(|ago_s| !self.has(&CUT_OFF, second - ago_s)))
+    }
+
+    /// `orders` is `None` in a disarmed region.
+    pub fn on_command(&mut self, second: f64, orders: Option<[i16; 2]>, counted: u32, ticket_s: f64) {
+        if self.has(&CUT_OFF, second) || self.has(&[Mishap::Deaf], second) || !self.make.obeys {
+            return;
+        }
+        let ticket = self.tickets.iter().rposition(|it| it.0 <= counted && second < it.1.second + ticket_s);
+        self.command = orders.zip(ticket).map_or(Default::default(), |(orders, ticket)| {
+            let least =
+                |side: fn(Headroom) -> i64| self.tickets[ticket..].iter().map(|it| side(it.1.headroom)).min();
+            let headroom =
+                Headroom { up_w: least(|it| it.up_w).unwrap(), down_w: least(|it| it.down_w).unwrap() };
+            (second + 2.0, orders, headroom)
+        });
+    }
+
+    /// Lets a tick pass, in which the feeder has this demand. `issued` is the number of the relay's last ticket.
+    pub fn advance(&mut self, second: f64, feeder: &Feeder, demand_w: f64, ticket_s: f64, issued: &mut u32) {
+        let (make, is_on) = (self.make, !self.has(&ABSENT, second));
+        if !is_on {
+            (self.given_w, self.command, self.report.second) = (0.0, Default::default(), f64::MIN);
+            self.tickets.clear();
+        }
+        if self.has(&[Mishap::Elsewhere], second) {
+            (self.claim, self.newest) = (None, None);
+        }
+        let says = make.says.unwrap_or(1.0);
+        let able = self.count * f64::from(!self.has(&[Mishap::Empty], second));
+        let headroom =
+            Headroom { up_w: (says * able * make.up_w) as i64, down_w: (says * able * make.down_w) as i64 };
+        let lacks_acks =
+            [0.0, 3.0].iter().all(|ago_s| self.has(&[Mishap::Unheard], (second - ago_s).max(0.0)));
+        let word =
+            Word { second, baseline_w: self.share * demand_w * f64::from(is_on), headroom, lacks_acks };
+        if !self.has(&CUT_OFF, second) && self.is_hello_due(&word, ticket_s) {
+            *issued += 1;
+            self.tickets.push((*issued, word));
+            self.claim = Some(word);
+        }
+        self.claim.take_if(|claim| second >= claim.second + ticket_s);
+
+        let (holds, overrules) = (second < self.command.0, feeder.overrules.contains(&second));
+        let order = self.command.1[usize::from(overrules)] * i16::from(holds);
+        let then = self.past.get(self.past.len().saturating_sub(ticks(make.dead_s)));
+        let acted_on = f64::from(then.map_or(order, |then| then.order)) / 1000.0 * f64::from(is_on);
+        let headroom_w = headroom.towards(acted_on).min(self.command.2.towards(acted_on)) / says;
+        let most_w = make.ramp_w * self.count * TICK_S;
+        let step_w = (1.0 - (-TICK_S / make.lag_s).exp()) * (acted_on * headroom_w - self.given_w);
+        self.given_w += step_w.clamp(-most_w, most_w);
+
+        let is_outdated = self.has_moved(&word, &self.report);
+        let is_held_up = self.has(&[Mishap::Empty], second - feeder.headroom_late_s) != (able == 0.0);
+        if is_outdated && !is_held_up && second >= self.changed_s + 5.0 && self.report.second > f64::MIN {
+            (self.report, self.changed_s) = (word, second);
+        } else if is_on && second >= self.report.second + feeder.baseline_s {
+            self.report = word;
+        }
+        let (power_w, report) = (word.baseline_w - self.given_w, Some(self.report));
+        let is_outdated = make.says.is_none() || self.has_moved(&word, &self.report);
+        self.past.push(Reading {
+            second,
+            power_w,
+            order,
+            holds,
+            overrules: holds && overrules,
+            report,
+            is_outdated,
+        });
+    }
+
+    fn has_moved(&self, new: &Word, old: &Word) -> bool {
+        let off_w = (new.baseline_w - old.baseline_w).abs();
+        new.headroom != old.headroom || off_w > (0.05 * old.baseline_w.abs()).max(50.0 * self.count)
+    }
+
+    fn is_hello_due(&self, word: &Word, ticket_s: f64) -> bool {
+        let Some((_, last)) = self.tickets.last() else { return true };
+        let is_uncounted = word.second >= self.command.0;
+        let periods_s = [(true, ticket_s / 3.0), (word.lacks_acks, 3.2), (is_uncounted, 3.2)];
+        let is_due = |&(holds, period_s): &(bool, f64)| holds && word.second >= last.second + period_s;
+        let is_steady =
+            self.tickets.iter().all(|it| it.1.second + 5.0 < word.second || it.1.headroom == last.headroom);
+        periods_s.iter().any(is_due) || word.headroom != last.headroom && is_steady
+    }
+
+    pub fn add_claim(&self, claims: &mut Claims) {
+        if let Some(claim) = self.claim {
+            claims.seats += self.count.round() as u32;
+            if claim.lacks_acks {
+                claims.unacked_seats += self.count.round() as u32;
+                claims.unacked_baseline_w += claim.baseline_w as i64;
+            }
+            claims.baseline_w += claim.baseline_w as i64;
+            claims.headroom[self.make.class as usize] += claim.headroom;
+        }
+    }
+
+    pub fn forget_readings(&mut self) {
+        self.newest = None;
+    }
+
+    /// Adds their newest readings, which are spread over a window. `noise_w` is the error of the whole feeder's meters.
+    pub fn add_load(&mut self, second: f64, has_reports: bool, noise_w: f64, load: &mut Load) {
+        let end = self.past.len().saturating_sub(ticks(self.make.late_s));
+        let window = &self.past[end.saturating_sub(20)..end];
+        if let Some(last) = window.last().filter(|it| !self.has(&CUT_OFF, it.second))
+            && !self.has(&[Mishap::Unheard], last.second)
+            && !self.has(&[Mishap::Elsewhere], second)
+        {
+            let is_alike = |it: &&Reading| it.report == last.report && it.is_outdated == last.is_outdated;
+            let alike = window.iter().filter(is_alike).map(|it| it.power_w);
+            let power_w = alike.clone().sum::<f64>() / alike.count() as f64 + noise_w * self.count / 1000.0;
+            let report = last.report.filter(|_| has_reports);
+            self.newest = Some(Reading { second: last.second - 0.1, power_w, report, ..*last });
+        }
+        let Some(reading) = self.newest.filter(|it| second < it.second + 600.0) else { return };
+        let (count, headroom) = (self.count.round() as u32, reading.report.unwrap_or_default().headroom);
+        let current = reading.report.filter(|_| reading.holds && !reading.is_outdated);
+        if second >= reading.second + 2.0 {
+            let demand_w = current.map_or(reading.power_w, |report| report.baseline_w);
+            load.silent.devices += count;
+            load.silent.headroom += headroom;
+            *(if demand_w > 0.0 { &mut load.silent.draw_w } else { &mut load.silent.feed_w }) +=
+                demand_w.abs() as u64;
+            return;
+        }
+        let ages_ms = f64::from(load.age_ms) * f64::from(load.devices)
+            + 1000.0 * (second - reading.second) * self.count;
+        load.devices += count;
+        load.age_ms = (ages_ms / f64::from(load.devices.max(1))) as u16;
+        load.power_w += reading.power_w as i64;
+        load.overruling += count * u32::from(reading.overrules);
+        let is_slow = matches!(self.make.class, Class::HeatPump | Class::Charger);
+        let holding = if is_slow { &mut load.slow } else { &mut load.quick };
+        match (reading.holds, reading.report, current) {
+            (false, ..) => load.idle += headroom,
+            (true, None, _) => load.unsure += count,
+            (true, Some(_), current) => {
+                holding.headroom += headroom;
+                match current {
+                    Some(report) => holding.delivered_w += (report.baseline_w - reading.power_w) as i64,
+                    None => {
+                        (holding.outdated, load.unsure) =
+                            ([holding.outdated, headroom].into_iter().sum(), load.unsure + count)
+                    }
+                }
+            }
+        }
+    }
+}
