@@ -18,4 +18,8 @@ It waits for all feeders, since periods are sealed whole. So old unsealed readin
 
 **Open:** a log that has filled its disk is trimmed, and those files are in one site until repair has copied them. `site_losses` shows it. So is a log whose writes fail while the disk reports room, as under a quota.
 A disk without room must delete before it can write the files, or never take another reading. Only space that is set aside beforehand would avoid both, and that was not built.
-The test is `known_full_disk_trims_only_copy_in_its_site`.
+
+**Ended in 0.5.** Every gateway that has its site's only copy keeps its log. The wait for `repair_after_s`, and the guess of whether trimming would give room, are deleted.
+Space is set aside by stopping early: a gateway whose free space is below both its reserve and its log says so, its feeders move as from a failed disk, and it seals its log as usual.
+A ballast file was weighed too. It would take 5% of every disk, also where a dozen nodes share one, and the log's next retry would eat the room that deleting it gave.
+What stays: a disk that another program or a quota has filled waits for an operator, visibly, and gives up nothing. The tests are in `coordinator/tests/machine/full_disks.rs`.

@@ -186,6 +186,28 @@ fn without_an_index_copies_still_mend_each_other_and_a_bad_block_is_still_placed
 }
 
 #[test]
+fn a_file_that_no_catalogue_lists_is_salvaged_by_what_its_blocks_say() {
+    let (at, last) = (blocks(), Copy::new().seal.bytes - 1);
+    let salvage = |flipped: &[u64], feeders: &[u16]| {
+        let own = Copy::flipped(flipped);
+        let unlisted = File { id: FILE, feeders: feeders.to_vec().into(), ..File::default() };
+        let remains = own.sealed.salvage(&unlisted, NEW, &[]).unwrap().unwrap();
+        assert_eq!(own.sealed.verify(NEW, Check::Readings).unwrap(), remains.seal);
+        assert_eq!(own.sealed.file(NEW).unwrap().feeders(), [0, 1]);
+        assert_eq!(own.sealed.list_damaged().unwrap(), [FILE]);
+        (
+            remains.seal.readings,
+            remains.lost_feeders,
+            remains.lost_windows.start.0..remains.lost_windows.end.0,
+        )
+    };
+    assert_eq!(salvage(&[last], &[0, 1, 7]), (6, vec![], 0..0));
+    assert_eq!(salvage(&[last], &[0]), (6, vec![], 0..0), "the backup lacks feeder 1");
+    assert_eq!(salvage(&[at[2], last], &[0, 1]), (5, vec![0], 150..200));
+    assert_eq!(salvage(&[at[5], last], &[0, 1, 7]), (5, vec![1, 7], 200..250));
+}
+
+#[test]
 fn an_only_copy_that_is_cut_short_keeps_the_blocks_before_the_cut() {
     let cut = Copy::new().seal.bytes - blocks()[4];
     let remains = Copy::spoilt(|disk, name| disk.tear(name, cut)).salvage(&[]).unwrap();

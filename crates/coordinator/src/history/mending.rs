@@ -3,6 +3,9 @@
 //! One gateway fetches each of the others' copies, which mends its own block by block. If some blocks are sound
 //! nowhere, it seals the rest as a new file. A copy that returns after that is still tried, and if it adds a
 //! block, the file is salvaged again.
+//!
+//! A file that a restore has [left unlisted](super::missing) has no known seal, so no copy of it can be fetched. One
+//! gateway salvages its own, and the catalogue adopts the new file as it would any other that it doesn't list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +15,7 @@ use nordlicht_core::message::sealed::{ArchiveJob, ArchiveWork, CopyJob, Jobs, Pr
 use nordlicht_core::{ClusterTime, Mono};
 
 use super::gateways::States;
+use super::missing;
 
 /// A copy that fails may have met a fault that passes, so each is fetched this often.
 const TRIES: usize = 2;
@@ -55,7 +59,9 @@ impl Mending {
         changes: &mut Vec<Change>,
     ) {
         let runs = |gateway: u16| states.running().any(|(it, _)| it == gateway);
-        let is_lost = |id: FileId| catalogue.file(id).is_some_and(|file| file.holders.is_empty());
+        let unlisted = |id: FileId| missing::unlisted(id, catalogue);
+        let is_lost =
+            |id| catalogue.file(id).map_or_else(|| unlisted(id).is_some(), |it| it.holders.is_empty());
         // Each step changes the gateway's stamp, so it is not present all along.
         self.work.take_if(|work| !runs(work.gateway) || !is_lost(work.job.damaged.id));
         self.tried.retain(|id, tried| {
@@ -65,7 +71,9 @@ impl Mending {
         if self.work.is_none() {
             let wanted = catalogue.damage.copies.keys().flat_map(|holder| catalogue.last_blocks_on(*holder));
             let short = catalogue.damage.salvaged.iter().filter(|(_, it)| !it.lost_feeders.is_empty());
-            let open = wanted.chain(short.filter_map(|(id, _)| catalogue.file(*id)));
+            let unlisted =
+                Vec::from_iter(catalogue.damage.copies.values().flatten().filter_map(|id| unlisted(*id)));
+            let open = wanted.chain(short.filter_map(|(id, _)| catalogue.file(*id))).chain(&unlisted);
             let tried = |work: &Work| self.tried.get(&work.job.damaged.id);
             let is_due = |work: &Work| {
                 tried(work)
@@ -84,6 +92,12 @@ impl Mending {
                     work.sources.pop();
                     work.begins = now + REST;
                 }
+                false
+            }
+            (None, Some(Progress { salvaged: Some((new, Some(remains))), .. }))
+                if *new == work.job.new && catalogue.file(id).is_none() =>
+            {
+                changes.extend(catalogue.file(remains.id).map(|_| missing::narrow(at, id, remains)));
                 false
             }
             (None, Some(Progress { salvaged: Some((new, remains)), .. })) if *new == work.job.new => {
@@ -138,7 +152,8 @@ impl Work {
         });
         let room = |gateway: &u16| states.progress(*gateway).map(|it| (!it.cannot_upload, it.spare_bytes));
         let gateway = able.map(|(gateway, ..)| gateway).max_by_key(room)?;
-        let others: Vec<_> = holders.iter().copied().filter(|it| *it != gateway).collect();
+        let is_listed = catalogue.file(file.id).is_some();
+        let others: Vec<_> = holders.iter().copied().filter(|it| is_listed && *it != gateway).collect();
         let windows = file.id.windows();
         let sound = catalogue.files_in(&windows).filter(|it| !it.holders.is_empty());
         let (new, known) =

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{
-    ARCHIVE, Catalogue, Change, File, FileId, ListNews, Loss, SALVAGED, SPAN_WINDOWS,
+    ARCHIVE, Catalogue, Change, File, FileId, ListNews, Loss, Remains, SALVAGED, SPAN_WINDOWS,
 };
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
@@ -15,6 +15,28 @@ use super::memos::LAG_WINDOWS;
 
 fn name(id: FileId) -> String {
     format!("the file {id}")
+}
+
+/// For what a salvage of it has not found.
+fn rest_name(id: FileId) -> String {
+    format!("the rest of the file {id}")
+}
+
+/// An unlisted file that is named as lost, as far as it is known: its id, and the feeders that it may have.
+pub fn unlisted(id: FileId, catalogue: &Catalogue) -> Option<File> {
+    let loss = catalogue.recalled.lost_lists.get(&name(id)).filter(|_| catalogue.file(id).is_none())?;
+    Some(File { id, feeders: loss.feeders.clone().into(), ..File::default() })
+}
+
+/// Narrows the loss of such a file to the blocks that are not in its `remains`.
+pub fn narrow(at: ClusterTime, id: FileId, remains: &Remains) -> Change {
+    let loss = loss(at, remains.lost_feeders.clone(), remains.lost_windows.clone());
+    let lost = (!loss.is_withdrawn()).then(|| (rest_name(id), loss)).into_iter().collect();
+    Change::Lists(ListNews { lost, whole: vec![name(id)] })
+}
+
+fn loss(at: ClusterTime, feeders: Vec<FeederId>, windows: Range<Window>) -> Loss {
+    Loss { at, feeders, windows, sealed: false, tenures: Vec::new(), contested: false }
 }
 
 fn has_left(file: &File) -> bool {
@@ -27,7 +49,7 @@ pub fn last_to_leave(catalogue: &Catalogue) -> Vec<FileId> {
     newest.iter().flat_map(|period| &period.files).filter(|it| has_left(it)).map(|it| it.id).collect()
 }
 
-/// `archived` are from the memos, each with the time that was undone. It names one loss in a round.
+/// `archived` are from the memos, each with the time that was undone.
 pub fn plan<'a>(
     at: ClusterTime,
     archived: impl Iterator<Item = (FileId, &'a Range<Window>)>,
@@ -37,7 +59,7 @@ pub fn plan<'a>(
     let named = &catalogue.recalled.lost_lists;
     let is_back = |(of, loss): &(&String, &Loss)| {
         let last = loss.windows.end.minus(1)..loss.windows.end;
-        catalogue.files_in(&last).any(|file| name(file.id) == **of)
+        catalogue.files_in(&last).any(|file| [name(file.id), rest_name(file.id)].contains(of))
     };
     let whole = Vec::from_iter(named.iter().filter(is_back).map(|(name, _)| name.clone()));
     let is_missing = |id: FileId| {
@@ -47,22 +69,24 @@ pub fn plan<'a>(
             && !catalogue.has_unlisted()
             && !named.contains_key(&name(id))
     };
-    let loss = |(id, windows, sound): (FileId, Range<Window>, BTreeSet<FeederId>)| {
+    let loss = |at, windows, sound: BTreeSet<FeederId>| {
         let feeders = (0..=FeederId::MAX).take(catalogue.tenures.len()).filter(|it| !sound.contains(it));
-        let feeders = Vec::from_iter(feeders);
-        let loss = Loss { at, feeders, windows, sealed: false, tenures: Vec::new(), contested: false };
-        (!loss.is_withdrawn() && !catalogue.has_named(&loss)).then(|| (name(id), loss))
+        Some(loss(at, Vec::from_iter(feeders), windows)).filter(|loss| !loss.is_withdrawn())
     };
     let copies = catalogue.damage.copies.iter().flat_map(|(holder, ids)| ids.iter().map(|id| (*holder, *id)));
     let damaged = copies.filter(|(holder, id)| is_missing(*id) && was_needed(*holder, *id, catalogue));
-    let damaged = damaged.map(|(_, id)| {
+    // Each has a loss of its own, told apart by its time, so that the salvage of one withdraws nothing of another.
+    let damaged = (at.0 + 1..).zip(BTreeSet::from_iter(damaged.map(|(_, id)| id))).filter_map(|(at, id)| {
         let windows = id.windows();
         let siblings = catalogue.files_in(&windows).filter(|it| it.id.attempt() == id.attempt());
-        (id, id.windows(), siblings.flat_map(|it| it.feeders.iter().copied()).collect())
+        let sound = siblings.flat_map(|it| it.feeders.iter().copied()).collect();
+        Some((name(id), loss(ClusterTime(at), id.windows(), sound)?))
     });
-    let archived = archived.filter(|(id, _)| is_missing(*id));
-    let archived = archived.map(|(id, undone)| (id, lag(id, undone, catalogue), BTreeSet::new()));
-    let lost = archived.chain(damaged).find_map(loss).into_iter().collect();
+    let archived = archived.filter(|(id, _)| is_missing(*id)).filter_map(|(id, undone)| {
+        let loss = loss(at, lag(id, undone, catalogue), BTreeSet::new())?;
+        (!catalogue.has_named(&loss)).then(|| (name(id), loss))
+    });
+    let lost = archived.take(1).chain(damaged).collect();
     let news = ListNews { lost, whole };
     changes.extend((news != ListNews::default()).then_some(Change::Lists(news)));
 }

@@ -30,11 +30,8 @@ struct Attempt {
     files: Vec<File>,
     /// With their boots. Any that goes away is left out from then on.
     sources: BTreeMap<u16, u64>,
-    /// Sources that can't seal, have the only copy in a second site, and would get no room for the files by trimming.
-    /// They trim only after a supplement.
+    /// Sources that can't seal, and have the only copy in a second site. They trim only after a supplement.
     keepers: BTreeSet<u16>,
-    /// Another such source would trim that copy, since its log is what fills its disk.
-    gives_up_a_site: bool,
 }
 
 #[derive(Default)]
@@ -46,9 +43,6 @@ pub struct Sealing {
     late: BTreeMap<u16, ClusterTime>,
     /// Those that have held up an attempt. They are done without where others will do, until sealing has caught up.
     ailing: BTreeSet<u16>,
-    /// Since when an attempt has waited because it would give up a site. Only trimming may give a full disk room
-    /// again, so after `repair_after` none waits until sealing has caught up.
-    put_off_since: Option<ClusterTime>,
 }
 
 impl Sealing {
@@ -63,7 +57,7 @@ impl Sealing {
     pub fn plan(
         &mut self,
         at: ClusterTime,
-        Thresholds { period_windows, repair_after, .. }: Thresholds,
+        Thresholds { period_windows, .. }: Thresholds,
         cluster: &Cluster,
         states: &States,
         changes: &mut Vec<Change>,
@@ -85,19 +79,11 @@ impl Sealing {
             && let Some(surveys) = self.surveys(at, catalogue, states)
         {
             match next_step(at, period_windows, &surveys, cluster, states) {
-                None => (self.ailing, self.put_off_since) = Default::default(),
+                None => self.ailing.clear(),
                 Some(Step::Known(periods)) => changes.extend(periods),
                 Some(Step::Seal(windows)) if self.due.start == windows.start && !self.due.is_empty() => {
-                    let attempt = Attempt::new(at, self.due.clone(), &surveys, &self.ailing, cluster, states);
-                    let patience_us = repair_after.as_micros() as u64;
-                    if attempt.as_ref().is_some_and(|it| it.gives_up_a_site)
-                        && at.0 < self.put_off_since.get_or_insert(at).0.saturating_add(patience_us)
-                    {
-                        // A gateway that has ailed gets another try.
-                        self.ailing.clear();
-                    } else {
-                        self.attempt = attempt;
-                    }
+                    self.attempt =
+                        Attempt::new(at, self.due.clone(), &surveys, &self.ailing, cluster, states);
                 }
                 Some(Step::Seal(windows)) => self.due = windows,
             }
@@ -327,10 +313,7 @@ impl Attempt {
                 .iter()
                 .any(|(pair, feeders)| states.adds_a_site(*gateway, pair) && feeders.iter().any(is_logged))
         };
-        let is_crowded = |gateway: &u16| states.progress(*gateway).is_some_and(|it| it.is_crowded);
-        let (keepers, trimmers): (BTreeSet<u16>, _) =
-            sources.iter().copied().filter(is_vital).partition(is_crowded);
-        let gives_up_a_site = !trimmers.is_empty();
+        let keepers = sources.iter().copied().filter(is_vital).collect();
         let id = |number| FileId::new(windows.clone(), at.ms(), number);
         let files = (0..).zip(groups).map(|(number, (holders, feeders))| File {
             id: id(number),
@@ -339,7 +322,7 @@ impl Attempt {
             ..File::default()
         });
         let sources = sources.iter().filter_map(|it| Some((*it, states.present(*it)?.stamp.boot))).collect();
-        Some(Self { began: at, files: files.collect(), windows, sources, keepers, gives_up_a_site })
+        Some(Self { began: at, files: files.collect(), windows, sources, keepers })
     }
 
     fn id(&self) -> u64 {

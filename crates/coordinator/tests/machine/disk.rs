@@ -27,6 +27,8 @@ pub struct Disk {
     pub cannot_tidy: bool,
     /// It seals nothing, and says so.
     pub cannot_seal: bool,
+    /// Of a damaged file.
+    pub has_no_sound_block: bool,
     /// Gateways that it can't fetch from.
     pub cut_from: Vec<u16>,
     /// Files that count until they are read.
@@ -110,11 +112,15 @@ impl Disk {
             }
         }
         let salvaged = jobs.salvage.map(|job| {
+            if self.has_no_sound_block {
+                return (job.new, None);
+            }
             let (id, spans) = (job.new, 1 + self.more_bad_spans);
             let (seal, lost_windows) =
                 (Seal { fingerprint: spans, ..Seal::default() }, id.from..id.from.plus(50 * spans));
             let listed = job.known.iter().find(|it| it.1.fingerprint == spans).map(|it| it.0);
-            self.files.extend(listed.is_none().then_some(id));
+            let is_new = listed.is_none() && self.files.insert(id);
+            self.stamp.damaged += u64::from(is_new && job.damaged.seal == Seal::default());
             (id, Some(Remains { id: listed.unwrap_or(id), seal, lost_feeders: vec![0], lost_windows }))
         });
         let (unmended, copies): (Vec<&CopyJob>, Vec<_>) =
@@ -139,7 +145,6 @@ impl Disk {
         SealedMessage::Progress(Box::new(Progress {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },
-            is_crowded: self.is_full,
             survey: Some(Survey {
                 after: jobs.sealed_until,
                 trimmable: jobs.trimmable,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::Command;
 use nordlicht_core::ClusterTime;
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Change, Edit, File};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Change, Edit, File, SALVAGED};
 use nordlicht_core::message::admin::Order;
 use nordlicht_wire::Window;
 
@@ -43,6 +43,7 @@ fn a_damaged_file_that_the_backup_lacks_is_a_loss_until_a_sound_copy_is_back() {
         world.run(20 * 60_000);
         let file = catalogue(&world).files().filter(|it| it.holders == [0, 1]).last().unwrap().clone();
         world.disks.get_mut(&0).unwrap().set_aside(file.id);
+        world.disks.get_mut(&0).unwrap().has_no_sound_block = true;
         let late = Vec::from_iter(is_other_late.then(|| gateway(1)));
         backup.restore(&mut world, &late);
         world.run(40_000);
@@ -176,16 +177,19 @@ fn the_last_gateway_that_is_unheard_may_have_acked_until_the_other_was_removed()
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_restore_salvages_no_unlisted_file() {
+fn damaged_files_that_the_backup_lacks_lose_only_their_bad_blocks() {
     let mut world = world(3, Limits::default());
     let backup = Backup::of(&mut world);
     world.run(20 * 60_000);
-    let file = catalogue(&world).files().last().unwrap().clone();
-    file.holders.iter().for_each(|it| world.disks.get_mut(it).unwrap().set_aside(file.id));
+    let files = Vec::from_iter(catalogue(&world).periods.values().last().unwrap().files[..2].iter().cloned());
+    for file in &files {
+        file.holders.iter().for_each(|it| world.disks.get_mut(it).unwrap().set_aside(file.id));
+    }
     backup.restore(&mut world, &[]);
     world.run(60_000);
     // A scripted disk salvages all but the first span.
-    let first_span = file.id.from..file.id.from.plus(50);
-    assert_eq!(lost(&world), [first_span], "known issue: more is lost than the bad blocks");
+    let (from, windows) = (files[0].id.from, files[0].id.windows());
+    assert_eq!(lost(&world), [from..from.plus(50), from..from.plus(50)]);
+    let salvaged = catalogue(&world).files_in(&windows).filter(|it| it.id.number() == SALVAGED);
+    assert_eq!(Vec::from_iter(salvaged.map(|it| it.holders.len())), [2, 2]);
 }

@@ -646,22 +646,6 @@ fn such_a_removal_waits_for_no_neighbour_that_is_lost_or_drained_nor_if_forced_o
 }
 
 #[test]
-fn sealing_waits_for_a_full_gateway_that_is_alone_in_its_site_but_not_for_ever() {
-    for is_mended in [true, false] {
-        let mut world = in_two_sites(3);
-        world.run(13 * MINUTE_MS);
-        let from = catalogue(&world).sealed_until;
-        world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1);
-        world.run(9 * MINUTE_MS);
-        assert_eq!(catalogue(&world).trimmable(1), from);
-        world.ailment = Box::new(move |index, _, report| report.disk_failed = index == 1 && !is_mended);
-        world.run(3 * MINUTE_MS);
-        assert!(catalogue(&world).trimmable(1) > from.plus(3000), "only trimming gives it room");
-        assert_eq!(catalogue(&world).files().all(|it| it.holders.contains(&1)), is_mended);
-    }
-}
-
-#[test]
 fn time_that_three_pairs_of_three_gateways_have_held_is_sealed_at_once() {
     let mut world = World::start(founding(3, 2, 12, 3));
     world.run(21 * MINUTE_MS);

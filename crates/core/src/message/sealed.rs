@@ -159,8 +159,6 @@ pub struct Progress {
     pub stamp: DiskStamp,
     /// What it can spare for copies.
     pub spare_bytes: u64,
-    /// It could spare nothing even without its log.
-    pub is_crowded: bool,
     pub survey: Option<Survey>,
     /// There is no file, and so no seal, for feeders without readings.
     pub sealed: Vec<(FileId, Option<Seal>)>,

@@ -15,6 +15,7 @@ use std::time::Duration;
 use copying::Copying;
 use memos::Memos;
 use nordlicht_core::catalogue::{DiskStamp, FileId, Remains, settled_before};
+use nordlicht_core::disk::Space;
 use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
 use nordlicht_wire::Window;
@@ -87,9 +88,7 @@ pub struct Files {
     was_checked: bool,
     had_log: bool,
     was_open_from: Option<Window>,
-    spare_bytes: u64,
-    /// How much the disk lacks of its reserve.
-    short_bytes: u64,
+    space: Space,
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
     /// When each file that is to go may go, and the first catalogue that has said so.
@@ -113,7 +112,17 @@ impl Files {
 
     /// How much it can take of others' files.
     pub fn spare_bytes(&self, log: &Log) -> u64 {
-        self.spare_bytes.saturating_sub(log.state.bytes)
+        self.space.free.saturating_sub(self.reserve()).saturating_sub(log.state.bytes)
+    }
+
+    /// Whether the log must stop growing, so that it can still be sealed here. A gateway whose disk is quite full could
+    /// get room only by trimming readings that then have no copy in its site.
+    pub fn is_cramped(&self, log: &Log) -> bool {
+        self.space.free < self.reserve().min(log.state.bytes)
+    }
+
+    fn reserve(&self) -> u64 {
+        (self.space.total / RESERVE).min(MOST_RESERVE_BYTES)
     }
 
     pub fn copied_bytes(&self) -> u64 {
@@ -184,7 +193,6 @@ impl Files {
         let progress = Progress {
             stamp: self.stamp,
             spare_bytes: if is_stuck { 0 } else { self.spare_bytes(log) },
-            is_crowded: self.short_bytes > log.state.bytes,
             survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
             sealed: self.sealing.seals(),
             copied: self.copying.copied.iter().copied().collect(),
@@ -237,9 +245,7 @@ impl Files {
                 self.looking.end(now + LOOK_EVERY);
                 self.look_given = None;
                 self.on_damaged(damaged);
-                let reserve = (space.total / RESERVE).min(MOST_RESERVE_BYTES);
-                (self.bytes, self.spare_bytes, self.short_bytes) =
-                    (bytes, space.free.saturating_sub(reserve), reserve.saturating_sub(space.free));
+                (self.bytes, self.space) = (bytes, space);
             }
             Outcome::Listed(listed) => {
                 self.listing.end(now + RETRY);
@@ -323,6 +329,17 @@ mod tests {
     use nordlicht_store::{Encoder, Row, Sealed, Store};
 
     use super::*;
+
+    #[test]
+    fn a_disk_is_cramped_once_it_lacks_both_its_reserve_and_the_size_of_its_log() {
+        let is_cramped = |free, log_bytes| {
+            let (mut files, mut log) = (Files::default(), Log::new(Default::default()));
+            (files.space, log.state.bytes) = (Space { total: 1000, free }, log_bytes);
+            files.is_cramped(&log)
+        };
+        assert!(is_cramped(49, 900) && is_cramped(9, 10));
+        assert!(!is_cramped(50, 900) && !is_cramped(10, 10));
+    }
 
     #[test]
     fn an_inventory_tells_only_the_holes_that_the_catalogue_has_not_checked() {

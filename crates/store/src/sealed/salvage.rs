@@ -28,6 +28,9 @@ struct Salvage {
 impl Sealed {
     /// Seals the sound blocks of a damaged file as `new`, and leaves that file as it is. If only its index is damaged, it
     /// gets that back instead. None then, and if it has no sound block. A `known` file with just those blocks stands for `new`.
+    ///
+    /// A file that no catalogue lists comes with the default seal, and with the feeders that it may have. Its blocks
+    /// name their own, and nothing could confirm a mended index, so it always becomes `new`.
     pub fn salvage(
         &self,
         damaged: &File,
@@ -46,17 +49,21 @@ impl Sealed {
             }
             Err(error) => return Err(error),
         }
+        let is_listed = damaged.seal != Seal::default();
         if salvage.index.seal(salvage.index.encode().len()) == damaged.seal {
             salvage.draft.finish(&salvage.index)?;
             self.note_change();
             return Ok(None);
         }
         let spans = salvage.lost.iter().map(|(span, _)| span.windows());
-        let Some(lost_windows) =
-            spans.reduce(|a, b| hull(&a, &b)).filter(|_| !salvage.index.entries.is_empty())
-        else {
+        let lost_windows = spans.reduce(|a, b| hull(&a, &b)).unwrap_or_default();
+        if salvage.index.entries.is_empty() || is_listed && lost_windows.is_empty() {
             return Ok(None);
-        };
+        }
+        if !is_listed {
+            let found = BTreeSet::from_iter(salvage.index.entries.iter().map(|entry| entry.key.1));
+            salvage.index.feeders = Vec::from_iter(found);
+        }
         let lost_feeders =
             Vec::from_iter(BTreeSet::from_iter(salvage.lost.iter().map(|(_, feeder)| *feeder)));
         salvage.index.id = new;
@@ -64,6 +71,10 @@ impl Sealed {
             Some(same) => *same,
             None => (new, salvage.draft.finish(&salvage.index)?),
         };
+        if !is_listed && id == new {
+            // The catalogue learns of it from the next inventory.
+            self.note_change();
+        }
         Ok(Some(Remains { id, seal, lost_feeders, lost_windows }))
     }
 }
@@ -88,15 +99,27 @@ impl Salvage {
     fn read_without_index(&mut self, source: &Source, file: &File) -> io::Result<()> {
         let spans = (Span::of(file.id.from).0..Span::of(file.id.until).0).map(Span);
         let keys = Vec::from_iter(spans.flat_map(|span| file.feeders.iter().map(move |it| (span, *it))));
-        let (mut keys, mut end) = (&keys[..], 0);
+        let (mut keys, mut end, is_listed) = (&keys[..], 0, file.seal != Seal::default());
         walk(source, |entry, bytes| {
-            let Ok(place) = keys.binary_search(&entry.key) else { return Ok(()) };
-            self.lost.extend(if entry.offset > end { &keys[..place] } else { &[] });
-            (keys, end) = (&keys[place + 1..], entry.end());
+            let (before, after) = match keys.binary_search(&entry.key) {
+                Ok(place) => (place, place + 1),
+                // Its feeder was enrolled after the backup.
+                Err(place) if !is_listed && file.id.windows().contains(&entry.key.0.windows().start) => {
+                    (place, place)
+                }
+                Err(_) => return Ok(()),
+            };
+            if self.index.entries.last().is_some_and(|last| last.key >= entry.key) {
+                return Ok(());
+            }
+            self.lost.extend(if entry.offset > end { &keys[..before] } else { &[] });
+            (keys, end) = (&keys[after..], entry.end());
             self.keep(entry, &bytes)
         })?;
-        // The index follows the last block, and begins with the fingerprint.
-        if source.read(end, 8)? != file.seal.fingerprint.to_le_bytes()[..] {
+        // The index follows the last block, and begins with the fingerprint. Without a seal, only one that is the sum
+        // of the blocks found shows where it begins.
+        let fingerprint = if is_listed { file.seal.fingerprint } else { self.index.fingerprint };
+        if source.read(end, 8)? != fingerprint.to_le_bytes()[..] {
             self.lost.extend(keys);
         }
         Ok(())
