@@ -89,6 +89,25 @@ def rollback_unnoticed(stage: Stage) -> Wrong | None:
 
 
 @case
+def lost_stop_is_shown_and_lifted(stage: Stage) -> Wrong | None:
+    """Half of the devices hold a stop that the cluster has lost, from before its clocks were set back by a year."""
+    cluster, fleet = stage.started([10, 10])
+    for id in range(10):
+        fleet.flash[id]["stop"] = str(int((time.time() + 365 * 86_400) * 1e6))
+    fleet.switch_on(range(10))
+    fleet.collect(50)
+    following, status = sum(order is not None for order in fleet.orders()), cluster.cli("status")
+    if following != 10 or "10 DEVICES HOLD A LATER STOP" not in status:
+        return Wrong(f"{following} of 20 devices follow, and status says: {status}")
+    cluster.order("resume")
+    fleet.collect(50)
+    following, status = sum(order is not None for order in fleet.orders()), cluster.cli("status")
+    if following != 20 or "STOP" in status:
+        return Wrong(f"after a resume, {following} of 20 devices follow, and status says: {status}")
+    return None
+
+
+@case
 def stale_nodes_vouch(stage: Stage) -> Wrong | None:
     """Only a relay and two coordinators know of a stop. Then one coordinator's disk goes back, and the others die.
 
