@@ -80,7 +80,7 @@ impl Gateway {
             gathered: self.gathered.clone(),
             busy: self.busy,
             is_behind,
-            is_cramped: false,
+            is_cramped: self.files.is_cramped(&self.log),
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
             deleted_by: self.files.deleted_by,
