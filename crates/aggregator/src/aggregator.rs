@@ -16,7 +16,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Rol
 use nordlicht_wire::{RegionId, Window};
 
 use crate::access::Access;
-use crate::balancer::Sums;
+use crate::balancer::Remade;
 use crate::chunk::{Chunk, ChunkKey};
 use crate::completeness::Completeness;
 use crate::feed::Head;
@@ -58,8 +58,8 @@ struct Fleet {
     current: Window,
 }
 
-/// Windows of power that the gateways have repeated for a region, in the order of time.
-pub struct Repeated(pub(crate) RegionId, pub(crate) Vec<(Window, Sums)>);
+/// What the gateways and controllers have repeated of one of a region's chunks.
+pub struct Repeated(pub(crate) RegionId, pub(crate) Remade);
 
 pub struct Aggregator {
     me: NodeId,
@@ -159,7 +159,12 @@ impl Aggregator {
             }
             (Role::Gateway, Message::Power(PowerMessage::Repeated { region, windows, feeders })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
-                    region.balancer.missed.on_repeated(from, &windows, &feeders);
+                    region.balancer.missed.on_powers(from, &windows, &feeders);
+                }
+            }
+            (Role::Controller, Message::Control(ControlMessage::Repeated { region, windows, issued })) => {
+                if let Some(region) = self.regions.get_mut(&region) {
+                    region.balancer.missed.on_commands(from, &windows, &issued);
                 }
             }
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
@@ -188,11 +193,12 @@ impl Aggregator {
                 .for_each(|catalogue| region.follow_catalogue(catalogue, window));
             region.feeds.map_current_at = current_at;
             region.balancer.missed.is_held_up = self.repeated.len() >= FEW_REPEATED;
-            let sums = region.balance((now, time), map, &fleet.roster, out);
-            if self.repeated.len() < MOST_REPEATED {
-                self.repeated.extend((!sums.is_empty()).then_some(Repeated(id, sums)));
-            } else {
-                sums.iter().for_each(|(window, _)| region.balancer.missed.add(*window..window.plus(1)));
+            for remade in region.balance((now, time), map, &fleet.roster, out) {
+                if self.repeated.len() < MOST_REPEATED {
+                    self.repeated.push_back(Repeated(id, remade));
+                } else {
+                    region.balancer.missed.add(remade.key.windows());
+                }
             }
             region.advance(now, time, &fleet.roster);
             if makes_final {

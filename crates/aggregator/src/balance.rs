@@ -96,10 +96,22 @@ impl Balance {
         total
     }
 
+    /// The mean reserve up and down. Only commands say what that is, so a window without one has none. `None` if
+    /// nothing shows that the region has devices, or that it had no command.
+    pub fn reserve_w(&self) -> Option<[f64; 2]> {
+        let Watts { reserve_up, reserve_down, .. } = self.total();
+        let is_known = reserve_up + reserve_down > 0 || self.eighths > 0 && self.evidence.guessed == 0;
+        is_known.then(|| [reserve_up, reserve_down].map(|sum| self.mean_of(sum)))
+    }
+
+    fn mean_of(&self, sum: i64) -> f64 {
+        (sum as f64 / f64::from(self.windows)).round()
+    }
+
     /// The means of `watts`, which is a class or the total. `None` if no device's headroom was known.
     /// A window without a command asks nothing.
     pub fn mean(&self, watts: Watts) -> Option<ClassBalance> {
-        let mean = |sum: i64| (sum as f64 / f64::from(self.windows)).round();
+        let mean = |sum| self.mean_of(sum);
         (self.eighths > 0).then(|| ClassBalance {
             reserve_up_w: mean(watts.reserve_up),
             reserve_down_w: mean(watts.reserve_down),

@@ -53,6 +53,10 @@ pub struct Logged {
     pub dispatch: i16,
     /// What that dispatch asked.
     pub dispatch_w: i64,
+    /// The watts up and down that the controller's bounds allowed of each class. Before release 0.5 it didn't say.
+    /// It is stored apart from the rest, which history's format 2 has fixed.
+    #[serde(skip)]
+    pub reserve: Option<[[i64; 2]; 4]>,
 }
 
 impl Logged {
@@ -74,6 +78,7 @@ impl Logged {
             limits: told.collect(),
             dispatch: issued.dispatch.0,
             dispatch_w: issued.dispatch.1,
+            reserve: Some(issued.standing.reserve.map(|class| [class.up_w, class.down_w])),
         }
     }
 
@@ -309,6 +314,12 @@ impl Chunk {
             }
             *grade = (*grade).max(*their_grade);
         }
+    }
+
+    /// Its commands and balances, to be merged into a copy that has the rest.
+    pub fn only_log(&self) -> Self {
+        let rows = self.rows.iter().map(|(_, row)| (Grade::Missing, Arc::new(row.without_cells())));
+        Self { key: self.key, rows: rows.collect(), logged: self.logged }
     }
 
     pub fn is_logged(&self, window: Window) -> bool {

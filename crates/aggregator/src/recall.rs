@@ -9,12 +9,24 @@ use nordlicht_core::ranges::merged;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{Epoch, HORIZON_WINDOWS, RegionId, Window};
 
+use crate::chunk::Logged;
 use crate::signers::Signers;
 
 /// Their answers make a window whole sooner than the leases do.
 const FEW: usize = 3;
 /// How far the cluster times of two controllers may be apart.
 const SKEW_MS: u64 = 100;
+
+/// The windows that can have no commands but these, which are in the order of their fences. A holder numbers its
+/// commands without a gap, and nobody else can have signed between two of one epoch.
+pub fn whole_by_fences(commands: &[Logged]) -> impl Iterator<Item = Window> {
+    let runs = commands.chunk_by(|a, b| a.fence.epoch == b.fence.epoch && a.fence.seq + 1 == b.fence.seq);
+    let between = |run: &[Logged]| {
+        let (first_ms, last_ms) = (run[0].time_ms, run[run.len() - 1].time_ms);
+        Window::of_ms(first_ms + SKEW_MS).0 + 1..Window::of_ms(last_ms.saturating_sub(SKEW_MS)).0
+    };
+    runs.flat_map(between).map(Window)
+}
 
 /// What one controller has yet to answer for.
 #[derive(Default)]

@@ -8,13 +8,13 @@ use nordlicht_core::message::control::Issued;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster, Totals};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
-use crate::balancer::{Balancer, Sums, make_up};
+use crate::balancer::{Balancer, Remade, make_up};
 use crate::chunk::{Chunk, Logged};
 use crate::completeness::Completeness;
 use crate::copies::Copies;
 use crate::feed::LAST_PIECE_MS;
 use crate::feeds::Feeds;
-use crate::recall::Recall;
+use crate::recall::{Recall, whole_by_fences};
 use crate::recent::Recent;
 use crate::region_view::{RegionView, is_partial};
 use crate::signers::Signers;
@@ -117,10 +117,16 @@ impl OwnedRegion {
         map: &ClusterMap,
         roster: &Roster,
         out: &mut Outbox,
-    ) -> Vec<(Window, Sums)> {
+    ) -> Vec<Remade> {
         self.balancer.tick(time, (roster, self.feeds.feeders()), &mut self.recent);
-        let repeated = self.balancer.missed.tick((now, time.window()), self.id, map, out);
-        make_up(&repeated, roster, &mut self.recent)
+        let mut remade = Vec::new();
+        for answers in self.balancer.missed.tick((now, time.window()), self.id, map, out) {
+            answers.commands.iter().for_each(|command| _ = self.log(command.clone()));
+            let whole = whole_by_fences(&answers.commands).filter(|window| !self.recent.is_logged(*window));
+            self.mark_logged(whole.collect());
+            remade.extend(make_up(answers, &mut self.recent));
+        }
+        remade
     }
 
     /// Moves the current window on, and the first that is known back.

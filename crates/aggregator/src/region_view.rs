@@ -334,11 +334,12 @@ fn break_down<'a>(aggregate: &mut Aggregate, cells: impl Iterator<Item = &'a Tot
 
 fn add_balance(aggregate: &mut Aggregate, balance: &Balance) {
     aggregate.set_headroom_coverage(Some(share(balance.eighths, 8 * aggregate.enrolled)));
+    let reserve_w = balance.reserve_w();
+    [aggregate.reserve_up_w, aggregate.reserve_down_w] = [0, 1].map(|way| Some(reserve_w?[way]));
     let Some(all) = balance.mean(balance.total()) else { return };
-    (aggregate.reserve_up_w, aggregate.reserve_down_w) = (Some(all.reserve_up_w), Some(all.reserve_down_w));
     (aggregate.asked_w, aggregate.delivered_w) = (all.asked_w, Some(all.delivered_w));
     aggregate.class_balance =
-        Some(balance.classes.map(|class| balance.mean(class).unwrap_or_default()).into());
+        reserve_w.map(|_| balance.classes.map(|class| balance.mean(class).unwrap_or_default()).into());
 }
 
 /// Rounded down to millionths. 0 of nothing.

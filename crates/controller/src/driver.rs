@@ -1,13 +1,16 @@
-//! Runs a [`Controller`] on one thread.
+//! Runs a [`Controller`] on one thread, and writes its logbook on another.
 
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
 use std::time::Duration;
 
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{Message, Outbox};
 use nordlicht_lease::PROMISE;
 use nordlicht_runtime::{Node, NodeConfig};
+use nordlicht_wire::Window;
 
-use crate::Controller;
+use crate::{Controller, LogbookFiles, LogbookJob};
 
 /// The longest wait for a message. It adds to a takeover.
 const IDLE: Duration = Duration::from_millis(4);
@@ -15,12 +18,14 @@ const IDLE: Duration = Duration::from_millis(4);
 const ROUND_MESSAGES: usize = 1024;
 /// Coordinators round the end of a promise up by as much as 300 ms, and aggregators ask five times a second.
 const LAST_RECALLS: Duration = Duration::from_millis(700);
+/// While the disk is so far behind, commands are not saved, and requests for them are dropped.
+const QUEUED_JOBS: usize = 4096;
 
 pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let key = config.secrets.signing_key()?;
     let mut node = Node::start(config)?;
     let mut controller = Controller::new(node.id, config.coordinator_ids(), node.boot, key);
-    let mut out = Outbox::default();
+    let (jobs, mut out) = (start_logbook_thread(&node)?, Outbox::default());
     while !node.stopping() {
         let mut taken = 0;
         while taken < ROUND_MESSAGES
@@ -41,12 +46,24 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             controller.member().report(now, report, &mut out);
         }
         node.flush(&mut out);
+        controller.logbook().take_jobs().into_iter().for_each(|job| _ = jobs.try_send(job));
         node.wait(IDLE, &[]);
     }
+    _ = jobs.try_send(LogbookJob::Close(Window::NEVER));
     controller.member().leave(&mut out);
     node.flush(&mut out);
     answer_last_recalls(&mut node, &mut controller);
     Ok(())
+}
+
+fn start_logbook_thread(node: &Node) -> anyhow::Result<SyncSender<LogbookJob>> {
+    let (mut files, handle) = (LogbookFiles::new(node.disk()), node.handle());
+    let (jobs, queue) = mpsc::sync_channel(QUEUED_JOBS);
+    let work = move || {
+        queue.iter().filter_map(|job| files.perform(job)).for_each(|(to, answer)| handle.send(to, &answer));
+    };
+    thread::Builder::new().name("logbook".to_owned()).spawn(work)?;
+    Ok(jobs)
 }
 
 /// It signs nothing more. Unless it says so for the rest of its promises, the command log has a gap there.

@@ -31,7 +31,7 @@ use nordlicht_wire::{FeederId, RegionId, SigningKey};
 use self::clocks::Clocks;
 use self::fitness::Fitness;
 use self::line::Line;
-pub use self::logbook::Logbook;
+pub use self::logbook::{Logbook, LogbookFiles, LogbookJob};
 use self::region::{Context, Region};
 use self::relays::Relays;
 use crate::estimator::Estimator;
@@ -90,6 +90,10 @@ impl Controller {
         &mut self.member
     }
 
+    pub fn logbook(&mut self) -> &mut Logbook {
+        &mut self.logbook
+    }
+
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match (from.role, message) {
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
@@ -141,6 +145,9 @@ impl Controller {
                 {
                     out.send(from, Message::Control(answer));
                 }
+            }
+            (Role::Aggregator, Message::Control(ControlMessage::Repeat { region, windows })) => {
+                self.logbook.repeat(from, region, windows, out);
             }
             (Role::Controller, Message::Control(ControlMessage::Reach(reach))) => {
                 self.fitness.on_reach(now, from, reach);

@@ -1,16 +1,73 @@
 //! The commands that this controller has signed lately. Aggregators read them back, so one that was away, cut off
-//! or without power lacks none, and knows that it lacks none.
+//! or without power lacks none, and knows that it lacks none. A day of them is also kept on disk, for aggregators that
+//! have lost theirs.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
-use nordlicht_core::message::control::{ControlMessage, Issued};
-use nordlicht_core::{ClusterMap, Message, Outbox, Role};
+use nordlicht_core::catalogue::SPAN_WINDOWS;
+use nordlicht_core::disk::{Disk, SpanFiles};
+use nordlicht_core::message::control::{AROUND_WINDOWS, ControlMessage, Issued};
+use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
 /// Beyond it the oldest windows go early, and an aggregator that needed them reports a gap.
-const MAX_BYTES: usize = 16 << 20;
+const MAX_BYTES: usize = 32 << 20;
 /// An answer ends with the window that takes it past this, so that it holds up no command.
 const ANSWER_BYTES: usize = 128 << 10;
+
+/// Of a stored [`Issued`].
+const VERSION: u8 = 1;
+
+/// Work for [`LogbookFiles`].
+pub enum LogbookJob {
+    Save(Issued),
+    /// No more commands of earlier windows are to come.
+    Close(Window),
+    /// Answers an aggregator with what the disk has, and with what memory has.
+    Repeat {
+        to: NodeId,
+        region: RegionId,
+        windows: Range<Window>,
+        issued: Vec<Issued>,
+    },
+}
+
+pub struct LogbookFiles(SpanFiles);
+
+fn around(windows: &Range<Window>) -> Range<Window> {
+    windows.start.minus(AROUND_WINDOWS)..windows.end.plus(AROUND_WINDOWS)
+}
+
+impl LogbookFiles {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self(SpanFiles::new(disk, "commands", None, None))
+    }
+
+    /// It waits for the disk. Returns the answer, if there is one.
+    pub fn perform(&mut self, job: LogbookJob) -> Option<(NodeId, Message)> {
+        match job {
+            LogbookJob::Save(issued) => {
+                let body = postcard::to_stdvec(&issued).expect("plain data always encodes");
+                self.0.save(issued.time.window(), issued.region, VERSION, &body);
+            }
+            LogbookJob::Close(window) => self.0.close_before(window),
+            LogbookJob::Repeat { to, region, windows, mut issued } => {
+                let around = around(&windows);
+                for window in [around.start, windows.start, around.end] {
+                    let records = self.0.read(window, region)?.into_iter().filter(|it| it.version == VERSION);
+                    let saved = records.filter_map(|it| postcard::from_bytes::<Issued>(&it.body).ok());
+                    issued.extend(saved.filter(|it| around.contains(&it.time.window())));
+                }
+                issued.sort_by_key(|it| (it.time, it.fence));
+                issued.dedup();
+                return Some((to, Message::Control(ControlMessage::Repeated { region, windows, issued })));
+            }
+        }
+        None
+    }
+}
 
 #[derive(Default)]
 pub struct Logbook {
@@ -21,10 +78,14 @@ pub struct Logbook {
     whole_from: Option<Window>,
     /// Commands that went early, for want of room.
     pub dropped: u64,
+    /// `None` until a driver with a disk has asked for them.
+    jobs: Option<Vec<LogbookJob>>,
+    /// The span of the last [`LogbookJob::Close`].
+    closed: u64,
 }
 
 fn bytes_of(issued: &Issued) -> usize {
-    size_of::<Issued>() + size_of_val(&issued.limits[..])
+    size_of::<Issued>() + size_of_val(&issued.limits[..]) + size_of_val(&issued.standing.capped[..])
 }
 
 impl Logbook {
@@ -36,11 +97,17 @@ impl Logbook {
                 Message::Control(ControlMessage::Issued(issued.clone())),
             );
         }
+        self.jobs.iter_mut().for_each(|jobs| jobs.push(LogbookJob::Save(issued.clone())));
         self.keep(issued);
     }
 
     /// Call it with each tick, from the first that knows the time.
     pub fn advance(&mut self, now: Window) {
+        if let Some(jobs) = &mut self.jobs
+            && std::mem::replace(&mut self.closed, now.0 / SPAN_WINDOWS) != self.closed
+        {
+            jobs.push(LogbookJob::Close(now));
+        }
         let from = self.whole_from.get_or_insert(now.plus(1));
         while let Some(oldest) = self.issued.front() {
             let is_due = oldest.time.window().plus(HORIZON_WINDOWS) < now;
@@ -69,6 +136,22 @@ impl Logbook {
             issued.push(one.clone());
         }
         Some(ControlMessage::Recalled { region, windows: from.max(self.whole_from?).min(end)..end, issued })
+    }
+
+    /// Answers [`ControlMessage::Repeat`], or has the disk's thread do so.
+    pub fn repeat(&mut self, to: NodeId, region: RegionId, windows: Range<Window>, out: &mut Outbox) {
+        let [first, end] = [around(&windows).start, around(&windows).end]
+            .map(|from| self.issued.partition_point(|issued| issued.time.window() < from));
+        let held = self.issued.range(first..end.max(first));
+        let issued = held.filter(|it| it.region == region).cloned().collect();
+        match &mut self.jobs {
+            Some(jobs) => jobs.push(LogbookJob::Repeat { to, region, windows, issued }),
+            None => out.send(to, Message::Control(ControlMessage::Repeated { region, windows, issued })),
+        }
+    }
+
+    pub fn take_jobs(&mut self) -> Vec<LogbookJob> {
+        std::mem::take(self.jobs.get_or_insert_default())
     }
 
     fn keep(&mut self, issued: Issued) {

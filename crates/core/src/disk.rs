@@ -1,11 +1,13 @@
 //! One folder on a disk. Every role stores through this, so drills and simulations can make it fail.
 
 mod memory;
+mod spans;
 mod watched;
 
 use std::io;
 
 pub use memory::{MemoryDisk, Snapshot};
+pub use spans::{KEPT_SPANS, Record, SpanFiles};
 pub use watched::{BAD_SECTOR_AFTER, WatchedDisk};
 
 use crate::Mono;

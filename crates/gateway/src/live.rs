@@ -55,7 +55,10 @@ impl LiveView {
             jobs.extend(grown.map(|((window, region), bytes)| PowerJob::Save(window, region, bytes)));
             // Windows are saved a second late.
             let span = Span::of(now.minus(Span::WINDOWS / 2));
-            jobs.extend((std::mem::replace(&mut self.pruned, span) != span).then_some(PowerJob::Prune(span)));
+            jobs.extend(
+                (std::mem::replace(&mut self.pruned, span) != span)
+                    .then_some(PowerJob::Prune(span.windows().start)),
+            );
         }
         for (aggregator, regions) in &self.aggregators {
             let theirs = of_regions(&feeders, regions);

@@ -6,6 +6,7 @@
 //! Version 2 lacks each row's sound feeders, and version 3 the evidence of its balance. Up to version 4,
 //! every spread is [old](Spread::is_old). Later ones say so with a bit above those of the low median.
 //! Version 6 ends with each row's unproven feeders. A chunk without any is still written as version 5.
+//! Version 7 then has the reserve of each command, if any has one.
 
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
 
 const MAGIC: &[u8; 6] = b"NLHIST";
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 pub const HEADER: usize = 48;
 const OLD_SPREAD: i64 = 1 << 16;
 
@@ -71,6 +72,7 @@ fn upgrade(old: LoggedV1) -> Logged {
         limits: Arc::default(),
         dispatch: 0,
         dispatch_w: 0,
+        reserve: None,
     }
 }
 
@@ -208,9 +210,14 @@ pub fn encode(chunk: &Chunk) -> Vec<u8> {
         before = row;
     }
     bytes.extend(chunk.logged.to_le_bytes());
-    let version = if chunk.rows.iter().all(|(_, row)| row.unproven.is_empty()) { 5 } else { VERSION };
+    let version = if chunk.rows.iter().all(|(_, row)| row.unproven.is_empty()) { 5 } else { 6 };
+    let commands = chunk.rows.iter().flat_map(|(_, row)| &row.commands);
+    let version = if commands.clone().any(|it| it.reserve.is_some()) { VERSION } else { version };
     for (_, row) in chunk.rows.iter().filter(|_| version > 5) {
         bytes = postcard::to_extend(&row.unproven, bytes).expect("bytes always encode");
+    }
+    for command in commands.filter(|_| version > 6) {
+        bytes = postcard::to_extend(&command.reserve, bytes).expect("numbers always encode");
     }
     let (header, body) = bytes.split_at_mut(HEADER);
     let ChunkSummary { readings, commands, grades } = chunk.summary();
@@ -258,6 +265,11 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
     for (_, row) in chunk.rows.iter_mut().filter(|_| header[6] > 5) {
         (Arc::make_mut(row).unproven, body) =
             postcard::take_from_bytes(body).map_err(|_| FormatError::Damaged)?;
+    }
+    for (_, row) in chunk.rows.iter_mut().filter(|_| header[6] > 6) {
+        for command in &mut Arc::make_mut(row).commands {
+            (command.reserve, body) = postcard::take_from_bytes(body).map_err(|_| FormatError::Damaged)?;
+        }
     }
     if body.is_empty() { Ok(chunk) } else { Err(FormatError::Damaged) }
 }

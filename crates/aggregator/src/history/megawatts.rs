@@ -1,4 +1,4 @@
-//! Megawatts for the windows that history has without them, from what the gateways repeat and the commands on the disk.
+//! Megawatts for the windows that history has without them, from what the gateways and controllers repeat.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,8 +8,9 @@ use nordlicht_core::Mono;
 use nordlicht_wire::Window;
 
 use super::region::RegionHistory;
-use crate::balancer::{Commands, Sums, add_newest, balance};
+use crate::balancer::{Commands, Remade, add_newest, balance};
 use crate::chunk::{Chunk, ChunkKey, Row, Series};
+use crate::recall::whole_by_fences;
 
 /// A chunk, and the one before it, whose last commands may hold in it.
 struct Neighbours([Chunk; 2]);
@@ -40,27 +41,35 @@ impl RegionHistory {
         std::mem::take(&mut self.unbalanced)
     }
 
-    /// `sums` are in the order of time.
-    pub(super) fn make_up(&mut self, now: Mono, sums: &[(Window, Sums)]) {
-        let key_of = |(window, _): &(Window, Sums)| ChunkKey::containing(Step::Window, *window);
-        for sums in sums.chunk_by(|a, b| key_of(a) == key_of(b)) {
-            let key = key_of(&sums[0]);
-            let before = ChunkKey::containing(Step::Window, key.windows().start.minus(1));
-            let (Some(earlier), Some(own)) = (self.known(now, before), self.known(now, key)) else {
-                self.want_megawatts(key);
-                continue;
-            };
-            let (known, mut made) = (Neighbours([own, earlier]), Chunk::empty(key));
-            for (window, sums) in sums {
-                let new = balance(*window, sums.clone(), &known);
-                if new.knows_more_than(known.row(*window).and_then(|row| row.balance)) {
-                    Arc::make_mut(&mut made.rows[key.row_of(*window)].1).balance = Some(new);
+    pub(super) fn make_up(&mut self, now: Mono, Remade { key, sums, commands }: Remade) {
+        let before = ChunkKey::containing(Step::Window, key.windows().start.minus(1));
+        let (Some(earlier), Some(own)) = (self.known(now, before), self.known(now, key)) else {
+            return self.want_megawatts(key);
+        };
+        let mut known = Neighbours([own.clone(), earlier]);
+        for chunk in &mut known.0 {
+            let (key, windows) = (chunk.key, chunk.key.windows());
+            for command in &commands {
+                if let Some(window) = Some(Window::of_ms(command.time_ms)).filter(|it| windows.contains(it)) {
+                    Arc::make_mut(&mut chunk.rows[key.row_of(window)].1).log(command.clone());
                 }
             }
-            // It is asked for again rather than held, so that it pushes out nothing that the disk has yet to take.
-            if made != Chunk::empty(key) && (now < self.retry || self.write(now, made).is_err()) {
-                self.want_megawatts(key);
+            let whole = whole_by_fences(&commands).filter(|window| windows.contains(window));
+            whole.for_each(|window| chunk.logged |= 1 << key.row_of(window));
+        }
+        // Commands from before release 0.5 have no reserve, so a balance that was made with them stays.
+        let mut logged = known.0.iter().flat_map(|chunk| &chunk.rows).flat_map(|(_, row)| &row.commands);
+        let has_reserves = logged.all(|command| command.reserve.is_some());
+        for (window, sums) in sums.into_iter().filter(|_| has_reserves) {
+            let new = balance(window, sums, &known);
+            if new.knows_more_than(known.row(window).and_then(|row| row.balance)) {
+                Arc::make_mut(&mut known.0[0].rows[key.row_of(window)].1).balance = Some(new);
             }
+        }
+        let Neighbours([made, _]) = known;
+        // It is asked for again rather than held, so that it pushes out nothing that the disk has yet to take.
+        if made != own && (now < self.retry || self.write(now, made.only_log()).is_err()) {
+            self.want_megawatts(key);
         }
     }
 

@@ -145,8 +145,8 @@ impl HistoryWriter {
         self.journal_is_behind = true;
     }
 
-    pub fn make_up(&mut self, now: Mono, Repeated(region, sums): Repeated) {
-        self.region(region).make_up(now, &sums);
+    pub fn make_up(&mut self, now: Mono, Repeated(region, remade): Repeated) {
+        self.region(region).make_up(now, remade);
     }
 
     /// The chunks that may lack megawatts which the gateways have, for [`crate::Aggregator::want_megawatts`].

@@ -28,6 +28,14 @@ impl Failure {
         Self { header: Some(Box::new((HeaderName::from_static(name), value))), ..self }
     }
 
+    /// Adds a sentence, if the request is sure to have had no effect.
+    pub fn if_refused(mut self, sentence: &str) -> Self {
+        if self.status.is_client_error() {
+            self.problem.error = format!("{}. {sentence}", self.problem.error.trim_end_matches('.'));
+        }
+        self
+    }
+
     pub fn invalid(cause: impl ToString) -> Self {
         Self::new(StatusCode::BAD_REQUEST, cause)
     }

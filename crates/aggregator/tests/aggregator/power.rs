@@ -1,12 +1,15 @@
 //! A region's megawatts: at every step, across a restart, and from the other aggregator.
 
+use std::sync::Arc;
+
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Step};
+use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::message::power::{ClassPower, FeederPower, Headroom, PowerMessage};
 use nordlicht_core::{Message, NodeState, Role};
 
 use crate::history::set_state;
-use crate::world::{SIZES, World};
+use crate::world::{Controller, SIZES, World};
 
 /// Half of feeder 3's devices have reported. Its region is asked for an activation of 0.5.
 fn run_s(world: &mut World, seconds: u64) {
@@ -16,12 +19,9 @@ fn run_s(world: &mut World, seconds: u64) {
 /// The gateway repeats these windows if it `keeps` them.
 fn run_keeping(world: &mut World, seconds: u64, keeps: bool) {
     let headroom = |up_w| Headroom { up_w, down_w: 2 * up_w };
-    let batteries = ClassPower {
-        offered: headroom(1_000_000),
-        following: headroom(800_000),
-        delivered_w: 390_000,
-        ..ClassPower::default()
-    };
+    let batteries =
+        ClassPower { offered: headroom(1_000_000), delivered_w: 390_000, ..ClassPower::default() };
+    world.standing.reserve[0] = headroom(if world.map.settings.emergency_stop { 0 } else { 800_000 });
     let classes = [batteries, ClassPower::default(), ClassPower::default(), ClassPower::default()];
     for _ in 0..5 * seconds {
         let (window, heard_eighths, known_eighths) = (world.window().minus(1), 8 * SIZES[3], 4 * SIZES[3]);
@@ -31,8 +31,6 @@ fn run_keeping(world: &mut World, seconds: u64, keeps: bool) {
             heard_eighths,
             known_eighths,
             classes,
-            limit: world.map.settings.feeder_limit(3),
-            is_stopped: world.map.settings.emergency_stop,
             ..FeederPower::default()
         };
         world.powers.extend(keeps.then_some(power));
@@ -148,43 +146,59 @@ fn commands_that_come_late_correct_what_was_asked_and_it_is_unknown_meanwhile() 
 }
 
 #[test]
-fn a_reserve_that_is_made_up_later_has_the_limits_of_its_own_time() {
+fn a_reserve_that_is_made_up_later_is_the_one_that_the_controller_gave_then() {
     let mut world = World::after(2.0);
     world.holder = Some(0);
     run_keeping(&mut world, 70, true);
     world.kill(1);
     world.cuts = vec![(1, 0)];
     run_keeping(&mut world, 60, true);
-    let map = std::sync::Arc::make_mut(&mut world.map);
-    (map.version, map.settings.limit_w_per_device) = (map.version + 1, 10);
+    Arc::make_mut(&mut world.map).settings.emergency_stop = true;
     run_keeping(&mut world, 5, true);
     world.kill(0);
     world.start(0);
     world.cuts.clear();
     run_keeping(&mut world, 20, true);
     assert_known(&world, 0, (60, 120));
-    assert!(read(&world, 0, Step::Second, (150, 151))[0].reserve_down_w.is_some_and(|watts| watts < 1e5));
+    assert_eq!(read(&world, 0, Step::Second, (150, 151))[0].reserve_down_w, Some(0.0));
 }
 
-/// All but `asked_w`, which needs the commands.
-fn assert_rebuilt(world: &World, seconds: (u64, u64), reserve_w: f64) {
+#[test]
+fn the_reserve_stands_while_no_gateway_knows_any_headroom() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_s(&mut world, 10);
+    world.run_s(5.0);
+    for window in read(&world, 0, Step::Window, (13, 15)) {
+        assert_eq!(
+            [window.reserve_up_w, window.headroom_coverage, window.delivered_w],
+            [Some(8e5), Some(0.0), None]
+        );
+    }
+}
+
+/// All but `asked_w` and the reserve, which need the commands.
+fn assert_rebuilt(world: &World, seconds: (u64, u64)) {
     for window in Step::ALL.into_iter().flat_map(|step| read(world, 0, step, seconds)) {
         let figures = [window.reserve_up_w, window.delivered_w, window.asked_w];
-        assert_eq!(figures, [Some(reserve_w), Some(39e4), None], "{window:?}");
+        assert_eq!(figures, [None, Some(39e4), None], "{window:?}");
         assert!((0.49..0.5).contains(&window.headroom_coverage.unwrap()), "{window:?}");
     }
 }
 
 #[test]
-fn they_come_from_the_gateways_long_after_both_owners_went_with_or_without_their_disks() {
+fn they_come_from_gateways_and_controllers_long_after_both_owners_went_with_or_without_their_disks() {
     for (loses_disks, restarts) in [(false, false), (true, false), (true, true)] {
-        let mut world = World::after(2.0);
+        let (mut world, disk) = (World::after(2.0), Arc::new(MemoryDisk::new()));
+        world.controllers[0] = Some(Controller::on(&disk));
         world.holder = Some(0);
         run_keeping(&mut world, 130, true);
         (0..2).for_each(|index| world.kill(index));
         run_keeping(&mut world, 120, true);
-        std::sync::Arc::make_mut(&mut world.map).settings.emergency_stop = true;
+        Arc::make_mut(&mut world.map).settings.emergency_stop = true;
         run_keeping(&mut world, 800, true);
+        disk.power_cut();
+        world.controllers[0] = Some(Controller::on(&disk));
         if loses_disks {
             world.disks[0].restore(&Default::default());
         }
@@ -198,13 +212,11 @@ fn they_come_from_the_gateways_long_after_both_owners_went_with_or_without_their
         }
         world.start(0);
         world.run_s(90.0);
-        if loses_disks {
-            assert_rebuilt(&world, (60, 120), 8e5);
-        } else {
-            assert_known(&world, 0, (60, 120));
-        }
-        assert_rebuilt(&world, (180, 240), 8e5);
-        assert_rebuilt(&world, (300, 360), 0.0);
+        assert_known(&world, 0, (60, 240));
+        let stopped = read(&world, 0, Step::Minute, (300, 360))[0];
+        assert_eq!([stopped.reserve_up_w, stopped.delivered_w], [Some(0.0), Some(39e4)]);
+        let gaps = crate::commands::gaps(&world, 0);
+        assert!(gaps.iter().all(|[start, _]| *start > 1_040_000), "only the restart is unproven: {gaps:?}");
     }
 }
 
@@ -243,7 +255,7 @@ fn a_start_asks_again_for_the_chunks_that_lack_a_part_of_theirs() {
     world.powers = all;
     world.start(0);
     world.run_s(60.0);
-    assert_rebuilt(&world, (60, 120), 8e5);
+    assert_rebuilt(&world, (60, 120));
 }
 
 #[test]
@@ -257,5 +269,5 @@ fn while_history_lags_no_old_chunk_is_asked_for_or_dropped() {
     assert!(world.repeats < 120, "{} of 240 chunks, 60 of them recent", world.repeats);
     world.makes_up = 1;
     world.run_s(90.0);
-    assert_rebuilt(&world, (60, 1680), 8e5);
+    assert_rebuilt(&world, (60, 1680));
 }

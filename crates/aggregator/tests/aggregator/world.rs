@@ -11,12 +11,12 @@ use nordlicht_aggregator::query::{Part, Question, Subscriptions, Wanted, join_co
 use nordlicht_aggregator::{Aggregator, Unknown, View};
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, CommandPage, Step, WindowPage};
-use nordlicht_controller::Logbook;
+use nordlicht_controller::{Logbook, LogbookFiles};
 use nordlicht_core::catalogue::{Catalogue, CheckedDisk, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
-use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
+use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Standing};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::{LeaseMessage, Promises, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, GatewayReport, Gathered, MemberMessage, Report, RosterHeld};
@@ -46,6 +46,22 @@ pub struct Controller {
     pub logbook: Logbook,
     /// The aggregators that it can't reach.
     pub cuts: Vec<usize>,
+    files: Option<LogbookFiles>,
+}
+
+impl Controller {
+    /// One that keeps its logbook on `disk`.
+    pub fn on(disk: &Arc<MemoryDisk>) -> Self {
+        let mut controller = Self { files: Some(LogbookFiles::new(disk.clone())), ..Self::default() };
+        controller.write_logbook();
+        controller
+    }
+
+    /// Returns what the disk answers.
+    fn write_logbook(&mut self) -> Vec<(NodeId, Message)> {
+        let Some(files) = &mut self.files else { return Vec::new() };
+        self.logbook.take_jobs().into_iter().filter_map(|job| files.perform(job)).collect()
+    }
 }
 
 #[derive(Default)]
@@ -98,6 +114,8 @@ pub struct World {
     /// The controller that signs a command with each tick, while it runs.
     pub holder: Option<usize>,
     pub activation: i16,
+    pub dispatch: (i16, i64),
+    pub standing: Standing,
     /// The sequence of every command, by its time.
     pub signed: BTreeMap<u64, u64>,
     /// What the coordinator says of its promises.
@@ -164,6 +182,8 @@ impl World {
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
             activation: 500,
+            dispatch: (0, 0),
+            standing: Standing::default(),
             signed: BTreeMap::new(),
             promises: Promises {
                 voters: Voters { current: vec![0], ..Voters::default() },
@@ -404,16 +424,17 @@ impl World {
                 time,
                 frequency_mhz: 49_890,
                 activation: self.activation,
-                dispatch: (0, 0),
+                dispatch: self.dispatch,
                 boost: 0,
                 classes: 1,
                 limits: Vec::new(),
                 basis: Basis::Droop,
                 changed: true,
-                standing: Default::default(),
+                standing: self.standing.clone(),
             };
             self.signed.insert(time.ms(), seq);
             controller.logbook.enter(issued, &self.map, &mut out);
+            controller.write_logbook();
             out.0.retain(|(to, _)| !controller.cuts.contains(&to.index.into()));
         }
         out.0.into_iter().for_each(|(to, message)| self.deliver(holder, to.index.into(), message));
@@ -537,6 +558,16 @@ impl World {
                     {
                         self.deliver(to, index, Message::Control(answer));
                     }
+                    continue;
+                }
+                Message::Control(ControlMessage::Repeat { region, windows }) => {
+                    let (me, mut answers) = (Role::Aggregator.node(index as u16), Outbox::default());
+                    let controller = self.controllers[usize::from(to.index)].as_mut();
+                    if let Some(controller) = controller.filter(|it| !it.cuts.contains(&index)) {
+                        controller.logbook.repeat(me, region, windows, &mut answers);
+                        answers.0.extend(controller.write_logbook());
+                    }
+                    answers.0.into_iter().for_each(|(_, answer)| self.deliver(to, index, answer));
                     continue;
                 }
                 Message::Query(QueryMessage::Recount { span, feeders })

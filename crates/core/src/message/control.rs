@@ -6,13 +6,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Fence, Limit, RegionId, Window};
+use nordlicht_wire::{FeederId, Fence, Limit, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::digest::Digest;
 use super::power::Headroom;
 use crate::{ClusterTime, Mono};
+
+/// A command holds for so many windows, and the next follows within them.
+pub const AROUND_WINDOWS: u64 = MAX_HOLD_MS as u64 / WINDOW_MS + 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlMessage {
@@ -34,6 +37,10 @@ pub enum ControlMessage {
     Recall { region: RegionId, from: Window },
     /// The answer. `issued` has every command that the controller signed for it in `windows`.
     Recalled { region: RegionId, windows: Range<Window>, issued: Vec<Issued> },
+    /// Aggregator to controller: "what have you kept of this region's commands around this span?"
+    Repeat { region: RegionId, windows: Range<Window> },
+    /// The answer. It may lack any, and has those of [`AROUND_WINDOWS`] on either side too.
+    Repeated { region: RegionId, windows: Range<Window>, issued: Vec<Issued> },
     /// A relay that has started or gained feeders, to their other relays.
     AskListeners(Vec<FeederId>),
     /// A part of the answer.
@@ -43,7 +50,11 @@ pub enum ControlMessage {
 impl ControlMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Issued(_) | Self::Recall { .. } | Self::Recalled { .. } => Lane::Bulk,
+            Self::Issued(_)
+            | Self::Recall { .. }
+            | Self::Recalled { .. }
+            | Self::Repeat { .. }
+            | Self::Repeated { .. } => Lane::Bulk,
             // A region and its points take at most 8 bytes, and 3 more if it is uninformed.
             Self::Reach(reach)
                 if 8 * reach.points.len() + 3 * reach.uninformed.len() + 32 > Lane::URGENT_BYTES =>
@@ -135,7 +146,7 @@ pub struct Standing {
     pub shortfall_w: i64,
 }
 
-/// A command that a controller has signed and sent.
+/// A command that a controller has signed and sent. Controllers store it in this form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Issued {
     pub region: RegionId,

@@ -10,9 +10,6 @@ use super::control::Load;
 use crate::ClusterTime;
 use crate::settings::FeederLimit;
 
-/// A gateway keeps the windows of power of at most this many spans: a day.
-pub const KEPT_SPANS: usize = 8640;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
     /// Gateway to aggregators, and on to controllers. Of two for one feeder and window, the one with more `known_eighths` stands.

@@ -80,7 +80,12 @@ impl Event {
         let timed = &windows[self.places.start.saturating_sub(1)..self.places.end];
         let most_asked_w = most(&asked);
         let seconds = |level_w: f64| {
-            Some((reaches(timed, delivered, level_w)? - reaches(timed, asked, level_w)?).max(0.0))
+            // Relief or an earlier event may deliver that much unasked, which is no response.
+            let (asked_s, delivered_s) =
+                (reaches(timed, asked, level_w)?, reaches(timed, delivered, level_w)?);
+            let window_s = (timed[0].window_end - timed[0].window_start) as f64 / 1000.0;
+            let was_delivered = delivered(&timed[0]).is_some_and(|watts| watts >= level_w);
+            (!was_delivered && delivered_s + window_s >= asked_s).then_some((delivered_s - asked_s).max(0.0))
         };
         Response {
             most_asked_w: sign * most_asked_w,
@@ -152,6 +157,15 @@ mod tests {
         let events = events(&windows);
         assert!(events.iter().map(|event| event.places.clone()).eq([0..20, 20..49, 49..99]));
         assert_eq!(events[2].response(&windows, None).seconds, [None; 2]);
+    }
+
+    #[test]
+    fn what_was_delivered_before_it_was_asked_has_no_response_time() {
+        let seconds = |windows: Vec<Aggregate>| events(&windows)[0].response(&windows, None).seconds;
+        let step = |s: f64| if s < 2.0 { 0.0 } else { 5e5 };
+        let [half, most] = seconds(windows(step, |s| if s < 5.0 { 3e5 } else { 5e5 }));
+        assert!(half.is_none() && most.is_some_and(|s| (s - 3.0).abs() < 0.1), "{half:?} {most:?}");
+        assert_eq!(seconds(windows(|s| (s - 2.0).max(0.0) * 3e4, |s| 2.0 * step(s - 1.0))), [None; 2]);
     }
 
     #[test]
