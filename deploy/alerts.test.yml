@@ -396,14 +396,26 @@ tests:
 
   - interval: 5s
     input_series:
-      - { series: 'nordlicht_devices_with_old_firmware{node="relay:0"}', values: 0x59 3x60 }
-      - { series: 'nordlicht_devices_with_old_firmware{node="relay:1"}', values: 0x120 }
+      # Region 3 settles after a step, and region 4 rings.
+      - { series: 'nordlicht_region_dispatch_missed{region="3"}', values: 0x59 1 1 0x60 }
+      - { series: 'nordlicht_region_dispatch_missed{region="4"}', values: 0x59 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 0x60 }
     promql_expr_test:
-      - { expr: 'ALERTS{alertname="OldFirmware"}', eval_time: 4m, exp_samples: [] }
-      - expr: 'ALERTS{alertname="OldFirmware"}'
-        eval_time: 9m
+      - { expr: 'ALERTS{alertname="DispatchMissed"}', eval_time: 5m10s, exp_samples: [] }
+      - expr: 'ALERTS{alertname="DispatchMissed"}'
+        eval_time: 6m
         exp_samples:
-          - { labels: 'ALERTS{alertname="OldFirmware",alertstate="firing",severity="warning"}', value: 1 }
+          - { labels: 'ALERTS{alertname="DispatchMissed",alertstate="firing",region="4",severity="critical"}', value: 1 }
+      - { expr: 'ALERTS{alertname="DispatchMissed"}', eval_time: 7m, exp_samples: [] }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_capped_feeders{region="3"}', values: 0x59 2x60 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FeedersCapped"}', eval_time: 4m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="FeedersCapped"}'
+        eval_time: 7m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="FeedersCapped",alertstate="firing",region="3",severity="warning"}', value: 1 }
 
   - interval: 5s
     input_series:

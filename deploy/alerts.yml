@@ -327,10 +327,18 @@ groups:
           summary: "Feeders of region {{ $labels.region }} have a frequency of their own"
           runbook: docs/runbook.md#feedersdisagree
 
-      - alert: OldFirmware
-        expr: sum(max by (node) (nordlicht_devices_with_old_firmware)) > 0
+      - alert: DispatchMissed
+        expr: max by (region) (avg_over_time(nordlicht_region_dispatch_missed[30s])) > 0.5
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Region {{ $labels.region }} doesn't deliver its dispatch"
+          runbook: docs/runbook.md#dispatchmissed
+
+      - alert: FeedersCapped
+        expr: max by (region) (nordlicht_region_capped_feeders) > 0
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Some devices report, but can't follow commands"
-          runbook: docs/runbook.md#oldfirmware
+          summary: "The controller lacks the loads of feeders in region {{ $labels.region }}, and caps their push"
+          runbook: docs/runbook.md#feederscapped

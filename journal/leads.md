@@ -112,7 +112,6 @@ All are from reading.
 - Six valid readings were refused as `not_enrolled`, from the window in which their device was reinstated. A site with a gateway was cut off then. Seen once, without a control. A gateway with the old roster would explain it. See gateway/src/misseated.rs, `decide`.
 - Devices that were moved or revoked about 40 times in 90 s went round their former seats, and some still had unsaved readings 70 s later. The backlogs shrank slowly. Seen in 3 of 3 runs, and not watched to the horizon. Each round's detour replaces the last. See gateway/src/misseated.rs, `decide`.
 - A limited feeder drew 142% and 111% for about a second, shortly after its devices had reverted. Each was seen once, at a load of about 175.
-- A report gives a response time of 0 if relief or an earlier event already delivers that much. Read. See export/src/report/events.rs, `reaches`.
 - A row with a mistyped device, between two stray quotation marks, is still passed over. Read. See enrolment/src/lib.rs, `has_swallowed_a_row`.
 - A relay that answers a remaining controller too slowly for any vote to count still counts in `relays_survive`. Read. See controller/src/relays.rs, `is_reached`.
 - Room for moved devices is taken up only at a feeder's next load, so none is kept on an unheard feeder. Read. See controller/src/steering/feeder/mod.rs, `most_reached`.

@@ -41,3 +41,8 @@ history's queue, and were dropped with other jobs (`many-regions-drop-remade-meg
 which they keep for 10 minutes, so that would have to be stored too. A longer memory in the controllers only moves the limit. Neither was tried. The lost time is named: the log has a gap, and `asked_w` is null.
 
 **Not tried.** Copying history files into the archive would keep all of it, where there is an archive. It needs its own retention, and names that keep a rehearsal's files apart. It does nothing for a time in which no owner ran.
+
+## The commands too
+
+Controllers now keep a day of their logbook on disk, and aggregators ask for it with the gateways' windows. Fences prove it whole: see [reserve](../reserve.md).
+`they_come_from_gateways_and_controllers_long_after_both_owners_went_with_or_without_their_disks` tests it. Megawatts that are older than a day still have only the two owners' copies.

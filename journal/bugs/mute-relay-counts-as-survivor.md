@@ -14,3 +14,6 @@
 
 **Why no server can tell which relay that is:** nothing that a device sends says which relay has answered it. Commands are not acked, votes go by the seat, and a device that misses one welcome greets both relays more often.
 That rise is the same with slow links, so it doesn't even prove that one is mute. A remedy needs a field in the hello, and so new firmware.
+
+**Ended** with protocol 3. A hello says which of the device's relays didn't answer, and the relays copy that to each other with the [census](../census.md). The guess from the kernel's count of datagrams is gone.
+`a_relay_learns_that_its_devices_do_not_hear_it_but_not_from_a_restart` tests it.

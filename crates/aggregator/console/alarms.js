@@ -88,6 +88,8 @@ export class Alarms {
       (it) => it.controller !== null && it.commands_stale && !it.unreachable,
     );
     this.#regions(status, "grave", "NOT FOLLOWING", (it) => it.not_following, 0);
+    this.#regions(status, "grave", "DISPATCH MISSED", (it) => it.dispatch_missed);
+    this.#regions(status, "warning", "CAPPED FOR WANT OF LOADS", (it) => it.capped_feeders.length > 0);
     if (this.#lasts("loop", (status.loop_time?.total_ms ?? 0) > PROMISED_MS, 5 * BRIEF_MS))
       this.#raise("warning", `LOOP SLOW: commands take over ${PROMISED_MS} ms.`);
     const down = status.nodes.filter((it) => this.#lasts(it.role + it.id, !running(it.role).includes(it.id)));

@@ -41,6 +41,8 @@ interface Region extends Aggregate {
   unreachable: boolean;
   commands_stale: boolean;
   disagreeing_feeders: { feeder: number; median_hz: number }[];
+  capped_feeders: number[];
+  dispatch_missed: boolean;
   limited_feeders: { feeder: number }[];
 }
 

@@ -64,6 +64,8 @@ impl View {
             not_following,
             disagreeing_feeders,
             limited_feeders,
+            capped_feeders,
+            dispatch_missed,
             ..
         } = response.unwrap_or_default();
         let settings = &self.map.settings;
@@ -87,7 +89,9 @@ impl View {
             not_following: armed && not_following,
             disagreeing_feeders,
             limited_feeders,
+            capped_feeders,
             dispatch: self.dispatch(window.id),
+            dispatch_missed,
             setpoint: self.setpoint(window.id),
             held_devices: self.held(Some(window.id)).filter(|_| armed).map(|it| it.devices).sum(),
             aggregators: self.map.owners(window.id).serving.clone(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, settled_before};
-use nordlicht_core::message::control::Issued;
+use nordlicht_core::message::control::{Issued, Standing};
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster, Totals};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
@@ -44,6 +44,7 @@ pub struct OwnedRegion {
     pub current: Window,
     /// The command with the highest fence, and when it came.
     newest: Option<(Mono, Logged)>,
+    standing: Arc<Standing>,
 }
 
 impl OwnedRegion {
@@ -54,10 +55,10 @@ impl OwnedRegion {
         map: Arc<ClusterMap>,
         window: Window,
     ) -> Self {
-        let (recent, recall, balancer, current, newest) = Default::default();
+        let (recent, recall, balancer, current, newest, standing) = Default::default();
         let feeds = Feeds::new(boot, feeders, map, window);
         let (started, known_from, strays) = (window, window, Completeness::ALL);
-        Self { id, feeds, recent, recall, balancer, started, known_from, strays, current, newest }
+        Self { id, feeds, recent, recall, balancer, started, known_from, strays, current, newest, standing }
     }
 
     pub fn follow_catalogue(&mut self, catalogue: &Catalogue, window: Window) {
@@ -78,7 +79,7 @@ impl OwnedRegion {
     pub fn on_issued(&mut self, now: Mono, from: NodeId, issued: &Issued) -> bool {
         let command = Logged::new(from, issued);
         if self.newest.as_ref().is_none_or(|(_, newest)| command.fence > newest.fence) {
-            self.newest = Some((now, command.clone()));
+            (self.newest, self.standing) = (Some((now, command.clone())), issued.standing.clone().into());
         }
         self.log(command)
     }
@@ -193,6 +194,7 @@ impl OwnedRegion {
             started: self.started,
             known_from: self.known_from,
             newest: self.newest.as_ref().map(|(at, command)| (now.since(*at), command.clone())),
+            standing: self.standing.clone(),
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, Step};
 use nordlicht_core::catalogue::{Miscount, settled_before};
+use nordlicht_core::message::control::Standing;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,8 @@ pub struct RegionView {
     pub(crate) known_from: Window,
     /// The command with the highest fence, and how long ago it came.
     pub(crate) newest: Option<(Duration, Logged)>,
+    /// What the controller said with it.
+    pub(crate) standing: Arc<Standing>,
     pub(crate) cache: Cache,
 }
 
@@ -359,6 +362,8 @@ pub struct Response {
     pub not_following: bool,
     pub disagreeing_feeders: Vec<FeederFrequency>,
     pub limited_feeders: Vec<FeederOrder>,
+    pub capped_feeders: Vec<FeederId>,
+    pub dispatch_missed: bool,
     /// Feeders with devices whose coverage is below 90%.
     pub partial_feeders: usize,
 }

@@ -70,12 +70,13 @@ pub struct Aggregate {
     pub faulty_devices: Option<f64>,
     pub class_power_w: Option<ByClass<f64>>,
     /// Devices that were heard in time and whose headroom was known, over `enrolled`. Null for a feeder, and where
-    /// nothing was recorded. The megawatts that follow describe only those devices, and are null if there are none.
+    /// nothing was recorded. `asked_w` and `delivered_w` describe only those devices, and are null if there are none.
     pub headroom_coverage: Option<f64>,
     /// `headroom_coverage` is below 90%. Null where that is null.
     #[serde(with = "only_in_text", default)]
     pub headroom_partial: Option<bool>,
-    /// What the following devices would deliver at an activation of 1, within their feeders' limits.
+    /// What an activation of 1 would deliver within the bounds that the controller has set for the feeders. It comes
+    /// with the commands, so it is known whatever `headroom_coverage` is.
     pub reserve_up_w: Option<f64>,
     /// What they would take at an activation of -1. Not negative.
     pub reserve_down_w: Option<f64>,
@@ -273,6 +274,13 @@ pub struct Region {
     pub disagreeing_feeders: Vec<FeederFrequency>,
     /// What the newest command tells the feeders that it holds within their load limits.
     pub limited_feeders: Vec<FeederOrder>,
+    /// Feeders whose load the controller lacks. It lets them push only as far as their last known demand allows.
+    #[serde(default)]
+    pub capped_feeders: Vec<u16>,
+    /// A dispatch is in force, and the devices can't give 95% of it, or what they deliver was over 5% from what was
+    /// asked in most of the last 5 s.
+    #[serde(default)]
+    pub dispatch_missed: bool,
     pub dispatch: Option<Dispatched>,
     /// A manual setpoint that has not ended. It is suspended while the region is not armed.
     #[serde(default)]

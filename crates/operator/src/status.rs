@@ -141,7 +141,8 @@ fn region(region: &Region) -> String {
             format!("controller:{id}, dispatch and droop {activation:+.3}")
         }
         (Some(id), Some(activation), Some(basis)) => {
-            format!("controller:{id}, {} {activation:+.3}", basis.name())
+            let with = if basis == Basis::Droop && region.dispatch.is_some() { " and dispatch" } else { "" };
+            format!("controller:{id}, {}{with} {activation:+.3}", basis.name())
         }
         (Some(id), ..) => format!("controller:{id}"),
     };
@@ -149,6 +150,8 @@ fn region(region: &Region) -> String {
         (region.held_devices > 0, "  HELD BY A STOP"),
         (region.not_following, "  NOT FOLLOWING"),
         (!region.limited_feeders.is_empty(), "  LIMITED"),
+        (!region.capped_feeders.is_empty(), "  CAPPED"),
+        (region.dispatch_missed, "  DISPATCH MISSED"),
         (region.unreachable, "  NO AGGREGATOR"),
         (region.commands_stale && !region.unreachable, "  COMMANDS UNKNOWN"),
         (window.partial, "  PARTIAL"),
@@ -201,6 +204,7 @@ fn remarks(region: &Region) -> Vec<String> {
         _ if !region.armed => ", SUSPENDED while it is disarmed",
         Some(Basis::Manual) => ", SUSPENDED by a setpoint",
         _ if region.commands_stale => ", UNCONFIRMED: its commands are not heard",
+        _ if region.dispatch_missed => ", MISSED by over 5%",
         _ if region.window.headroom_coverage.is_none_or(|known| known < 0.9) => {
             ", UNCONFIRMED: under 90% of its devices are heard with their headroom"
         }
@@ -218,6 +222,7 @@ fn remarks(region: &Region) -> Vec<String> {
         ("dispatch of ", dispatch.unwrap_or_default()),
         ("", some_of(counts)),
         ("LIMITED feeders ", some_of(limited)),
+        ("for want of a load, CAPPED feeders ", some_of(region.capped_feeders.iter().map(u16::to_string))),
         ("DISAGREEING feeders ", some_of(apart)),
     ];
     let remarks = remarks.into_iter().filter(|(_, list)| !list.is_empty());

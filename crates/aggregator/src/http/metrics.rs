@@ -246,6 +246,18 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
                 at,
                 region.limited_feeders.len(),
             );
+            out.add(
+                "region_capped_feeders",
+                "Feeders capped for want of a load.",
+                at,
+                region.capped_feeders.len(),
+            );
+            out.flag(
+                "region_dispatch_missed",
+                "A dispatch is not met within 5%.",
+                at,
+                region.dispatch_missed,
+            );
         }
         out.add(
             "region_disagreeing_feeders",

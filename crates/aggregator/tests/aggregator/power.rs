@@ -1,7 +1,9 @@
 //! A region's megawatts: at every step, across a restart, and from the other aggregator.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_aggregator::query::Question;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::disk::MemoryDisk;
@@ -177,6 +179,26 @@ fn the_reserve_stands_while_no_gateway_knows_any_headroom() {
     }
 }
 
+#[test]
+fn a_dispatch_is_marked_if_the_controller_foresees_a_shortfall_or_the_meters_show_one() {
+    let mut world = World::after(2.0);
+    (world.holder, world.reporting[1], world.reporting[3]) = (Some(0), 0, SIZES[3] / 2);
+    // The devices deliver 390 kW.
+    let mut is_missed = |asked_w, shortfall_w, seconds| {
+        (world.activation, world.dispatch, world.standing.shortfall_w) = (400, (400, asked_w), shortfall_w);
+        run_s(&mut world, seconds);
+        let question = Question::Window(world.view(0).current);
+        let part = world.ask(0, (Scope::Regions, &[1]), &question, None).unwrap().remove(0);
+        part.response.unwrap().dispatch_missed
+    };
+    assert!(!is_missed(400_000, 10_000, 6));
+    assert!(is_missed(400_000, 30_000, 1));
+    assert!(!is_missed(650_000, 0, 1), "it has just been ordered");
+    assert!(is_missed(650_000, 0, 4));
+    assert!(is_missed(300_000, 0, 6), "too much is no better");
+    assert!(!is_missed(0, 0, 1));
+}
+
 /// All but `asked_w` and the reserve, which need the commands.
 fn assert_rebuilt(world: &World, seconds: (u64, u64)) {
     for window in Step::ALL.into_iter().flat_map(|step| read(world, 0, step, seconds)) {
@@ -215,8 +237,11 @@ fn they_come_from_gateways_and_controllers_long_after_both_owners_went_with_or_w
         assert_known(&world, 0, (60, 240));
         let stopped = read(&world, 0, Step::Minute, (300, 360))[0];
         assert_eq!([stopped.reserve_up_w, stopped.delivered_w], [Some(0.0), Some(39e4)]);
-        let gaps = crate::commands::gaps(&world, 0);
-        assert!(gaps.iter().all(|[start, _]| *start > 1_040_000), "only the restart is unproven: {gaps:?}");
+        let Range { start, end } = World::span(60, 300);
+        let (range, page) = (start.start_ms()..end.start_ms(), |range| world.commands(0, range, usize::MAX));
+        let logged = page(range.clone());
+        assert!(logged.gaps.is_empty() && !logged.stale, "{:?}", logged.gaps);
+        assert!(logged.commands.iter().map(|it| &it.seq).eq(world.signed.range(range).map(|(_, seq)| seq)));
     }
 }
 

@@ -10,7 +10,7 @@ use nordlicht_aggregator::query::Question;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::Tenure;
-use nordlicht_core::message::member::{FeederReport, GatewayReport, MemberMessage, Report};
+use nordlicht_core::message::member::{FeederReport, GatewayReport, MemberMessage, Reached, Report};
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterTime, Message, NodeInfo, Role, Roster, Totals};
 
@@ -71,7 +71,7 @@ fn leases_survive_a_site_only_if_those_who_are_left_hear_each_other() {
 }
 
 #[test]
-fn a_relay_that_hears_none_of_its_running_devices_does_not_count_as_a_survivor() {
+fn a_relay_that_hears_no_device_or_that_a_feeder_does_not_hear_does_not_count_as_a_survivor() {
     let mut world = world();
     let map = Arc::make_mut(&mut world.map);
     for (index, site) in [(0, "a"), (1, "b")] {
@@ -81,7 +81,14 @@ fn a_relay_that_hears_none_of_its_running_devices_does_not_count_as_a_survivor()
     map.placements.iter_mut().for_each(|it| it.relays = [0, 1]);
     map.version += 1;
     let mut hellos = [0; 2];
-    for (heard, seconds, survives) in [([1, 1], 60, true), ([1, 0], 60, false), ([1, 1], 1, true)] {
+    let steps = [
+        (1, None, 60, true),
+        (0, None, 60, false),
+        (1, None, 1, true),
+        (1, Some(2), 1, false),
+        (1, None, 1, true),
+    ];
+    for (heard, unreached, seconds, survives) in steps {
         for _ in 0..seconds {
             world.run_s(1.0);
             let owned =
@@ -90,11 +97,11 @@ fn a_relay_that_hears_none_of_its_running_devices_does_not_count_as_a_survivor()
                 Report { gateway: Some(GatewayReport { owned, ..Default::default() }), ..Default::default() };
             world.deliver(Role::Gateway.node(0), 0, Message::Member(MemberMessage::Report(own)));
             for relay in 0..2 {
-                hellos[relay] += heard[relay];
+                hellos[relay] += [1, heard][relay];
+                let unreached = Vec::from_iter(unreached.filter(|_| relay == 1));
                 let own = Report {
-                    counters: ["relay_hellos", "device_datagrams_sent"]
-                        .map(|it| (it.into(), hellos[relay]))
-                        .into(),
+                    counters: [("relay_hellos".into(), hellos[relay])].into(),
+                    reached: Box::new(Reached { feeders: 4, unreached, ..Reached::default() }),
                     ..Default::default()
                 };
                 world.deliver(Role::Relay.node(relay as u16), 0, Message::Member(MemberMessage::Report(own)));
