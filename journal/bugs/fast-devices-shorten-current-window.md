@@ -13,3 +13,5 @@
 **Cost:** such a region's window becomes current one commit later, and after 700 ms at most.
 
 **Left:** the one window in which devices begin to report faster can still be current before all its readings are in.
+
+**Ended.** Totals now have the eighths of a window that their readings cover, so nothing is guessed from the window before. The test begins with the first fast window.

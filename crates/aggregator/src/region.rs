@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, settled_before};
 use nordlicht_core::message::control::{Issued, Standing};
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster, Totals};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
 use crate::balancer::{Balancer, Remade, make_up};
@@ -207,23 +207,19 @@ impl OwnedRegion {
             .and(known)
     }
 
-    /// Whether a window has settled early: no feeder is partial, and 99% of the region is counted. A device that
-    /// reports faster counts with its first reading, so the further ones must be as many as in the window before.
+    /// Whether a window has settled early: no feeder is partial, and readings cover 99% of the region. It goes by the
+    /// time that they cover, since a device that reports faster counts in `devices` with its first reading.
     fn is_in(&self, window: Window, roster: &Roster) -> bool {
         let Some(row) = self.recent.row(window) else { return false };
-        let before = self.recent.row(window.minus(1));
-        let further = |cell: Totals| u64::from(cell.readings.saturating_sub(cell.devices));
-        let (mut all_counted, mut all_expected) = (0, 0);
+        let (mut all_covered, mut all_expected) = (0, 0);
         for (place, &feeder) in self.feeds.feeders().iter().enumerate() {
-            let (cell, usual) = (row.cell(place), before.map_or(0, |row| further(row.cell(place))));
-            let devices = u64::from(cell.devices);
-            let enrolled = u64::from(roster.feeders()[usize::from(feeder)].enrolled(window));
-            let (counted, expected) = (devices + further(cell).min(usual), enrolled + usual);
-            if enrolled > 0 && (is_partial(devices, enrolled) || is_partial(counted, expected)) {
+            let covered = u64::from(row.cell(place).eighths).min(8 * u64::from(row.cell(place).devices));
+            let expected = 8 * u64::from(roster.feeders()[usize::from(feeder)].enrolled(window));
+            if expected > 0 && is_partial(covered, expected) {
                 return false;
             }
-            (all_counted, all_expected) = (all_counted + counted, all_expected + expected);
+            (all_covered, all_expected) = (all_covered + covered, all_expected + expected);
         }
-        all_counted * 100 >= all_expected * 99
+        all_covered * 100 >= all_expected * 99
     }
 }

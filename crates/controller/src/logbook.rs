@@ -175,7 +175,10 @@ mod tests {
         let (head, limits) = ([1, 2, 3, 4, 5, 6, 7, 16, 18, 20, 22, 15], [1, 2, 1, 2]);
         let body = [&head[..], &limits, &[3, 1], &[2, 4, 6, 8, 10, 12, 14, 16], &[1, 9, 40]].concat();
         let (issued, rest): (Issued, _) = postcard::take_from_bytes(&body).unwrap();
-        assert_eq!((issued.fence.seq, issued.dispatch, issued.basis, rest), (5, (9, 10), Basis::EmergencyStop, &[][..]));
+        assert_eq!(
+            (issued.fence.seq, issued.dispatch, issued.basis, rest),
+            (5, (9, 10), Basis::EmergencyStop, &[][..])
+        );
         assert_eq!((issued.standing.reserve[3].down_w, issued.standing.shortfall_w), (8, 20));
     }
 

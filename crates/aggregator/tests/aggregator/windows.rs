@@ -39,7 +39,8 @@ fn the_current_window_is_whole_as_soon_as_its_last_piece_is_in() {
 fn nor_is_it_current_sooner_when_each_fast_device_has_only_its_first_reading_in() {
     let mut world = world();
     world.slots = 8;
-    world.run_s(2.0);
+    // From the first window in which they report faster.
+    world.run_s(0.1);
     for _ in 0..20 {
         world.run_s(0.1);
         for region in world.current(0, Scope::Regions).unwrap() {

@@ -344,6 +344,7 @@ impl World {
         let totals = Totals {
             readings: devices * slots,
             devices,
+            eighths: devices * slots * 8 / self.slots,
             watt_eighths: i64::from(devices) * 8 * ((window.0 % 997) as i64 - 300),
             frequency_sum_mhz: u64::from(devices) * (49_900 + window.0 % 211),
             ..Totals::default()
