@@ -142,7 +142,6 @@ impl Aggregator {
             }
             (Role::Gateway, Message::Power(PowerMessage::Feeders(feeders))) => {
                 let (Some(time), Some(fleet)) = (self.member.time(now), &self.fleet) else { return };
-                self.loads.on_powers(&feeders);
                 for power in &feeders {
                     if let Some((region, place)) = fleet.layout.place(power.feeder)
                         && let Some(region) = self.regions.get_mut(&region)

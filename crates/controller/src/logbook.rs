@@ -13,7 +13,7 @@ use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
 /// Beyond it the oldest windows go early, and an aggregator that needed them reports a gap.
-const MAX_BYTES: usize = 32 << 20;
+const MAX_BYTES: usize = 16 << 20;
 /// An answer ends with the window that takes it past this, so that it holds up no command.
 const ANSWER_BYTES: usize = 128 << 10;
 

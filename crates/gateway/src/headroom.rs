@@ -27,29 +27,15 @@ const SILENT_MS: u64 = 600_000;
 const EMPTY: u8 = 0;
 const FULL: u8 = 15;
 
-/// Each is weighted by the eighths of a window that its reading covers.
-#[derive(Clone, Copy, Default)]
-struct Sums {
-    eighths: i64,
-    up: i64,
-    down: i64,
-    delivered: i64,
-}
-
 #[derive(Clone, Copy, Default)]
 struct Open {
     window: Window,
+    /// What its readings cover, and what they did when it was last sent.
     eighths: u32,
-    watt_eighths: i64,
-    /// What `eighths` was when it was last sent.
     sent: u32,
-    /// By mode and class, of the devices with a report.
-    sums: [[Sums; 4]; 4],
-    /// Of those with neither a report nor a fault: their eighths by class, and those without a command.
-    unreported: [u32; 4],
-    idle: [u32; 4],
-    /// The power of the rest of them.
-    unreported_watt_eighths: i64,
+    known_eighths: u32,
+    /// Each figure is weighted by the eighths of a window that its reading covers.
+    classes: [ClassPower; 4],
 }
 
 /// Every reading comes here, so it holds nothing else.
@@ -70,6 +56,11 @@ struct Seat {
 fn offered(Headroom { up_w, down_w, .. }: Headroom, state: State) -> power::Headroom {
     let can = |limit| i64::from((state.class() != Class::Battery) | (state.charge() != limit));
     power::Headroom { up_w: i64::from(up_w) * can(EMPTY), down_w: i64::from(down_w) * can(FULL) }
+}
+
+#[inline(always)]
+fn holds_command(state: State) -> bool {
+    matches!(state.mode(), Mode::Following | Mode::Overruling)
 }
 
 impl Seat {
@@ -105,7 +96,7 @@ impl Seat {
 
     fn add_silent(&self, load: &mut Load) {
         let report = self.reported.map(Headroom::from);
-        let holds = matches!(self.state.mode(), Mode::Following | Mode::Overruling);
+        let holds = holds_command(self.state);
         let demand_w =
             self.report_for(self.named).filter(|_| holds).map_or(self.power_w, |report| report.baseline_w);
         load.silent.devices += 1;
@@ -246,57 +237,23 @@ impl Counter<'_> {
         }
         let (Some(open), eighths) = (&mut self.open, self.eighths) else { return };
         open.eighths += eighths as u32;
-        open.watt_eighths += eighths * i64::from(power_w);
-        let Some(report) = seat.report_for(head.report) else {
-            if state.mode() != Mode::Fault {
-                let is_idle = state.mode() == Mode::Scheduled;
-                open.unreported[state.class() as usize] += eighths as u32;
-                open.idle[state.class() as usize] += eighths as u32 * u32::from(is_idle);
-                open.unreported_watt_eighths += eighths * i64::from(power_w) * i64::from(!is_idle);
-            }
-            return;
-        };
-        let offered = offered(report, state);
-        let sums = &mut open.sums[state.mode() as usize][state.class() as usize];
-        sums.eighths += eighths;
-        sums.up += eighths * offered.up_w;
-        sums.down += eighths * offered.down_w;
-        sums.delivered += eighths * (i64::from(report.baseline_w) - i64::from(power_w));
+        let Some(report) = seat.report_for(head.report) else { return };
+        open.known_eighths += eighths as u32;
+        let (class, offered) = (&mut open.classes[state.class() as usize], offered(report, state));
+        let sound = eighths * i64::from(state.mode() != Mode::Fault);
+        class.offered += power::Headroom { up_w: sound * offered.up_w, down_w: sound * offered.down_w };
+        let holding = eighths * i64::from(holds_command(state));
+        class.delivered_w += holding * (i64::from(report.baseline_w) - i64::from(power_w));
     }
 }
 
 impl Open {
-    fn headroom(&self, mode: Mode, class: Class) -> power::Headroom {
-        let Sums { up, down, .. } = self.sums[mode as usize][class as usize];
-        power::Headroom { up_w: up / 8, down_w: down / 8 }
-    }
-
     fn close(&self, feeder: FeederId) -> FeederPower {
-        let class = |class: Class| {
-            let delivered = |mode: Mode| self.sums[mode as usize][class as usize].delivered;
-            let headroom = |modes: &[Mode]| modes.iter().map(|mode| self.headroom(*mode, class)).sum();
-            let sound = [Mode::Scheduled, Mode::Following, Mode::Overruling];
-            let eighths = |mode: Mode| self.sums[mode as usize][class as usize].eighths as u32;
-            ClassPower {
-                known_eighths: sound.into_iter().map(eighths).sum(),
-                unreported_eighths: self.unreported[class as usize],
-                idle_eighths: self.idle[class as usize],
-                offered: headroom(&sound),
-                following: headroom(&[Mode::Following]),
-                delivered_w: (delivered(Mode::Following) + delivered(Mode::Overruling)) / 8,
-            }
-        };
-        FeederPower {
-            feeder,
-            window: self.window,
-            heard_eighths: self.eighths,
-            known_eighths: self.sums.as_flattened().iter().map(|sums| sums.eighths as u32).sum(),
-            load_w: self.watt_eighths / 8,
-            unreported_w: self.unreported_watt_eighths / 8,
-            overruling: Class::ALL.into_iter().map(|class| self.headroom(Mode::Overruling, class)).sum(),
-            classes: Class::ALL.map(class),
-            ..FeederPower::default()
-        }
+        let classes = self.classes.map(|ClassPower { offered, delivered_w }| ClassPower {
+            offered: power::Headroom { up_w: offered.up_w / 8, down_w: offered.down_w / 8 },
+            delivered_w: delivered_w / 8,
+        });
+        FeederPower { feeder, window: self.window, known_eighths: self.known_eighths, classes }
     }
 }
 
@@ -339,7 +296,7 @@ mod tests {
     }
 
     #[test]
-    fn only_devices_that_are_heard_follow_and_have_charge_are_reserve() {
+    fn only_devices_that_are_heard_sound_and_charged_offer_headroom_and_only_a_command_delivers() {
         let mut headrooms = Headrooms::default();
         (0..8).for_each(|seat| assert!(report(&mut headrooms, seat, (1, 1), 3000)));
         let following = |seat, charge| row(NOW, seat, Mode::Following, charge);
@@ -357,24 +314,12 @@ mod tests {
             row(NOW, 10, Mode::Scheduled, 7),
         ];
         let [feeder] = sums(&mut headrooms, &rows, NOW)[..] else { panic!("not one window") };
-        assert_eq!((feeder.heard_eighths, feeder.known_eighths, feeder.load_w), (8 * 8, 6 * 8, -8000));
         let devices = |count: i64| power::Headroom { up_w: 3000 * count, down_w: 2000 * count };
-        assert_eq!(
-            feeder.classes[0],
-            ClassPower {
-                known_eighths: 5 * 8,
-                unreported_eighths: 2 * 8,
-                idle_eighths: 8,
-                offered: devices(4),
-                following: devices(2),
-                delivered_w: 4 * 1500
-            }
-        );
-        assert_eq!(feeder.unreported_w, -1000);
-        assert_eq!(feeder.overruling, devices(1));
+        assert_eq!(feeder.known_eighths, 6 * 8);
+        assert_eq!(feeder.classes[0], ClassPower { offered: devices(4), delivered_w: 4 * 1500 });
 
         assert_eq!(sums(&mut headrooms, &[], NOW.plus(1)), []);
-        assert_eq!(sums(&mut headrooms, &[following(7, 7)], NOW.plus(1))[0].classes[0].following, devices(3));
+        assert_eq!(sums(&mut headrooms, &[following(7, 7)], NOW.plus(1))[0].classes[0].offered, devices(5));
     }
 
     #[test]
@@ -440,9 +385,6 @@ mod tests {
         let Load { quick, .. } = load(&headrooms, &[]);
         assert_eq!((quick.headroom.up_w, quick.outdated.up_w, quick.delivered_w), (9000, 6000, 1500));
         let [window] = sums(&mut headrooms, &[], NOW)[..] else { panic!("not one window") };
-        assert_eq!(
-            (window.heard_eighths, window.known_eighths, window.classes[0].delivered_w),
-            (24, 8, 1500)
-        );
+        assert_eq!((window.known_eighths, window.classes[0].delivered_w), (8, 1500));
     }
 }

@@ -1,5 +1,6 @@
 //! What a gateway sends without waiting for a disk: its feeders' loads, and their windows of power.
 
+mod legacy;
 mod power_files;
 mod power_log;
 

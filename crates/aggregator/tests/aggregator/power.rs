@@ -21,20 +21,12 @@ fn run_s(world: &mut World, seconds: u64) {
 /// The gateway repeats these windows if it `keeps` them.
 fn run_keeping(world: &mut World, seconds: u64, keeps: bool) {
     let headroom = |up_w| Headroom { up_w, down_w: 2 * up_w };
-    let batteries =
-        ClassPower { offered: headroom(1_000_000), delivered_w: 390_000, ..ClassPower::default() };
+    let batteries = ClassPower { offered: headroom(1_000_000), delivered_w: 390_000 };
     world.standing.reserve[0] = headroom(if world.map.settings.emergency_stop { 0 } else { 800_000 });
     let classes = [batteries, ClassPower::default(), ClassPower::default(), ClassPower::default()];
     for _ in 0..5 * seconds {
-        let (window, heard_eighths, known_eighths) = (world.window().minus(1), 8 * SIZES[3], 4 * SIZES[3]);
-        let power = FeederPower {
-            feeder: 3,
-            window,
-            heard_eighths,
-            known_eighths,
-            classes,
-            ..FeederPower::default()
-        };
+        let power =
+            FeederPower { feeder: 3, window: world.window().minus(1), known_eighths: 4 * SIZES[3], classes };
         world.powers.extend(keeps.then_some(power));
         for index in Vec::from_iter((0..2).filter(|index| !world.cuts.contains(&(1, *index)))) {
             world.deliver(Role::Gateway.node(1), index, Message::Power(PowerMessage::Feeders(vec![power])));

@@ -52,8 +52,8 @@ fn span_of(window: Window) -> u64 {
     window.0 / SPAN_WINDOWS
 }
 
-fn checksum(region: RegionId, body: &[u8]) -> [u8; 4] {
-    crc32c::crc32c_append(region.into(), body).to_le_bytes()
+fn checksum(version: u8, region: RegionId, body: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(u32::from(version.wrapping_sub(1)) << 16 | u32::from(region), body).to_le_bytes()
 }
 
 /// The sound record that `bytes` begin with after the magic, its region, and what follows it.
@@ -63,7 +63,7 @@ fn take_record(bytes: &[u8]) -> Option<(u8, RegionId, &[u8], &[u8])> {
     let (sum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let region = RegionId::from_le_bytes([low, high]);
-    (checksum(region, body) == *sum).then_some((version, region, body, rest))
+    (checksum(version, region, body) == *sum).then_some((version, region, body, rest))
 }
 
 /// What is torn or damaged is passed over.
@@ -139,7 +139,7 @@ impl SpanFiles {
             self.disk.sync_folder()?;
         }
         let open = self.open.as_mut().expect("just opened");
-        let (length, sum) = ((body.len() as u32).to_le_bytes(), checksum(region, body));
+        let (length, sum) = ((body.len() as u32).to_le_bytes(), checksum(version, region, body));
         let record = [&MAGIC[..], &[version], &region.to_le_bytes(), &length, &sum, body].concat();
         open.file.write_all_at(&record, open.end)?;
         open.end += record.len() as u64;

@@ -55,6 +55,7 @@ pub struct Entry {
     pub claim: Claim,
     /// Which of the feeder's relays had not answered the device.
     pub missed: [bool; 2],
+    pub lacks_acks: bool,
     /// The seat's last ticket runs out within this.
     pub life_ms: u32,
 }

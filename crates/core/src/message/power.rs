@@ -1,4 +1,4 @@
-//! Headroom and delivered power: from the gateways to the aggregators, and from there to the controllers.
+//! Headroom and delivered power: from the gateways to the aggregators, and from a holder to its standbys.
 
 use std::ops::Range;
 
@@ -8,11 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::control::Load;
 use crate::ClusterTime;
-use crate::settings::FeederLimit;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
-    /// Gateway to aggregators, and on to controllers. Of two for one feeder and window, the one with more `known_eighths` stands.
+    /// Gateway to aggregators. Of two for one feeder and window, the one with more `known_eighths` stands.
     Feeders(Vec<FeederPower>),
     /// Aggregator to gateways, for one span of what they have sent.
     Repeat { region: RegionId, windows: Range<Window> },
@@ -42,35 +41,16 @@ impl PowerMessage {
 pub struct FeederPower {
     pub feeder: FeederId,
     pub window: Window,
-    /// The eighths of the window that readings cover.
-    pub heard_eighths: u32,
-    /// Those of devices whose headroom is known.
+    /// The eighths of the window that readings cover whose report holds. The rest is of those alone.
     pub known_eighths: u32,
-    /// What all devices heard draw.
-    pub load_w: i64,
-    /// The part of that from devices whose headroom is not known, and which hold a command.
-    pub unreported_w: i64,
-    /// Of the devices that overrule. They are no reserve, but serve a dispatch.
-    pub overruling: Headroom,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub classes: [ClassPower; 4],
-    /// The feeder's limit then. An aggregator that asks for the window later knows only today's.
-    pub limit: FeederLimit,
-    /// Its region was disarmed or stopped then, for an aggregator that lacks the commands.
-    pub is_stopped: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClassPower {
-    /// The eighths of the devices that report no fault: of those whose headroom is known, and of the others.
-    pub known_eighths: u32,
-    pub unreported_eighths: u32,
-    /// The part of those others that hold no command.
-    pub idle_eighths: u32,
-    /// Of all those devices whose headroom is known. The rest is of these too.
+    /// Of the devices that report no fault.
     pub offered: Headroom,
-    /// Of those that follow.
-    pub following: Headroom,
     /// Baseline less power, of those that hold a command.
     pub delivered_w: i64,
 }

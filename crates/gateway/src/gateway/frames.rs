@@ -145,17 +145,11 @@ impl Gateway {
 
     /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.
     pub(super) fn send_power(&mut self, time: ClusterTime, out: &mut Outbox) {
-        let (Some((map, roster)), mut due) = (&self.view, Vec::new()) else { return };
+        let mut due = Vec::new();
         self.owned
             .iter_mut()
             .flatten()
             .for_each(|owned| owned.intake.headrooms.send(owned.feeder, time, &mut due));
-        for power in &mut due {
-            let region =
-                roster.roll(power.feeder).and_then(|it| map.settings.regions.get(usize::from(it.region)));
-            power.limit = map.settings.feeder_limit(power.feeder);
-            power.is_stopped = map.settings.emergency_stop || region.is_some_and(|it| !it.armed);
-        }
         self.live.send_power(time.window(), due, out);
     }
 

@@ -4,14 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_core::disk::{Disk, SpanFiles};
+use nordlicht_core::disk::{Disk, Record, SpanFiles};
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{Message, NodeId};
 use nordlicht_wire::{RegionId, Window};
 
+use super::legacy::upgrade;
 use super::power_log::decode;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 pub enum PowerJob {
     /// One window of a region's feeders, in postcard.
@@ -36,9 +37,14 @@ impl PowerFiles {
             PowerJob::Save(window, region, body) => self.0.save(window, region, VERSION, &body),
             PowerJob::Prune(window) => self.0.close_before(window),
             PowerJob::Repeat { to, region, windows, mut feeders } => {
-                let records = self.0.read(windows.start, region)?;
-                let saved = records.iter().filter(|it| it.version == VERSION).flat_map(|it| decode(&it.body));
-                feeders.extend(saved.filter(|it| windows.contains(&it.window)));
+                for Record { version, body } in self.0.read(windows.start, region)? {
+                    match version {
+                        1 => feeders.extend(decode(&body).map(upgrade)),
+                        VERSION => feeders.extend(decode::<FeederPower>(&body)),
+                        _ => {}
+                    }
+                }
+                feeders.retain(|it| windows.contains(&it.window));
                 return Some((to, Message::Power(PowerMessage::Repeated { region, windows, feeders })));
             }
         }
@@ -48,15 +54,23 @@ impl PowerFiles {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_core::Role;
+    use nordlicht_core::disk::MemoryDisk;
+
     use super::*;
 
-    /// Whoever changes [`FeederPower`] must give the records a new version, and go on reading this one.
+    /// Whoever changes [`FeederPower`] must give the records a new version, and go on reading these.
     #[test]
-    fn a_record_of_version_1_is_read() {
-        let body = Vec::from_iter((1..=40).chain([1, 99, 1]));
-        let [power] = Vec::from_iter(decode(&body))[..] else { panic!("one record") };
-        assert_eq!((power.feeder, power.window.0, power.known_eighths, power.load_w), (1, 2, 4, -3));
-        assert_eq!((power.classes[0].following.up_w, power.classes[3].delivered_w), (7, 20));
-        assert_eq!((power.limit.watts(2), power.is_stopped), (198, true));
+    fn records_of_every_version_are_read() {
+        let mut files = PowerFiles::new(Arc::new(MemoryDisk::new()), None, None);
+        files.0.save(Window(2), 0, 1, &Vec::from_iter((1..=40).chain([1, 99, 1])));
+        files.0.save(Window(2), 0, 2, &Vec::from_iter(1..=15));
+        let (to, windows) = (Role::Aggregator.node(0), Window(0)..Window(50));
+        let answer = files.perform(PowerJob::Repeat { to, region: 0, windows, feeders: Vec::new() });
+        let Some((_, Message::Power(PowerMessage::Repeated { feeders, .. }))) = answer else { panic!() };
+        let figures = |it: &FeederPower| {
+            (it.feeder, it.window.0, it.known_eighths, it.classes[0].offered.up_w, it.classes[3].delivered_w)
+        };
+        assert_eq!(Vec::from_iter(feeders.iter().map(figures)), [(1, 2, 4, 6, 20), (1, 2, 3, 2, -8)]);
     }
 }

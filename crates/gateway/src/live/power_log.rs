@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use nordlicht_core::message::power::FeederPower;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
+use serde::de::DeserializeOwned;
 
 /// A window is sent again as it grows, until it is this old.
 const GROWING_WINDOWS: u64 = 5;
@@ -13,13 +14,13 @@ const GROWING_WINDOWS: u64 = 5;
 #[derive(Default)]
 pub struct PowerLog {
     growing: BTreeMap<(Window, RegionId, FeederId), FeederPower>,
-    /// In postcard, which takes a quarter of the room.
+    /// In postcard, which takes a fraction of the room.
     grown: BTreeMap<(Window, RegionId), Bytes>,
     /// An earlier life may have sent earlier windows, or they are forgotten.
     whole_from: Option<Window>,
 }
 
-pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = FeederPower> {
+pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = T> {
     std::iter::from_fn(move || {
         let power;
         (power, bytes) = postcard::take_from_bytes(bytes).ok()?;

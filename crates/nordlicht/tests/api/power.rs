@@ -128,6 +128,7 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
         await_given("the dispatch", power_w, 0.05);
     }
     await_status(&cluster, "Region 0: dispatch of -0.");
+    await_refusal(&format!("dispatch 0 --mw {} --for-s 60", 1.5 * up_w / 1e6), "stays in force");
     // While it converges, the offset moves by nearly 5% in each window, under any holder.
     let before = eventually("a settled offset", || {
         let commands = commands_since(&cluster, now_ms(&cluster) - 2000)?;
@@ -164,8 +165,9 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
 
     // Under this limit a feeder can only be held at no load.
     cluster.run("clear-setpoint 0");
-    cluster.run("clear-dispatch all");
     cluster.run("default-limit --w-per-device 4 --force");
+    await_status(&cluster, "DISPATCH MISSED");
+    cluster.run("clear-dispatch all");
     let limited = await_region(&cluster, 0, "limits", |region| region.limited_feeders.len() == 4);
     await_status(&cluster, "Region 0: LIMITED feeders 0 told ");
     eventually("the limits in the log of commands", || {

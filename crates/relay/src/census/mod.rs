@@ -118,11 +118,9 @@ impl Census {
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello) -> Option<Ticket> {
         let feeder = self.feeders.get_mut(&seat.feeder)?;
         let life_s = if feeder.is_tight() { self.short_life_s } else { LONGEST_LIFE_S };
-        let (Hello { device, boot, counter, claim, missed, .. }, life_ms) =
-            (*hello, 1000 * life_s + DRIFT_MS);
-        feeder
-            .register
-            .enter(now, Entry { seat: seat.index, device, hello: (boot, counter), claim, missed, life_ms });
+        let Hello { device, boot, counter, claim, missed, lacks_acks, .. } = *hello;
+        let (seat, hello, life_ms) = (seat.index, (boot, counter), 1000 * life_s + DRIFT_MS);
+        feeder.register.enter(now, Entry { seat, device, hello, claim, missed, lacks_acks, life_ms });
         let roll = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
         roll.given += 1;
         roll.until = roll.until.max(now + Duration::from_millis(life_ms.into()));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::{Claim, FeederId, SeatId};
+use nordlicht_wire::{FeederId, SeatId};
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
 /// and still says so, has not just met a restart or a lost datagram.
@@ -53,11 +53,15 @@ fn life_ms(now: Mono, until: Mono) -> u32 {
 }
 
 /// Adds a claim to the sums, or with a `sign` of -1 takes it out.
-fn count(sums: &mut Claims, claim: &Claim, sign: i32) {
+fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) {
     let signed = |figure: u32| i64::from(sign) * i64::from(figure);
     let headroom = Headroom { up_w: signed(claim.up_w), down_w: signed(claim.down_w) };
     sums.seats = sums.seats.strict_add_signed(sign);
     sums.baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
+    if *lacks_acks {
+        sums.unacked_seats = sums.unacked_seats.strict_add_signed(sign);
+        sums.unacked_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
+    }
     sums.headroom[claim.class as usize] += headroom;
     sums.slow += if claim.is_slow() { headroom } else { Headroom::default() };
     sums.energy_up_wh += signed(claim.up_wh);
@@ -89,9 +93,9 @@ impl Register {
             seat.until.is_none() || seat.entry.device != entry.device || seat.entry.hello < entry.hello;
         if is_news {
             if seat.until.is_some() {
-                count(&mut self.sums, &seat.entry.claim, -1);
+                count(&mut self.sums, &seat.entry, -1);
             }
-            count(&mut self.sums, &entry.claim, 1);
+            count(&mut self.sums, &entry, 1);
             let now_s = (now.0 / 1_000_000) as u32;
             seat.missing = entry.missed[self.rank].then(|| (seat.missing.map_or(now_s, |it| it.0), now_s));
             seat.entry = entry;
@@ -160,7 +164,7 @@ impl Register {
         let (now_s, mut missing) = ((now.0 / 1_000_000) as u32, 0);
         for seat in &mut self.seats {
             if seat.until.take_if(|until| now >= *until).is_some() {
-                count(&mut self.sums, &seat.entry.claim, -1);
+                count(&mut self.sums, &seat.entry, -1);
                 seat.missing = None;
             }
             let lasts = |(first, last): (u32, u32)| first + MISSING_S <= last && now_s <= last + MISSING_S;
