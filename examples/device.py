@@ -30,7 +30,7 @@ Address = tuple[str, int]
 
 MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
 READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x54, 0x60
-COMMAND, KEY_LIST, HEADROOM, VOTE = 0x80, 0x90, 0xB0, 0xC0
+COMMAND, KEY_LIST, HEADROOM, VOTE, BATCH = 0x80, 0x90, 0xB0, 0xC0, 0xE0
 LENGTHS = {ACK: 42, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
 BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
@@ -245,6 +245,12 @@ class Reading:
     edition: int
     sent: int
     moved: bool = False
+
+    def print(self) -> int:
+        """What it adds to an ack's fingerprint."""
+        odd = 0x9E3779B97F4A7C15
+        mixed = (self.time_ms * 4 * odd ^ number(self.values)) * odd % 2**64
+        return (mixed ^ mixed >> 32) * odd % 2**64 >> 32
 
 
 class Device:
@@ -507,7 +513,7 @@ class Device:
             self.transmit(now, self.seat, oldest)
 
     def counted(self, kind: int, seat: Seat) -> bytes:
-        """The header of a join, a vote or a headroom report."""
+        """The header of a join, a vote, a batch or a headroom report."""
         self.counter += 1
         return struct.pack("<B5sII", kind, bytes(seat), self.boot_count, self.counter)
 
@@ -544,12 +550,22 @@ class Device:
         due = [r for r in self.unacked.values() if not r.moved and now - r.sent > 1200 * MS]
         if now - self.acked < SECOND:
             turn = self.window + seat.index
-            most = min((turn + 1) * self.credit // 256 - turn * self.credit // 256, max(2, len(self.unacked) // 8))
-            due = [r for r in due if r.sent < self.answered_sent][:most]
+            most = (turn + 1) * self.credit // 256 - turn * self.credit // 256
+            due = [r for r in due if r.sent < self.answered_sent][: min(most, 120)]
         else:
             due = due[:1] if now - self.acked < 2 * SECOND or self.window % 5 == 0 else []
-        for reading in due:
-            self.transmit(now, seat, reading)
+        due = [r for r in due if r.time_ms - due[0].time_ms < 2**16]
+        if len(due) == 1:
+            self.transmit(now, seat, due[0])
+        elif due:
+            self.transmit_batch(now, seat, due)
+
+    def transmit_batch(self, now: int, seat: Seat, readings: list[Reading]) -> None:
+        body = readings[0].time_ms.to_bytes(6, "little")
+        for reading in readings:
+            reading.sent = now
+            body += struct.pack("<H", reading.time_ms - readings[0].time_ms) + reading.values
+        self.send(seal(self.telemetry_key, self.counted(BATCH, seat) + bytes([len(readings)]), body), self.gateways[0])
 
     def transmit(self, now: int, seat: Seat, reading: Reading) -> None:
         reading.sent = now
@@ -577,10 +593,11 @@ class Device:
         if header[0] & 7 >= len(VERDICTS):
             return
         verdict, first, slots = VERDICTS[header[0] & 7], number(header[6:11]), number(body[:4])
-        for offset, bit in enumerate(range(0, 32, 1 if header[0] & 8 else 8)):
-            reading = self.unacked.get(first + offset)
-            if reading is None or not slots >> bit & 1:
-                continue
+        windows = [first + w for w, bit in enumerate(range(0, 32, 1 if header[0] & 8 else 8)) if slots >> bit & 1]
+        covered = {window: self.unacked[window] for window in windows if window in self.unacked}
+        if sum(reading.print() for reading in covered.values()) % 2**32 != number(body[4:8]):
+            return
+        for window, reading in covered.items():
             if now - self.acked > SECOND:
                 self.must_report = True
             self.acked, self.credit = now, number(body[8:])
@@ -589,7 +606,7 @@ class Device:
             if verdict == "moved":
                 reading.moved = True
             else:
-                del self.unacked[first + offset]
+                del self.unacked[window]
                 self.report("acked", time=reading.time_ms, verdict=verdict)
             if verdict in ("moved", "future_dated", "not_enrolled"):
                 self.must_greet |= now - self.greeted > (16 if self.is_turned_away else 2) * WINDOW

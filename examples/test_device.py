@@ -15,12 +15,26 @@ from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from device import FOLLOWING, HELLO, MS, OVERRULING, SECOND, STOPPED, WELCOME, Address, Battery, Command, Device, Seat
+from device import (
+    ACK,
+    FOLLOWING,
+    HELLO,
+    MS,
+    OVERRULING,
+    SECOND,
+    STOPPED,
+    WELCOME,
+    Address,
+    Battery,
+    Command,
+    Device,
+    Reading,
+    Seat,
+)
 from testbed import Cluster, DeviceProcess, Json, wait_for
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
 NAMES = "reading vote ack join headroom route hello waiting held welcome public_key command root list batch slow rekey"
-ONE = struct.pack("<IIH", 1, 0, 1024)
 LOW_REGION = "[[grid]]\nat = 0\nregions = [3]\nhz = 49.85\n"
 
 
@@ -77,6 +91,24 @@ class Vectors(unittest.TestCase):
         self.device.greet(SECOND)
         self.device.receive(SECOND, self.vectors["welcome"])
 
+    def give(self, now: int, verdict: int, window: int, twin: int = 0) -> None:
+        fingerprint = self.device.unacked[9_000_000_000 + window].print() ^ twin
+        header = bytes([ACK + verdict]) + bytes(5) + (9_000_000_000 + window).to_bytes(5, "little")
+        self.device.on_ack(now, header, struct.pack("<IIH", 1, fingerprint, 1024))
+
+    def test_an_ack_for_the_reading_of_a_twin_settles_nothing(self) -> None:
+        self.device.tick(SECOND + 48 * MS)
+        for twin in 1, 0:
+            self.give(2 * SECOND, 0, 0, twin)
+            self.assertEqual(len(self.device.unacked), twin)
+
+    def test_batch(self) -> None:
+        values = [struct.pack("<HBi", 49_987, 0x4C, power_w)[:6] for power_w in (-2_500, 700)]
+        self.device.counter = 3
+        readings = [Reading(1_800_000_000_048 + 200 * at, it, 0, 0) for at, it in enumerate(values)]
+        self.device.transmit_batch(SECOND, Seat(17, 1234), readings)
+        self.assertEqual(self.sent[-1][0], self.vectors["batch"])
+
     def test_hello_and_welcome(self) -> None:
         self.assertEqual(self.sent, [(self.vectors["hello"], ("192.0.2.3", 7003))])
         self.assertEqual((self.device.seat, self.device.region), (Seat(17, 1234), 5))
@@ -131,7 +163,7 @@ class Vectors(unittest.TestCase):
             return sum(datagram[:16] == self.vectors["reading"][:16] for datagram, _ in self.sent)
 
         self.assertEqual(sent_for(range(10)), 1)
-        self.device.on_ack(3 * SECOND, b"\x20" + bytes(5) + (9_000_000_001).to_bytes(5, "little"), ONE)
+        self.give(3 * SECOND, 0, 1)
         self.assertEqual(sent_for(range(10, 12)), 2)
 
     def test_the_last_phase_of_a_window_is_sampled_with_ticks_five_ms_apart(self) -> None:
@@ -146,13 +178,12 @@ class Vectors(unittest.TestCase):
         for window in range(3):
             self.device.tick(SECOND + (48 + 200 * window) * MS)
         for window, feeder in (1, 17), (0, 18):  # The last reading's answer is lost.
-            first = (9_000_000_000 + window).to_bytes(5, "little")
-            self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + first, ONE)
+            self.give(2 * SECOND, 5, window)
             self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
 
     def test_it_sends_a_moved_reading_again_after_a_welcome_that_names_no_other_seat(self) -> None:
         self.device.tick(SECOND + 48 * MS)
-        self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + (9_000_000_000).to_bytes(5, "little"), ONE)
+        self.give(2 * SECOND, 5, 0)
         self.device.hello_counter = 1
         self.device.greet(3 * SECOND)
         self.sent.clear()

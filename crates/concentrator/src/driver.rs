@@ -196,8 +196,10 @@ impl Concentrator<'_> {
             return Err(Cause::Stranger);
         }
         for frame in frames(contents) {
-            let Ok((kind @ (Kind::Reading | Kind::Headroom | Kind::Join | Kind::Hello | Kind::Vote), frame)) =
-                frame
+            let Ok((
+                kind @ (Kind::Reading | Kind::Batch | Kind::Headroom | Kind::Join | Kind::Hello | Kind::Vote),
+                frame,
+            )) = frame
             else {
                 return Err(Cause::Malformed);
             };

@@ -2,7 +2,7 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::SeatTable;
-use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
+use nordlicht_wire::{Credit, HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
 
 use crate::counters::Counters;
 use crate::vouching::Vouched;
@@ -15,6 +15,8 @@ const OVERDUE_MS: u64 = 1200;
 const FUTURE_MS: u64 = 5000;
 /// Refusals for one seat in one commit.
 pub const MOST_REFUSALS: u8 = 32;
+/// Batches for one seat in one commit: more than the highest credit needs at the shortest interval.
+pub const MOST_BATCHES: u8 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sort {
@@ -45,6 +47,7 @@ pub struct Quota {
     pub repeated: u16,
     /// Refusals and routes.
     pub answers: u8,
+    pub batches: u8,
 }
 
 /// Sorts the frames of one feeder that arrived together.
@@ -63,7 +66,7 @@ impl<'a> Admission<'a> {
     pub fn new(
         time: ClusterTime,
         time_is_sure: bool,
-        credit: u8,
+        credit: Credit,
         repeats: Repeats,
         table: &'a SeatTable,
         vouched: &'a Vouched,
@@ -75,7 +78,7 @@ impl<'a> Admission<'a> {
             now_ms: time.ms(),
             oldest_ms,
             latest_ms,
-            allowance: u16::from(credit) * 16,
+            allowance: credit.0.div_ceil(16),
             repeats_end_ms: match repeats {
                 Repeats::None => 0,
                 Repeats::Overdue => (time.ms() + 1).saturating_sub(OVERDUE_MS),

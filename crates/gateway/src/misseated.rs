@@ -37,6 +37,8 @@ type History = Vec<(Seat, Term)>;
 pub struct Stray {
     pub device: DeviceId,
     pub head: ReadingHead,
+    /// Its [`nordlicht_wire::Reading::print`].
+    pub print: u32,
     pub term: Term,
     pub from: SocketAddr,
 }
@@ -217,7 +219,7 @@ mod tests {
             boot: 1,
             report: 1,
         };
-        misseated.add(Mono(0), Stray { device: 7, head, term, from: ([127, 0, 0, 1], 1).into() });
+        misseated.add(Mono(0), Stray { device: 7, head, print: 0, term, from: ([127, 0, 0, 1], 1).into() });
         assert!(misseated.decide(Mono(0), Window(40), 1).unwrap().verdicts.is_empty());
         assert_eq!(misseated.question(Mono(0)), Some((vec![7], 0)));
         misseated.on_histories(1, Vec::from_iter(told.map(|it| (7, it))));
@@ -263,7 +265,7 @@ mod tests {
             boot: 1,
             report: 1,
         };
-        misseated.add(Mono(0), Stray { device: 7, head, term, from: ([127, 0, 0, 1], 1).into() });
+        misseated.add(Mono(0), Stray { device: 7, head, print: 0, term, from: ([127, 0, 0, 1], 1).into() });
         let (mut detours, mut verdict) = (Vec::new(), None);
         for now in (0..50).map(|round| Mono(0) + round * ROUND) {
             let Some(round) = misseated.decide(now, Window(40), 1) else { continue };

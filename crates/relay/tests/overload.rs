@@ -16,8 +16,8 @@ use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeInfo, NodeState, Placeme
 use nordlicht_device::{Device, DeviceTime, Held, Host, Path, Provision, Stop};
 use nordlicht_relay::{Dispatch, Reception};
 use nordlicht_wire::{
-    Ack, Anchor, Claim, Class, Command, CommandHead, Epoch, Fence, Hello, Key, Kind, MAX_DATAGRAM, MasterKey,
-    Reading, Seat, SigningKey, State, Values, Verdict,
+    Ack, Anchor, Batch, Claim, Class, Command, CommandHead, Epoch, Fence, Hello, Key, Kind, MAX_DATAGRAM,
+    MasterKey, Reading, Seat, SigningKey, State, Values, Verdict,
 };
 
 const KEY: MasterKey = MasterKey([3; 32]);
@@ -80,6 +80,7 @@ impl Host for Wires {
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        self.readings.extend(Batch::open(frame, &Key([1; 16])).iter().flat_map(Batch::readings));
         if frame[0] & 0xF0 == Kind::Hello as u8 {
             self.hellos.push((path.server.port(), path.bundled, frame.to_vec()));
         }
@@ -269,18 +270,14 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
             device.wake(now, &mut wires);
             wakes.entry(wake_ms(device, ms + 1)).or_default().push(id);
             let is_bundled = device.attachment().is_some_and(|(_, path)| path.bundled);
-            for Reading { head, .. } in std::mem::take(&mut wires.readings) {
-                let (seat, first, slots) = (head.seat, head.window(), 1 << head.slot());
+            for reading in std::mem::take(&mut wires.readings) {
                 if !is_on(&faults.gateways) && !is_cut(id, is_bundled) {
-                    let ack = Ack {
-                        seat,
-                        verdict: Verdict::Saved,
-                        first,
-                        slots,
-                        dense: false,
-                        fingerprint: 0,
-                        credit: nordlicht_wire::Credit::whole(4),
-                    };
+                    let ack = Ack::of(
+                        &reading.head,
+                        reading.print(),
+                        Verdict::Saved,
+                        nordlicht_wire::Credit::whole(4),
+                    );
                     device.receive(now, &ack.seal(&Key([1; 16]), 0), &mut wires);
                 }
             }

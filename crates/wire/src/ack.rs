@@ -2,7 +2,7 @@
 
 use crate::bytes::Reader;
 use crate::frame::{draft, open, seal_draft};
-use crate::{HEADER, Key, Kind, Rejected, Seat, TAG, Window};
+use crate::{HEADER, Key, Kind, ReadingHead, Rejected, Seat, TAG, Window};
 
 /// Why a reading will never be counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,13 +43,17 @@ impl Verdict {
     }
 }
 
-/// How many frames of old readings a device may send with each live reading, in 256ths.
+/// How many old readings a device may send for each live one, in 256ths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Credit(pub u16);
 
 impl Credit {
-    pub const fn whole(frames: u8) -> Self {
-        Self(frames as u16 * 256)
+    pub fn readings(self) -> f64 {
+        f64::from(self.0) / 256.0
+    }
+
+    pub const fn whole(readings: u8) -> Self {
+        Self(readings as u16 * 256)
     }
 }
 
@@ -75,6 +79,19 @@ impl Ack {
     /// and a dense one.
     pub const DENSE_WINDOWS: u64 = 32;
     const DENSE: u8 = 8;
+
+    /// For one reading, with its [`crate::Reading::print`].
+    pub fn of(head: &ReadingHead, fingerprint: u32, verdict: Verdict, credit: Credit) -> Self {
+        Self {
+            seat: head.seat,
+            verdict,
+            first: head.window(),
+            slots: 1 << head.slot(),
+            dense: false,
+            fingerprint,
+            credit,
+        }
+    }
 
     /// The first window that it can't cover.
     #[inline]

@@ -74,14 +74,21 @@ impl Batch {
         })
     }
 
+    /// How many readings the clear header announces.
+    #[inline]
+    pub fn count_of(frame: &[u8]) -> usize {
+        frame.get(COUNT_AT).map_or(0, |&count| count.into())
+    }
+
     /// The length of the batch that starts `bytes`, by its clear header.
     #[inline]
     pub(crate) fn len_of(bytes: &[u8]) -> Option<usize> {
-        let count = usize::from(*bytes.get(COUNT_AT)?);
+        let count = Self::count_of(bytes);
         (1..=Self::MAX).contains(&count).then(|| Self::len(count))
     }
 
-    const fn len(count: usize) -> usize {
+    /// That of a batch of so many readings.
+    pub const fn len(count: usize) -> usize {
         HEADER + TIME + count * ENTRY + TAG
     }
 }

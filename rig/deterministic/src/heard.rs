@@ -24,7 +24,7 @@ pub struct Heard {
 
 impl Heard {
     pub fn on_datagram(&mut self, now: Micros, datagram: &[u8], faults: &[Fault]) {
-        let values = frames(datagram).flatten().filter(|(kind, _)| *kind != Kind::Join);
+        let values = frames(datagram).flatten().filter(|(kind, _)| !matches!(kind, Kind::Join | Kind::Batch));
         for seat in values.filter_map(|(kind, frame)| kind.seat(frame)) {
             self.meters.insert(seat, (now, faults.contains(&Fault::Stuck(seat.feeder))));
         }

@@ -96,6 +96,11 @@ impl Twin {
                 self.answered_at = now;
                 let is_covered =
                     |_: &u64, (it, _): &mut (Reading, Micros)| ack.covers(it.head.window(), it.head.slot());
+                let covered =
+                    self.held.values().filter(|(it, _)| ack.covers(it.head.window(), it.head.slot()));
+                if covered.fold(0u32, |sum, (it, _)| sum.wrapping_add(it.print())) != ack.fingerprint {
+                    continue;
+                }
                 for (_, (reading, _)) in Vec::from_iter(self.held.extract_if(.., is_covered)) {
                     let event = match ack.verdict {
                         Verdict::Refused(refusal) => Event::Refused(reading, refusal),

@@ -17,6 +17,7 @@ use nordlicht_wire::{
 };
 
 use self::bypass::Way;
+pub use self::retries::LONGEST_FRAME;
 use crate::backlog::Status;
 use crate::greeter::Greeter;
 use crate::orders::Orders;
@@ -60,7 +61,7 @@ pub struct Contacts {
     claim: Claim,
     tickets: Tickets,
     id: DeviceId,
-    /// Keeps the nonces of joins, votes and headroom reports apart.
+    /// Keeps the nonces of joins, votes, batches and headroom reports apart.
     counter: u32,
     reporter: headroom::Reporter,
     trials: bypass::Trials,

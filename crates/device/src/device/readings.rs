@@ -87,12 +87,22 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if ack.seat != self.seat || !self.schedule.synced {
             return;
         }
-        let (end_ms, mut oldest_ms, mut newest_ms) = (ack.end().start_ms(), u64::MAX, None);
-        for index in first_from(&self.backlog, ack.first.start_ms())..self.backlog.count() {
-            let held = *self.backlog.at(index);
-            if held.time_ms() >= end_ms {
-                break;
+        let start = first_from(&self.backlog, ack.first.start_ms());
+        let (mut end, mut fingerprint) = (start, 0u32);
+        while end < self.backlog.count() && self.backlog.at(end).time_ms() < ack.end().start_ms() {
+            let reading = self.reading(self.backlog.at(end));
+            if ack.covers(reading.head.window(), reading.head.slot()) {
+                fingerprint = fingerprint.wrapping_add(reading.print());
             }
+            end += 1;
+        }
+        // It is a repeat, or it is about the readings of another device with this id.
+        if fingerprint != ack.fingerprint {
+            return;
+        }
+        let (mut oldest_ms, mut newest_ms) = (u64::MAX, None);
+        for index in start..end {
+            let held = *self.backlog.at(index);
             let reading = self.reading(&held);
             if !held.is(Status::Unacked) || !ack.covers(reading.head.window(), reading.head.slot()) {
                 continue;

@@ -1,27 +1,24 @@
 //! Which readings a device sends again.
 //!
 //! Only those that are known to be lost, because one that was sent later has its verdict. Retries on a timer alone
-//! would answer late acks with more traffic, which makes them later still.
+//! would answer late acks with more traffic, which makes them later still. They go in batches, so a retry costs a link and
+//! a gateway less than a new reading does.
 
 use core::borrow::BorrowMut;
-use core::ops::Range;
 
-use nordlicht_wire::{MAX_AHEAD_MS, Window};
+use nordlicht_wire::{Ack, Batch, MAX_AHEAD_MS, MAX_DATAGRAM, Window};
 
 use super::{ACK_SILENCE_MS, Contacts, Device, RESEND_MS};
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
-use crate::{Backlog, DeviceTime, Host};
+use crate::{Backlog, DeviceTime, Held, Host};
 
 /// While no acks come, a device that samples tries one old reading in this many windows.
 const WINDOWS_BETWEEN_PROBES: u64 = 5;
-/// A direct device's every retry is a datagram, so it spreads its backlog over about this many windows. All at once,
-/// the devices of a dead gateway would send ten times the usual packets, just when their links must carry commands.
-const DIRECT_REPLAY_WINDOWS: usize = 8;
-/// Losses among so many of the newest readings show that a link is full. An outage leaves none there.
-const RECENT: usize = 20;
-/// What a full link drops costs it nothing, and with fewer retries than this it would stand idle at times.
-const LEAST_ON_A_FULL_LINK: usize = 3;
+/// As many as one ack can cover. A longer batch would gain little, and its loss would cost more.
+const BATCH: usize = Ack::DENSE_WINDOWS as usize;
+/// The longest frame that a device sends.
+pub const LONGEST_FRAME: usize = Batch::len(BATCH);
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.
@@ -41,33 +38,24 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             }
             return;
         }
-        let most = if self.bundles_readings() { usize::MAX } else { (count / DIRECT_REPLAY_WINDOWS).max(2) };
-        let credit = self.frames_due(slot).min(most);
+        let credit = self.readings_due(slot);
         if !samples {
             return self.resend_due(count, RESEND_MS, credit, now, host);
         }
         let Some(answered) = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked)) else {
             return;
         };
-        let gaps = self.gaps(count.saturating_sub(RECENT)..answered);
-        let credit = (credit >> gaps).max(credit.min(LEAST_ON_A_FULL_LINK));
         self.resend_due(answered, self.backlog.at(answered).ms_since_sent(now), credit, now, host);
     }
 
     /// This window's part of the credit. Seats take turns at its fraction.
-    fn frames_due(&self, slot: &Slot) -> usize {
+    fn readings_due(&self, slot: &Slot) -> usize {
         let per_window = usize::from(self.credit.0) << slot.interval as u8;
         let turn = usize::from((Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index)) as u8);
         (turn + 1) * per_window / 256 - turn * per_window / 256
     }
 
-    /// How often a reading with a verdict is followed by one without.
-    fn gaps(&self, readings: Range<usize>) -> usize {
-        let is_open = |index| self.backlog.at(index).is(Status::Unacked);
-        readings.filter(|&index| index > 0 && is_open(index) && !is_open(index - 1)).count()
-    }
-
-    /// Resends those of the oldest `count` readings that were last sent `ms` ago or more.
+    /// Resends up to `credit` of the oldest `count` readings that were last sent `ms` ago or more.
     fn resend_due(
         &mut self,
         count: usize,
@@ -76,17 +64,33 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         now: DeviceTime,
         host: &mut impl Host,
     ) {
-        for index in 0..count {
-            if credit == 0 {
-                break;
-            }
-            let held = self.backlog.at_mut(index);
-            if held.is(Status::Unacked) && held.ms_since_sent(now) >= ms {
-                held.set_sent(now);
+        let is_due = |held: &Held| held.is(Status::Unacked) && held.ms_since_sent(now) >= ms;
+        let mut from = 0;
+        while credit > 0 {
+            let mut due = [0; BATCH];
+            let found = (from..count).filter(|&index| is_due(self.backlog.at(index))).take(credit);
+            let found = due.iter_mut().zip(found).map(|(place, index)| *place = index).count();
+            let sent = self.send_old(&due[..found], host);
+            let Some(last) = due[..sent].last() else { return };
+            due[..sent].iter().for_each(|&index| self.backlog.at_mut(index).set_sent(now));
+            (from, credit) = (last + 1, credit - sent);
+        }
+    }
+
+    /// Sends as many of these readings as fit one frame, and returns their number.
+    fn send_old(&mut self, indices: &[usize], host: &mut impl Host) -> usize {
+        if let [] | [_] = indices {
+            for &index in indices {
                 let reading = self.reading(self.backlog.at(index));
                 host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
-                credit -= 1;
             }
+            return indices.len();
         }
+        let (counter, mut buffer) = (self.next_counter(), [0; MAX_DATAGRAM]);
+        let readings = indices.iter().map(|&index| self.reading(self.backlog.at(index)));
+        let (frame, sent) =
+            Batch::seal(counter, readings, &self.telemetry_key, &mut buffer).expect("there are two");
+        host.send(self.to_gateway(&self.contacts().owner), frame);
+        sent
     }
 }

@@ -292,16 +292,24 @@ impl Bench {
     }
 
     pub fn give(&mut self, verdict: Verdict, reading: &Reading) {
-        let (seat, first, slots) = (reading.head.seat, reading.head.window(), 1 << reading.head.slot());
-        self.receive(
-            &Ack { seat, verdict, first, slots, dense: false, fingerprint: 0, credit: Credit::whole(4) }
-                .seal(&TELEMETRY, 0),
-        );
+        self.receive(&Ack::of(&reading.head, reading.print(), verdict, Credit::whole(4)).seal(&TELEMETRY, 0));
+    }
+
+    /// As they were sampled: a batch doesn't name their headroom reports.
+    pub fn readings_in(&self, frame: &[u8]) -> Vec<Reading> {
+        let Ok(batch) = Batch::open(frame, &TELEMETRY) else {
+            return Vec::from_iter(Reading::open(frame, &TELEMETRY));
+        };
+        let sampled = self.sampled();
+        let original =
+            |sent: Reading| sampled.iter().find(|it| it.print() == sent.print()).copied().unwrap_or(sent);
+        batch.readings().map(original).collect()
     }
 
     pub fn readings_sent(&self) -> Vec<(SocketAddr, Reading)> {
         let sent = self.wires.sent.iter();
-        sent.filter_map(|(to, _, frame)| Some((*to, Reading::open(frame, &TELEMETRY).ok()?))).collect()
+        sent.flat_map(|(to, _, frame)| self.readings_in(frame).into_iter().map(|reading| (*to, reading)))
+            .collect()
     }
 
     pub fn activation(&self) -> Option<i16> {

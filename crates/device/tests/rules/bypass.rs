@@ -8,11 +8,11 @@ fn run(bench: &mut Bench, seconds: usize, mut arrives: impl FnMut(bool) -> bool)
         bench.hellos(1, [false, true]);
         for (to, bundled, frame) in std::mem::take(&mut bench.wires.sent) {
             direct += usize::from(!bundled);
-            let (reading, join) = (Reading::open(&frame, &TELEMETRY), Join::open(&frame, &TELEMETRY));
+            let (readings, join) = (bench.readings_in(&frame), Join::open(&frame, &TELEMETRY));
             assert!(bundled || to.port() >= 10, "the relays are reached through the concentrator");
             // The fallback is always reached, and names the owner.
             if to == address(11) || to == address(10) && arrives(bundled) {
-                reading.iter().for_each(|reading| bench.give(Verdict::Saved, reading));
+                readings.iter().for_each(|reading| bench.give(Verdict::Saved, reading));
                 if let Ok(Join { seat, servers: servers @ Servers::Gateways, .. }) = join {
                     let route = Route { seat, version: 1, servers, addresses: [10, 11].map(address) };
                     bench.receive(&route.seal(&TELEMETRY, 1));

@@ -149,16 +149,6 @@ fn leaves_a_seat_that_gets_no_verdict_for_long_while_welcomes_name_another() {
 }
 
 #[test]
-fn a_direct_device_spreads_a_short_backlog_whatever_its_credit() {
-    let mut bench = Bench::attached();
-    bench.run_ms(2000);
-    bench.give(Verdict::Saved, &bench.sampled().pop().unwrap());
-    bench.wires.sent.clear();
-    bench.run_ms(200);
-    assert_eq!(bench.readings_sent().len(), 1 + 2);
-}
-
-#[test]
 fn takes_its_new_seat_after_being_revoked_and_enrolled_again() {
     let mut bench = Bench::attached();
     bench.seat = Seat { feeder: 4, index: 10 };
@@ -182,20 +172,41 @@ fn a_retry_is_repeated_once_a_reading_sent_with_it_is_acked_and_no_sooner() {
 }
 
 #[test]
-fn separate_losses_slow_the_retries_and_an_outage_does_not() {
-    let retries = [false, true].map(|loses_every_fourth| {
-        let mut bench = Bench::served(SEAT, u8::MAX);
-        bench.run_ms(30_000);
-        let (mut retries, held) = (0, bench.sampled().len());
-        for window in 0..30 {
-            bench.wires.sent.clear();
+fn a_backlog_leaves_at_the_pace_of_the_credit_in_one_frame_a_window() {
+    for (credit, readings, frames) in [(64, 10, 10), (256, 40, 40), (640, 100, 40), (40 * 256, 1600, 80)] {
+        let mut bench = Bench::attached();
+        bench.run_ms(400_000);
+        bench.wires.sent.clear();
+        for _ in 0..40 {
+            let newest = bench.device.unacked().next_back().unwrap();
+            bench.receive(
+                &Ack::of(&newest.head, newest.print(), Verdict::Saved, Credit(credit)).seal(&TELEMETRY, 0),
+            );
+            let before = bench.wires.sent.len();
             bench.run_ms(200);
-            retries = bench.readings_sent().len() - 1;
-            if !(loses_every_fourth && window % 4 == 0) {
-                bench.give(Verdict::Saved, &bench.sampled()[held + window]);
-            }
+            let sent =
+                Vec::from_iter(bench.wires.sent[before..].iter().flat_map(|it| bench.readings_in(&it.2)));
+            sent[..sent.len() - 1].iter().for_each(|old| bench.give(Verdict::Saved, old));
         }
-        retries
-    });
-    assert_eq!(retries, [4, 3]);
+        let sent = Vec::from_iter(
+            bench.wires.sent.iter().map(|it| bench.readings_in(&it.2).len()).filter(|&n| n > 0),
+        );
+        assert_eq!((sent.iter().sum::<usize>() - 40, sent.len() - 40), (readings, frames), "{credit}");
+    }
+}
+
+#[test]
+fn an_ack_for_the_reading_of_a_twin_settles_nothing() {
+    let mut bench = Bench::attached();
+    bench.run_ms(200);
+    let own = bench.sampled()[0];
+    for verdict in [Verdict::Saved, Verdict::Refused(Refusal::Invalid)] {
+        bench.give(verdict, &Reading { values: Values { power_w: 101, ..own.values }, ..own });
+        assert_eq!(bench.device.unacked().next(), Some(own));
+    }
+    let held = Vec::from_iter(bench.device.unacked());
+    let fingerprint = held.iter().fold(0u32, |sum, it| sum.wrapping_add(it.print()));
+    let ack = Ack::of(&own.head, fingerprint, Verdict::Saved, Credit::whole(1));
+    bench.receive(&Ack { dense: true, slots: (1 << held.len()) - 1, ..ack }.seal(&TELEMETRY, 0));
+    assert!(held.len() > 1 && bench.device.unacked().count() == 0);
 }

@@ -7,7 +7,7 @@ use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
-use crate::intake::{Context, Intake, Run};
+use crate::intake::{Context, Frames, Intake, Run};
 use crate::pool;
 use crate::receipts::Replies;
 
@@ -41,8 +41,14 @@ impl Gateway {
                             prefetch_all(&**owned);
                             prefetch_at(self.ledgers.all(), feeder.into());
                         }
-                        runs.push(Run { feeder, from, frames });
+                        runs.push(Run { feeder, from, frames: Frames::Single(frames) });
                         size_of_val(frames)
+                    }
+                    Ok((Kind::Batch, frame)) => {
+                        let run =
+                            |seat: Seat| Run { feeder: seat.feeder, from, frames: Frames::Batch(frame) };
+                        runs.extend(Kind::Batch.seat(frame).map(run));
+                        frame.len()
                     }
                     Ok((Kind::Join, frame)) => self.on_join(from, frame, replies),
                     Ok((Kind::Headroom, frame)) => self.on_headroom(frame),
@@ -66,17 +72,22 @@ impl Gateway {
     #[inline]
     fn is_for_a_intake(&mut self, time: ClusterTime, run: &Run<'_>, replies: &mut impl Replies) -> bool {
         let owned = self.owned.get(usize::from(run.feeder)).and_then(Option::as_ref);
-        if owned.is_none_or(|owned| owned.sends_devices_away(self.ticks)) {
-            for frame in run.frames {
-                self.on_stray(run.from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
+        match run.frames {
+            Frames::Single(frames) if owned.is_none_or(|owned| owned.sends_devices_away(self.ticks)) => {
+                for frame in frames {
+                    self.on_stray(run.from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
+                }
             }
+            // The device's next single reading earns it a route.
+            Frames::Batch(_) if owned.is_none() => self.counters.shed_strays += 1,
+            _ => {}
         }
         let Some(Some(owned)) = self.owned.get_mut(usize::from(run.feeder)) else { return false };
-        owned.offered += run.frames.len() as u32;
+        owned.offered += run.frames.count() as u32;
         if owned.table_revision.is_none() {
-            self.counters.shed_not_ready += run.frames.len() as u64;
+            self.counters.shed_not_ready += run.frames.count() as u64;
         } else if self.log.is_behind() || self.log.is_ahead(time) {
-            self.counters.shed_disk_behind += run.frames.len() as u64;
+            self.counters.shed_disk_behind += run.frames.count() as u64;
         } else {
             return true;
         }
@@ -85,7 +96,7 @@ impl Gateway {
 
     fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>, replies: &mut impl Replies) {
         let workers =
-            self.workers_for(runs.iter().map(|run| run.frames.len()).sum::<usize>() / FRAMES_FOR_A_WORKER);
+            self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
         let (Some((_, roster)), credit) = (&self.view, self.credit.per_reading) else { return };
         let (time_is_sure, hurried) = (self.member.time_is_sure(), self.hurried);
         runs.sort_by_key(|run| run.feeder);

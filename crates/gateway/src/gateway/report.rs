@@ -98,7 +98,7 @@ impl Gateway {
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_spare_bytes", self.files.spare_bytes(&self.log) as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),
-            ("gateway_credit", f64::from(self.credit.per_reading)),
+            ("gateway_credit", self.credit.per_reading.readings()),
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };

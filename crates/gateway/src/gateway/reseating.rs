@@ -23,19 +23,11 @@ impl Gateway {
             return;
         };
         for (stray, verdict) in verdicts {
-            let (head, credit) = (stray.head, nordlicht_wire::Credit::whole(self.credit.per_reading));
+            let (head, credit) = (stray.head, self.credit.per_reading);
             if let Some(Some(owned)) = self.owned.get_mut(usize::from(head.seat.feeder)) {
                 owned.intake.on_refused(head.seat.index, verdict, &mut self.counters);
             }
-            let ack = Ack {
-                seat: head.seat,
-                verdict,
-                first: head.window(),
-                slots: 1 << head.slot(),
-                dense: false,
-                fingerprint: 0,
-                credit,
-            };
+            let ack = Ack::of(&head, stray.print, verdict, credit);
             replies.reply(
                 stray.from,
                 &ack.seal(&self.master.device_key(stray.device), self.workers[0].next_unique()),

@@ -14,7 +14,8 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    FeederId, HeadroomReport, Join, Key, MasterKey, Reading, ReadingHead, Rejected, SeatId, Values, Window,
+    Credit, FeederId, HeadroomReport, Join, Key, MasterKey, Reading, ReadingHead, Rejected, SeatId, Values,
+    Window,
 };
 
 use self::acks::Note;
@@ -47,11 +48,29 @@ struct SeatState {
 
 const _: () = assert!(size_of::<SeatState>() == 32);
 
-/// Consecutive readings of one feeder in one train of datagrams, and the headroom reports among them.
+/// What one source has sent for one feeder in one piece.
 pub struct Run<'a> {
     pub feeder: FeederId,
     pub from: SocketAddr,
-    pub frames: &'a [[u8; Reading::LEN]],
+    pub frames: Frames<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Frames<'a> {
+    /// Consecutive readings in a train of datagrams, and the headroom reports among them.
+    Single(&'a [[u8; Reading::LEN]]),
+    /// One device's old readings.
+    Batch(&'a [u8]),
+}
+
+impl Frames<'_> {
+    /// About how many readings they hold.
+    pub fn count(self) -> usize {
+        match self {
+            Self::Single(frames) => frames.len(),
+            Self::Batch(frame) => nordlicht_wire::Batch::count_of(frame),
+        }
+    }
 }
 
 /// What an intake needs to take frames.
@@ -62,7 +81,7 @@ pub struct Context<'a> {
     pub vouched: &'a Vouched,
     pub table: &'a SeatTable,
     pub ledger: &'a mut Ledger,
-    pub credit: u8,
+    pub credit: Credit,
     /// Datagrams are queueing, so hardly anything but new readings is worth opening.
     pub hurried: bool,
     pub worker: &'a mut Worker,

@@ -3,11 +3,13 @@
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_store::Row;
-use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict, Window};
+use nordlicht_wire::{
+    Ack, Batch, Interval, Key, Kind, Reading, ReadingHead, Refusal, Rejected, Values, Verdict, Window,
+};
 
 use super::acks::{bit, note};
-use super::{Context, Intake, LOOK_AHEAD, Run};
-use crate::admission::{Admission, Sort};
+use super::{Context, Frames, Intake, LOOK_AHEAD, Run};
+use crate::admission::{Admission, MOST_BATCHES, Sort, shed};
 use crate::ledger::{Bit, Ledger};
 
 /// How far the sample times in one train of datagrams lie from the first.
@@ -21,6 +23,44 @@ enum Stop {
     NotNew(Sort, Values),
 }
 
+/// A reading as it has come: in a frame of its own, or out of a batch that has been opened.
+trait Offered {
+    fn head(&self) -> ReadingHead;
+    fn is_reading_at(&self, interval: Interval) -> bool;
+    fn open(&self, key: &Key) -> Result<Values, Rejected>;
+}
+
+impl Offered for [u8; Reading::LEN] {
+    #[inline(always)]
+    fn head(&self) -> ReadingHead {
+        Reading::head_of(self)
+    }
+
+    #[inline(always)]
+    fn is_reading_at(&self, interval: Interval) -> bool {
+        Reading::is_one_at(self, interval)
+    }
+
+    #[inline(always)]
+    fn open(&self, key: &Key) -> Result<Values, Rejected> {
+        Reading::open_values(self, key)
+    }
+}
+
+impl Offered for Reading {
+    fn head(&self) -> ReadingHead {
+        self.head
+    }
+
+    fn is_reading_at(&self, interval: Interval) -> bool {
+        self.head.interval == interval
+    }
+
+    fn open(&self, _: &Key) -> Result<Values, Rejected> {
+        Ok(self.values)
+    }
+}
+
 impl Intake {
     /// How many calls of [`Self::warm`] prepare a run.
     pub const WARMING_STEPS: usize = 3;
@@ -29,9 +69,10 @@ impl Intake {
     /// Each step follows pointers that the one before has loaded, so other work should come between them.
     #[inline]
     pub fn warm(&self, step: usize, run: &Run<'_>, ledger: &Ledger) {
+        let Frames::Single(frames) = run.frames else { return };
         // Links differ in their delay, so neighbouring frames may be in neighbouring slots.
         let slots = || -> [(Window, u8); 2] {
-            let head = Reading::head_of(&run.frames[0]);
+            let head = Reading::head_of(&frames[0]);
             [head.time_ms.saturating_sub(SPREAD_MS), head.time_ms + SPREAD_MS]
                 .map(|time_ms| ReadingHead { time_ms, ..head })
                 .map(|head| (head.window(), head.slot()))
@@ -39,14 +80,14 @@ impl Intake {
         match step {
             0 => {
                 ledger.warm_spans();
-                self.headrooms.warm_window(Reading::head_of(&run.frames[0]).window());
+                self.headrooms.warm_window(Reading::head_of(&frames[0]).window());
                 self.sources.last().into_iter().for_each(prefetch);
-                prefetch(&run.frames[0]);
+                prefetch(&frames[0]);
             }
             1 => slots().into_iter().for_each(|(window, _)| ledger.warm_entry(window)),
             _ => {
                 slots().into_iter().for_each(|(window, slot)| ledger.warm_bits(window, slot));
-                run.frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_seat_state(frame));
+                frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_seat_state(frame));
                 (0..LOOK_AHEAD).step_by(2).for_each(|ahead| prefetch_at(&self.rows, self.rows.len() + ahead));
             }
         }
@@ -71,33 +112,71 @@ impl Intake {
             context.vouched,
         );
         let (rows_before, sources_before) = (self.rows.len(), self.sources.len());
-        let (source, mut answered) = (self.source(run.from, run.frames.len() > 1), false);
-        let mut frames = run.frames;
-        while let Some(frame) = frames.first() {
-            if !Reading::is_one(frame) {
-                self.take_headroom(Reading::head_of(frame).seat.index, frame, &mut context.worker.counters);
-                frames = &frames[1..];
-                continue;
-            }
-            let (taken, stop) = self.take_slot(frames, &admission, source, context);
-            frames = &frames[taken..];
-            match stop {
-                None => continue,
-                Some(Stop::NoRoom(head)) => {
-                    context.ledger.make_room_for(&head, self.seat_states.len());
-                    continue;
-                }
-                Some(Stop::NotNew(sort, values)) => {
-                    self.turn_away(&frames[0], sort, values, source, context);
-                    answered = true;
+        let (source, mut answered) = (self.source(run.from, run.frames.count() > 1), false);
+        match run.frames {
+            Frames::Single(mut frames) => {
+                while let Some(frame) = frames.first() {
+                    if Reading::is_one(frame) {
+                        frames =
+                            &frames[self.take_some(frames, &admission, source, context, &mut answered)..];
+                    } else {
+                        self.take_headroom(frame.head().seat.index, frame, &mut context.worker.counters);
+                        frames = &frames[1..];
+                    }
                 }
             }
-            frames = &frames[1..];
+            Frames::Batch(frame) => {
+                for reading in self.open_batch(frame, context).iter().flat_map(Batch::readings) {
+                    while self.take_some(&[reading], &admission, source, context, &mut answered) == 0 {}
+                }
+            }
         }
         if !answered && self.rows.len() == rows_before {
             self.sources.truncate(sources_before);
         }
         self.accepted += (self.rows.len() - rows_before) as u32;
+    }
+
+    fn open_batch(&mut self, frame: &[u8], Context { worker, .. }: &mut Context<'_>) -> Option<Batch> {
+        let (seat, counters) = (Kind::Batch.seat(frame)?.index, &mut worker.counters);
+        let Some(seat_state) = self.seat_states.get_mut(seat as usize) else {
+            return shed(&mut counters.rejected_unknown_seat);
+        };
+        if seat_state.quota.batches == MOST_BATCHES {
+            counters.shed_over_credit += Batch::count_of(frame) as u64;
+            return None;
+        }
+        let Ok(batch) = Batch::open(frame, &seat_state.key) else {
+            self.contacts.on_refused(seat, Cause::WrongKey);
+            return shed(&mut counters.rejected_forged);
+        };
+        seat_state.quota.batches += 1;
+        Some(batch)
+    }
+
+    /// Takes the first readings, or makes room for them, and returns how many it is done with.
+    #[inline(always)]
+    fn take_some(
+        &mut self,
+        frames: &[impl Offered],
+        admission: &Admission<'_>,
+        source: u32,
+        context: &mut Context<'_>,
+        answered: &mut bool,
+    ) -> usize {
+        let (taken, stop) = self.take_slot(frames, admission, source, context);
+        match stop {
+            None => taken,
+            Some(Stop::NoRoom(head)) => {
+                context.ledger.make_room_for(&head, self.seat_states.len());
+                taken
+            }
+            Some(Stop::NotNew(sort, values)) => {
+                self.turn_away(&Reading { head: frames[taken].head(), values }, sort, source, context);
+                *answered = true;
+                taken + 1
+            }
+        }
     }
 
     /// Takes frames while they are readings for the same slot as the first, as most of a train are. Returns how many
@@ -107,12 +186,12 @@ impl Intake {
     #[inline(never)]
     fn take_slot(
         &mut self,
-        frames: &[[u8; Reading::LEN]],
+        frames: &[impl Offered],
         admission: &Admission<'_>,
         source: u32,
         Context { time, vouched, ledger, worker, .. }: &mut Context<'_>,
     ) -> (usize, Option<Stop>) {
-        let first = Reading::head_of(&frames[0]);
+        let first = frames[0].head();
         let (window, slot, interval) = (first.window(), first.slot(), first.interval);
         let (window_ms, slot_ms) = (window.start_ms(), window.start_ms() + u64::from(slot * interval.ms()));
         let (bits, mut intervals) = ledger.slot(window, slot);
@@ -121,14 +200,12 @@ impl Intake {
         let mut power = self.headrooms.counter(window, interval, time.window(), self.seat_states.len());
         let seat_states = &mut self.seat_states[..];
         for (index, frame) in frames.iter().enumerate() {
-            let head = ReadingHead { interval, ..Reading::head_of(frame) };
-            if !Reading::is_one_at(frame, interval)
-                || head.time_ms.wrapping_sub(slot_ms) >= interval.ms().into()
-            {
+            let head = ReadingHead { interval, ..frame.head() };
+            if !frame.is_reading_at(interval) || head.time_ms.wrapping_sub(slot_ms) >= interval.ms().into() {
                 return (index, None);
             }
             if let Some(later) = frames.get(index + LOOK_AHEAD) {
-                let seat = Reading::head_of(later).seat.index as usize;
+                let seat = later.head().seat.index as usize;
                 prefetch_at(seat_states, seat);
                 power.warm(seat);
             }
@@ -146,7 +223,7 @@ impl Intake {
                 continue;
             };
             worker.counters.frames_opened += 1;
-            let Ok(values) = Reading::open_values(frame, &seat_state.key) else {
+            let Ok(values) = frame.open(&seat_state.key) else {
                 worker.counters.rejected_forged += 1;
                 self.contacts.on_refused(seat, Cause::WrongKey);
                 continue;
@@ -165,13 +242,8 @@ impl Intake {
             };
 
             found.claim();
-            self.rows.push(Row {
-                window,
-                seat,
-                offset_ms: (head.time_ms - window_ms) as u8,
-                interval,
-                values,
-            });
+            let row = Row { window, seat, offset_ms: (head.time_ms - window_ms) as u8, interval, values };
+            self.rows.push(row);
             power.add(&head, &values);
             // Each of two devices with one id must get only the acks of its own readings.
             let is_alone = seat_state.slots == 0
@@ -180,7 +252,7 @@ impl Intake {
             if step < Ack::WINDOWS && is_alone {
                 (seat_state.slots, seat_state.source) = (seat_state.slots | bit(step, slot), source);
             } else {
-                note(&mut self.late, seat, source, window, slot);
+                note(&mut self.late, &row, source, interval == Interval::Ms200);
             }
             if matches!(sort, Sort::Old) {
                 seat_state.quota.old = seat_state.quota.old.saturating_add(interval.eighths().into());

@@ -3,7 +3,7 @@
 use nordlicht_core::message::query::Cause;
 use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, SeatId, Values, Verdict};
 
-use super::acks::{bit, note};
+use super::acks::note;
 use super::{Context, Intake, row};
 use crate::admission::{MOST_REFUSALS, Repeats, Sort};
 use crate::counters::Counters;
@@ -25,18 +25,17 @@ impl Intake {
     #[inline(never)]
     pub(super) fn turn_away(
         &mut self,
-        frame: &[u8; Reading::LEN],
+        reading: &Reading,
         sort: Sort,
-        values: Values,
         source: u32,
         context: &mut Context<'_>,
     ) {
-        let head = Reading::head_of(frame);
+        let Reading { head, values } = *reading;
         match sort {
             Sort::Repeated if values.is_valid() => self.repeat(&head, values, source, context),
-            Sort::Unwanted(verdict) if values.is_valid() => self.refuse(&head, verdict, source, context),
-            Sort::Misseated if values.is_valid() => self.pass_on(head, source, context),
-            _ => self.refuse(&head, Verdict::Refused(Refusal::Invalid), source, context),
+            Sort::Unwanted(verdict) if values.is_valid() => self.refuse(reading, verdict, source, context),
+            Sort::Misseated if values.is_valid() => self.pass_on(reading, source, context),
+            _ => self.refuse(reading, Verdict::Refused(Refusal::Invalid), source, context),
         }
     }
 
@@ -57,17 +56,18 @@ impl Intake {
         };
         // An intake that was opened since may have no seats yet.
         if (row.seat as usize) < self.seat_states.len() {
-            note(notes, row.seat, source, row.window, row.slot());
+            note(notes, &row, source, false);
             *counter += 1;
         }
     }
 
     #[cold]
-    fn pass_on(&mut self, head: ReadingHead, source: u32, context: &mut Context<'_>) {
+    fn pass_on(&mut self, reading: &Reading, source: u32, context: &mut Context<'_>) {
+        let (head, print) = (reading.head, reading.print());
         let (seat, from) = (head.seat.index, self.sources[source as usize]);
         self.seat_states[seat as usize].quota.answers += 1;
         let held = context.table.device(seat).zip(context.table.term(seat));
-        context.worker.misseated.extend(held.map(|(device, term)| Stray { device, head, term, from }));
+        context.worker.misseated.extend(held.map(|(device, term)| Stray { device, head, print, term, from }));
     }
 
     /// Counts a refusal, and keeps its cause for an operator who asks about the seat.
@@ -88,21 +88,13 @@ impl Intake {
     }
 
     #[cold]
-    fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, source: u32, context: &mut Context<'_>) {
+    fn refuse(&mut self, reading: &Reading, verdict: Verdict, source: u32, context: &mut Context<'_>) {
+        let head = &reading.head;
         self.on_refused(head.seat.index, verdict, &mut context.worker.counters);
         let seat_state = &mut self.seat_states[head.seat.index as usize];
         if seat_state.quota.answers < MOST_REFUSALS {
             seat_state.quota.answers += 1;
-            let (slots, credit) = (bit(0, head.slot()), nordlicht_wire::Credit::whole(context.credit));
-            let ack = Ack {
-                seat: head.seat,
-                verdict,
-                first: head.window(),
-                slots,
-                dense: false,
-                fingerprint: 0,
-                credit,
-            };
+            let ack = Ack::of(head, reading.print(), verdict, context.credit);
             let frame = ack.seal(&seat_state.key, context.worker.next_unique());
             context.worker.refusals.push((self.sources[source as usize], frame));
         }

@@ -75,6 +75,10 @@ fn opened(frame: &[u8]) -> Ack {
 
 impl Bench {
     fn take(&mut self, frames: &[[u8; Reading::LEN]]) {
+        self.take_any(intake::Frames::Single(frames));
+    }
+
+    fn take_any(&mut self, frames: intake::Frames<'_>) {
         let Self { intake, table, ledger, worker, hurried, now_ms, port, vouched, .. } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
         intake.take(
@@ -83,7 +87,7 @@ impl Bench {
                 time,
                 time_is_sure: true,
                 vouched,
-                credit: CREDIT,
+                credit: Credit::whole(CREDIT),
                 hurried: *hurried,
                 table,
                 ledger,
@@ -101,7 +105,7 @@ impl Bench {
         {
             self.intake.on_vetted(suspect, same, &mut self.worker.counters);
         }
-        let receipts = self.intake.close(NOW, CREDIT, &mut 0);
+        let receipts = self.intake.close(NOW, Credit::whole(CREDIT), &mut 0);
         self.intake.rows.clear();
         receipts
     }
@@ -136,7 +140,7 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
         [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid].map(Verdict::Refused)
     );
     assert_eq!(Vec::from_iter(bench.worker.misseated.iter().map(|it| it.device)), [10, 11]);
-    assert!(bench.intake.close(NOW, CREDIT, &mut 0).fresh.frames.is_empty());
+    assert!(bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0).fresh.frames.is_empty());
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
     assert_eq!(
@@ -164,7 +168,7 @@ fn a_reading_is_not_acked_as_the_duplicate_of_an_invalid_one() {
     bench
         .take(&[Reading { values: Values { frequency_mhz: 0, ..valid.values }, ..valid }, valid].map(sealed));
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
-    assert!(bench.intake.close(NOW, CREDIT, &mut 0).repeats.is_empty());
+    assert!(bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0).repeats.is_empty());
     assert_eq!(bench.intake.rows, [intake::row(&valid.head, valid.values)], "it is saved in its own right");
 }
 
@@ -206,17 +210,17 @@ fn a_slot_is_acked_only_to_the_reading_that_the_log_has() {
     let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     store.append(Encoder::default().encode(0, &bench.intake.rows[..3]));
     store.commit().unwrap();
-    bench.intake.close(NOW, CREDIT, &mut 0);
+    bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0);
 
     let other_power = Reading { values: Values { power_w: 101, ..saved[1].values }, ..saved[1] };
     bench.take(&[saved[0], other_power, reading(2, 1999), saved[3]].map(sealed));
-    assert!(bench.intake.close(NOW, CREDIT, &mut 0).repeats.is_empty());
+    assert!(bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0).repeats.is_empty());
     for (suspect, same) in
         vet(&store.reader(), vec![(0, std::mem::take(&mut bench.intake.suspects))]).remove(0).1
     {
         bench.intake.on_vetted(suspect, same, &mut bench.worker.counters);
     }
-    let mut receipts = bench.intake.close(NOW, CREDIT, &mut 0);
+    let mut receipts = bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0);
     receipts.confirm(|_| false);
     let acks = receipts.fresh.frames.iter().map(|it| opened(it));
     let mut verdicts: Vec<_> = acks.map(|ack| (ack.seat.index, ack.verdict)).collect();
@@ -345,8 +349,53 @@ fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
         (taken + 2, 98 - taken as u64)
     );
 
-    let acks: Vec<Ack> =
-        bench.intake.close(NOW, CREDIT, &mut 0).fresh.frames.iter().map(|it| opened(it)).collect();
+    let acks: Vec<Ack> = bench
+        .intake
+        .close(NOW, Credit::whole(CREDIT), &mut 0)
+        .fresh
+        .frames
+        .iter()
+        .map(|it| opened(it))
+        .collect();
     let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
     assert_eq!((2..100).filter(covered).count(), taken, "nothing shed is acked");
+}
+
+fn batch(readings: &[Reading]) -> Vec<u8> {
+    let key = MASTER.device_key(readings[0].head.seat.index);
+    Batch::seal(1, readings.iter().copied(), &key, &mut [0; MAX_DATAGRAM]).unwrap().0.to_vec()
+}
+
+#[test]
+fn a_batch_is_taken_within_the_credit_and_each_ack_has_the_fingerprint_of_what_it_covers() {
+    let (mut bench, mut acked) = (bench(), Vec::new());
+    let old = Vec::from_iter((0..40).rev().map(|age| reading(1, 5000 + 200 * age)));
+    let all = [&old[..], &[reading(1, 0), reading(2, 0)]].concat();
+    for _ in 0..2 {
+        bench.take_any(intake::Frames::Batch(&batch(&old)));
+        bench.take(&[all[40], all[41]].map(sealed));
+        for (_, ack) in bench.acks() {
+            let is_covered = |it: &&Reading| it.head.seat == ack.seat && ack.covers(it.head.window(), 0);
+            let covered = Vec::from_iter(all.iter().filter(is_covered).copied());
+            assert_eq!(covered.iter().fold(0u32, |sum, it| sum.wrapping_add(it.print())), ack.fingerprint);
+            acked.extend(covered.iter().map(|it| (it.head.seat, it.head.time_ms)));
+        }
+    }
+    let allowed = 2 * usize::from(CREDIT) + 2;
+    assert_eq!(std::collections::BTreeSet::from_iter(acked).len(), 2 * allowed + 2);
+}
+
+#[test]
+fn a_forged_batch_spends_nothing_and_a_flood_of_them_is_shed_unopened() {
+    let (mut bench, genuine) = (bench(), batch(&[reading(1, 5200), reading(1, 5000)]));
+    let mut forged = genuine.clone();
+    forged[20] ^= 1;
+    for frame in [&forged, &genuine] {
+        (0..100).for_each(|_| bench.take_any(intake::Frames::Batch(frame)));
+    }
+    let counters = &bench.worker.counters;
+    assert_eq!(
+        (counters.rejected_forged, bench.intake.rows.len(), counters.shed_over_credit),
+        (100, 2, 2 * 68)
+    );
 }

@@ -260,30 +260,29 @@ impl Bench {
                 };
                 Ok(welcome.seal(&CONTROL.device_key(device), self.unique.into()).to_vec())
             }
-            Kind::Reading => {
-                let reading = Reading::open(frame, &key)?;
-                seen.source = Some(from);
-                if let Some(earlier) = seen.readings.insert(reading.head.time_ms, reading) {
-                    assert_eq!(earlier, reading);
-                    seen.repeats += 1;
-                }
-                let verdict = if reading.values.is_valid() {
-                    Verdict::Saved
-                } else {
-                    Verdict::Refused(Refusal::Invalid)
+            Kind::Reading | Kind::Batch => {
+                let readings = match kind {
+                    Kind::Batch => nordlicht_wire::Batch::open(frame, &key)?.readings().collect(),
+                    _ => vec![Reading::open(frame, &key)?],
                 };
-                let (first, slots) = (reading.head.window(), 1 << reading.head.slot());
-                Ok(Ack {
-                    seat,
-                    verdict,
-                    first,
-                    slots,
-                    dense: false,
-                    fingerprint: 0,
-                    credit: nordlicht_wire::Credit::whole(20),
-                }
-                .seal(&key, 0)
-                .to_vec())
+                seen.source = Some(from);
+                let ack = |reading: Reading| {
+                    if let Some(earlier) = seen.readings.insert(reading.head.time_ms, reading) {
+                        assert_eq!(
+                            (earlier.head.seat, earlier.head.boot, earlier.print()),
+                            (reading.head.seat, reading.head.boot, reading.print())
+                        );
+                        seen.repeats += 1;
+                    }
+                    let verdict = if reading.values.is_valid() {
+                        Verdict::Saved
+                    } else {
+                        Verdict::Refused(Refusal::Invalid)
+                    };
+                    Ack::of(&reading.head, reading.print(), verdict, nordlicht_wire::Credit::whole(20))
+                        .seal(&key, 0)
+                };
+                Ok(readings.into_iter().flat_map(ack).collect())
             }
             _ => {
                 Join::open(frame, &key)?;

@@ -1,24 +1,24 @@
 //! What broken firmware sends: floods and garbled frames.
 
-use nordlicht_device::Path;
+use nordlicht_device::{LONGEST_FRAME, Path};
 use nordlicht_wire::{HEADER, Join, Key, Kind, Reading, Seat, Servers, Values};
 
 use super::{Home, Papers, World};
-use crate::network::{UP_BYTES, fault};
+use crate::network::fault;
 
 pub const ABSURD_MHZ: u16 = 1234;
 /// A flood's joins count from here, clear of those of the device library.
 const FLOOD_JOINS: u32 = 1 << 31;
 
-/// Sends a reading or vote cut short, under a wrong key, or from a seat that nobody holds.
+/// Sends a reading, batch or vote cut short, under a wrong key, or from a seat that nobody holds.
 #[cold]
 pub fn send_garbled(world: &mut World, sent_us: u64, index: u32, path: Path<'_>, frame: &[u8]) {
-    let mut garbled = [0; UP_BYTES];
+    let mut garbled = [0; LONGEST_FRAME];
     garbled[..frame.len()].copy_from_slice(frame);
     let (mut len, mut path, key) = (frame.len(), path, Key(world.rng.u128(..).to_le_bytes()));
     let values = Values { power_w: 0, frequency_mhz: 50_000, ..Values::default() };
     match (frame.as_array().map(Reading::head_of), world.rng.u8(..3)) {
-        (None, _) if frame[0] & 0xF0 != Kind::Vote as u8 => {}
+        (None, _) if ![Kind::Vote as u8, Kind::Batch as u8].contains(&(frame[0] & 0xF0)) => {}
         // A concentrator would drop it, and it is the servers that are on trial.
         (_, 0) => (len, path.bundled) = (world.rng.usize(1..frame.len()), false),
         (Some(mut head), 1) => {

@@ -10,7 +10,7 @@ use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::inflow::Queued;
 use super::offered::is_for_gateway;
 use super::ports::Ports;
-use super::{Frame, Network, Offered, UP_BYTES};
+use super::{Frame, Network, Offered};
 use crate::wheel::{TICK_US, Tick};
 
 /// When the bundle leaves that a reading opens.
@@ -64,7 +64,7 @@ impl Concentrator {
 
 impl Network {
     /// A frame has reached its concentrator.
-    pub(super) fn bundle(&mut self, now_us: u64, frame: &Frame<UP_BYTES>) {
+    pub(super) fn bundle<const N: usize>(&mut self, now_us: u64, frame: &Frame<N>) {
         // A broken frame would take the rest of its bundle with it.
         let Some(Ok((kind, bytes))) = frames(frame.bytes()).next() else { return };
         if frame.news {

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 
 use nordlicht_concentrator::{Bundler, CommandQueue, FanOut};
+use nordlicht_device::LONGEST_FRAME;
 
+use super::Frame;
 use super::commands::CommandId;
 use super::directory::Directory;
 use super::inflow::Inflow;
-use super::{Frame, UP_BYTES};
 use crate::protocol::ConcentratorFault;
 
 /// What a paused concentrator's sockets would hold. They lose the rest.
@@ -15,7 +16,7 @@ pub const MAX_PARKED: usize = 4096;
 
 /// Traffic that a fault has held up.
 pub enum Packet {
-    FromDevice(Frame<UP_BYTES>),
+    FromDevice(Box<Frame<LONGEST_FRAME>>),
     FromServer(Box<[u8]>),
     ToServer(SocketAddr, Box<[u8]>),
 }

@@ -31,7 +31,7 @@ use self::ports::{MAX_DEVICES, Ports};
 pub use self::up::Uplinks;
 use crate::protocol::ConcentratorFault;
 
-/// The longest frame on the way up, and down.
+/// The longest frame on the way up, but for batches, and down.
 pub const UP_BYTES: usize = Hello::LEN;
 pub const DOWN_BYTES: usize = Welcome::LEN;
 pub const ACK_BYTES: usize = Ack::LEN;
@@ -52,7 +52,7 @@ pub struct Frame<const N: usize> {
     news: bool,
     /// How many times it is sent, back to back.
     copies: u8,
-    len: u8,
+    len: u16,
 }
 
 impl<const N: usize> Frame<N> {
@@ -70,9 +70,16 @@ impl<const N: usize> Frame<N> {
             address: 0,
             news: false,
             copies: 1,
-            len: frame.len() as u8,
+            len: frame.len() as u16,
             bytes,
         }
+    }
+
+    /// Other bytes on the same way.
+    #[inline(always)]
+    fn with<const M: usize>(&self, bytes: &[u8]) -> Frame<M> {
+        let Self { home, server, concentrator, address, news, copies, .. } = *self;
+        Frame { server, concentrator, address, news, copies, ..Frame::new(home, bytes) }
     }
 
     #[inline]
@@ -207,7 +214,7 @@ impl Network {
                     let fate = concentrator::fate(&concentrator.faults, concentrator::Peer::Devices, false);
                     exchange.hold_up(now_us, index, fate, || packet);
                 }
-                Packet::FromDevice(frame) => self.bundle(now_us, &frame),
+                Packet::FromDevice(frame) => self.bundle(now_us, &*frame),
                 Packet::FromServer(datagram) => {
                     down.through(
                         now_us,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_device::Path;
+use nordlicht_device::{LONGEST_FRAME, Path};
 use nordlicht_runtime::prefetch;
 use nordlicht_wire::{Key, Kind, Reading, frames};
 
@@ -19,6 +19,8 @@ pub struct Uplinks {
     pub(super) now: Tick,
     /// All frames but those in a concentrator's inflow.
     wheel: Wheel<Frame<UP_BYTES>>,
+    /// Those that are too long for it.
+    batches: Wheel<Frame<LONGEST_FRAME>>,
     /// Room for the frames that have just come off the links.
     crossed: Vec<Frame<UP_BYTES>>,
     pub(super) scratch: Scratch,
@@ -32,15 +34,15 @@ impl Uplinks {
     pub fn new(now_us: u64, devices: usize) -> Self {
         let (crossed, scratch, servers, gateways) = Default::default();
         let wheel = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
-        Self { now: 0, wheel, crossed, scratch, servers, gateways }
+        Self { now: 0, wheel, batches: Wheel::new(now_us), crossed, scratch, servers, gateways }
     }
 
-    pub(super) fn server(&self, frame: &Frame<UP_BYTES>) -> &SocketAddr {
+    pub(super) fn server<const N: usize>(&self, frame: &Frame<N>) -> &SocketAddr {
         &self.servers[usize::from(frame.server)]
     }
 
     pub(super) fn overflows(&self) -> u64 {
-        self.wheel.overflows
+        self.wheel.overflows + self.batches.overflows
     }
 
     fn number(&mut self, server: SocketAddr, frame: &[u8]) -> u16 {
@@ -124,9 +126,12 @@ impl Network {
         let concentrator = if path.bundled { line.concentrator } else { NO_CONCENTRATOR };
         let (address, news) = (line.address, !line.is_heard());
         self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| {
-            self.up
-                .wheel
-                .push(tick, Frame { server, concentrator, address, news, copies, ..Frame::new(home, bytes) });
+            let empty = Frame::<0> { server, concentrator, address, news, copies, ..Frame::new(home, &[]) };
+            if bytes.len() <= UP_BYTES {
+                self.up.wheel.push(tick, empty.with(bytes))
+            } else {
+                self.up.batches.push(tick, empty.with(bytes))
+            }
         })
     }
 
@@ -160,22 +165,31 @@ impl Network {
 
     /// Takes up to `most` frames off the wheel. Returns how late they were, and how many.
     pub fn carry_up(&mut self, now_us: u64, most: usize) -> Option<(u64, usize)> {
+        if let Some((late_us, due)) = self.up.batches.take(now_us, most) {
+            let crossed = due.to_vec();
+            crossed.iter().for_each(|frame| self.pass_on(now_us, frame));
+            return Some((late_us, crossed.len()));
+        }
         let (late_us, due) = self.up.wheel.take(now_us, most)?;
         let mut crossed = std::mem::take(&mut self.up.crossed);
         due.clone_into(&mut crossed);
-        for frame in &crossed {
-            let Self { up, exchange, ports, .. } = self;
-            let Some(concentrator) = exchange.concentrators.get(usize::from(frame.concentrator)) else {
-                (0..frame.copies).for_each(|_| exchange.send_directly(frame, *up.server(frame), ports));
-                continue;
-            };
-            match fate(&concentrator.faults, Peer::Devices, false) {
-                Fate::Passes => self.bundle(now_us, frame),
-                fate => exchange.hold_up(now_us, frame.concentrator, fate, || Packet::FromDevice(*frame)),
-            }
-        }
+        crossed.iter().for_each(|frame| self.pass_on(now_us, frame));
         self.up.crossed = crossed;
         Some((late_us, self.up.crossed.len()))
+    }
+
+    /// A frame has crossed its link.
+    #[inline(always)]
+    fn pass_on<const N: usize>(&mut self, now_us: u64, frame: &Frame<N>) {
+        let Self { up, exchange, ports, .. } = self;
+        let Some(concentrator) = exchange.concentrators.get(usize::from(frame.concentrator)) else {
+            return (0..frame.copies).for_each(|_| exchange.send_directly(frame, *up.server(frame), ports));
+        };
+        let packet = || Packet::FromDevice(Box::new(frame.with(frame.bytes())));
+        match fate(&concentrator.faults, Peer::Devices, false) {
+            Fate::Passes => self.bundle(now_us, frame),
+            fate => exchange.hold_up(now_us, frame.concentrator, fate, packet),
+        }
     }
 
     /// Hands the kernel what is ready.
@@ -185,7 +199,7 @@ impl Network {
 }
 
 impl Exchange {
-    fn send_directly(&mut self, frame: &Frame<UP_BYTES>, server: SocketAddr, ports: &mut Ports) {
+    fn send_directly<const N: usize>(&mut self, frame: &Frame<N>, server: SocketAddr, ports: &mut Ports) {
         self.offered.count(frame.bytes());
         if self.neighbours.is_empty() {
             return ports.send_as_device(frame.home, frame.address, server, frame.bytes());
