@@ -16,8 +16,8 @@ use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeInfo, NodeState, Placeme
 use nordlicht_device::{Device, DeviceTime, Held, Host, Path, Provision, Stop};
 use nordlicht_relay::{Dispatch, Reception};
 use nordlicht_wire::{
-    Ack, Anchor, Batch, Claim, Class, Command, CommandHead, Epoch, Fence, Hello, Key, Kind, MAX_DATAGRAM,
-    MasterKey, Reading, Seat, SigningKey, State, Values, Verdict,
+    Ack, Anchor, Batch, Claim, Class, Command, CommandHead, Counted, Credit, Epoch, Fence, Hello, Key, Kind,
+    MAX_DATAGRAM, MasterKey, Reading, Seat, SigningKey, State, Values, Verdict, Welcome,
 };
 
 const KEY: MasterKey = MasterKey([3; 32]);
@@ -109,6 +109,8 @@ struct Relay {
     queued_us: u64,
     /// Until when its reception and its senders are busy.
     busy_us: [u64; 2],
+    /// By roll, the last ticket that it has given. Commands count them all.
+    tickets: BTreeMap<u32, u32>,
 }
 
 impl Relay {
@@ -131,7 +133,14 @@ impl Relay {
         let mut reception = Reception::new(Role::Relay.node(index), u64::from(index) + 1, KEY);
         reception.configure(&Arc::new(map), &Arc::new(Roster::numbered(&enrolled, 1)));
         let dispatch = Dispatch::new(u64::from(index) + 1);
-        Self { reception, dispatch, queue: VecDeque::new(), queued_us: 0, busy_us: [0; 2] }
+        Self {
+            reception,
+            dispatch,
+            queue: VecDeque::new(),
+            queued_us: 0,
+            busy_us: [0; 2],
+            tickets: BTreeMap::new(),
+        }
     }
 
     fn on_hello(&mut self, device: u32, bundled: bool, frame: Vec<u8>) {
@@ -156,6 +165,8 @@ impl Relay {
             self.queued_us -= RECEIVING_US[usize::from(bundled)];
             self.busy_us[0] += RECEIVING_US[usize::from(bundled)];
             if let Some(welcome) = welcome {
+                let place = Welcome::open(&welcome, &KEY.device_key(device)).unwrap().place;
+                self.tickets.extend(place.and_then(|it| it.ticket).map(|it| (it.roll, it.number)));
                 self.busy_us[0] += WELCOMING_US[usize::from(bundled)];
                 send(device..device + 1, welcome);
             } else if !bundled {
@@ -178,7 +189,7 @@ impl Relay {
     }
 }
 
-fn command(ms: u64) -> Bytes {
+fn command(ms: u64, relays: &[Relay]) -> Bytes {
     let head = CommandHead {
         last_feeder: u16::MAX,
         fence: Fence { epoch: Epoch(1), seq: ms },
@@ -189,15 +200,10 @@ fn command(ms: u64) -> Bytes {
         ..CommandHead::default()
     };
     let anchors = [9, 1, 2].map(|clock| Anchor { clock, issued: Mono(ms * 1000), slack_us: 1000 });
+    let tickets = relays.iter().flat_map(|relay| &relay.tickets);
+    let counted = Vec::from_iter(tickets.map(|(&roll, &up_to)| Counted { roll, up_to }));
     let key = SigningKey::from_bytes(&[1; 32]);
-    Bytes::copy_from_slice(Command::sign(
-        &head,
-        &anchors,
-        &[],
-        &[nordlicht_wire::Counted { roll: 1, up_to: 0 }],
-        &key,
-        &mut [0; MAX_DATAGRAM],
-    ))
+    Bytes::copy_from_slice(Command::sign(&head, &anchors, &[], &counted, &key, &mut [0; MAX_DATAGRAM]))
 }
 
 /// When no gateway acks, when both relays stand still, and when the first concentrator is dead, in seconds after the
@@ -272,12 +278,7 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
             let is_bundled = device.attachment().is_some_and(|(_, path)| path.bundled);
             for reading in std::mem::take(&mut wires.readings) {
                 if !is_on(&faults.gateways) && !is_cut(id, is_bundled) {
-                    let ack = Ack::of(
-                        &reading.head,
-                        reading.print(),
-                        Verdict::Saved,
-                        nordlicht_wire::Credit::whole(4),
-                    );
+                    let ack = Ack::of(&reading.head, reading.print(), Verdict::Saved, Credit::whole(4));
                     device.receive(now, &ack.seal(&Key([1; 16]), 0), &mut wires);
                 }
             }
@@ -286,9 +287,10 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
         for (id, (relay, bundled, frame)) in up.remove(&ms).unwrap_or_default() {
             relays[usize::from(relay)].on_hello(id, bundled, frame);
         }
+        let renewal = (ms % 315 == 1).then(|| command(ms, &relays));
         for relay in relays.iter_mut().filter(|_| !is_on(&faults.relays)) {
-            if ms % 315 == 1 {
-                relay.dispatch.push(Mono(now.0), command(ms), Purpose::Renewal);
+            if let Some(renewal) = &renewal {
+                relay.dispatch.push(Mono(now.0), renewal.clone(), Purpose::Renewal);
             }
             relay.run(ms, |ids, datagram| down.entry(ms + LINK_MS).or_default().push((ids, datagram)));
         }

@@ -160,8 +160,7 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
             RotationStep::Accept => (
                 "Step 1 of 3: devices accept a new command key too.",
                 "relay",
-                "Run this command again when relay_hellos_with_old_keys has stopped rising. Devices that \
-                 raise relay_hellos_with_fixed_key obey nothing from then on, until they are flashed.",
+                "Run this command again when relay_hellos_with_old_keys has stopped rising.",
             ),
             RotationStep::Speak => ("Step 2 of 3: controllers sign with the new key.", "controller", again),
             RotationStep::Retire => (
