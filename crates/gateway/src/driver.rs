@@ -23,7 +23,7 @@ use crate::sealed::{Task, Worker, upload};
 use crate::storage::{Done, Read, Write, Writer};
 use crate::stored::Stored;
 use crate::turns::{Host, Received, Rest, Step, Turns};
-use crate::{Gateway, Ledgers, Replies};
+use crate::{Feeders, Gateway, Replies};
 
 const SOCKETS: usize = 8;
 const RECEIVE_SLOTS: usize = 32 * SOCKETS;
@@ -57,13 +57,13 @@ pub fn run(config: &NodeConfig) -> Result<()> {
     let socket = node.device_socket()?.divided(SOCKETS)?;
     let folder: Arc<dyn Disk> = Arc::new(WatchedDisk::new(node.disk()));
     let power = start_power_thread(&node, config)?;
-    while let Some((ledgers, store)) = open_log(&node, &folder) {
+    while let Some((feeders, store)) = open_log(&node, &folder) {
         let stored = Stored { log: store.reader(), sealed: Sealed::new(folder.clone()) };
         let worker = Worker::new(folder.clone(), stored.sealed.clone(), store.reader(), archive.clone());
         let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
         let writer = Writer::new(store.with_random(random as u64));
         let mut gateway =
-            Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.found());
+            Gateway::new(node.id, config.coordinator_ids(), master, random, feeders, writer.found());
         gateway.set_threads(threads);
         let disk = DiskThreads::start(writer, worker, &stored, archive.clone(), &node.handle())?;
         serve(&mut gateway, &mut node, &socket, (&disk, &power))?;
@@ -90,10 +90,10 @@ fn start_power_thread(node: &Node, config: &NodeConfig) -> Result<SyncSender<Pow
 }
 
 /// None once the node is stopping.
-fn open_log(node: &Node, folder: &Arc<dyn Disk>) -> Option<(Ledgers, Store)> {
+fn open_log(node: &Node, folder: &Arc<dyn Disk>) -> Option<(Feeders, Store)> {
     while !node.stopping() {
         let opened = folder.look(node.now()).and_then(|()| Store::open(folder.clone()));
-        match opened.and_then(|it| Ok((Ledgers::load(&it.reader())?, it))) {
+        match opened.and_then(|it| Ok((Feeders::load(&it.reader())?, it))) {
             Ok(opened) => return Some(opened),
             Err(error) => tracing::error!("can't open the log, and will try again: {error}"),
         }

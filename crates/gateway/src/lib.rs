@@ -5,7 +5,6 @@
 //! restore a missing copy of recent readings, and `sealed` keeps the older ones.
 
 mod admission;
-mod agreement;
 mod backlogs;
 mod borrowed;
 pub mod cli;
@@ -13,18 +12,15 @@ mod counters;
 mod credit;
 mod doubt;
 mod driver;
-mod fence;
+mod feeder;
 mod fetcher;
 mod gateway;
 mod headroom;
 mod intake;
-mod intervals;
-mod ledger;
 mod live;
 mod log;
 mod misseated;
 mod offers;
-mod owned;
 mod pool;
 mod publisher;
 mod receipts;
@@ -36,13 +32,11 @@ pub mod storage;
 pub mod stored;
 mod strays;
 pub mod turns;
-mod unshared;
 mod vetting;
 mod vouching;
-mod withheld;
 
 pub use counters::Counters;
+pub use feeder::Feeders;
 pub use gateway::Gateway;
-pub use ledger::Ledgers;
 pub use live::{PowerFiles, PowerJob};
 pub use receipts::Replies;

@@ -7,7 +7,7 @@ use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Wat
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
-use crate::ledger::Ledgers;
+use crate::feeder::{Feeder, Feeders};
 
 const EVERY: Duration = Duration::from_millis(100);
 /// About as many windows of a refill as go out with one message.
@@ -83,7 +83,7 @@ impl Publisher {
         }
     }
 
-    pub fn tick(&mut self, now: Mono, ledgers: &Ledgers, watermark: &Watermark, out: &mut Outbox) {
+    pub fn tick(&mut self, now: Mono, feeders: &Feeders, watermark: &Watermark, out: &mut Outbox) {
         if now < self.due {
             return;
         }
@@ -94,7 +94,7 @@ impl Publisher {
             for (&region, refills) in &mut subscriber.regions {
                 let mut windows = self.fresh.get(&region).cloned().unwrap_or_default();
                 let is_its = |feeder: usize| self.regions.get(feeder) == Some(&region);
-                refills.go_on(ledgers, is_its, &mut room, &mut windows);
+                refills.go_on(feeders, is_its, &mut room, &mut windows);
                 regions.push(RegionWindows { region, refilled: refills.done, windows });
             }
             let is_its = |feeder: &FeederId| {
@@ -127,14 +127,15 @@ impl Publisher {
 impl Refills {
     fn go_on(
         &mut self,
-        ledgers: &Ledgers,
+        feeders: &Feeders,
         is_its: impl Fn(usize) -> bool,
         room: &mut usize,
         windows: &mut Vec<FeederWindow>,
     ) {
         let Some((id, from, next)) = &mut self.running else { return };
         while *room > 0 {
-            let Some(ledger) = ledgers.all().get(*next) else {
+            let Some(Feeder { ledger, .. }) = FeederId::try_from(*next).ok().and_then(|it| feeders.get(it))
+            else {
                 (self.done, self.running) = (*id, None);
                 return;
             };

@@ -8,7 +8,7 @@ use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_store::{Block, Span};
 use nordlicht_wire::FeederId;
 
-use crate::ledger::Ledger;
+use crate::feeder::Ledger;
 use crate::stored::Stored;
 
 const PAGE_BYTES: usize = 8 << 20;

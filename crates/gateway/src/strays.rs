@@ -7,7 +7,7 @@ use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKey, Reading, Seat};
 
 use crate::admission::shed;
 use crate::counters::Counters;
-use crate::ledger::Bit;
+use crate::feeder::Bit;
 
 /// Strays opened in one tick, over all feeders. Each costs a key derivation too.
 const MOST_IN_A_TICK: u32 = 25_000;

@@ -177,7 +177,7 @@ impl Oracle {
                 let (position, row) = row_of(&reading);
                 let taken =
                     self.readings[&position].iter().any(|it| it.row != row && it.copies.have_existed());
-                self.require(taken, now, || format!("{reading:?} was refused its own slot"));
+                self.require(taken, now, || format!("device {device} was refused its own slot: {reading:?}"));
             }
             Event::Refused(_, Refusal::TooOld | Refusal::FutureDated) if self.misdates => {}
             Event::Applied(order) => self.on_applied(now, device, feeder % REGIONS, clock, &order),

@@ -8,6 +8,7 @@ use nordlicht_store::Block;
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
+use crate::feeder::Feeder;
 use crate::pool;
 use crate::replication::PendingAcks;
 use crate::vetting::Suspect;
@@ -19,11 +20,10 @@ impl Gateway {
     /// `feeders` are sorted.
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
         let (floor, credit, workers) =
-            (self.ledgers.floor(), self.credit.per_reading, self.workers_for(feeders.len()));
+            (self.feeders.floor(), self.credit.per_reading, self.workers_for(feeders.len()));
         self.commits += 1;
         let (number, replication) = (self.commits, &self.replication);
-        let mut jobs =
-            crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
+        let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
                 owned.vet_recent(ledger, &mut worker.counters);
@@ -34,24 +34,31 @@ impl Gateway {
                 *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks));
             }
         });
-        for (owned, _, packed) in jobs {
-            let Some(((batch, pending), blocks)) = packed else { continue };
-            if owned.handed_over.is_some() {
-                let windows = blocks.iter().flat_map(Block::planes).map(|plane| plane.window);
-                self.unshared.note(owned.feeder, windows);
+        let committed = jobs.into_iter().filter_map(|(owned, _, packed)| {
+            Some((
+                packed?,
+                owned.placement.copy,
+                owned.intake.seats(),
+                std::mem::take(&mut owned.intake.suspects),
+            ))
+        });
+        for (((batch, pending), blocks), copy, seats, suspects) in Vec::from_iter(committed) {
+            let feeder = self.feeders.of(batch.feeder);
+            if feeder.role.handing_over_since().is_some() {
+                feeder.unshared.windows.extend(&pending.fresh);
             }
-            self.searches.add(owned.feeder, owned.intake.seats(), std::mem::take(&mut owned.intake.suspects));
+            self.searches.add(batch.feeder, seats, suspects);
             let old = blocks.iter().flat_map(Block::planes).filter(|it| it.window.plus(10) < time.window());
             self.backlog_saved += old.map(|plane| plane.totals.readings).sum::<u32>();
             blocks.into_iter().for_each(|block| self.log.append(block));
             self.counters.readings_accepted += pending.receipts.readings;
-            self.replication.add(owned.placement.copy, batch, pending);
+            self.replication.add(copy, batch, pending);
         }
     }
 
     /// Out of turn. A reading in the intake has its bit in the ledger, but no mark, offer or search of the log shows it.
     pub(super) fn commit_intake(&mut self, feeder: FeederId, time: ClusterTime) {
-        if matches!(self.owned.get(usize::from(feeder)), Some(Some(owned)) if !owned.intake.rows.is_empty()) {
+        if self.feeders.taking(feeder).is_some_and(|owned| !owned.intake.rows.is_empty()) {
             self.commit(&[feeder], time);
         }
     }
@@ -60,7 +67,7 @@ impl Gateway {
         let found = all.iter().map(|(_, findings)| findings.len()).sum();
         self.counters.shed_duplicates += self.searches.on_ended(now, found) as u64;
         for (feeder, findings) in all {
-            let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) else { continue };
+            let Some(owned) = self.feeders.taking(feeder) else { continue };
             for (suspect, same) in findings {
                 owned.intake.on_vetted(suspect, same, &mut self.counters);
             }
@@ -113,7 +120,7 @@ impl Gateway {
 
     fn give_up(&mut self, pending: &PendingAcks) {
         self.counters.shed_acks += pending.receipts.count() as u64;
-        if let Some(owned) = self.owned_mut(pending.feeder) {
+        if let Some(owned) = self.feeders.of(pending.feeder).role.as_owner() {
             owned.agreement.on_lost(pending.number, pending.totals.iter().map(|(window, _)| *window));
         }
     }
@@ -129,12 +136,12 @@ impl Gateway {
         let feeder = pending.feeder;
         let differs =
             |window: Window| differing.binary_search_by_key(&window, |(_, mark)| mark.window).is_ok();
-        let floor = self.ledgers.floor().max(compared_from);
-        let ledger = self.ledgers.of(feeder);
+        let floor = self.feeders.floor().max(compared_from);
+        let Feeder { role, ledger, withheld, .. } = self.feeders.of(feeder);
         for &(window, totals) in
             pending.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window))
         {
-            self.withheld.on_published(feeder, window);
+            withheld.on_published(window);
             let published = &mut ledger.entry(window).published;
             if totals.readings > published.readings {
                 *published = totals;
@@ -145,12 +152,10 @@ impl Gateway {
         for (window, totals) in pending.totals.iter().filter(|_| pending.receipts.readings > 0) {
             let is_published = ledger.get(*window).is_some_and(|it| it.published.readings >= totals.readings);
             if differs(*window) && pending.fresh.binary_search(window).is_ok() && !is_published {
-                self.withheld.on_acked(now, feeder, *window);
+                withheld.on_acked(now, *window);
             }
         }
-        let owned = self.owned.get_mut(usize::from(feeder)).and_then(Option::as_mut);
-        if let Some(owned) = owned.filter(|owned| owned.handed_over.is_none() && owned.placement.copy == peer)
-        {
+        if let Some(owned) = role.as_owner().filter(|owned| owned.placement.copy == peer) {
             // A window that has grown since the batch left, or may be about to, stays unsettled if it was.
             let uniting = self.log.uniting(feeder);
             for &(window, totals) in &pending.totals {

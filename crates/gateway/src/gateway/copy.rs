@@ -5,13 +5,12 @@ use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::{Batch, Comparison, CopyMessage, Purpose, SpanMark};
 use nordlicht_core::message::member::Gathered;
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::message::windows::Copied;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_store::{Block, Gain, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
-use crate::ledger::Merged;
+use crate::feeder::{Feeder, Merged};
 use crate::offers::Scope;
 use crate::storage::Read;
 
@@ -77,21 +76,21 @@ impl Gateway {
         (owner, boot): (u16, u64),
         batches: Vec<Batch>,
     ) -> Option<Comparison> {
-        let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
+        let (floor, mut differing) = (self.feeders.floor(), Vec::new());
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
-        batches.iter().for_each(|batch| self.catching_up.on_batch(now, boot, batch));
-        for Batch { feeder, epoch, blocks, marks, complete_from, .. } in batches {
-            let placed = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
-            if !self.fence.admits(now, feeder, ([owner, self.me.index], epoch), placed) {
-                refused.push(feeder);
+        batches.iter().for_each(|it| self.feeders.of(it.feeder).catching_up.on_batch(now, boot, it));
+        for batch in batches {
+            let placed = self.view.as_ref().and_then(|(map, _)| map.placement(batch.feeder));
+            let Feeder { cutoff, unshared, .. } = self.feeders.of(batch.feeder);
+            if !cutoff.admits(now, ([owner, self.me.index], batch.epoch), placed) {
+                refused.push(batch.feeder);
                 continue;
             }
-            let newest_owner = self.unshared.on_batch(feeder, epoch, owner);
-            if let Some(newest) = marks.last().map(|mark| mark.window) {
-                self.unshared.on_commit(now, Copied { feeder, sender: owner, newest });
-            }
+            let newest_owner = unshared.on_batch(now, owner, &batch);
+            let Batch { feeder, blocks, marks, complete_from, .. } = batch;
             self.save_blocks(now, owner, blocks, false)?;
-            let (ledger, uniting) = (self.ledgers.of(feeder), self.log.uniting(feeder));
+            let (Feeder { ledger, unshared, .. }, uniting) =
+                (self.feeders.of(feeder), self.log.uniting(feeder));
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
                 if ours != *theirs {
@@ -100,12 +99,12 @@ impl Gateway {
                         self.fetcher.want_window(owner, feeder, theirs.window);
                     }
                 } else if newest_owner && !uniting.contains(&ours.window) {
-                    self.unshared.agreed(feeder, ours.window);
+                    unshared.windows.remove(&ours.window);
                 }
             }
             let held =
                 complete_from.into_iter().flat_map(|first| ledger.since(first)).map(|(window, _)| window);
-            let held = held.chain(self.unshared.of(feeder).filter(|_| complete_from.is_none()));
+            let held = held.chain(unshared.windows.iter().copied().filter(|_| complete_from.is_none()));
             let unlisted = held.filter(|window| marks.binary_search_by_key(window, |it| it.window).is_err());
             differing.extend(unlisted.map(|window| (feeder, ledger.mark(window))));
         }
@@ -132,12 +131,12 @@ impl Gateway {
             }
             saved.push((block.feeder(), block.readings()));
             let (feeder, windows) = (block.feeder(), block.planes().map(|plane| plane.window));
-            if block.span().windows().start < self.ledgers.floor() {
+            if block.span().windows().start < self.feeders.floor() {
                 self.log.unite(block.clone());
                 continue;
             }
             self.pass_on(sender, feeder, windows);
-            let Merged { new, overlaps } = self.ledgers.of(feeder).merge(&block);
+            let Merged { new, overlaps } = self.feeders.of(feeder).ledger.merge(&block);
             new.into_iter().for_each(|new| self.log.append(new));
             if overlaps {
                 self.commit_intake(feeder, time);
@@ -149,19 +148,15 @@ impl Gateway {
 
     /// The log has got readings for slots that the ledger had as taken: second ones, or ones that damage had cost it.
     pub(super) fn on_gain(&mut self, now: Mono, gain: &Gain) {
-        if gain.windows.first() >= Some(&self.ledgers.floor()) {
+        if gain.windows.first() >= Some(&self.feeders.floor()) {
             self.member.time(now).inspect(|time| self.commit_intake(gain.feeder, *time));
-            self.ledgers.of(gain.feeder).recount(gain, self.log.unsaved(gain.feeder));
+            self.feeders.of(gain.feeder).ledger.recount(gain, self.log.unsaved(gain.feeder));
             self.pass_on(self.me.index, gain.feeder, gain.windows.iter().copied());
         }
     }
 
-    /// Readings from a third gateway have to reach both holders.
     fn pass_on(&mut self, sender: u16, feeder: FeederId, windows: impl Iterator<Item = Window>) {
-        match self.owned_mut(feeder) {
-            Some(owned) => owned.agreement.unsettle(windows),
-            None => self.unshared.on_block(feeder, sender, windows),
-        }
+        self.feeders.of(feeder).on_readings(sender, windows);
         if self.map().and_then(|map| map.placement(feeder)).is_some_and(|it| it.owner != sender) {
             self.offer_to_owner(feeder);
         }
@@ -187,9 +182,8 @@ impl Gateway {
                 self.reads.push(Read::Recount { to: from, span: Span(span), feeders });
             }
             QueryMessage::AskContact { id, feeder, seat } => {
-                let owned = self.owned.get(usize::from(feeder)).and_then(Option::as_ref);
-                let answer = match owned.zip(self.ledgers.all_mut().get_mut(usize::from(feeder))) {
-                    Some((owned, ledger)) => {
+                let answer = match self.feeders.jobs([(feeder, ())].into_iter()).pop() {
+                    Some((owned, ledger, ())) => {
                         QueryMessage::Contact { id, contact: owned.intake.contacts.of(seat, ledger) }
                     }
                     None => {

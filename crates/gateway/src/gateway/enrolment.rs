@@ -17,7 +17,7 @@ impl Gateway {
         }
         self.vouching.tick(now, self.me, map, out);
         let until = self.vouching.by_coordinators(map, roster.version);
-        for owned in self.owned.iter_mut().flatten() {
+        for owned in self.feeders.all_taking() {
             if roster.roll(owned.feeder).is_some_and(|roll| owned.ended >= roll.ended()) {
                 owned.vouched.extend(until, Default::default());
             }
@@ -39,9 +39,7 @@ impl Gateway {
 
     /// The owner's part: both it and the copy must be sure of a seat.
     pub(super) fn on_vouched(&mut self, feeder: FeederId, answer: &Comparison) {
-        let (Some(Some(owned)), Some(roster)) =
-            (self.owned.get_mut(usize::from(feeder)), self.member.roster())
-        else {
+        let (Some(owned), Some(roster)) = (self.feeders.taking(feeder), self.member.roster()) else {
             return;
         };
         let Some(mut seats) = self.vouching.doubted(feeder, roster.roll(feeder), owned.ended) else { return };

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono, Outbox};
-use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
@@ -37,10 +36,7 @@ impl Gateway {
                     Ok((Kind::Reading, _)) => {
                         let frames = Reading::run(rest);
                         let feeder = Reading::head_of(&frames[0]).seat.feeder;
-                        if let Some(Some(owned)) = self.owned.get(usize::from(feeder)) {
-                            prefetch_all(&**owned);
-                            prefetch_at(self.ledgers.all(), feeder.into());
-                        }
+                        self.feeders.warm(feeder);
                         runs.push(Run { feeder, from, frames: Frames::Single(frames) });
                         size_of_val(frames)
                     }
@@ -71,18 +67,17 @@ impl Gateway {
 
     #[inline]
     fn is_for_a_intake(&mut self, time: ClusterTime, run: &Run<'_>, replies: &mut impl Replies) -> bool {
-        let owned = self.owned.get(usize::from(run.feeder)).and_then(Option::as_ref);
         match run.frames {
-            Frames::Single(frames) if owned.is_none_or(|owned| owned.sends_devices_away(self.ticks)) => {
+            Frames::Single(frames) if self.sends_devices_away(run.feeder) => {
                 for frame in frames {
                     self.on_stray(run.from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
                 }
             }
             // The device's next single reading earns it a route.
-            Frames::Batch(_) if owned.is_none() => self.counters.shed_strays += 1,
+            Frames::Batch(_) if self.feeders.taking(run.feeder).is_none() => self.counters.shed_strays += 1,
             _ => {}
         }
-        let Some(Some(owned)) = self.owned.get_mut(usize::from(run.feeder)) else { return false };
+        let Some(owned) = self.feeders.taking(run.feeder) else { return false };
         owned.offered += run.frames.count() as u32;
         if owned.table_revision.is_none() {
             self.counters.shed_not_ready += run.frames.count() as u64;
@@ -101,7 +96,7 @@ impl Gateway {
         let (time_is_sure, hurried) = (self.member.time_is_sure(), self.hurried);
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
-        let mut jobs = crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), by_feeder);
+        let mut jobs = self.feeders.jobs(by_feeder);
         let at_a_time = if workers == 1 { usize::MAX } else { FEEDERS_AT_A_TIME };
         pool::share(&mut self.workers[..workers], &mut jobs, at_a_time, |worker, jobs| {
             for position in 0..jobs.len() + Intake::WARMING_STEPS {
@@ -136,8 +131,8 @@ impl Gateway {
 
     fn on_headroom(&mut self, frame: &[u8]) -> usize {
         let Some(seat) = Kind::Headroom.seat(frame) else { return self.malformed(frame) };
-        match self.owned.get_mut(usize::from(seat.feeder)) {
-            Some(Some(owned)) if owned.table_revision.is_some() => {
+        match self.feeders.taking(seat.feeder) {
+            Some(owned) if owned.table_revision.is_some() => {
                 owned.intake.take_headroom(seat.index, frame, &mut self.counters);
             }
             _ => self.counters.shed_headroom_reports += 1,
@@ -148,7 +143,7 @@ impl Gateway {
     /// Tells the controllers, through the aggregators, what the feeders draw now.
     pub(super) fn send_loads(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         let Some((_, roster)) = &self.view else { return };
-        let owned = self.owned.iter().flatten();
+        let owned = self.feeders.all_taking();
         let loads =
             owned.filter_map(|it| it.intake.headrooms.load(it.feeder, time, roster.table(it.feeder)?));
         self.live.send_loads(now, loads, out);
@@ -157,18 +152,15 @@ impl Gateway {
     /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.
     pub(super) fn send_power(&mut self, time: ClusterTime, out: &mut Outbox) {
         let mut due = Vec::new();
-        self.owned
-            .iter_mut()
-            .flatten()
-            .for_each(|owned| owned.intake.headrooms.send(owned.feeder, time, &mut due));
+        self.feeders.all_taking().for_each(|owned| owned.intake.headrooms.send(owned.feeder, time, &mut due));
         self.live.send_power(time.window(), due, out);
     }
 
     fn on_join(&mut self, from: SocketAddr, frame: &[u8], replies: &mut impl Replies) -> usize {
         let Some(seat) = Kind::Join.seat(frame) else { return self.malformed(frame) };
-        match self.owned.get_mut(usize::from(seat.feeder)) {
-            Some(Some(owned)) if owned.table_revision.is_none() => self.counters.shed_not_ready += 1,
-            Some(Some(owned)) => {
+        match self.feeders.taking(seat.feeder) {
+            Some(owned) if owned.table_revision.is_none() => self.counters.shed_not_ready += 1,
+            Some(owned) => {
                 owned.offered += 1;
                 if let Some(key) = owned.intake.admit_join(seat.index, frame, &mut self.counters) {
                     self.route(from, seat, Servers::of(frame), &key, replies);

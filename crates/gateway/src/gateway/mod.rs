@@ -1,12 +1,10 @@
 //! The gateway's state machine. It owns no socket, clock or disk.
 
-mod catching_up;
 mod commit;
 mod copy;
 mod disk_health;
 mod enrolment;
 mod frames;
-mod handover;
 mod placement;
 mod report;
 mod reseating;
@@ -25,7 +23,6 @@ use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKey};
 
-use self::catching_up::CatchingUp;
 use self::disk_health::DiskHealth;
 use self::trouble::Trouble;
 use crate::backlogs::Backlogs;
@@ -33,14 +30,12 @@ use crate::borrowed::Borrowed;
 use crate::counters::Counters;
 use crate::credit::Credit;
 use crate::doubt::Doubt;
-use crate::fence::Fence;
+use crate::feeder::Feeders;
 use crate::fetcher::Fetcher;
-use crate::ledger::Ledgers;
 use crate::live::LiveView;
 use crate::log::Log;
 use crate::misseated::Misseated;
 use crate::offers::Offers;
-use crate::owned::Owned;
 use crate::pool::{MOST_WORKERS, Worker};
 use crate::publisher::Publisher;
 use crate::receipts::{AckQueue, Replies};
@@ -49,9 +44,7 @@ use crate::sealed::{Files, Task};
 use crate::searches::Searches;
 use crate::storage::{Done, FoundLog, Read, Write};
 use crate::strays::Strays;
-use crate::unshared::Unshared;
 use crate::vouching::Vouching;
-use crate::withheld::Withheld;
 
 /// The gateway fsyncs once a tick.
 const TICK: Duration = Duration::from_millis(50);
@@ -62,20 +55,22 @@ const COMMIT_PHASES: u64 = 8;
 const SHARE_FROM: f32 = 0.5;
 const TICKS_A_SECOND: u64 = 20;
 
+/// Its driver gives it datagrams ([`Self::on_datagrams`]), messages ([`Self::on_message`]), the disk's results
+/// ([`Self::on_done`]) and the time ([`Self::tick`]). It calls [`Self::work`] until nothing is left, and hands
+/// [`Self::take_disk_work`] to the disk's threads. [`crate::turns`] says in which order.
+///
+/// No ack or total leaves before its readings are fsynced here and on another gateway.
 pub struct Gateway {
     me: NodeId,
     master: MasterKey,
     member: Member,
     live: LiveView,
-    /// The map and roster that `owned` was made from.
+    /// The map and roster that the feeders' roles and intakes follow.
     view: Option<(Arc<ClusterMap>, Arc<Roster>)>,
-    /// Indexed by feeder.
-    owned: Vec<Option<Box<Owned>>>,
-    ledgers: Ledgers,
+    feeders: Feeders,
     workers: Vec<Worker>,
     log: Log,
     disk: DiskHealth,
-    catching_up: CatchingUp,
     reads: Vec<Read>,
     searches: Searches,
     replication: Replication,
@@ -89,11 +84,8 @@ pub struct Gateway {
     /// The last offers that were taken whole, of at most two boots of each gateway.
     gathered: Vec<Gathered>,
     files: Files,
-    unshared: Unshared,
-    fence: Fence,
     misseated: Misseated,
     vouching: Vouching,
-    withheld: Withheld,
     strays: Strays,
     borrowed: Borrowed,
     credit: Credit,
@@ -121,29 +113,27 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// `random` must be fresh at each start. `ledgers` and `log` come from the log as it was found.
+    /// `random` must be fresh at each start. `feeders` and `log` come from the log as it was found.
     pub fn new(
         me: NodeId,
         coordinators: Vec<NodeId>,
         master: MasterKey,
         random: u128,
-        ledgers: Ledgers,
+        feeders: Feeders,
         log: FoundLog,
     ) -> Self {
         let (boot, log) = ((random >> 64) as u64, Log::new(log));
-        let saved_until = ledgers.end().max(log.trimmed_at());
+        let saved_until = feeders.end().max(log.trimmed_at());
         Self {
             me,
             master,
-            member: Member::new(me, coordinators, boot).having_saved(saved_until, ledgers.witnesses()),
+            member: Member::new(me, coordinators, boot).having_saved(saved_until, feeders.witnesses()),
             live: LiveView::new(me),
             view: None,
-            owned: Vec::new(),
-            ledgers,
+            feeders,
             workers: vec![Worker { unique: random as u64, ..Worker::default() }],
             log,
             disk: DiskHealth::default(),
-            catching_up: CatchingUp::default(),
             reads: Vec::new(),
             searches: Searches::default(),
             replication: Replication::new(boot),
@@ -155,11 +145,8 @@ impl Gateway {
             gathered: Vec::new(),
             files: Files::new(boot),
             offers: Offers::new(boot),
-            unshared: Unshared::default(),
-            fence: Fence::default(),
             misseated: Misseated::default(),
             vouching: Vouching::default(),
-            withheld: Withheld::default(),
             strays: Strays::default(),
             borrowed: Borrowed::default(),
             credit: Credit::new(),
@@ -357,7 +344,7 @@ impl Gateway {
         let share = |time: &mut Duration| std::mem::take(time).div_duration_f32(elapsed).min(1.0);
         self.busy += (1.0 - share(&mut self.idle) - self.busy) / 6.0;
         self.running += (share(&mut self.ran) - self.running) / 6.0;
-        self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.intake.seats()).sum(), self.busy);
+        self.credit.adjust(elapsed, self.feeders.all_taking().map(|it| it.intake.seats()).sum(), self.busy);
         self.strays.tick();
         self.send_power(time, out);
         if let Some((map, _)) = &self.view {
@@ -365,12 +352,12 @@ impl Gateway {
         }
         self.release_acks(now, out);
         let watermark = self.watermark(now, time);
-        self.publisher.tick(now, &self.ledgers, &watermark, out);
+        self.publisher.tick(now, &self.feeders, &watermark, out);
         self.fetch(now, out);
         self.make_offers(now);
         self.watch_disk(now, time);
         self.files.tick(now, &self.log, out);
-        self.age_ledgers(time);
+        self.feeders.raise_floor(settled_before(time.window()));
         if self.ticks.is_multiple_of(TICKS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
             self.borrow_tables(out);
@@ -391,9 +378,11 @@ impl Gateway {
     }
 
     fn queue_commits(&mut self) {
-        for owned in self.owned.iter_mut().flatten() {
+        for (_, feeder) in self.feeders.iter_mut() {
             // A change of phase must not make acks late, and a gateway that hands over may be about to stop.
-            let longest = if owned.handed_over.is_some() { COMMIT_PHASES / 4 } else { COMMIT_PHASES };
+            let longest =
+                if feeder.role.handing_over_since().is_some() { COMMIT_PHASES / 4 } else { COMMIT_PHASES };
+            let Some(owned) = feeder.role.taking_mut() else { continue };
             if owned.commit_phase == self.ticks % COMMIT_PHASES || self.ticks >= owned.last_commit + longest {
                 owned.last_commit = self.ticks;
                 if !self.to_commit.contains(&owned.feeder) {
@@ -403,22 +392,9 @@ impl Gateway {
         }
     }
 
-    fn age_ledgers(&mut self, time: ClusterTime) {
-        let floor = settled_before(time.window());
-        if floor > self.ledgers.floor() {
-            self.ledgers.raise_floor(floor);
-            self.unshared.forget_before(floor);
-        }
-    }
-
     /// How many threads to use for work that could keep `wanted` busy.
     fn workers_for(&self, wanted: usize) -> usize {
         if self.busy.midpoint(self.running) < SHARE_FROM { 1 } else { wanted.clamp(1, self.workers.len()) }
-    }
-
-    /// Not a feeder that is being handed over.
-    fn owned_mut(&mut self, feeder: FeederId) -> Option<&mut Owned> {
-        self.owned.get_mut(usize::from(feeder))?.as_deref_mut().filter(|owned| owned.handed_over.is_none())
     }
 
     fn next_unique(&mut self) -> u128 {
@@ -449,8 +425,8 @@ mod tests {
     #[test]
     fn no_commit_begins_while_acks_wait_and_none_counts_as_sent_before_it_is() {
         let (me, coordinator, now) = (Role::Gateway.node(0), Role::Coordinator.node(0), Mono(0));
-        let (ledgers, log, mut out) = Default::default();
-        let mut gateway = Gateway::new(me, vec![coordinator], MasterKey([7; 32]), 0, ledgers, log);
+        let (feeders, log, mut out) = Default::default();
+        let mut gateway = Gateway::new(me, vec![coordinator], MasterKey([7; 32]), 0, feeders, log);
         let echo = Echo {
             boot: 0,
             sent: now,

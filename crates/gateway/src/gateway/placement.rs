@@ -3,60 +3,57 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Purpose;
 use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
-use super::{COMMIT_PHASES, Gateway};
-use crate::ledger::Ledgers;
+use super::{COMMIT_PHASES, Gateway, TICKS_A_SECOND};
+use crate::feeder::Owned;
 use crate::offers::Scope;
-use crate::owned::Owned;
 use crate::storage::Read;
 
 /// Feeders with the same copy commit together, this many at a time, so that they share a message.
 const FEEDERS_IN_A_PHASE: u64 = 16;
-
-/// The gateway that must hold whatever `me` holds of a feeder, and the scope of the offers that cover it.
-fn partner(me: u16, placement: &Placement) -> (u16, Scope) {
-    match me {
-        me if me == placement.owner => (placement.copy, Scope::Shared),
-        me if me == placement.copy => (placement.owner, Scope::Shared),
-        _ => (placement.owner, Scope::Former),
-    }
-}
-
-/// The feeders of which the ledgers have readings, each with its partner and scope.
-fn held<'a>(
-    me: u16,
-    placements: &'a [Placement],
-    ledgers: &'a Ledgers,
-) -> impl Iterator<Item = (FeederId, (u16, Scope))> + 'a {
-    let all = (0..=FeederId::MAX).zip(placements).zip(ledgers.all());
-    all.filter(|(_, ledger)| !ledger.is_empty()).map(move |((feeder, it), _)| (feeder, partner(me, it)))
-}
+/// Time for a new owner to get the same map and open its intake, before devices are sent to it.
+const TICKS_BEFORE_ROUTES: u64 = 3;
+/// Enough for a device to lose several routes.
+const HANDOVER_TICKS: u64 = 2 * TICKS_A_SECOND;
 
 impl Gateway {
-    /// Does nothing if this gateway holds the feeder.
-    pub(super) fn offer_to_owner(&mut self, feeder: FeederId) {
-        let placement = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
-        if let Some((owner, Scope::Former)) = placement.map(|it| partner(self.me.index, it)) {
-            self.offers.plan(owner, Scope::Former);
+    /// Whether the feeder's readings earn a route.
+    #[inline]
+    pub(super) fn sends_devices_away(&self, feeder: FeederId) -> bool {
+        self.feeders.get(feeder).is_none_or(|it| match it.role.handing_over_since() {
+            Some(since) => self.ticks >= since + TICKS_BEFORE_ROUTES,
+            None => it.role.taking().is_none(),
+        })
+    }
+
+    pub(super) fn end_handovers(&mut self, time: ClusterTime) {
+        let is_over = |since| self.ticks >= since + HANDOVER_TICKS;
+        let ended = self.feeders.iter().filter(|(_, it)| it.role.handing_over_since().is_some_and(is_over));
+        for feeder in Vec::from_iter(ended.map(|(feeder, _)| feeder)) {
+            self.commit(&[feeder], time);
+            self.feeders.of(feeder).role.end_handover();
+            // The offer made at the move did not have what was saved since.
+            self.offer_to_owner(feeder);
         }
     }
 
-    /// The feeders of which this gateway may have recent readings that their partner lacks.
-    pub(super) fn on_offer(&self) -> impl Iterator<Item = FeederId> {
-        let all = self.view.iter().flat_map(|(map, _)| held(self.me.index, &map.placements, &self.ledgers));
-        all.filter(|(_, (peer, scope))| self.offers.owed(*peer) >= Some(*scope)).map(|(feeder, _)| feeder)
+    /// Does nothing if this gateway holds the feeder.
+    pub(super) fn offer_to_owner(&mut self, feeder: FeederId) {
+        if let Some((owner, Scope::Former)) = self.feeders.of(feeder).role.partner() {
+            self.offers.plan(owner, Scope::Former);
+        }
     }
 
     pub(super) fn make_offers(&mut self, now: Mono) {
         let Some((map, _)) = &self.view else { return };
         let feeders = |to: u16, widest: Scope| {
-            let all = held(self.me.index, &map.placements, &self.ledgers);
-            all.filter(|(_, (peer, scope))| *peer == to && *scope <= widest)
-                .map(|(feeder, _)| feeder)
-                .collect()
+            let is_covered = |(peer, scope)| peer == to && scope <= widest;
+            let placed = self.feeders.iter().take(map.placements.len());
+            placed.filter(|(_, it)| it.held_for().is_some_and(is_covered)).map(|(feeder, _)| feeder).collect()
         };
         for (peer, offer) in self.offers.tick(now, map.version, &self.log, feeders) {
             self.reads.push(Read::Offer {
@@ -67,7 +64,7 @@ impl Gateway {
                     map_version: offer.map_version,
                 },
                 feeders: offer.feeders.clone(),
-                windows: self.ledgers.floor()..Window::NEVER,
+                windows: self.feeders.floor()..Window::NEVER,
             });
         }
     }
@@ -80,49 +77,43 @@ impl Gateway {
         let (map, roster) = (Arc::clone(map), Arc::clone(roster));
         let old = self.view.replace((Arc::clone(&map), Arc::clone(&roster))).map(|(old, _)| old);
         if old.is_none() {
-            self.age_ledgers(time);
+            self.feeders.raise_floor(settled_before(time.window()));
         }
         self.live.configure(&map, &roster);
         self.publisher.configure(now, &map, &roster);
-        self.owned.resize_with(self.owned.len().max(map.placements.len()), || None);
         self.offers.retain(|peer| map.nodes.contains_key(&Role::Gateway.node(peer)));
         for (feeder, placement) in (0..=FeederId::MAX).zip(&map.placements) {
-            let old = old.as_ref().and_then(|old| old.placement(feeder));
-            if old.is_none_or(|old| old.epoch != placement.epoch) {
-                if let Some(old) = old {
-                    self.fence.on_move(now, feeder);
-                    self.offers.withdraw(partner(self.me.index, old).0);
-                }
-                self.place(feeder, placement, time);
+            if old
+                .as_ref()
+                .and_then(|old| old.placement(feeder))
+                .is_none_or(|old| old.epoch != placement.epoch)
+            {
+                self.place((now, time), feeder, *placement);
             }
         }
         self.assign_phases();
-        let stale = self.owned.iter().flatten().filter(|owned| {
+        let stale = self.feeders.all_taking().filter(|owned| {
             roster.table(owned.feeder).is_some_and(|table| owned.table_revision != Some(table.revision()))
         });
         self.to_enrol = stale.map(|owned| owned.feeder).collect();
     }
 
-    fn place(&mut self, feeder: FeederId, placement: &Placement, time: ClusterTime) {
-        self.offer_to_owner(feeder);
-        match (&mut self.owned[usize::from(feeder)], placement.owner == self.me.index) {
-            (Some(owned), true) => owned.place(*placement),
-            (Some(owned), false) => {
-                owned.hand_over(self.ticks);
-                self.commit_intake(feeder, time);
-            }
-            (vacant @ None, true) => {
-                *vacant = Some(Box::new(Owned::new(feeder, *placement, time.window(), self.ticks)));
-                // An intake gets work only if its ledger exists, and this creates it.
-                self.ledgers.of(feeder);
-            }
-            (None, false) => {}
+    fn place(&mut self, (now, time): (Mono, ClusterTime), id: FeederId, placement: Placement) {
+        let (feeder, tick) = (self.feeders.of(id), self.ticks);
+        if let Some((partner, _)) = feeder.role.partner() {
+            feeder.cutoff.on_move(now);
+            self.offers.withdraw(partner);
         }
+        feeder.role.place(self.me.index, placement, tick, || Owned::new(id, placement, time.window(), tick));
+        if feeder.role.handing_over_since().is_some() {
+            self.commit_intake(id, time);
+        }
+        self.offer_to_owner(id);
     }
 
     fn assign_phases(&mut self) {
         let mut ranks: BTreeMap<u16, u64> = BTreeMap::new();
-        for owned in self.owned.iter_mut().flatten() {
+        for owned in self.feeders.all_taking() {
             let placement = owned.placement;
             *ranks.entry(placement.copy).or_default() += 1;
             let groups_before = (ranks[&placement.copy] - 1) / FEEDERS_IN_A_PHASE;
@@ -136,8 +127,7 @@ impl Gateway {
     }
 
     fn enrol(&mut self, feeder: FeederId) {
-        let (Some((_, roster)), Some(Some(owned))) = (&self.view, self.owned.get_mut(usize::from(feeder)))
-        else {
+        let (Some((_, roster)), Some(owned)) = (&self.view, self.feeders.taking(feeder)) else {
             return;
         };
         if let Some(table) = roster.table(feeder) {
@@ -148,7 +138,7 @@ impl Gateway {
 
     /// All that is shared with the `chosen` copies is compared again, and counts as uncompared until then.
     pub(super) fn compare_again(&mut self, chosen: impl Fn(u16) -> bool) {
-        let owned = self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none());
+        let owned = self.feeders.all_owned();
         owned.filter(|owned| chosen(owned.placement.copy)).for_each(|owned| owned.agreement.compare_all());
     }
 }

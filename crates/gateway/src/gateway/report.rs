@@ -1,13 +1,12 @@
 //! What a gateway tells the coordinators and aggregators about itself.
 
-use itertools::Itertools;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, LogReport, Report};
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono, Role};
-use nordlicht_wire::FeederId;
 
 use super::Gateway;
 use crate::counters::Counters;
+use crate::feeder::{self, Feeder};
 use crate::offers::Scope;
 
 /// Some devices always have a backlog. A gateway is behind if more than one in so many of its new readings are old, or
@@ -23,46 +22,47 @@ impl Gateway {
     pub(super) fn watermark(&mut self, now: Mono, time: ClusterTime) -> Watermark {
         let mut silent = self.replication.unreachable(now);
         silent.extend(self.replication.stalled(now));
-        let owned = self.owned.iter().flatten();
-        let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
-        let uncompared = uncompared.map(|owned| owned.feeder).chain(self.on_offer());
-        let placed = self.view.iter().flat_map(|(map, _)| (0..=FeederId::MAX).zip(&map.placements));
-        let unshared = placed
-            .filter(|(feeder, it)| it.copy == self.me.index && self.unshared.of(*feeder).next().is_some());
-        let uncompared = uncompared.chain(unshared.map(|(feeder, _)| feeder)).sorted_unstable().collect_vec();
-        let copied = self.unshared.copied(now, |feeder| uncompared.binary_search(&feeder).is_ok());
-        let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
-        let (floor, owned) = (self.ledgers.floor(), &self.owned);
-        self.withheld.age(now, floor, |feeder| matches!(owned.get(usize::from(feeder)), Some(Some(_))));
-        let (parting, withheld) = (self.handed_over().collect(), self.withheld.named(now));
-        Watermark { time, map_version, uncompared, parting, copied, withheld }
-    }
-
-    fn handed_over(&self) -> impl Iterator<Item = FeederId> {
-        self.owned.iter().flatten().filter(|it| it.handed_over.is_some()).map(|it| it.feeder)
+        let (map_version, placed) =
+            self.view.as_ref().map_or((0, 0), |(map, _)| (map.version, map.placements.len()));
+        let (floor, mut word) =
+            (self.feeders.floor(), Watermark { time, map_version, ..Watermark::default() });
+        for (id, feeder) in self.feeders.iter_mut() {
+            let taking = feeder.role.taking();
+            let copy_may_differ =
+                taking.is_some_and(|it| !it.is_agreed() || silent.contains(&it.placement.copy));
+            let is_on_offer =
+                feeder.held_for().is_some_and(|(peer, scope)| self.offers.owed(peer) >= Some(scope));
+            let has_unshared =
+                matches!(feeder.role, feeder::Role::Copy(_)) && !feeder.unshared.windows.is_empty();
+            let is_uncompared = copy_may_differ || usize::from(id) < placed && (is_on_offer || has_unshared);
+            word.uncompared.extend(is_uncompared.then_some(id));
+            word.parting.extend(feeder.role.handing_over_since().and(Some(id)));
+            word.withheld.extend(feeder.withheld.name(now, floor, taking.is_some()).map(|it| (id, it)));
+            word.copied.extend(feeder.unshared.copied(now, id, is_uncompared));
+        }
+        word
     }
 
     pub(super) fn report(&mut self, now: Mono, time: ClusterTime) -> Report {
         let seconds = now.since(std::mem::replace(&mut self.reported, now)).as_secs_f32().max(0.001);
         let per_s = |count: u32| (count as f32 / seconds) as u32;
         let (silent, mending) =
-            (self.replication.unreachable(now), self.fetcher.feeders(self.ledgers.floor()));
-        let owned =
-            self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none()).map(|owned| {
-                let (feeder, copy) = (owned.feeder, owned.placement.copy);
-                // A third gateway may offer for ever what its disk can't give.
-                let agreed = owned.is_agreed() && !mending.contains(&(feeder, copy));
-                FeederReport {
-                    feeder,
-                    epoch: owned.placement.epoch,
-                    offered_per_s: per_s(std::mem::take(&mut owned.offered)),
-                    accepted_per_s: per_s(std::mem::take(&mut owned.intake.accepted)),
-                    agreed: agreed
-                        && !silent.contains(&copy)
-                        && !self.doubt.awaits(copy)
-                        && self.offers.owed(copy) != Some(Scope::Shared),
-                }
-            });
+            (self.replication.unreachable(now), self.fetcher.feeders(self.feeders.floor()));
+        let owned = self.feeders.all_owned().map(|owned| {
+            let (feeder, copy) = (owned.feeder, owned.placement.copy);
+            // A third gateway may offer for ever what its disk can't give.
+            let agreed = owned.is_agreed() && !mending.contains(&(feeder, copy));
+            FeederReport {
+                feeder,
+                epoch: owned.placement.epoch,
+                offered_per_s: per_s(std::mem::take(&mut owned.offered)),
+                accepted_per_s: per_s(std::mem::take(&mut owned.intake.accepted)),
+                agreed: agreed
+                    && !silent.contains(&copy)
+                    && !self.doubt.awaits(copy)
+                    && self.offers.owed(copy) != Some(Scope::Shared),
+            }
+        });
         let owned: Vec<FeederReport> = owned.collect();
         let accepted_per_s = owned.iter().map(|it| it.accepted_per_s).sum::<u32>();
         let is_behind = per_s(std::mem::take(&mut self.backlog_saved)) > accepted_per_s / BEHIND_ONE_IN;
@@ -70,11 +70,14 @@ impl Gateway {
             is_behind | (self.log.take_time_uniting(now).as_secs_f32() > seconds / BEHIND_ONE_IN as f32);
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
         let joins = self.strays.take_joins();
-        let fenced = Vec::from_iter(self.fence.partings(now));
-        let caught_up = self.catching_up.claims(now, &mut self.ledgers, &self.log);
+        let (floor, mut parting, mut caught_up) = (self.feeders.floor(), Vec::new(), Vec::new());
+        for (id, Feeder { role, ledger, cutoff, catching_up, .. }) in self.feeders.iter_mut() {
+            parting.extend((role.handing_over_since().is_some() || cutoff.is_parting(now)).then_some(id));
+            caught_up.extend(catching_up.claim(now, ledger, floor, &self.log));
+        }
         let gateway = GatewayReport {
             map_version: self.view.as_ref().map_or(0, |(map, _)| map.version),
-            parting: self.handed_over().merge(fenced).collect(),
+            parting,
             stamp: self.files.stamp,
             copy_boots: self.copy_boots.clone(),
             gathered: self.gathered.clone(),

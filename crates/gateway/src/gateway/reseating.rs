@@ -24,7 +24,7 @@ impl Gateway {
         };
         for (stray, verdict) in verdicts {
             let (head, credit) = (stray.head, self.credit.per_reading);
-            if let Some(Some(owned)) = self.owned.get_mut(usize::from(head.seat.feeder)) {
+            if let Some(owned) = self.feeders.taking(head.seat.feeder) {
                 owned.intake.on_refused(head.seat.index, verdict, &mut self.counters);
             }
             let ack = Ack::of(&head, stray.print, verdict, credit);

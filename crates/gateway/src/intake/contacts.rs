@@ -3,7 +3,7 @@
 use nordlicht_core::message::query::{Cause, Contact};
 use nordlicht_wire::{HORIZON_WINDOWS, SeatId, Window};
 
-use crate::ledger::{Bit, Ledger};
+use crate::feeder::{Bit, Ledger};
 
 /// Times are seconds since 1970.
 pub struct Contacts {

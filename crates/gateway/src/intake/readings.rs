@@ -10,7 +10,7 @@ use nordlicht_wire::{
 use super::acks::{bit, note};
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run};
 use crate::admission::{Admission, MOST_BATCHES, Sort, shed};
-use crate::ledger::{Bit, Ledger};
+use crate::feeder::{Bit, Ledger};
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;

@@ -10,8 +10,8 @@ use nordlicht_core::roster::{Run, SeatSet, SeatTable};
 use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
+use crate::feeder::Ledger;
 use crate::intake::{self, Context, Intake};
-use crate::ledger::Ledger;
 use crate::pool::Worker;
 use crate::receipts::{AckQueue, Receipts, Replies};
 use crate::vetting::vet;

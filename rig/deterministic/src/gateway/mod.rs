@@ -19,7 +19,7 @@ use nordlicht_gateway::sealed::{Task, Worker};
 use nordlicht_gateway::storage::{Read, Write, Writer};
 use nordlicht_gateway::stored::Stored;
 use nordlicht_gateway::turns::{Host, Received, Rest, Step, Turns};
-use nordlicht_gateway::{Gateway, Ledgers, Replies};
+use nordlicht_gateway::{Feeders, Gateway, Replies};
 use nordlicht_store::{Archive, Block, Sealed, Store};
 use nordlicht_wire::{Kind, frames};
 use rand::Rng;
@@ -81,7 +81,7 @@ impl GatewayProcess {
         let store = Store::open(disk.clone()).ok()?;
         let (reader, writer) = (store.reader(), Writer::new(store.with_random(random as u64)));
         let gateway =
-            Gateway::new(id, coordinators, TELEMETRY, random, Ledgers::load(&reader).ok()?, writer.found());
+            Gateway::new(id, coordinators, TELEMETRY, random, Feeders::load(&reader).ok()?, writer.found());
         let stored = Stored { log: reader.clone(), sealed: Sealed::new(disk.clone()) };
         let archive = Some(Archive(Arc::new(network.archive.clone())));
         let worker = Worker::new(disk, stored.sealed.clone(), reader, archive);

@@ -4,23 +4,16 @@
 //! the log can tell that, and where it finds a new one, the ledger counts that window again.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::ops::Range;
 
-use itertools::Itertools;
-use nordlicht_core::catalogue::settled_before;
+use nordlicht_core::Totals;
 use nordlicht_core::message::copy::Mark;
 use nordlicht_core::totals::Planes;
-use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
-use nordlicht_store::{Block, Encoder, Gain, Plane, Reader, Row, Span};
-use nordlicht_wire::{FeederId, Interval, ReadingHead, Seat, SeatId, Window};
+use nordlicht_store::{Block, Encoder, Gain, Plane, Row, Span};
+use nordlicht_wire::{Interval, ReadingHead, SeatId, Window};
 
-use crate::intervals::{Codes, Intervals};
-
-/// Witnesses are sought among the seats of so many words of each feeder.
-const WITNESS_WORDS: usize = 16;
-const LOAD_PAGE_BYTES: usize = 8 << 20;
+use super::intervals::{Codes, Intervals};
 
 /// A seat's bit in a bitmap.
 pub struct Bit<'a> {
@@ -260,6 +253,10 @@ impl Ledger {
         bits.into_iter().for_each(prefetch_all);
     }
 
+    pub(super) fn forget_before(&mut self, floor: Window) {
+        self.spans.retain(|(span, _)| span.windows().start >= floor);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.spans.is_empty()
     }
@@ -283,7 +280,7 @@ impl Ledger {
     }
 
     /// Tells the newest window of each seat of word `index` that has a reading.
-    fn last_windows(&self, index: usize, mut tell: impl FnMut(SeatId, Window)) {
+    pub(super) fn last_windows(&self, index: usize, mut tell: impl FnMut(SeatId, Window)) {
         let mut told = 0;
         for (span, entries) in self.spans.iter().rev() {
             for (place, entry) in entries.iter().enumerate().rev() {
@@ -367,91 +364,6 @@ fn select<'a>(blocks: impl IntoIterator<Item = &'a Block>, chosen: impl Fn(&Row)
     (!rows.is_empty()).then(|| Encoder::default().encode(feeder, &rows))
 }
 
-/// Every feeder's ledger. From `floor` on they cover everything on this gateway's disk or on its way there.
-#[derive(Debug, Default)]
-pub struct Ledgers {
-    feeders: Vec<Ledger>,
-    floor: Window,
-}
-
-impl Ledgers {
-    /// Reads the newest ten minutes of a log, however long ago they were written.
-    pub fn load(reader: &Reader) -> io::Result<Self> {
-        let mut ledgers = Self::default();
-        let Some(spans) = reader.spans() else { return Ok(ledgers) };
-        ledgers.floor = settled_before(spans.end.windows().start.minus(Span::WINDOWS + 5));
-        let (mut cursor, mut overlapping) = (Some(0), BTreeSet::new());
-        while let Some(at) = cursor {
-            let page = reader.scan(&[], ledgers.floor..spans.end.windows().start, at, LOAD_PAGE_BYTES)?;
-            for block in &page.blocks {
-                if ledgers.of(block.feeder()).merge(block).overlaps {
-                    overlapping.extend(block.planes().map(|plane| (block.feeder(), plane.window)));
-                }
-            }
-            cursor = page.next;
-        }
-        let by_span = overlapping.into_iter().chunk_by(|(feeder, window)| (*feeder, Span::of(*window)));
-        for ((feeder, span), windows) in &by_span {
-            let blocks = reader.scan(&[feeder], span.windows(), 0, usize::MAX)?.blocks;
-            let windows = windows.map(|(_, window)| window).collect();
-            ledgers.of(feeder).recount(&Gain { feeder, windows, blocks }, []);
-        }
-        Ok(ledgers)
-    }
-
-    /// The end of the newest window that has a reading.
-    pub(crate) fn end(&self) -> ClusterTime {
-        let newest = self.feeders.iter().filter_map(|ledger| Some(ledger.since(self.floor).last()?.0)).max();
-        ClusterTime(newest.map_or(0, |window| window.plus(1).start_ms() * 1000))
-    }
-
-    /// For each of the first seats, the end of the newest window that has a reading of it.
-    pub(crate) fn witnesses(&self) -> Witnesses {
-        let mut witnesses = Witnesses::default();
-        for index in 0..WITNESS_WORDS {
-            for (feeder, ledger) in (0..=FeederId::MAX).zip(&self.feeders) {
-                ledger.last_windows(index, |index, window| {
-                    witnesses.note(Seat { feeder, index }, window.plus(1).start_ms().cast_signed());
-                });
-            }
-            if witnesses.is_full() {
-                break;
-            }
-        }
-        witnesses
-    }
-
-    pub(crate) fn floor(&self) -> Window {
-        self.floor
-    }
-
-    pub(crate) fn raise_floor(&mut self, floor: Window) {
-        if floor > self.floor {
-            self.floor = floor;
-            for ledger in &mut self.feeders {
-                ledger.spans.retain(|(span, _)| span.windows().start >= floor);
-            }
-        }
-    }
-
-    #[inline]
-    pub(crate) fn of(&mut self, feeder: FeederId) -> &mut Ledger {
-        let index = usize::from(feeder);
-        if index >= self.feeders.len() {
-            self.feeders.resize_with(index + 1, Ledger::default);
-        }
-        &mut self.feeders[index]
-    }
-
-    pub(crate) fn all_mut(&mut self) -> &mut [Ledger] {
-        &mut self.feeders
-    }
-
-    pub(crate) fn all(&self) -> &[Ledger] {
-        &self.feeders
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -463,6 +375,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::feeder::Feeders;
 
     /// Many share a slot, or mix intervals.
     fn crowded_block(rng: &mut SmallRng) -> Block {
@@ -493,25 +406,13 @@ mod tests {
             }
             store.commit().unwrap();
             let marks = |ledger: &Ledger| Vec::from_iter((3000..3004).map(|it| ledger.mark(Window(it))));
-            let loaded = Ledgers::load(&store.reader()).unwrap();
-            assert_eq!(marks(&ledger), marks(&loaded.all()[0]), "seed {seed}");
+            let loaded = &Feeders::load(&store.reader()).unwrap().all[0].ledger;
+            assert_eq!(marks(&ledger), marks(loaded), "seed {seed}");
             for counted in count(all).unwrap() {
-                for ledger in [&ledger, &loaded.all()[0]] {
+                for ledger in [&ledger, loaded] {
                     assert_eq!(ledger.get(counted.window).unwrap().totals(), counted.totals, "seed {seed}");
                 }
             }
         }
-    }
-
-    #[test]
-    fn each_witness_has_its_own_last_window() {
-        let mut ledgers = Ledgers::default();
-        let readings = [(0, 3, 100, 0), (0, 3, 101, 5), (0, 4, 100, 0), (0, 4, 900, 0), (2, 70, 7, 0)];
-        for (feeder, seat, window, slot) in readings {
-            Bit::of(ledgers.of(feeder).make_room(Window(window), slot, seat as usize + 1), seat).claim();
-        }
-        let ends = [(0, 3, 20_400), (0, 4, 180_200), (2, 70, 1600)];
-        let ends = ends.map(|(feeder, index, ms)| (Seat { feeder, index }, ms));
-        assert_eq!(ledgers.witnesses(), ends.into_iter().collect());
     }
 }

@@ -1,4 +1,4 @@
-//! A feeder that this gateway owns: its intake, and the batches that go to its copy.
+//! A feeder whose readings this gateway takes: its intake, and the batches that go to its copy.
 
 use std::collections::VecDeque;
 
@@ -8,10 +8,10 @@ use nordlicht_core::message::copy::Batch;
 use nordlicht_store::{Block, Encoder, Span};
 use nordlicht_wire::{FeederId, Window};
 
-use crate::agreement::{Agreement, Bulk};
+use super::Ledger;
+use super::agreement::{Agreement, Bulk};
 use crate::counters::Counters;
 use crate::intake::Intake;
-use crate::ledger::Ledger;
 use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
 use crate::vetting::{Findings, Suspect};
@@ -33,8 +33,6 @@ pub struct Owned {
     pub commit_phase: u64,
     /// The tick of its last commit.
     pub last_commit: u64,
-    /// The tick on which it got another owner. The intake goes on saving until its devices have left.
-    pub handed_over: Option<u64>,
     pub agreement: Agreement,
     /// The blocks of the newest commits. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Vec<Block>>,
@@ -54,7 +52,6 @@ impl Owned {
             vouched: Vouched::default(),
             commit_phase: 0,
             last_commit: tick,
-            handed_over: None,
             agreement: Agreement::default(),
             recent: VecDeque::new(),
             copy_is_new: false,
@@ -64,13 +61,8 @@ impl Owned {
 
     pub fn place(&mut self, placement: Placement) {
         self.copy_is_new |= placement.copy != self.placement.copy;
-        (self.placement, self.handed_over) = (placement, None);
+        self.placement = placement;
         self.agreement.compare_all();
-    }
-
-    pub fn hand_over(&mut self, tick: u64) {
-        self.handed_over.get_or_insert(tick);
-        self.agreement.leave_to_next_owner();
     }
 
     pub fn is_agreed(&self) -> bool {
@@ -154,21 +146,6 @@ impl Owned {
         self.recent.drain(..self.recent.len().saturating_sub(RECENT_COMMITS));
         sent
     }
-}
-
-/// The owned feeders among `wanted`, which is sorted by feeder, each with its ledger and its part of `wanted`.
-pub fn jobs<'a, T>(
-    owned: &'a mut [Option<Box<Owned>>],
-    ledgers: &'a mut [Ledger],
-    wanted: impl Iterator<Item = (FeederId, T)>,
-) -> Vec<(&'a mut Owned, &'a mut Ledger, T)> {
-    let (mut owned, mut ledgers, mut next) = (owned.iter_mut(), ledgers.iter_mut(), 0);
-    let job = |(feeder, part): (FeederId, T)| {
-        let skipped = usize::from(feeder) - std::mem::replace(&mut next, usize::from(feeder) + 1);
-        let (owned, ledger) = (owned.nth(skipped)?, ledgers.nth(skipped)?);
-        Some((owned.as_deref_mut()?, ledger, part))
-    };
-    wanted.filter_map(job).collect()
 }
 
 #[cfg(test)]

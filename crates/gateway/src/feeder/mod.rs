@@ -1,0 +1,307 @@
+//! All that a gateway keeps in memory of each feeder: which readings it holds, and which part it plays.
+
+mod agreement;
+mod copy;
+mod intervals;
+mod ledger;
+mod owned;
+mod withheld;
+
+use std::collections::BTreeSet;
+use std::io;
+
+use copy::{CatchingUp, Cutoff, Unshared};
+use itertools::Itertools;
+pub use ledger::{Bit, Ledger, Merged};
+use nordlicht_core::catalogue::settled_before;
+use nordlicht_core::{ClusterTime, Placement, Witnesses};
+use nordlicht_runtime::prefetch_all;
+use nordlicht_store::{Gain, Reader, Span};
+use nordlicht_wire::{FeederId, Seat, Window};
+pub use owned::Owned;
+use withheld::Withheld;
+
+use crate::offers::Scope;
+
+/// Witnesses are sought among the seats of so many words of each feeder.
+const WITNESS_WORDS: usize = 16;
+const LOAD_PAGE_BYTES: usize = 8 << 20;
+
+/// A gateway's part by its map. Others' maps may be older or newer, so it saves whatever it is sent in any role.
+#[derive(Default)]
+pub enum Role {
+    /// No map has named the feeder yet.
+    #[default]
+    Unplaced,
+    Owner(Box<Owned>),
+    Copy(Follower),
+    /// It is neither, and offers the owner whatever it has.
+    Former(Follower),
+}
+
+pub struct Follower {
+    owner: u16,
+    handover: Option<Handover>,
+}
+
+/// A former owner keeps its intake for a moment, so that a move costs no retry. That saves and acks as before, with its
+/// old copy, while each reading also earns a route. Two owners at once are harmless, since both only add to a set.
+struct Handover {
+    owned: Box<Owned>,
+    since_tick: u64,
+}
+
+impl Role {
+    /// The gateway that must hold whatever this one holds, and the scope of the offers that cover it.
+    pub fn partner(&self) -> Option<(u16, Scope)> {
+        match self {
+            Self::Unplaced => None,
+            Self::Owner(owned) => Some((owned.placement.copy, Scope::Shared)),
+            Self::Copy(follower) => Some((follower.owner, Scope::Shared)),
+            Self::Former(follower) => Some((follower.owner, Scope::Former)),
+        }
+    }
+
+    pub fn as_owner(&mut self) -> Option<&mut Owned> {
+        if let Self::Owner(owned) = self { Some(owned) } else { None }
+    }
+
+    /// While it takes readings: as the owner, or in a handover.
+    #[inline]
+    pub fn taking(&self) -> Option<&Owned> {
+        match self {
+            Self::Unplaced => None,
+            Self::Owner(owned) => Some(owned),
+            Self::Copy(it) | Self::Former(it) => Some(&it.handover.as_ref()?.owned),
+        }
+    }
+
+    #[inline]
+    pub fn taking_mut(&mut self) -> Option<&mut Owned> {
+        match self {
+            Self::Unplaced => None,
+            Self::Owner(owned) => Some(owned),
+            Self::Copy(it) | Self::Former(it) => Some(&mut it.handover.as_mut()?.owned),
+        }
+    }
+
+    /// The tick on which its handover began.
+    #[inline]
+    pub fn handing_over_since(&self) -> Option<u64> {
+        let (Self::Copy(it) | Self::Former(it)) = self else { return None };
+        Some(it.handover.as_ref()?.since_tick)
+    }
+
+    /// Takes the part that `placement` gives gateway `me`. An intake stays open, and `open` makes one if there is none.
+    pub fn place(&mut self, me: u16, placement: Placement, tick: u64, open: impl FnOnce() -> Owned) {
+        let handover = match std::mem::take(self) {
+            Self::Unplaced => None,
+            Self::Owner(owned) => Some(Handover { owned, since_tick: tick }),
+            Self::Copy(it) | Self::Former(it) => it.handover,
+        };
+        *self = if placement.owner == me {
+            let mut owned = handover.map_or_else(|| Box::new(open()), |it| it.owned);
+            owned.place(placement);
+            Self::Owner(owned)
+        } else {
+            let mut follower = Follower { owner: placement.owner, handover };
+            follower.handover.iter_mut().for_each(|it| it.owned.agreement.leave_to_next_owner());
+            if placement.copy == me { Self::Copy(follower) } else { Self::Former(follower) }
+        };
+    }
+
+    pub fn end_handover(&mut self) {
+        if let Self::Copy(it) | Self::Former(it) = self {
+            let ended = it.handover.take();
+            assert!(
+                ended.is_none_or(|it| it.owned.intake.rows.is_empty()),
+                "the ledger has bits that no log will"
+            );
+        }
+    }
+}
+
+/// Only an intake comes and goes with the role. The rest outlasts a move, since its readings and promises do.
+#[derive(Default)]
+pub struct Feeder {
+    pub role: Role,
+    pub ledger: Ledger,
+    pub withheld: Withheld,
+    pub cutoff: Cutoff,
+    pub unshared: Unshared,
+    pub catching_up: CatchingUp,
+}
+
+impl Feeder {
+    /// Its [`Role::partner`], if it has any readings that this could lack.
+    pub fn held_for(&self) -> Option<(u16, Scope)> {
+        self.role.partner().filter(|_| !self.ledger.is_empty())
+    }
+
+    /// Readings have come from a gateway that may not be its partner, and have to reach both holders.
+    pub fn on_readings(&mut self, sender: u16, windows: impl Iterator<Item = Window>) {
+        match self.role.as_owner() {
+            Some(owned) => owned.agreement.unsettle(windows),
+            None => self.unshared.on_readings(sender, windows),
+        }
+    }
+}
+
+/// Every feeder. From `floor` on, their ledgers cover all that is on this gateway's disk or on its way there.
+#[derive(Default)]
+pub struct Feeders {
+    all: Vec<Feeder>,
+    floor: Window,
+}
+
+impl Feeders {
+    /// Reads the newest ten minutes of a log, however long ago they were written.
+    pub fn load(reader: &Reader) -> io::Result<Self> {
+        let mut feeders = Self::default();
+        let Some(spans) = reader.spans() else { return Ok(feeders) };
+        feeders.floor = settled_before(spans.end.windows().start.minus(Span::WINDOWS + 5));
+        let (mut cursor, mut overlapping) = (Some(0), BTreeSet::new());
+        while let Some(at) = cursor {
+            let page = reader.scan(&[], feeders.floor..spans.end.windows().start, at, LOAD_PAGE_BYTES)?;
+            for block in &page.blocks {
+                if feeders.of(block.feeder()).ledger.merge(block).overlaps {
+                    overlapping.extend(block.planes().map(|plane| (block.feeder(), plane.window)));
+                }
+            }
+            cursor = page.next;
+        }
+        let by_span = overlapping.into_iter().chunk_by(|(feeder, window)| (*feeder, Span::of(*window)));
+        for ((feeder, span), windows) in &by_span {
+            let blocks = reader.scan(&[feeder], span.windows(), 0, usize::MAX)?.blocks;
+            let windows = windows.map(|(_, window)| window).collect();
+            feeders.of(feeder).ledger.recount(&Gain { feeder, windows, blocks }, []);
+        }
+        Ok(feeders)
+    }
+
+    /// The end of the newest window that has a reading.
+    pub(crate) fn end(&self) -> ClusterTime {
+        let newest = self.all.iter().filter_map(|it| Some(it.ledger.since(self.floor).last()?.0)).max();
+        ClusterTime(newest.map_or(0, |window| window.plus(1).start_ms() * 1000))
+    }
+
+    /// For each of the first seats, the end of the newest window that has a reading of it.
+    pub(crate) fn witnesses(&self) -> Witnesses {
+        let mut witnesses = Witnesses::default();
+        for index in 0..WITNESS_WORDS {
+            for (feeder, Feeder { ledger, .. }) in self.iter() {
+                ledger.last_windows(index, |index, window| {
+                    witnesses.note(Seat { feeder, index }, window.plus(1).start_ms().cast_signed());
+                });
+            }
+            if witnesses.is_full() {
+                break;
+            }
+        }
+        witnesses
+    }
+
+    pub(crate) fn floor(&self) -> Window {
+        self.floor
+    }
+
+    pub(crate) fn raise_floor(&mut self, floor: Window) {
+        if floor > self.floor {
+            self.floor = floor;
+            for feeder in &mut self.all {
+                feeder.ledger.forget_before(floor);
+                feeder.unshared.windows.retain(|window| *window >= floor);
+            }
+        }
+    }
+
+    pub(crate) fn of(&mut self, feeder: FeederId) -> &mut Feeder {
+        let index = usize::from(feeder);
+        if index >= self.all.len() {
+            self.all.resize_with(index + 1, Feeder::default);
+        }
+        &mut self.all[index]
+    }
+
+    #[inline]
+    pub(crate) fn get(&self, feeder: FeederId) -> Option<&Feeder> {
+        self.all.get(usize::from(feeder))
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (FeederId, &Feeder)> {
+        (0..=FeederId::MAX).zip(&self.all)
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (FeederId, &mut Feeder)> {
+        (0..=FeederId::MAX).zip(&mut self.all)
+    }
+
+    /// See [`Role::taking`].
+    #[inline]
+    pub(crate) fn taking(&mut self, feeder: FeederId) -> Option<&mut Owned> {
+        self.all.get_mut(usize::from(feeder))?.role.taking_mut()
+    }
+
+    pub(crate) fn all_taking(&mut self) -> impl Iterator<Item = &mut Owned> {
+        self.all.iter_mut().filter_map(|feeder| feeder.role.taking_mut())
+    }
+
+    /// Without those that are being handed over.
+    pub(crate) fn all_owned(&mut self) -> impl Iterator<Item = &mut Owned> {
+        self.all.iter_mut().filter_map(|feeder| feeder.role.as_owner())
+    }
+
+    /// Starts loading what taking its readings needs first.
+    #[inline]
+    pub(crate) fn warm(&self, feeder: FeederId) {
+        self.get(feeder).and_then(|it| it.role.taking()).into_iter().for_each(prefetch_all);
+    }
+
+    /// Those of `wanted` that take readings, each with its ledger and its part of `wanted`, which is sorted by feeder.
+    pub(crate) fn jobs<T>(
+        &mut self,
+        wanted: impl Iterator<Item = (FeederId, T)>,
+    ) -> Vec<(&mut Owned, &mut Ledger, T)> {
+        let (mut all, mut next) = (self.all.iter_mut(), 0);
+        let job = |(feeder, part): (FeederId, T)| {
+            let skipped = usize::from(feeder) - std::mem::replace(&mut next, usize::from(feeder) + 1);
+            let Feeder { role, ledger, .. } = all.nth(skipped)?;
+            Some((role.taking_mut()?, ledger, part))
+        };
+        wanted.filter_map(job).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_intake_outlasts_its_ownership_until_the_handover_ends_and_is_taken_up_again() {
+        let mut role = Role::default();
+        let mut place = |tick, owner, copy| {
+            let placement = Placement { epoch: tick, owner, copy, relays: [0; 2] };
+            role.place(0, placement, tick, || Owned::new(7, placement, Window(0), tick));
+            let intake = role.taking().map(|owned| (owned.last_commit, owned.placement.copy));
+            (role.partner().is_some_and(|it| it.1 == Scope::Shared), intake, role.handing_over_since())
+        };
+        assert_eq!(place(1, 1, 0), (true, None, None));
+        assert_eq!(place(2, 0, 1), (true, Some((2, 1)), None));
+        assert_eq!(place(3, 1, 0), (true, Some((2, 1)), Some(3)));
+        assert_eq!(place(4, 1, 2), (false, Some((2, 1)), Some(3)));
+        assert_eq!(place(5, 0, 2), (true, Some((2, 2)), None));
+    }
+
+    #[test]
+    fn each_witness_has_its_own_last_window() {
+        let mut feeders = Feeders::default();
+        let readings = [(0, 3, 100, 0), (0, 3, 101, 5), (0, 4, 100, 0), (0, 4, 900, 0), (2, 70, 7, 0)];
+        for (feeder, seat, window, slot) in readings {
+            Bit::of(feeders.of(feeder).ledger.make_room(Window(window), slot, seat as usize + 1), seat)
+                .claim();
+        }
+        let ends = [(0, 3, 20_400), (0, 4, 180_200), (2, 70, 1600)];
+        let ends = ends.map(|(feeder, index, ms)| (Seat { feeder, index }, ms));
+        assert_eq!(feeders.witnesses(), ends.into_iter().collect());
+    }
+}

@@ -1,0 +1,48 @@
+//! Windows with acked readings whose totals wait, since the copy lacks other readings of them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_wire::Window;
+
+/// Usually the next commit or the one after publishes it, as while two gateways own a feeder.
+const NAMED_AFTER: Duration = Duration::from_secs(1);
+/// A former owner never learns that a window is published. It names it in so many beats, and the aggregators remember.
+const LAST_BEATS: u8 = 20;
+
+struct Wait {
+    first_ack: Mono,
+    beats_left: u8,
+}
+
+impl Wait {
+    fn is_overdue(&self, now: Mono) -> bool {
+        now.since(self.first_ack) >= NAMED_AFTER
+    }
+}
+
+#[derive(Default)]
+pub struct Withheld(BTreeMap<Window, Wait>);
+
+impl Withheld {
+    pub fn on_acked(&mut self, now: Mono, window: Window) {
+        self.0.entry(window).or_insert(Wait { first_ack: now, beats_left: LAST_BEATS });
+    }
+
+    pub fn on_published(&mut self, window: Window) {
+        self.0.remove(&window);
+    }
+
+    /// From the first to the last that the aggregators have to be told of. Call it with each beat.
+    pub fn name(&mut self, now: Mono, floor: Window, has_intake: bool) -> Option<Range<Window>> {
+        self.0.retain(|window, wait| {
+            wait.beats_left -= u8::from(wait.is_overdue(now) && !has_intake);
+            *window >= floor && wait.beats_left > 0
+        });
+        let mut overdue = self.0.iter().filter(|(_, wait)| wait.is_overdue(now)).map(|(window, _)| *window);
+        let first = overdue.next()?;
+        Some(first..overdue.next_back().unwrap_or(first).plus(1))
+    }
+}
