@@ -32,7 +32,7 @@ pub struct Tally {
     pub epochs: u64,
     /// Readings that were refused because an earlier boot or a twin had their slot.
     pub rivals: u64,
-    /// Slots that have two readings at the end.
+    /// Windows of devices that end with two readings for a slot, or with two intervals.
     pub conflicts: u64,
     /// Totals that were published when their windows were old enough to be final, and those that no word had foretold.
     pub late_totals: u64,
@@ -175,8 +175,10 @@ impl Oracle {
             Event::Refused(reading, Refusal::Invalid) if self.misdates || has_twin => {
                 self.tally.rivals += 1;
                 let (position, row) = row_of(&reading);
-                let taken =
-                    self.readings[&position].iter().any(|it| it.row != row && it.copies.have_existed());
+                let has_other = |it: &Sampled| it.row != row && it.copies.have_existed();
+                let mixes = |it: &Sampled| it.row.seat == row.seat && it.row.interval != row.interval;
+                let taken = self.readings[&position].iter().any(has_other)
+                    || self.of_window(feeder, row.window).any(mixes);
                 self.require(taken, now, || format!("device {device} was refused its own slot: {reading:?}"));
             }
             Event::Refused(_, Refusal::TooOld | Refusal::FutureDated) if self.misdates => {}
@@ -266,25 +268,24 @@ impl Oracle {
             }
         }
         let mut totals: BTreeMap<(FeederId, Window), Totals> = BTreeMap::new();
-        let (mut last_device, mut short) = (None, None);
+        let (mut short, mut devices) = (None, BTreeMap::<_, Vec<Row>>::new());
         for (&position @ (feeder, window, seat, _), all) in &self.readings {
-            let mut stored = Totals::default();
             for sampled in all {
                 let holders = copies.get(&(position, sampled.row)).copied().unwrap_or(0);
                 if (sampled.acked || holders != 0) && holders.count_ones() < 2 {
                     short = Some((position, sampled.acked, holders));
                 }
                 if holders != 0 {
-                    stored += Counter::one(sampled.row.interval, &sampled.row.values);
+                    devices.entry((feeder, window, seat)).or_default().push(sampled.row);
                 }
             }
-            if stored.readings > 0 {
-                let device = Some((feeder, window, seat));
-                let devices = u32::from(std::mem::replace(&mut last_device, device) != device);
-                let conflicts = u32::from(stored.readings > 1);
-                *totals.entry((feeder, window)).or_default() += Totals { devices, conflicts, ..stored };
-                self.tally.conflicts += u64::from(conflicts);
-            }
+        }
+        for ((feeder, window, _), rows) in devices {
+            let clash = |(a, b): (&Row, &Row)| a.slot() == b.slot() || a.interval != b.interval;
+            let conflicts = u32::from(rows.iter().zip(&rows[1..]).any(clash));
+            let sums = Totals::sum(rows.iter().map(|row| Counter::one(row.interval, &row.values)));
+            *totals.entry((feeder, window)).or_default() += Totals { devices: 1, conflicts, ..sums };
+            self.tally.conflicts += u64::from(conflicts);
         }
         self.require(short.is_none(), now, || {
             format!("a copy is missing (reading, acked, holders): {short:?}")
