@@ -8,7 +8,8 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{Message, Outbox};
 use nordlicht_lease::PROMISE;
 use nordlicht_runtime::{Node, NodeConfig};
-use nordlicht_wire::Window;
+use nordlicht_wire::{Command, CommandHead, Epoch, RegionId, Window};
+use serde::Serialize;
 
 use crate::{Controller, LogbookFiles, LogbookJob};
 
@@ -36,7 +37,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             taken += 1;
         }
         let now = node.now();
-        controller.tick(now, &mut out, |out| node.flush(out));
+        controller.tick(now, &mut out, |out| send_commands(&mut node, config.drill.is_some(), out));
         if let Some(map) = controller.member().map() {
             node.set_peers(map);
         }
@@ -64,6 +65,26 @@ fn start_logbook_thread(node: &Node) -> anyhow::Result<SyncSender<LogbookJob>> {
     };
     thread::Builder::new().name("logbook".to_owned()).spawn(work)?;
     Ok(jobs)
+}
+
+/// A line of a drill's record.
+#[derive(PartialEq, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Witness {
+    Signed { region: RegionId, epoch: Epoch, seq: u64 },
+}
+
+/// A drill's judge needs to know when each was signed, to tell a wrong command from a late one.
+fn send_commands(node: &mut Node, is_drill: bool, out: &mut Outbox) {
+    let witness = |(_, message): &(_, Message)| {
+        let Message::Control(ControlMessage::Command { signed, .. }) = message else { return None };
+        let CommandHead { region, fence, .. } = Command::parse(signed).ok()?.head;
+        Some(Witness::Signed { region, epoch: fence.epoch, seq: fence.seq })
+    };
+    let mut signed = Vec::from_iter(out.0.iter().filter(|_| is_drill).filter_map(witness));
+    node.flush(out);
+    signed.dedup();
+    signed.iter().for_each(|line| node.witness(line));
 }
 
 /// It signs nothing more. Unless it says so for the rest of its promises, the command log has a gap there.

@@ -9,6 +9,7 @@ use nordlicht_core::settings::LIMIT_TARGET;
 
 use super::orders::{Recent, Span};
 use super::swing::Swing;
+use super::turnout::Obeying;
 
 /// A device is believed to give at most so many times what it was told. Beyond that, its baseline is wrong.
 const MOST_GAIN: f32 = 1.5;
@@ -20,16 +21,6 @@ const MOST_ALIKE: f32 = 20.0;
 const BEGUN: f32 = 0.05;
 /// Under this share of the limit, relief beyond the devices' word is taken back without patience.
 const AMPLE: f32 = 0.93;
-
-/// The headroom that a load shows to obey.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Obeying {
-    /// Of the devices that hold a command: those whose baselines are current, and the others.
-    pub current: Swing,
-    pub unsure: Swing,
-    /// Of the counted devices that the load lacks, and which still vote.
-    pub unheard: Swing,
-}
 
 /// A load as seen from one of the two limits: watts are positive towards it, and so is relief.
 pub struct Evidence {

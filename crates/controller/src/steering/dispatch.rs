@@ -12,6 +12,7 @@ use nordlicht_core::message::power::Dispatching;
 use super::FULL;
 use super::feeder::Feeder;
 use super::swing::Swing;
+use super::turnout::WHOLE;
 
 /// The time constant of the slowest devices, which are heat pumps.
 const SLOWEST: Duration = Duration::from_secs(20);
@@ -29,10 +30,8 @@ const LEAST_MEASURED: f32 = 0.03;
 /// Once less than this share of the order is new, a difference is more likely one of the baselines. The gain then
 /// only returns towards the devices' word.
 const NEW: f32 = 0.2;
-/// A feeder's devices with current baselines stand for at most so many times their headroom,
+/// A feeder's devices with current baselines stand for at most so many times their headroom.
 const MOST_ALIKE: f32 = 50.0;
-/// and the gain is measured only if those of all feeders stand for this share of the region.
-const WHOLE: f32 = 0.9;
 /// A smaller offset is too coarse, so it goes back and forth between two steps,
 const COARSE: f32 = 50.0;
 /// and makes up for its rounding within about this time.
@@ -59,11 +58,10 @@ pub struct Delivery {
 
 impl Delivery {
     /// `aims` are the feeder's orders without the lead, for the devices that follow and those that overrule.
-    pub fn add(&mut self, feeder: &Feeder, load: Option<&Load>, [follow, overrule]: [f32; 2]) {
-        self.all_slow = self.all_slow + feeder.slow();
-        self.all_quick = self.all_quick + (feeder.counted() - feeder.slow());
+    pub fn add(&mut self, feeder: &Feeder, load: &Load, [follow, overrule]: [f32; 2]) {
+        self.all_slow = self.all_slow + feeder.turnout.slow();
+        self.all_quick = self.all_quick + (feeder.turnout.counted() - feeder.turnout.slow());
         self.obeying = self.obeying + feeder.obeying;
-        let Some(load) = load else { return };
         let aim = follow + (overrule - follow) * load.overruling as f32 / load.devices.max(1) as f32;
         let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
         let weight = (feeder.obeying.size() / (quick + slow).size().max(1.0)).min(MOST_ALIKE);

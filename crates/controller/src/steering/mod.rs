@@ -8,6 +8,7 @@ mod dispatch;
 mod feeder;
 mod orders;
 mod swing;
+mod turnout;
 
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::{Counted, FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
 
 use self::dispatch::{Delivery, Dispatcher};
-use self::feeder::Feeder;
+use self::feeder::{Feeder, UNBOUNDED};
 use self::orders::Orders;
 use self::swing::Swing;
 
@@ -160,13 +161,16 @@ impl Steering {
         if let Some((at, _)) = self.told.filter(|(at, _)| now >= *at + HOLD) {
             self.orders.note(at + HOLD, [0; 2], &[]);
         }
-        self.feeders.iter_mut().for_each(|feeder| feeder.claims = self.census.of(feeder.id));
+        self.feeders.iter_mut().for_each(|feeder| feeder.on_claims(now, self.census.of(feeder.id)));
         self.counted = self.census.counted().to_vec();
         if let Some(running) = running {
-            let [heard, unheard] =
-                [0, 1].map(|at| self.feeders.iter().map(|it| it.attendance(now)[at]).sum::<f32>());
-            let share = (running - heard) / unheard.max(1.0);
-            self.feeders.iter_mut().for_each(|feeder| feeder.on_votes(now, share, running_on(feeder.id)));
+            let heard: u32 = self.feeders.iter().map(|it| it.load(now).devices).sum();
+            let unheard: u32 = self.feeders.iter().map(|it| it.turnout.unheard(it.load(now))).sum();
+            let share = (running - heard as f32) / unheard.max(1) as f32;
+            for feeder in &mut self.feeders {
+                let load = *feeder.load(now);
+                feeder.turnout.on_votes(&load, share, running_on(feeder.id));
+            }
         }
         self.take_stock(now);
         if !self.dispatcher.is_idle() {
@@ -212,10 +216,11 @@ impl Steering {
         for feeder in &self.feeders {
             let obeying =
                 if self.is_ignored { feeder.seen_obeying(now).into_iter().sum() } else { feeder.obeying };
-            let ([low, high], counted) = (feeder.bounds.map(|it| f32::from(it) / FULL), feeder.counted());
+            let ([low, high], counted) =
+                (feeder.bounds.map(|it| f32::from(it) / FULL), feeder.turnout.counted());
             let up = high.max(0.0) * obeying.up / counted.up.max(1.0);
             let down = (-low).max(0.0) * obeying.down / counted.down.max(1.0);
-            for (sum, class) in classes.iter_mut().zip(feeder.claims.headroom.map(Swing::from)) {
+            for (sum, class) in classes.iter_mut().zip(feeder.turnout.claims.headroom.map(Swing::from)) {
                 *sum = *sum + Swing { up: up * class.up, down: down * class.down };
             }
         }
@@ -234,15 +239,15 @@ impl Steering {
 
     fn take_stock(&mut self, now: Mono) {
         let (mut holding, mut heard) = (0.0, 0.0);
-        for feeder in self.feeders.iter().filter(|it| it.attendance(now)[0] > 0.0) {
+        for feeder in self.feeders.iter().filter(|it| it.load(now).devices > 0) {
             let [theirs, unheard] = feeder.seen_obeying(now);
-            (holding, heard) = (holding + theirs.size(), heard + (feeder.counted() - unheard).size());
+            (holding, heard) = (holding + theirs.size(), heard + (feeder.turnout.counted() - unheard).size());
         }
         self.is_ignored = holding < NONE_OBEYING * heard;
         self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, self.is_ignored));
-        self.all_counted = self.feeders.iter().map(Feeder::counted).sum();
+        self.all_counted = self.feeders.iter().map(|feeder| feeder.turnout.counted()).sum();
         self.obeying = self.feeders.iter().map(|feeder| feeder.obeying).sum();
-        self.narrowest = self.feeders.iter().fold([-FULL_ACTIVATION, FULL_ACTIVATION], narrower);
+        self.narrowest = self.feeders.iter().fold(UNBOUNDED, narrower);
     }
 
     fn delivery(&self, now: Mono) -> Delivery {
@@ -250,7 +255,7 @@ impl Steering {
         let aims = self.told.map_or([0; 2], |(_, wanted)| wanted.map(|order| order - lead));
         let mut delivery = Delivery::default();
         for feeder in &self.feeders {
-            delivery.add(feeder, feeder.fresh(now), aims.map(|aim| f32::from(feeder.bounded(aim)) / FULL));
+            delivery.add(feeder, feeder.load(now), aims.map(|aim| f32::from(feeder.bounded(aim)) / FULL));
         }
         delivery
     }

@@ -23,9 +23,13 @@ impl Swing {
         order * self.towards(order)
     }
 
-    /// The order that gives these watts, or comes nearest.
-    pub fn order_for(self, watts: f32) -> f32 {
-        (watts / self.towards(watts).max(1e-3)).clamp(-1.0, 1.0)
+    /// The mean of so many devices.
+    pub fn each(self, devices: u32) -> Self {
+        self * (1.0 / devices.max(1) as f32)
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        Self { up: self.up.max(other.up), down: self.down.max(other.down) }
     }
 
     pub fn min(self, other: Self) -> Self {

@@ -1,7 +1,11 @@
 //! Devices that start, stop and move, and servers that know nothing yet. A push is sized for those that are counted, and
 //! the reserve says what that leaves.
 
+use nordlicht_controller::steering::{Asked, Steering};
+use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Headroom;
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::Class;
 
 use crate::limits::{assert_held, overloaded};
@@ -72,10 +76,47 @@ fn devices_that_start_or_arrive_push_only_once_there_is_room_for_them() {
         for (start_s, is_heard) in [(20.0, true), (20.04, true), (20.09, true), (20.0, false)] {
             let unheard = if is_heard { 0.0..0.0 } else { ALWAYS };
             let feeder = feeder(&[667, 333], &[(0, mishap, 0.0..start_s), (0, Mishap::Unheard, unheard)]);
-            assert_held(&pushed(feeder.clone()), 4.0..40.0, 0.9, 0.98);
-            let miss = Region { dispatch_w: -9e5, ..tight(vec![feeder]) }.run(40.0).miss(3.0..40.0, -9e5);
-            assert!(miss < 0.05, "{mishap:?} until {start_s} s: off by {miss:.3}");
+            assert_held(&pushed(feeder.clone()), 4.0..40.0, 0.0, 0.98);
+            assert_held(&pushed(feeder.clone()), 22.2..40.0, 0.95, 0.98);
+            let trace = Region { dispatch_w: -9e5, ..tight(vec![feeder]) }.run(40.0);
+            let (miss, most) =
+                (trace.miss(22.2..40.0, -9e5), trace.span(0.0..40.0, |it| it.given_w / -9e5).1);
+            assert!(
+                miss < 0.02 && most < 1.05,
+                "{mishap:?} until {start_s} s: off by {miss:.3}, and up to {most:.3}"
+            );
         }
+    }
+}
+
+#[test]
+fn they_wait_for_slower_ones_to_let_go() {
+    let slow = [
+        Make { dead_s: 1.0, ..BATTERIES },
+        Make { dead_s: 2.0, ..BATTERIES },
+        Make { ramp_w: 400.0, ..BATTERIES },
+        make(Class::Charger, 0, 3000.0, 3000.0),
+    ];
+    for (running, starting) in slow.into_iter().flat_map(|it| [(it, BATTERIES), (it, it), (BATTERIES, it)]) {
+        for count in [30, 200, 667] {
+            let makes = [Make { count, ..starting }, Make { count: DEVICES - count, ..running }];
+            let region = pushed(Feeder { mishaps: vec![(0, Mishap::Off, 0.0..20.0)], ..Feeder::of(&makes) });
+            assert_held(&region, 0.0..40.0, 0.0, 1.05);
+            assert_held(&region, 30.0..40.0, 0.93, 0.98);
+        }
+    }
+}
+
+#[test]
+fn a_feeder_that_all_devices_have_left_is_not_limited() {
+    let mut steering = Steering::default();
+    for (ms, enrolled) in [(1000, DEVICES), (1100, 0), (1200, 0)] {
+        let (now, time) = (Mono(ms * 1000), ClusterTime(ms * 1000));
+        let roster = Roster::numbered(&[enrolled, DEVICES], 1);
+        steering.configure(now, 0, &roster, &Settings::new(1, Droop::default()));
+        steering.on_load(now, time, &Load { time, devices: DEVICES, power_w: 50_000_000, ..Load::default() });
+        let told = steering.order(now, time, Some(Asked { response: 300, offset: 0 }));
+        assert_eq!(told.limits.len(), usize::from(enrolled > 0));
     }
 }
 

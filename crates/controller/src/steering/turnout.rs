@@ -1,0 +1,104 @@
+//! A feeder's counted devices, held against a load: which of them obey, and what those draw that the load lacks.
+
+use nordlicht_core::message::census::Claims;
+use nordlicht_core::message::control::Load;
+use nordlicht_wire::Class;
+
+use super::swing::Swing;
+
+/// A load stands for its feeder if it has this share of the devices.
+pub const WHOLE: f32 = 0.9;
+/// Devices without a current report are taken to have at most so many times the feeder's mean headroom.
+const LARGEST: f32 = 4.0;
+
+/// The headroom that a load shows to obey.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Obeying {
+    /// Of the devices that hold a command: those whose baselines are current, and the others.
+    pub current: Swing,
+    pub unsure: Swing,
+    /// Of the counted devices that the load lacks, and which still vote.
+    pub unheard: Swing,
+}
+
+#[derive(Default)]
+pub struct Turnout {
+    /// Of all devices that the commands count. No other can push.
+    pub claims: Claims,
+    /// Those that are neither heard nor vote. The others that are not heard still get commands.
+    stopped: f32,
+}
+
+impl Turnout {
+    pub fn counted(&self) -> Swing {
+        self.claims.total().into()
+    }
+
+    /// The part of that whose classes act slowly.
+    pub fn slow(&self) -> Swing {
+        let of = |class: Class| Swing::from(self.claims.headroom[class as usize]);
+        of(Class::HeatPump) + of(Class::Charger)
+    }
+
+    pub fn unheard(&self, load: &Load) -> u32 {
+        self.claims.seats.saturating_sub(load.devices)
+    }
+
+    /// `votes` has the least and the most devices that run by the feeder's own votes. Within those, the unheard ones
+    /// run by `share`, which is the region's.
+    pub fn on_votes(&mut self, load: &Load, share: f32, votes: [f32; 2]) {
+        let (heard, unheard) = (load.devices as f32, self.unheard(load) as f32);
+        let [least, most] = votes.map(|running| ((running - heard) / unheard.max(1.0)).clamp(0.0, 1.0));
+        self.stopped = unheard * (1.0 - share.clamp(least, most));
+    }
+
+    /// Whether the load has most of the devices that run.
+    pub fn is_heard(&self, load: &Load) -> bool {
+        load.devices as f32 >= WHOLE * (self.claims.seats as f32 - self.stopped)
+    }
+
+    /// Whether its gateway has heard most of the counted devices, if only some minutes ago.
+    pub fn is_known(&self, load: &Load) -> bool {
+        (load.devices + load.silent.devices) as f32 >= WHOLE * self.claims.seats as f32
+    }
+
+    /// The demand of the devices that a load lacks, towards the limits on drawing and on feeding in.
+    ///
+    /// Those that run say theirs in hellos, once they miss their acks. The others count as they were last heard. One
+    /// that has stopped may be off or only offline, so it counts where it adds to the load, and not where it takes from it.
+    pub fn unheard_w(&self, load: &Load) -> [f32; 2] {
+        let (running, unacked) = (self.running_unheard(load), self.claims.unacked_seats as f32);
+        let share = |devices: f32| (devices / load.silent.devices.max(1) as f32).min(1.0);
+        let [draw_w, feed_w] = [load.silent.draw_w, load.silent.feed_w].map(|watts| watts as f32);
+        let [told_w, last_w] = [running.min(unacked), 0.0].map(|telling| {
+            let told_w = self.claims.unacked_baseline_w as f32 * telling / unacked.max(1.0);
+            let (adding, taking) = (1.0 - share(telling), share(running) - share(telling));
+            [told_w + adding * draw_w - taking * feed_w, -told_w + adding * feed_w - taking * draw_w]
+        });
+        // If devices that are heard lack acks too, the hellos show only the mean of both kinds.
+        if WHOLE * unacked <= running { told_w } else { [0, 1].map(|side| told_w[side].max(last_w[side])) }
+    }
+
+    /// Devices for which the load has no current report share the counted headroom that it doesn't account for.
+    pub fn obeying(&self, load: &Load) -> Obeying {
+        let outdated = Swing::from(load.quick.outdated) + load.slow.outdated.into();
+        let current = Swing::from(load.quick.headroom) + load.slow.headroom.into() - outdated;
+        let (unheard, rest) = (self.unheard(load), self.counted() - current - load.idle.into());
+        let silent = unheard.min(load.silent.devices);
+        let of_silent = rest.min(Swing::from(load.silent.headroom).each(load.silent.devices) * silent as f32);
+        let (strangers, rest) = (unheard - silent, rest - of_silent);
+        // The rest may also have the claims of devices that have just run empty, or have a fault.
+        let each = rest.each(load.unsure + strangers).min(self.counted().each(self.claims.seats) * LARGEST);
+        let unsure = outdated.max(each * load.unsure as f32);
+        let of_strangers = (rest - unsure).min(each * strangers as f32);
+        Obeying {
+            current,
+            unsure,
+            unheard: (of_silent + of_strangers).each(unheard) * self.running_unheard(load),
+        }
+    }
+
+    fn running_unheard(&self, load: &Load) -> f32 {
+        (self.unheard(load) as f32 - self.stopped).max(0.0)
+    }
+}
