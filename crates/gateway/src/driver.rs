@@ -17,11 +17,11 @@ use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendB
 use nordlicht_store::{Archive, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
+use crate::disk::Stored;
+use crate::disk::sealed::{Task, Worker, upload};
+use crate::disk::{Done, Read, Write, Writer};
+use crate::intake::pool::MOST_WORKERS;
 use crate::live::{PowerFiles, PowerJob};
-use crate::pool::MOST_WORKERS;
-use crate::sealed::{Task, Worker, upload};
-use crate::storage::{Done, Read, Write, Writer};
-use crate::stored::Stored;
 use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Feeders, Gateway, Replies};
 

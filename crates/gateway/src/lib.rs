@@ -1,42 +1,27 @@
-//! The gateway role, which checks, saves, copies and acknowledges readings.
+//! The gateway role, which checks, saves, copies and acknowledges readings. `docs/replication.md` has the rules.
 //!
-//! A reading passes through `intake` (checked), `ledger` (counted once), `replication` (fsynced here and on the
-//! copy), and then leaves as a receipt to its device and a total from `publisher`. `fetcher` and `offers`
-//! restore a missing copy of recent readings, and `sealed` keeps the older ones.
+//! | Folder | Job |
+//! |---|---|
+//! | `gateway` | The state machine, which joins the rest. Start at [`Gateway`] |
+//! | `intake` | Checks frames, and turns readings into rows and sealed acks |
+//! | `feeder` | Which readings of each feeder it holds, and whether it is the owner or the copy |
+//! | `replication` | Holds acks back until a commit is on two disks, and restores a missing copy |
+//! | `disk` | The log, and the sealed files of older readings |
+//! | `live` | What the aggregators are told: totals, loads and power |
 
-mod admission;
-mod backlogs;
-mod borrowed;
 pub mod cli;
 mod counters;
-mod credit;
-mod doubt;
+pub mod disk;
 mod driver;
 mod feeder;
-mod fetcher;
 mod gateway;
-mod headroom;
 mod intake;
 mod live;
-mod log;
-mod misseated;
-mod offers;
-mod pool;
-mod publisher;
-mod receipts;
-mod recount;
 mod replication;
-pub mod sealed;
-mod searches;
-pub mod storage;
-pub mod stored;
-mod strays;
 pub mod turns;
-mod vetting;
-mod vouching;
 
 pub use counters::Counters;
 pub use feeder::Feeders;
 pub use gateway::Gateway;
 pub use live::{PowerFiles, PowerJob};
-pub use receipts::Replies;
+pub use replication::receipts::Replies;

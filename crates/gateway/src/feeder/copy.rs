@@ -10,8 +10,8 @@ use nordlicht_core::{Mono, Placement};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Ledger;
-use crate::log::Log;
-use crate::storage::Ticket;
+use crate::disk::Ticket;
+use crate::disk::log::Log;
 
 /// Ends a former owner's commits, so that the coordinators can know when a replaced pair has stopped acking.
 ///

@@ -21,7 +21,7 @@ use nordlicht_wire::{FeederId, Seat, Window};
 pub use owned::Owned;
 use withheld::Withheld;
 
-use crate::offers::Scope;
+use crate::replication::offers::Scope;
 
 /// Witnesses are sought among the seats of so many words of each feeder.
 const WITNESS_WORDS: usize = 16;

@@ -12,10 +12,10 @@ use super::Ledger;
 use super::agreement::{Agreement, Bulk};
 use crate::counters::Counters;
 use crate::intake::Intake;
-use crate::receipts::Receipts;
+use crate::intake::duplicates::{Findings, Suspect};
+use crate::intake::seats::vouching::Vouched;
 use crate::replication::PendingAcks;
-use crate::vetting::{Findings, Suspect};
-use crate::vouching::Vouched;
+use crate::replication::receipts::Receipts;
 
 /// About two seconds, which is as far back as devices on working links resend.
 const RECENT_COMMITS: usize = 6;

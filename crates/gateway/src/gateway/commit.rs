@@ -9,9 +9,9 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
 use crate::feeder::Feeder;
-use crate::pool;
+use crate::intake::duplicates::Suspect;
+use crate::intake::pool;
 use crate::replication::PendingAcks;
-use crate::vetting::Suspect;
 
 /// The share of the time for which the gateway's thread has work, and waits for a core.
 const SHORT_OF_CORES: f32 = 0.3;

@@ -10,9 +10,9 @@ use nordlicht_store::{Block, Gain, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
+use crate::disk::Read;
 use crate::feeder::{Feeder, Merged};
-use crate::offers::Scope;
-use crate::storage::Read;
+use crate::replication::offers::Scope;
 
 /// How far the clock of the coordinator that orders a sealing may be ahead of this one.
 const AHEAD_WINDOWS: u64 = 10;

@@ -1,4 +1,4 @@
-//! Keeps each intake's knowledge of the roster vouched for. [`crate::vouching`] has the rule.
+//! Keeps each intake's knowledge of the roster vouched for. [`crate::intake::seats::vouching`] has the rule.
 
 use nordlicht_core::message::copy::{Batch, Comparison};
 use nordlicht_core::message::roster::vouched_until;

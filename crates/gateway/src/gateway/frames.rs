@@ -6,9 +6,9 @@ use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
+use crate::intake::pool;
 use crate::intake::{Context, Frames, Intake, Run};
-use crate::pool;
-use crate::receipts::Replies;
+use crate::replication::receipts::Replies;
 
 /// Workers that share the work take this many feeders at a time. Each is warmed while those before it are taken.
 const FEEDERS_AT_A_TIME: usize = 4;

@@ -2,14 +2,12 @@
 
 mod commit;
 mod copy;
-mod disk_health;
 mod enrolment;
 mod frames;
 mod placement;
 mod report;
 mod reseating;
 mod sealed;
-mod trouble;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,28 +21,27 @@ use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKey};
 
-use self::disk_health::DiskHealth;
-use self::trouble::Trouble;
-use crate::backlogs::Backlogs;
-use crate::borrowed::Borrowed;
 use crate::counters::Counters;
-use crate::credit::Credit;
-use crate::doubt::Doubt;
+use crate::disk::health::{DiskHealth, Trouble};
+use crate::disk::log::Log;
+use crate::disk::sealed::{Files, Task};
+use crate::disk::{Done, FoundLog, Read, Write};
 use crate::feeder::Feeders;
-use crate::fetcher::Fetcher;
+use crate::intake::credit::Credit;
+use crate::intake::pool::{MOST_WORKERS, Worker};
+use crate::intake::searches::Searches;
+use crate::intake::seats::borrowed::Borrowed;
+use crate::intake::seats::misseated::Misseated;
+use crate::intake::seats::strays::Strays;
+use crate::intake::seats::vouching::Vouching;
 use crate::live::LiveView;
-use crate::log::Log;
-use crate::misseated::Misseated;
-use crate::offers::Offers;
-use crate::pool::{MOST_WORKERS, Worker};
-use crate::publisher::Publisher;
-use crate::receipts::{AckQueue, Replies};
+use crate::live::publisher::Publisher;
+use crate::replication::backlogs::Backlogs;
+use crate::replication::doubt::Doubt;
+use crate::replication::fetcher::Fetcher;
+use crate::replication::offers::Offers;
+use crate::replication::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
-use crate::sealed::{Files, Task};
-use crate::searches::Searches;
-use crate::storage::{Done, FoundLog, Read, Write};
-use crate::strays::Strays;
-use crate::vouching::Vouching;
 
 /// The gateway fsyncs once a tick.
 const TICK: Duration = Duration::from_millis(50);
@@ -412,7 +409,7 @@ mod tests {
     use nordlicht_wire::Ack;
 
     use super::*;
-    use crate::receipts::{Receipt, Receipts};
+    use crate::replication::receipts::{Receipt, Receipts};
 
     struct Sent(u64);
 

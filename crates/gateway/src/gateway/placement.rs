@@ -9,9 +9,9 @@ use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
 use super::{COMMIT_PHASES, Gateway, TICKS_A_SECOND};
+use crate::disk::Read;
 use crate::feeder::Owned;
-use crate::offers::Scope;
-use crate::storage::Read;
+use crate::replication::offers::Scope;
 
 /// Feeders with the same copy commit together, this many at a time, so that they share a message.
 const FEEDERS_IN_A_PHASE: u64 = 16;

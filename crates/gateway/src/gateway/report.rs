@@ -7,7 +7,7 @@ use nordlicht_core::{ClusterTime, Mono, Role};
 use super::Gateway;
 use crate::counters::Counters;
 use crate::feeder::{self, Feeder};
-use crate::offers::Scope;
+use crate::replication::offers::Scope;
 
 /// Some devices always have a backlog. A gateway is behind if more than one in so many of its new readings are old, or
 /// if it spends that share of the time uniting.

@@ -1,4 +1,4 @@
-//! Answers [misseated](crate::misseated) readings, and tells the relays which seats their devices need.
+//! Answers [misseated](crate::intake::seats::misseated) readings, and tells the relays which seats their devices need.
 
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{DETOURS_IN_A_MESSAGE, EnrolmentMessage, RosterAnswer, RosterQuestion};
@@ -6,8 +6,8 @@ use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::Ack;
 
 use super::Gateway;
-use crate::misseated::{Round, hints};
-use crate::receipts::Replies;
+use crate::intake::seats::misseated::{Round, hints};
+use crate::replication::receipts::Replies;
 
 impl Gateway {
     pub(super) fn reseat(

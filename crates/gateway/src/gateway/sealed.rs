@@ -4,7 +4,7 @@ use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Mono, NodeId, Outbox, Role};
 
 use super::Gateway;
-use crate::storage::Read;
+use crate::disk::Read;
 
 impl Gateway {
     pub(super) fn on_sealed_message(

@@ -8,8 +8,8 @@ use nordlicht_store::Row;
 use nordlicht_wire::{Ack, Credit, Kind, Refusal, Seat, SeatId, Verdict, Window};
 
 use super::{Intake, LOOK_AHEAD, SeatState};
-use crate::admission::Quota;
-use crate::receipts::{Acks, Receipt, Receipts};
+use crate::intake::admission::Quota;
+use crate::replication::receipts::{Acks, Receipt, Receipts};
 
 /// An ack is sealed once this many more have been drafted.
 const DRAFTS: usize = 4;

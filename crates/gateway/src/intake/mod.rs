@@ -1,9 +1,15 @@
 //! An owner's intake for one feeder: its seats, and what they have sent since the last commit.
 
 mod acks;
+pub mod admission;
 mod contacts;
+pub mod credit;
+pub mod duplicates;
+pub mod pool;
 mod readings;
 mod rejects;
+pub mod searches;
+pub mod seats;
 #[cfg(test)]
 mod tests;
 
@@ -20,13 +26,13 @@ use nordlicht_wire::{
 
 use self::acks::Note;
 use self::contacts::Contacts;
-use crate::admission::{Quota, shed};
 use crate::counters::Counters;
 use crate::feeder::Ledger;
-use crate::headroom::Headrooms;
-use crate::pool::Worker;
-use crate::vetting::Suspect;
-use crate::vouching::Vouched;
+use crate::intake::admission::{Quota, shed};
+use crate::intake::duplicates::Suspect;
+use crate::intake::pool::Worker;
+use crate::intake::seats::vouching::Vouched;
+use crate::live::headroom::Headrooms;
 
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;

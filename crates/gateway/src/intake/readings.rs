@@ -9,8 +9,8 @@ use nordlicht_wire::{
 
 use super::acks::{bit, note};
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run};
-use crate::admission::{Admission, MOST_BATCHES, Sort, shed};
 use crate::feeder::{Bit, Ledger};
+use crate::intake::admission::{Admission, MOST_BATCHES, Sort, shed};
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;

@@ -5,10 +5,10 @@ use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, SeatId, Values, Verdict
 
 use super::acks::note;
 use super::{Context, Intake, row};
-use crate::admission::{MOST_REFUSALS, Repeats, Sort};
 use crate::counters::Counters;
-use crate::misseated::Stray;
-use crate::vetting::Suspect;
+use crate::intake::admission::{MOST_REFUSALS, Repeats, Sort};
+use crate::intake::duplicates::Suspect;
+use crate::intake::seats::misseated::Stray;
 
 impl Intake {
     /// The few duplicates that lost acks cause are answered even in a hurry, so that a quiet feeder doesn't pay for a

@@ -11,11 +11,11 @@ use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
 use crate::feeder::Ledger;
+use crate::intake::duplicates::vet;
+use crate::intake::pool::Worker;
+use crate::intake::seats::vouching::Vouched;
 use crate::intake::{self, Context, Intake};
-use crate::pool::Worker;
-use crate::receipts::{AckQueue, Receipts, Replies};
-use crate::vetting::vet;
-use crate::vouching::Vouched;
+use crate::replication::receipts::{AckQueue, Receipts, Replies};
 
 const MASTER: MasterKey = MasterKey([7; 32]);
 const NOW_MS: u64 = 1_800_000_000_100;

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use nordlicht_gateway::sealed::{Task, Worker, upload};
-use nordlicht_gateway::storage::{Done, Read, Write, Writer};
-use nordlicht_gateway::stored::Stored;
+use nordlicht_gateway::disk::Stored;
+use nordlicht_gateway::disk::sealed::{Task, Worker, upload};
+use nordlicht_gateway::disk::{Done, Read, Write, Writer};
 use nordlicht_store::Archive;
 
 use super::{Nanos, costs};

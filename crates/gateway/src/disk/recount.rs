@@ -8,8 +8,8 @@ use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_store::{Block, Span};
 use nordlicht_wire::FeederId;
 
+use crate::disk::Stored;
 use crate::feeder::Ledger;
-use crate::stored::Stored;
 
 const PAGE_BYTES: usize = 8 << 20;
 

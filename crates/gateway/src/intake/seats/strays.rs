@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKey, Reading, Seat};
 
-use crate::admission::shed;
 use crate::counters::Counters;
 use crate::feeder::Bit;
+use crate::intake::admission::shed;
 
 /// Strays opened in one tick, over all feeders. Each costs a key derivation too.
 const MOST_IN_A_TICK: u32 = 25_000;

@@ -26,8 +26,8 @@ use verifying::Verifying;
 use worker::Listing;
 pub use worker::{Damaged, Outcome, Task, Tidy, Worker};
 
-use crate::log::Log;
-use crate::storage::Write;
+use crate::disk::Write;
+use crate::disk::log::Log;
 
 /// A task that failed, or whose answer was lost, is given again after this.
 const RETRY: Duration = Duration::from_millis(500);

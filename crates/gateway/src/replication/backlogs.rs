@@ -1,7 +1,7 @@
 //! Holds back the first acks of a backlog, until the coordinators have had time to hear of it.
 //!
 //! A disk may drop its last commits in a blackout. While the other holder is away, only the windows that the log was
-//! known to be taking are marked: see [`crate::log::Log::report`]. Older ones would be missing unmarked.
+//! known to be taking are marked: see [`crate::disk::log::Log::report`]. Older ones would be missing unmarked.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_wire::Window;
 
-use crate::log::{BACKLOG_LASTS, USUAL_AGE_WINDOWS};
-use crate::receipts::Receipts;
+use crate::disk::log::{BACKLOG_LASTS, USUAL_AGE_WINDOWS};
+use crate::replication::receipts::Receipts;
 
 /// A report, a round of the leader and an entry of its log take under half of this.
 const HOLD: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ mod tests {
     use nordlicht_wire::{Ack, Seat, Verdict};
 
     use super::*;
-    use crate::receipts::Receipt;
+    use crate::replication::receipts::Receipt;
 
     /// Of the acks for these windows, those that go out at once. The present window is 1000.
     fn sent(backlogs: &mut Backlogs, ms: u64, copy: u16, oldest: Option<u64>, windows: &[u64]) -> Vec<u64> {

@@ -1,8 +1,10 @@
 //! What a gateway sends without waiting for a disk: its feeders' loads, and their windows of power.
 
+pub mod headroom;
 mod legacy;
 mod power_files;
 mod power_log;
+pub mod publisher;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -9,8 +9,8 @@ use nordlicht_core::message::sealed::SealJob;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 
 use super::{PATIENCE, RETRY, Task, TaskGate};
-use crate::log::Log;
-use crate::storage::Ticket;
+use crate::disk::Ticket;
+use crate::disk::log::Log;
 
 struct Attempt {
     job: SealJob,

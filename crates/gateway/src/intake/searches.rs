@@ -8,8 +8,8 @@ use itertools::Itertools;
 use nordlicht_core::Mono;
 use nordlicht_wire::FeederId;
 
-use crate::storage::Read;
-use crate::vetting::Suspect;
+use crate::disk::Read;
+use crate::intake::duplicates::Suspect;
 
 /// The devices of any beyond these send again.
 const MOST_WAITING: usize = 250_000;

@@ -1,5 +1,11 @@
 //! Commits on their way to two disks. Nothing is acked or published before it is on both.
 
+pub mod backlogs;
+pub mod doubt;
+pub mod fetcher;
+pub mod offers;
+pub mod receipts;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -8,8 +14,8 @@ use nordlicht_core::message::copy::{Batch, Comparison, CopyMessage};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, Totals};
 use nordlicht_wire::{FeederId, Window};
 
-use crate::receipts::Receipts;
-use crate::storage::Ticket;
+use crate::disk::Ticket;
+use crate::replication::receipts::Receipts;
 
 /// A commit is given up after this if a later one has been answered. Its devices send again, and its windows are
 /// compared again.

@@ -5,7 +5,7 @@ use nordlicht_core::roster::SeatTable;
 use nordlicht_wire::{Credit, HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
 
 use crate::counters::Counters;
-use crate::vouching::Vouched;
+use crate::intake::seats::vouching::Vouched;
 
 /// A younger reading is live: it needs no credit, and its ack is not yet due.
 const LIVE_MS: u64 = 400;

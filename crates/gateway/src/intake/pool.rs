@@ -10,7 +10,7 @@ use nordlicht_store::Encoder;
 use nordlicht_wire::Ack;
 
 use crate::counters::Counters;
-use crate::misseated::Stray;
+use crate::intake::seats::misseated::Stray;
 
 /// The most threads that work on feeders, the caller included. The others come from rayon's global pool.
 pub const MOST_WORKERS: usize = 4;

@@ -11,7 +11,7 @@ use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_store::Block;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
-use crate::storage::{FoundLog, LogState, Ticket, Write};
+use crate::disk::{FoundLog, LogState, Ticket, Write};
 
 /// With more than this waiting for the disk, the gateway takes no more readings or copies.
 const MOST_UNSAVED_BYTES: usize = 128 << 20;

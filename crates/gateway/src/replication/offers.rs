@@ -9,8 +9,8 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_wire::FeederId;
 
-use crate::log::Log;
-use crate::storage::Ticket;
+use crate::disk::Ticket;
+use crate::disk::log::Log;
 
 /// An offer is repeated at this interval until all of it is taken.
 const REPEAT: Duration = Duration::from_millis(500);

@@ -1,5 +1,10 @@
 //! What a gateway asks of its disk, and how that is done. These calls block, so a driver gives them threads.
 
+pub(crate) mod health;
+pub(crate) mod log;
+mod recount;
+pub mod sealed;
+
 use std::io;
 use std::ops::Range;
 
@@ -9,17 +14,30 @@ use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Role};
-use nordlicht_store::{Block, Gain, RawPage, Reader, Span, Store};
+use nordlicht_store::{Block, Gain, RawPage, Reader, Sealed, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
-use crate::recount::recount;
-use crate::sealed::Outcome;
-use crate::stored::Stored;
-use crate::vetting::{Suspect, vet};
+use crate::disk::recount::recount;
+use crate::disk::sealed::Outcome;
+use crate::intake::duplicates::{Suspect, vet};
 
 const QUERY_PAGE_BYTES: usize = 2 << 20;
 const REPAIR_PAGE_BYTES: usize = 256 << 10;
 const MOST_PIECE_BYTES: u32 = 4 << 20;
+
+/// All that a gateway has on its disk, for any thread to read.
+#[derive(Clone)]
+pub struct Stored {
+    pub log: Reader,
+    pub sealed: Sealed,
+}
+
+impl Stored {
+    /// The blocks of the log and the sealed files that have been found damaged, or sound again, since the start.
+    pub fn damaged(&self) -> u64 {
+        self.log.damaged() + self.sealed.changes()
+    }
+}
 
 /// Names a commit. It covers every write that was asked for before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
