@@ -182,3 +182,27 @@ def rolling_restart_dips_reserve(stage: Stage) -> Wrong | None:
     if not short:
         return None
     return Wrong(f"{len(short)} windows show a reserve of down to {min(short):.0f} W, of 90,000", len(short))
+
+
+@timed_case
+def rolling_restart_dents_dispatch(stage: Stage) -> Wrong | None:
+    """Every node restarts in turn, under a dispatch of 85% of the reserve that holds one feeder at its limit."""
+    cluster, fleet = stage.started([8] * 3)
+    limit(cluster, 12_000, 0)
+    fleet.collect(25)
+    dispatch(cluster, 50_000)
+    start, given = fleet.collect(25)[0][-1], []
+    for name in cluster.nodes:
+        cluster.end_nodes(SIGTERM, name)
+        cluster.start_nodes(name)
+        given += Trace(fleet.given_w, 1).values
+        cluster.wait_until_healthy()
+        given += Trace(fleet.given_w, 1).values
+    end = fleet.collect(5)[0][-1]
+    fleet.collect(50)
+    reserves_w = [it["reserve_up_w"] or 0 for it in cluster.pages("/v1/regions/windows?", "windows", start, end)]
+    short = [watts for watts in reserves_w if watts < 0.95 * 59_640]
+    off = [watts for watts in given if abs(watts / 50_000 - 1) > 0.05]
+    evidence = f"{len(short)} windows have a reserve of down to {min(reserves_w):.0f} W of 59,640"
+    evidence += f", and the fleet gave {min(given):.0f} to {max(given):.0f} W of 50,000"
+    return Wrong(evidence, len(short) + len(off)) if short or off else None

@@ -105,34 +105,8 @@ impl Settings {
     }
 
     pub fn feeder_limit_w(&self, feeder: FeederId, enrolled: u32) -> u64 {
-        self.feeder_limit(feeder).watts(enrolled)
-    }
-
-    pub fn feeder_limit(&self, feeder: FeederId) -> FeederLimit {
-        let own = self.feeder_limits_w.get(&feeder).copied();
-        own.map_or(FeederLimit::PerDevice(self.limit_w_per_device), FeederLimit::Own)
-    }
-}
-
-/// In watts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FeederLimit {
-    Own(u64),
-    PerDevice(u32),
-}
-
-impl FeederLimit {
-    pub fn watts(self, enrolled: u32) -> u64 {
-        match self {
-            Self::Own(watts) => watts,
-            Self::PerDevice(watts) => u64::from(watts) * u64::from(enrolled),
-        }
-    }
-}
-
-impl Default for FeederLimit {
-    fn default() -> Self {
-        Self::PerDevice(Settings::DEFAULT_LIMIT_W_PER_DEVICE)
+        let default = u64::from(self.limit_w_per_device) * u64::from(enrolled);
+        self.feeder_limits_w.get(&feeder).copied().unwrap_or(default)
     }
 }
 

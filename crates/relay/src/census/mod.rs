@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use nordlicht_core::message::census::{CensusMessage, Cover, Entry};
 use nordlicht_core::message::member::Reached;
-use nordlicht_core::settings::{FeederLimit, LIMIT_TARGET};
+use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{FeederId, Hello, RegionId, Seat, Ticket, Window};
+use nordlicht_wire::{FeederId, Hello, RegionId, Seat, Ticket};
 
 use self::register::Register;
 
@@ -35,16 +35,17 @@ struct Feeder {
     region: RegionId,
     /// The other relay, if there is one.
     partner: Option<u16>,
-    limit: FeederLimit,
+    /// `None` if an operator has set one for this feeder.
+    default_limit_w: Option<u64>,
     enrolled: u32,
 }
 
 impl Feeder {
     /// Whether an operator has set its limit, or its devices could pass the default.
     fn is_tight(&self) -> bool {
-        let (claims, limit_w) = (self.register.sums(), self.limit.watts(self.enrolled) as f64);
+        let claims = self.register.sums();
         let most_w = (claims.baseline_w + claims.total().down_w).max(claims.total().up_w - claims.baseline_w);
-        matches!(self.limit, FeederLimit::Own(_)) || most_w as f64 > f64::from(LIMIT_TARGET) * limit_w
+        self.default_limit_w.is_none_or(|limit_w| most_w as f32 > LIMIT_TARGET * limit_w as f32)
     }
 }
 
@@ -96,8 +97,11 @@ impl Census {
             let mut register = kept.unwrap_or_else(|| Register::new(id, draw_id(self.me, &mut self.ids)));
             register.rank = rank;
             let partner = placed.relays.into_iter().find(|relay| *relay != self.me.index);
-            let (limit, enrolled) = (map.settings.feeder_limit(id), roll.enrolled(Window::NEVER.minus(1)));
-            self.feeders.insert(id, Feeder { register, region: roll.region, partner, limit, enrolled });
+            let (enrolled, settings) = (roll.open(), &map.settings);
+            let default_limit_w =
+                (!settings.feeder_limits_w.contains_key(&id)).then(|| settings.feeder_limit_w(id, enrolled));
+            self.feeders
+                .insert(id, Feeder { register, region: roll.region, partner, default_limit_w, enrolled });
             regions.entry(roll.region).or_default().push(id);
         }
         let (mut before, homes) = (std::mem::take(&mut self.rolls), Homes::of(map));
