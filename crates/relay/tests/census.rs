@@ -9,7 +9,7 @@ use nordlicht_core::{
     ClusterMap, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings, census,
 };
 use nordlicht_relay::census::Census;
-use nordlicht_wire::{Claim, Hello, Seat, Ticket};
+use nordlicht_wire::{Claim, Hello, Seat, Ticket, Window};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -237,6 +237,25 @@ fn room_comes_back_at_once_with_a_claim_of_nothing_and_soon_after_a_silence_wher
     [0, 12].into_iter().for_each(|index| world.devices[index].is_on = false);
     let mut counted = |ms| Vec::from_iter(world.run(ms).into_iter().map(|(_, counted)| counted / 1000));
     assert_eq!([400, 10_000, 51_000].map(&mut counted), [[12, 12, 11], [11, 12, 11], [11, 11, 11]]);
+}
+
+#[test]
+fn a_moved_device_counts_on_its_old_feeder_until_it_greets_and_a_revoked_one_until_its_ticket_ends() {
+    let mut world = World::new(7, &SIZES);
+    world.run(1000);
+    let table = world.roster.table(0).unwrap();
+    let table = table.changed(table.ids_with(&[]), &[(0, true), (1, true)], Window(9));
+    world.roster.set_table(0, Some(table.into()));
+    world.configure();
+    world.devices[1].next_hello = Mono(u64::MAX);
+    world.holds(1000);
+    // Relay 1 has both feeders, and relay 0, whose returns the controller uses, must learn of it.
+    let device = &mut world.devices[0];
+    (device.seat, device.tickets, device.hello.counter) = (Seat { feeder: 1, index: 12 }, Vec::new(), 9);
+    world.greet(0);
+    assert_eq!(world.run(400), [(11_000, 11_000), (13_000, 13_000), (12_000, 12_000)]);
+    assert_eq!(world.controller.of(0).seats, 11);
+    assert_eq!(world.run(60_000)[0], (10_000, 10_000));
 }
 
 #[test]

@@ -52,7 +52,8 @@ pub struct Entry {
     pub device: DeviceId,
     /// Its boot count and counter.
     pub hello: (u32, u32),
-    pub claim: Claim,
+    /// `None` if it was welcomed to another seat.
+    pub claim: Option<Claim>,
     /// Which of the feeder's relays had not answered the device.
     pub missed: [bool; 2],
     pub lacks_acks: bool,

@@ -5,13 +5,16 @@ mod register;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::census::{CensusMessage, Cover, Entry};
 use nordlicht_core::message::member::Reached;
+use nordlicht_core::roster::SeatTable;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{FeederId, Hello, RegionId, Seat, Ticket};
+use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
+use rustc_hash::FxHashMap;
 
 use self::register::Register;
 
@@ -38,6 +41,7 @@ struct Feeder {
     /// `None` if an operator has set one for this feeder.
     default_limit_w: Option<u64>,
     enrolled: u32,
+    table: Option<Arc<SeatTable>>,
 }
 
 impl Feeder {
@@ -66,6 +70,8 @@ pub struct Census {
     ids: (u64, u64),
     feeders: BTreeMap<FeederId, Feeder>,
     rolls: BTreeMap<RegionId, Roll>,
+    /// The devices that have a claim on a seat which has ended. Each pushes by that until it greets.
+    leaving: FxHashMap<DeviceId, Seat>,
     /// When each of the other relays is asked next.
     asks: BTreeMap<u16, Mono>,
     short_life_s: u32,
@@ -83,9 +89,19 @@ fn draw_id(me: NodeId, ids: &mut (u64, u64)) -> u32 {
 
 impl Census {
     pub fn new(me: NodeId, boot: u64) -> Self {
-        let (feeders, rolls, asks) = Default::default();
+        let (feeders, rolls, leaving, asks) = Default::default();
         let short_life_s = LONGEST_LIFE_S;
-        Self { me, ids: (boot, 0), feeders, rolls, asks, short_life_s, rounds: 0, next_round: Mono(0) }
+        Self {
+            me,
+            ids: (boot, 0),
+            feeders,
+            rolls,
+            leaving,
+            asks,
+            short_life_s,
+            rounds: 0,
+            next_round: Mono(0),
+        }
     }
 
     pub fn configure(&mut self, map: &ClusterMap, roster: &Roster) {
@@ -93,15 +109,26 @@ impl Census {
         let (mut before, mut regions) = (std::mem::take(&mut self.feeders), BTreeMap::<_, Vec<_>>::new());
         for (id, (placed, roll)) in (0..=FeederId::MAX).zip(map.placements.iter().zip(roster.feeders())) {
             let Some(rank) = placed.relays.iter().position(|relay| *relay == self.me.index) else { continue };
-            let kept = before.remove(&id).map(|it| it.register);
+            let (kept, known) = before.remove(&id).map(|it| (it.register, it.table)).unzip();
             let mut register = kept.unwrap_or_else(|| Register::new(id, draw_id(self.me, &mut self.ids)));
+            let table = roll.table().cloned();
+            if let Some(table) =
+                table.as_ref().filter(|new| known.flatten().is_none_or(|it| !Arc::ptr_eq(&it, new)))
+            {
+                self.leaving.retain(|_, seat| seat.feeder != id);
+                let ended =
+                    register.claimants().filter(|(index, device)| table.holder(*index) != Some(*device));
+                self.leaving.extend(ended.map(|(index, device)| (device, Seat { feeder: id, index })));
+            }
             register.rank = rank;
             let partner = placed.relays.into_iter().find(|relay| *relay != self.me.index);
             let (enrolled, settings) = (roll.open(), &map.settings);
             let default_limit_w =
                 (!settings.feeder_limits_w.contains_key(&id)).then(|| settings.feeder_limit_w(id, enrolled));
-            self.feeders
-                .insert(id, Feeder { register, region: roll.region, partner, default_limit_w, enrolled });
+            self.feeders.insert(
+                id,
+                Feeder { register, region: roll.region, partner, default_limit_w, enrolled, table },
+            );
             regions.entry(roll.region).or_default().push(id);
         }
         let (mut before, homes) = (std::mem::take(&mut self.rolls), Homes::of(map));
@@ -120,11 +147,17 @@ impl Census {
 
     /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's.
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello) -> Option<Ticket> {
+        let Hello { device, boot, counter, claim, missed, lacks_acks, .. } = *hello;
+        let entry = Entry { device, hello: (boot, counter), ..Entry::default() };
+        if let Some(former) = self.leaving.remove(&device).filter(|former| *former != seat)
+            && let Some(feeder) = self.feeders.get_mut(&former.feeder)
+        {
+            feeder.register.enter(now, Entry { seat: former.index, ..entry });
+        }
         let feeder = self.feeders.get_mut(&seat.feeder)?;
         let life_s = if feeder.is_tight() { self.short_life_s } else { LONGEST_LIFE_S };
-        let Hello { device, boot, counter, claim, missed, lacks_acks, .. } = *hello;
-        let (seat, hello, life_ms) = (seat.index, (boot, counter), 1000 * life_s + DRIFT_MS);
-        feeder.register.enter(now, Entry { seat, device, hello, claim, missed, lacks_acks, life_ms });
+        let (seat, claim, life_ms) = (seat.index, Some(claim), 1000 * life_s + DRIFT_MS);
+        feeder.register.enter(now, Entry { seat, claim, missed, lacks_acks, life_ms, ..entry });
         let roll = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
         roll.given += 1;
         roll.until = roll.until.max(now + Duration::from_millis(life_ms.into()));

@@ -2,6 +2,7 @@
 //!
 //! **Invariant:** for each ticket that `covers` names, and that is still good, the seat has a claim from that ticket's
 //! hello or a later one. That is enough, since a device lowers all its tickets to each claim that it sends.
+//! A device that has moved loads this feeder no more, so it needs no claim here.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::{FeederId, SeatId};
+use nordlicht_wire::{DeviceId, FeederId, SeatId};
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
 /// and still says so, has not just met a restart or a lost datagram.
@@ -54,6 +55,7 @@ fn life_ms(now: Mono, until: Mono) -> u32 {
 
 /// Adds a claim to the sums, or with a `sign` of -1 takes it out.
 fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) {
+    let Some(claim) = claim else { return };
     let signed = |figure: u32| i64::from(sign) * i64::from(figure);
     let headroom = Headroom { up_w: signed(claim.up_w), down_w: signed(claim.down_w) };
     sums.seats = sums.seats.strict_add_signed(sign);
@@ -78,7 +80,13 @@ impl Register {
         &self.sums
     }
 
-    /// Takes a claim for which this relay gives a ticket.
+    /// The seats that have a claim, with their devices.
+    pub fn claimants(&self) -> impl Iterator<Item = (SeatId, DeviceId)> {
+        let claimed = self.seats.iter().filter(|it| it.until.is_some() && it.entry.claim.is_some());
+        claimed.map(|it| (it.entry.seat, it.entry.device))
+    }
+
+    /// Takes what a hello to this relay says.
     pub fn enter(&mut self, now: Mono, entry: Entry) {
         self.merge(now, entry, 0);
     }
