@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, [Edits; 3])| {
         "at": FOUNDED,
         "kept_from": 0,
         "complete_until": start.plus(6000),
-        "losses": [Loss { at: FOUNDED, feeders: vec![1], windows, sealed: true, tenures, contested: false }],
+        "losses": [Loss { at: FOUNDED, feeders: vec![1], windows, sealed: true, tenures, ..Loss::default() }],
         "settings": Settings::new(2, Default::default()),
         "roster": 1,
         "lists": (!is_former).then_some([&list_name]),

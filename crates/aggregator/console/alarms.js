@@ -104,8 +104,8 @@ export class Alarms {
     this.#regions(status, "warning", "UNDER 90% HEARD", (it) => it.partial && !it.stale && it.enrolled > 0);
     const away = status.no_copy.filter((feeder) => this.#lasts(`away ${feeder}`, true));
     if (away.length) this.#raise("grave", `NO COPY IN REACH: ${some("feeder", away)}.`);
-    for (const { at, feeders, contested } of status.losses) {
-      const what = contested ? "ONE OF TWO READINGS FOR A SLOT LOST" : "BOTH COPIES LOST";
+    for (const { at, feeders, possible, contested } of status.losses) {
+      const what = `${contested ? "ONE OF TWO READINGS FOR A SLOT" : "BOTH COPIES"} ${possible ? "POSSIBLY LOST" : "LOST"}`;
       this.#raise("grave", `${what} at ${date(at)} UTC: ${some("feeder", feeders)}.`);
     }
     const single = status.one_copy.filter((feeder) => this.#lasts(`copy ${feeder}`, true, MOVE_MS));

@@ -82,7 +82,7 @@ interface Status {
   no_copy: number[];
   emergency_stop: boolean;
   settings_stale: boolean;
-  losses: { at: number; feeders: number[]; contested: boolean }[];
+  losses: { at: number; feeders: number[]; possible: boolean; contested: boolean }[];
   loop_time: {
     total_ms: number;
     sense_ms: number;

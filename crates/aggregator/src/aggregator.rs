@@ -18,7 +18,6 @@ use nordlicht_wire::{RegionId, Window};
 use crate::access::Access;
 use crate::balancer::Remade;
 use crate::chunk::{Chunk, ChunkKey};
-use crate::completeness::Completeness;
 use crate::feed::Head;
 use crate::headcount::Headcount;
 use crate::layout::Layout;
@@ -77,8 +76,6 @@ pub struct Aggregator {
     next_chores: Mono,
     /// The window in which the command log was last held against the leases, unless those have changed since.
     leases_checked: Option<Window>,
-    /// The window in which old ones were last made final.
-    made_final: Window,
     signers: Signers,
     due: Vec<(RegionId, Chunk)>,
     repeated: VecDeque<Repeated>,
@@ -101,7 +98,6 @@ impl Aggregator {
             next_seen: Mono(0),
             next_chores: Mono(0),
             leases_checked: None,
-            made_final: Window(0),
             signers: Signers::default(),
             due: Vec::new(),
             repeated: VecDeque::new(),
@@ -184,7 +180,6 @@ impl Aggregator {
         let current_at = self.cluster.currency.at().window();
         self.headcount.on_current(current_at, &self.cluster.currency.voters);
         self.headcount.warned_since = self.member.warned_since();
-        let makes_final = std::mem::replace(&mut self.made_final, window) != window;
         for (&id, region) in &mut self.regions {
             self.cluster
                 .catalogue()
@@ -200,9 +195,6 @@ impl Aggregator {
                 }
             }
             region.advance(now, time, &fleet.roster);
-            if makes_final {
-                region.make_final(now, window, self.headcount.completeness(window));
-            }
             if checks_leases {
                 region.check_leases(window, map, &self.signers);
             }
@@ -259,26 +251,25 @@ impl Aggregator {
 
     /// Whether it may have missed an enrolment that counts by now.
     pub fn doubts_roster(&self, now: Mono) -> bool {
-        self.member
-            .time(now)
-            .is_some_and(|time| self.headcount.completeness(time.window()) != Completeness::ALL)
+        self.member.time(now).is_some_and(|time| self.headcount.sure_until(time.window()) != Window::NEVER)
     }
 
     /// A snapshot of all that it knows, once the coordinators have been heard. It copies no totals.
     pub fn view(&self, now: Mono) -> Option<View> {
         let (fleet, time) = (self.fleet.as_ref()?, self.member.time(now)?);
-        let (counted, copies) =
-            (self.headcount.completeness(time.window()), self.cluster.copies(now, &fleet.map));
+        let (roster_until, copies) =
+            (self.headcount.sure_until(time.window()), self.cluster.copies(now, &fleet.map));
         let shared = Arc::new(copies.clone());
-        let view =
-            |region: &OwnedRegion| region.view((now, time), counted, fleet.roster.clone(), shared.clone());
+        let view = |region: &OwnedRegion| {
+            region.view((now, time), roster_until, fleet.roster.clone(), shared.clone())
+        };
         Some(View {
             me: self.me,
             now,
             time,
             map: fleet.map.clone(),
             roster: fleet.roster.clone(),
-            roster_until: counted.until,
+            roster_until,
             layout: fleet.layout.clone(),
             regions: self.regions.iter().map(|(id, region)| (*id, Arc::new(view(region)))).collect(),
             started: fleet.started,

@@ -1,6 +1,5 @@
 //! A run of consecutive windows of one region: the unit that is kept in memory, stored and repaired.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,6 +22,7 @@ pub enum Grade {
     Stale,
     /// It has every acked reading, but a gateway may add others. Release 0.3 also saved young rows so.
     Open,
+    /// It was counted from the sealed files of closed time, or an earlier release has stored it as final.
     Final,
 }
 
@@ -54,8 +54,6 @@ pub struct Logged {
     /// What that dispatch asked.
     pub dispatch_w: i64,
     /// The watts up and down that the controller's bounds allowed of each class. Before release 0.5 it didn't say.
-    /// It is stored apart from the rest, which history's format 2 has fixed.
-    #[serde(skip)]
     pub reserve: Option<[[i64; 2]; 4]>,
 }
 
@@ -114,8 +112,6 @@ pub struct Row {
     pub balance: Option<Balance>,
     /// In a row that is [`Grade::Stale`], the feeders that are as good as [`Grade::Open`].
     pub sound: Places,
-    /// The feeders that were counted from a log, which may have readings that were never acked and are never sealed.
-    pub unproven: Places,
 }
 
 impl Row {
@@ -157,30 +153,28 @@ impl Row {
             sum += part;
             sum
         });
-        let unproven = parts.iter().flat_map(|part| part.unproven.iter()).collect();
-        Self { cells: cells.collect(), balance, unproven, ..Self::default() }
+        Self { cells: cells.collect(), balance, ..Self::default() }
     }
 
-    /// Takes whatever another copy of the same window knows better. Two counts of the same readings can differ in their
-    /// medians, so one stands that may have been shown as final. An unproven count gives way to any final one.
+    /// Takes whatever another copy of the same window knows better. Final totals replace any others, and if both are
+    /// final the other's stand, so pass the stored copy as that.
     pub fn merge(&mut self, own_grade: Grade, (grade, other): (Grade, &Self)) {
-        self.widen(other.cells.len());
-        let mut unproven = Vec::new();
+        // A count knows nothing of the feeders that a restore has taken from the roster.
+        let final_until = |grade, row: &Self| match (grade, row.cells.len()) {
+            (Grade::Final, 0) => usize::MAX,
+            (Grade::Final, feeders) => feeders,
+            _ => 0,
+        };
+        let (own_until, their_until) = (final_until(own_grade, self), final_until(grade, other));
+        self.widen(if own_until == usize::MAX && grade != Grade::Final { 0 } else { other.cells.len() });
         for (place, mine) in self.cells.iter_mut().enumerate() {
-            let (theirs, doubts) = (other.cell(place), [&self.unproven, &other.unproven]);
-            let doubts = doubts.map(|it| it.contains(place));
-            let stands = grade == Grade::Final || theirs.breakdown.spread.is_old;
-            let (takes_theirs, is_unproven) = match theirs.readings.cmp(&mine.readings) {
-                _ if doubts[0] && grade == Grade::Final => (true, false),
-                _ if doubts[1] && own_grade == Grade::Final => (false, false),
-                Ordering::Greater => (true, doubts[1]),
-                Ordering::Equal => (stands && place < other.cells.len(), doubts[0] && doubts[1]),
-                Ordering::Less => (false, doubts[0]),
-            };
-            *mine = if takes_theirs { theirs } else { *mine };
-            unproven.extend(is_unproven.then_some(place));
+            let theirs = other.cell(place);
+            // Release 0.3 showed windows as final that it had yet to store so.
+            let was_shown = theirs.breakdown.spread.is_old && theirs.readings == mine.readings;
+            if place < their_until || was_shown || place >= own_until && theirs.readings > mine.readings {
+                *mine = theirs;
+            }
         }
-        self.unproven = unproven.into_iter().collect();
         other.commands.iter().for_each(|command| self.log(command.clone()));
         self.balance = self.balance.max(other.balance);
         self.sound = self.sound.iter().chain(other.sound.iter()).collect();
@@ -273,7 +267,12 @@ impl ChunkKey {
 
     /// Whether a chunk with this summary has only final rows.
     pub fn is_final(self, summary: ChunkSummary) -> bool {
-        summary.grades == Self::rows_of(self.step) * Grade::Final as u64
+        self.is_graded(summary, Grade::Final)
+    }
+
+    /// Whether its rows have this grade on average.
+    pub fn is_graded(self, summary: ChunkSummary, grade: Grade) -> bool {
+        summary.grades == Self::rows_of(self.step) * grade as u64
     }
 
     pub fn file_name(self) -> String {
@@ -309,7 +308,7 @@ impl Chunk {
         assert_eq!(self.key, other.key);
         self.logged |= other.logged;
         for ((grade, row), (their_grade, theirs)) in self.rows.iter_mut().zip(&other.rows) {
-            if row != theirs && (**theirs != Row::default() || !row.unproven.is_empty()) {
+            if row != theirs && (**theirs != Row::default() || *their_grade == Grade::Final) {
                 Arc::make_mut(row).merge(*grade, (*their_grade, theirs));
             }
             *grade = (*grade).max(*their_grade);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_api::reply;
+use nordlicht_api::reply::{self, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscount, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
@@ -149,12 +149,18 @@ impl Copies {
 
     pub fn losses(&self) -> Vec<reply::Loss> {
         let all = self.catalogue().into_iter().flat_map(Catalogue::named_losses);
-        all.map(|loss| reply::Loss {
-            at: loss.at.ms(),
-            feeders: loss.feeders.clone(),
-            from: loss.windows.start.start_ms(),
-            until: loss.windows.end.min(loss.at.window().plus(1)).start_ms(),
-            contested: loss.contested,
+        all.map(|loss| {
+            let ms = |window: Window| window.min(loss.at.window().plus(1)).start_ms();
+            let ranges = loss.ranges().into_iter().map(|(from, until)| [from.start_ms(), ms(until)]);
+            reply::Loss {
+                at: loss.at.ms(),
+                feeders: loss.feeders.clone(),
+                from: loss.windows.start.start_ms(),
+                until: ms(loss.windows.end),
+                ranges: ranges.filter(|[from, until]| from < until).collect(),
+                possible: !loss.is_proven(),
+                contested: loss.contested,
+            }
         })
         .collect()
     }
@@ -203,17 +209,46 @@ impl Copies {
         gateways
     }
 
-    /// Whether some acked readings of the feeder's `windows` are lost, or may be on no gateway that is present.
+    /// Why some acked readings of the feeder's `windows` may be on no gateway that is present.
+    pub fn lack(&self, feeder: FeederId, windows: &Range<Window>) -> Option<StaleCause> {
+        let Some(catalogue) = self.catalogue() else { return Some(StaleCause::CatchingUp) };
+        if catalogue.has_lost(feeder, windows) {
+            Some(StaleCause::Lost)
+        } else if catalogue.has_unlisted()
+            || catalogue.may_lack_files(windows)
+            || self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
+        {
+            Some(StaleCause::Restore)
+        } else if catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0) {
+            Some(StaleCause::CopiesAway)
+        } else if catalogue.is_unvouched(feeder, windows) {
+            Some(StaleCause::Unconfirmed)
+        } else {
+            (windows.end > catalogue.sealed_until && self.is_behind(catalogue))
+                .then_some(StaleCause::CatchingUp)
+        }
+    }
+
     pub fn lacks(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        self.catalogue().is_none_or(|catalogue| {
-            catalogue.has_lost(feeder, windows)
-                || catalogue.is_unvouched(feeder, windows)
-                || self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
-                || catalogue.has_unlisted()
-                || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
-                || catalogue.may_lack_files(windows)
-                || catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0)
-        })
+        self.lack(feeder, windows).is_some()
+    }
+
+    /// Whether running gateways have all that was acked of the feeder's `windows`, and a count of it is on its way. If
+    /// only a witness has some, that takes its supplement first.
+    pub fn will_count(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        let Some(catalogue) = self.catalogue().filter(|it| it.kept_from <= windows.start) else {
+            return false;
+        };
+        let can_write = |gateway| self.report(gateway).is_some_and(|it| !it.disk_failed);
+        let mut doubts = catalogue.unvouched.iter().filter(|it| it.touches(feeder, windows));
+        let sets = || catalogue.holders(feeder, windows);
+        matches!(self.lack(feeder, windows), None | Some(StaleCause::Unconfirmed))
+            && doubts.all(|it| can_write(it.witness))
+            // Sealing unites the logs first, and may have to wait for others.
+            && !(catalogue.sealed_until..catalogue.seal_due).contains(&windows.start)
+            && !catalogue.relies_on_strays(windows)
+            && !sets().any(|set| self.needs_archive(set))
+            && self.cover(feeder, sets()).len() == 1
     }
 
     /// Whether both holders of readings that no tenure names may be `gone`.
@@ -280,20 +315,24 @@ impl Copies {
         })
     }
 
-    /// Whether owner and copy may lack some of the feeder's `windows` that were published before `started`.
+    /// Why owner and copy may lack some of the feeder's `windows` that were published before `started`.
     pub(crate) fn may_have_forgotten(
         &self,
         feeder: FeederId,
         windows: &Range<Window>,
         started: Window,
-    ) -> bool {
-        let Some(catalogue) = self.catalogue().filter(|_| !windows.is_empty()) else { return false };
-        let Some(placement) = self.map.placement(feeder) else { return false };
+    ) -> Option<StaleCause> {
+        let (catalogue, placement) =
+            (self.catalogue().filter(|_| !windows.is_empty())?, self.map.placement(feeder)?);
         let is_apart =
             |holders: &[u16]| matches!(holders, [one] if ![placement.owner, placement.copy].contains(one));
         let mut losses = catalogue.losses.iter().filter(|loss| !loss.contested);
-        losses.any(|loss| loss.at.window() >= started && loss.touches(feeder, windows))
-            || catalogue.holders(feeder, windows).any(is_apart)
-            || self.has_yet_to_gather(catalogue, (feeder, placement), windows)
+        if losses.any(|loss| loss.at.window() >= started && loss.touches(feeder, windows)) {
+            Some(StaleCause::Lost)
+        } else if self.has_yet_to_gather(catalogue, (feeder, placement), windows) {
+            Some(StaleCause::Restore)
+        } else {
+            catalogue.holders(feeder, windows).any(is_apart).then_some(StaleCause::CopiesAway)
+        }
     }
 }

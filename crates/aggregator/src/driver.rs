@@ -179,13 +179,13 @@ fn count_archived(
 ) {
     while let Ok(first) = asked.recv() {
         let questions = [first].into_iter().chain(asked.try_iter()).filter_map(|message| match message {
-            Message::Query(QueryMessage::Recount { span, feeders }) => Some((span, feeders)),
+            Message::Query(QueryMessage::Recount(question)) => Some(question),
             _ => None,
         });
-        for (span, feeders) in BTreeSet::from_iter(questions) {
+        for question in BTreeSet::from_iter(questions) {
             let view = views.borrow().clone();
             if let Some(catalogue) = view.as_ref().and_then(|view| view.copies.catalogue()) {
-                _ = answers.try_send(archived::count(archive, catalogue, span, feeders));
+                _ = answers.try_send(archived::count(archive, catalogue, question));
             }
         }
     }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_api::reply::StaleCause;
 use nordlicht_core::catalogue::{SPAN_WINDOWS, settled_before};
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
 
-use crate::completeness::Completeness;
+use crate::doubts::Doubts;
 
 /// A gateway speaks ten times a second, so this is three missed in a row.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
@@ -31,7 +32,7 @@ pub fn republished_from(window: Window) -> Window {
 
 /// The first window that may get a reading which a word of this time doesn't cover. A gateway names commits that
 /// have been under way for half a span.
-pub fn open_from(window: Window) -> Window {
+fn open_from(window: Window) -> Window {
     window.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
 }
 
@@ -59,7 +60,8 @@ pub struct Feed {
     watermark: Option<Arc<Watermark>>,
     /// The last time at which nothing was missing.
     whole_at: Window,
-    whole_from: Window,
+    /// It has published every window from here on since its stream last broke.
+    pub whole_from: Window,
     /// Windows before this may have been revised unheard, and the gateway no longer had them.
     lost_until: Window,
     refill: Option<Refill>,
@@ -147,9 +149,9 @@ impl Feed {
 
     /// The first window that may be incomplete. A backlog that was missed may have passed the horizon since.
     pub fn lacks_from(&self, now: Mono, window: Window) -> Window {
-        let completeness = self.completeness_of_owner(now, window);
-        let is_refilled = completeness.from <= window.minus(HORIZON_WINDOWS);
-        if is_refilled { completeness.until } else { completeness.until.min(open_from(self.whole_at)) }
+        let (until, is_refilled) =
+            (self.owned_until(now, window), self.whole_from <= window.minus(HORIZON_WINDOWS));
+        if is_refilled { until } else { until.min(open_from(self.whole_at)) }
     }
 
     /// Something that the gateway published is missing. It may have revised any window within the horizon.
@@ -175,22 +177,21 @@ impl Feed {
         Some(now.since(self.heard)).filter(|pause| *pause < SILENT_AFTER)
     }
 
-    pub fn completeness(&self, now: Mono, window: Window) -> Completeness {
-        let until = if self.pause(now).is_some() { Window::NEVER } else { self.unsettled(now, window) };
-        Completeness { from: self.whole_from, until, ..Completeness::ALL }
+    /// The first window that it was still publishing when it fell silent, or [`Window::NEVER`] while it is heard.
+    pub fn silent_from(&self, now: Mono, window: Window) -> Window {
+        let silent = Window::of_ms(now.since(self.heard).as_millis() as u64).0;
+        if self.pause(now).is_some() { Window::NEVER } else { window.minus(silent + UNSETTLED_WINDOWS) }
     }
 
-    /// For the feeders that it owns, or did when it last spoke. While it isn't heard, it may be saving backlogs of any window.
-    pub fn completeness_of_owner(&self, now: Mono, window: Window) -> Completeness {
-        let mut completeness = self.completeness(now, window);
-        if now.since(self.heard) >= BACKLOG_AFTER {
-            completeness.until = completeness.until.minus(HORIZON_WINDOWS);
-        }
-        completeness
+    /// The same for the feeders that it owns. While it isn't heard, it may be saving backlogs of any window.
+    fn owned_until(&self, now: Mono, window: Window) -> Window {
+        let may_have_backlogs = now.since(self.heard) >= BACKLOG_AFTER;
+        self.silent_from(now, window).minus(if may_have_backlogs { HORIZON_WINDOWS } else { 0 })
     }
 
-    /// The first window that was still being published when it last spoke.
-    fn unsettled(&self, now: Mono, window: Window) -> Window {
-        window.minus(Window::of_ms(now.since(self.heard).as_millis() as u64).0 + UNSETTLED_WINDOWS)
+    /// Adds those that it leaves of a feeder that it owns.
+    pub fn doubt(&self, now: Mono, window: Window, doubts: &mut Doubts) {
+        doubts.add(StaleCause::CatchingUp, Window(0)..self.whole_from);
+        doubts.add(StaleCause::GatewayUnheard, self.owned_until(now, window)..Window::NEVER);
     }
 }

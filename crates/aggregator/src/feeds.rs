@@ -8,15 +8,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_api::reply::StaleCause;
 use nordlicht_core::catalogue::{Catalogue, settled_before};
 use nordlicht_core::message::windows::{Copied, Watermark, WindowsMessage};
+use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
-use crate::completeness::{Completeness, CompletenessByFeeder};
 use crate::cut::moved_from;
+use crate::doubts::Doubts;
 use crate::feed::{Feed, Head, republished_from};
-use crate::finality::Finality;
 use crate::recent::KEPT_WINDOWS;
 use crate::unheard::Unheard;
 
@@ -52,15 +53,16 @@ pub struct Feeds {
     gaps: BTreeMap<FeederId, Gap>,
     partings: BTreeMap<FeederId, Parting>,
     unheard: Unheard,
-    finality: Finality,
-    /// The end of each gap that was settled only when the gateways no longer had its first windows.
+    /// Windows with acked readings that a feeder's owner can't publish yet.
+    withheld: BTreeMap<FeederId, Range<Window>>,
+    /// The end of each gap or withheld time that was settled only when the gateways no longer had its first windows.
     unfilled: BTreeMap<FeederId, Window>,
     /// The window from which each feeder's owner has published it again since this aggregator's start. Those that
     /// reach back to the horizon are in `restored_from` instead.
     restoring: BTreeMap<FeederId, Window>,
     restored_from: Window,
     /// Windows of which the last readings may never be published, since all who had them are down or have lost them.
-    stranded: Vec<(FeederId, Range<Window>)>,
+    stranded: Vec<(FeederId, StaleCause, Range<Window>)>,
     /// The versions of map and catalogue that those are from.
     stranded_by: (u64, u64),
 }
@@ -77,14 +79,13 @@ impl Feeds {
             gaps,
             partings,
             unheard,
-            finality: Finality::default(),
+            withheld: BTreeMap::new(),
             unfilled,
             restoring,
             restored_from,
             stranded: Vec::new(),
             stranded_by: (0, 0),
         };
-        feeds.finality.follow(&feeders, window);
         for &feeder in feeders.iter() {
             feeds.restoring.insert(feeder, Window::NEVER);
             feeds.open_gap(feeder, window, []).from = settled_before(window);
@@ -102,7 +103,6 @@ impl Feeds {
 
     pub fn follow(&mut self, feeders: Arc<[FeederId]>, map: &Arc<ClusterMap>, window: Window) {
         self.feeders = feeders.clone();
-        self.finality.follow(&feeders, window);
         if map.version == self.map.version {
             return;
         }
@@ -141,16 +141,17 @@ impl Feeds {
                 .tenures(feeder)
                 .iter()
                 .filter(|it| it.holders.iter().all(is_down))
-                .map(move |it| (feeder, it.windows.clone()))
+                .map(move |it| (feeder, StaleCause::CopiesAway, it.windows.clone()))
         });
-        let lost = catalogue.losses.iter().filter(|loss| !loss.sealed);
-        let unvouched = catalogue.unvouched.iter();
+        let lost = catalogue.losses.iter().filter(|loss| !loss.sealed).flat_map(|loss| loss.parts());
+        let unvouched = catalogue.unvouched.iter().flat_map(|doubt| {
+            doubt.feeders.iter().map(|it| (*it, StaleCause::Unconfirmed, doubt.windows.clone()))
+        });
         self.stranded = away
-            .chain(unvouched.flat_map(|doubt| doubt.feeders.iter().map(|it| (*it, doubt.windows.clone()))))
-            .chain(lost.flat_map(|loss| loss.feeders.iter().map(|it| (*it, loss.windows.clone()))))
-            .filter(|(feeder, _)| self.feeders.binary_search(feeder).is_ok())
+            .chain(unvouched)
+            .chain(lost.map(|(feeder, windows)| (feeder, StaleCause::Lost, windows)))
+            .filter(|(feeder, ..)| self.feeders.binary_search(feeder).is_ok())
             .collect();
-        self.finality.await_gateways(&catalogue.awaited);
         for feeder in Vec::from_iter(self.gaps.keys().copied()) {
             let mut recent =
                 catalogue.tenures(feeder).iter().filter(|it| it.windows.end > settled_before(window));
@@ -218,7 +219,7 @@ impl Feeds {
     /// A former owner can't know what its successor has published. Only a gap that has closed proves that to be all.
     fn on_withheld(&mut self, gateway: u16, feeder: FeederId, windows: &Range<Window>) {
         if self.map.placement(feeder).is_some_and(|it| it.owner == gateway) {
-            self.finality.withhold(feeder, windows.clone());
+            self.withheld.entry(feeder).and_modify(|it| *it = hull(it, windows)).or_insert(windows.clone());
         } else if let Some(missing) = self.gaps.get_mut(&feeder) {
             (missing.from, missing.until) = (missing.from.min(windows.start), missing.until.max(windows.end));
         }
@@ -246,67 +247,59 @@ impl Feeds {
         }
     }
 
-    /// No gateway's completeness reaches beyond `limit`.
-    pub fn completeness_by_feeder(
-        &self,
-        now: Mono,
-        window: Window,
-        limit: Completeness,
-    ) -> CompletenessByFeeder {
-        let gateways = self
-            .streams
-            .iter()
-            .map(|(gateway, feed)| (*gateway, feed.completeness_of_owner(now, window).and(limit)));
+    /// What the gateways' streams leave open of each feeder, by its place.
+    pub fn doubts(&self, now: Mono, window: Window) -> Vec<Doubts> {
+        let is_heard = |gateway: u16| self.streams.get(&gateway).is_some_and(|it| it.pause(now).is_some());
+        let moved_from = moved_from(&self.map, self.map_current_at..window, is_heard);
+        let of_owner = |feeder: &FeederId| {
+            let mut doubts = Doubts::default();
+            match self.map.placement(*feeder).and_then(|it| self.streams.get(&it.owner)) {
+                Some(feed) => feed.doubt(now, window, &mut doubts),
+                None => doubts.add(StaleCause::CatchingUp, Window(0)..Window::NEVER),
+            }
+            doubts.add(StaleCause::CutOff, moved_from.unwrap_or(Window::NEVER)..Window::NEVER);
+            doubts
+        };
+        let mut all = Vec::from_iter(self.feeders.iter().map(of_owner));
+        let mut add = |feeder: FeederId, cause, windows| {
+            self.feeders
+                .binary_search(&feeder)
+                .into_iter()
+                .zip([windows])
+                .for_each(|(place, it)| all[place].add(cause, it));
+        };
         let lacking = |former| {
             self.streams.get(former).map_or(settled_before(window), |feed| feed.lacks_from(now, window))
         };
-        let mut feeders: BTreeMap<_, _> = self
-            .unfilled
-            .iter()
-            .map(|(feeder, until)| (*feeder, Completeness { from: *until, ..Completeness::ALL }))
-            .collect();
         let gaps = self.gaps.iter().map(|(feeder, it)| (feeder, &it.formers, it.from, it.until));
         let partings =
             self.partings.iter().map(|(feeder, it)| (feeder, &it.formers, Window::NEVER, window.plus(1)));
-        for (feeder, formers, from, until) in gaps.chain(partings) {
-            let from = formers.iter().map(lacking).fold(from, Window::min);
-            if from < until {
-                let completeness = feeders.entry(*feeder).or_insert(Completeness::ALL);
-                *completeness =
-                    completeness.and(Completeness { hole: Some((from, until)), ..Completeness::ALL });
-            }
+        for (&feeder, formers, from, until) in gaps.chain(partings) {
+            add(feeder, StaleCause::Handover, formers.iter().map(lacking).fold(from, Window::min)..until);
         }
-        let stranded = self.stranded.iter().filter(|(_, it)| it.end > window.minus(KEPT_WINDOWS));
-        for (feeder, windows) in stranded.clone() {
-            let completeness = feeders.entry(*feeder).or_insert(Completeness::ALL);
-            *completeness = completeness
-                .and(Completeness { hole: Some((windows.start, windows.end)), ..Completeness::ALL });
+        self.withheld.iter().for_each(|(feeder, it)| add(*feeder, StaleCause::Handover, it.clone()));
+        self.unfilled.iter().for_each(|(feeder, it)| add(*feeder, StaleCause::CatchingUp, Window(0)..*it));
+        for (feeder, cause, windows) in
+            self.stranded.iter().filter(|it| it.2.end > window.minus(KEPT_WINDOWS))
+        {
+            add(*feeder, *cause, windows.clone());
         }
-        for (pair, unheard_from) in self.unheard.silent(&self.streams, now, window) {
-            let completeness = feeders.entry(pair.feeder).or_insert(Completeness::ALL);
-            *completeness = completeness.and(Completeness { unheard_from, ..Completeness::ALL });
+        for (pair, from) in self.unheard.silent(&self.streams, now, window) {
+            add(pair.feeder, StaleCause::CopiesAway, from..Window::NEVER);
         }
-        for (feeder, limit) in self.finality.limits(window).chain(self.may_have_moved(now, window)) {
-            feeders.entry(feeder).and_modify(|it| *it = it.and(limit)).or_insert(limit);
-        }
-        CompletenessByFeeder {
-            gateways: gateways.collect(),
-            feeders,
-            stranded: stranded.map(|(feeder, _)| *feeder).collect(),
-        }
+        all
     }
 
-    fn may_have_moved(&self, now: Mono, window: Window) -> Vec<(FeederId, Completeness)> {
-        let is_heard = |gateway: u16| self.streams.get(&gateway).is_some_and(|it| it.pause(now).is_some());
-        let Some(until) = moved_from(&self.map, self.map_current_at..window, is_heard) else {
-            return Vec::new();
-        };
-        self.feeders.iter().map(|feeder| (*feeder, Completeness { until, ..Completeness::ALL })).collect()
+    /// Whether every feeder's owner has just said that it has nothing left to compare.
+    pub fn is_compared(&self, now: Mono) -> bool {
+        self.feeders.iter().all(|&feeder| {
+            let feed = self.map.placement(feeder).and_then(|it| self.streams.get(&it.owner));
+            feed.is_some_and(|feed| feed.has_cleared(feeder, now, self.map.version).is_some())
+        })
     }
 
     /// Forgets the gaps for windows that have left memory.
     pub fn forget(&mut self, window: Window) {
-        self.finality.forget(window);
         self.gaps.retain(|_, missing| missing.until.plus(KEPT_WINDOWS) > window);
         self.unfilled.retain(|_, until| until.plus(KEPT_WINDOWS) > window);
     }
@@ -371,11 +364,22 @@ impl Feeds {
 
     /// Takes what the newest word of a gateway proves of the feeders that it owns.
     pub fn settle(&mut self, owner: u16, catalogue: &Catalogue, now: Mono, window: Window) {
-        if let Some(word) = self.streams.get(&owner).and_then(|feed| feed.word(now, self.map.version)) {
-            let owns = |feeder| self.map.placement(feeder).is_some_and(|it| it.owner == owner);
-            self.finality.on_word(owner, word, owns, |feeder| !self.gaps.contains_key(&feeder));
-        }
-        let Self { map, streams, gaps, unfilled, restoring, restored_from, .. } = self;
+        let Self { map, streams, gaps, withheld, unfilled, restoring, restored_from, .. } = self;
+        let kept_from = republished_from(window);
+        let mut leave_unfilled = |feeder, until: Window| {
+            let known = unfilled.entry(feeder).or_default();
+            *known = until.min(kept_from).max(*known);
+        };
+        withheld.retain(|&feeder, windows| {
+            let is_named = |word: &Watermark| word.withheld.iter().any(|(named, _)| *named == feeder);
+            let is_published = map.placement(feeder).is_some_and(|it| it.owner == owner)
+                && streams[&owner].has_cleared(feeder, now, map.version).is_some()
+                && !streams[&owner].word(now, map.version).is_some_and(is_named);
+            if is_published && windows.start < kept_from {
+                leave_unfilled(feeder, windows.end);
+            }
+            !is_published
+        });
         if gaps.is_empty() && restoring.is_empty() {
             return;
         }
@@ -388,11 +392,19 @@ impl Feeds {
         let compared = |feeder| {
             map.placement(feeder).filter(|it| it.owner == owner).and_then(|_| cleared(&owner, feeder))
         };
-        let whole_from = streams[&owner].completeness(now, window).from;
+        let whole_from = streams[&owner].whole_from;
         let is_refilled = whole_from <= window.minus(HORIZON_WINDOWS);
-        let kept_from = republished_from(window);
+        let is_away = |it: &u16| {
+            map.nodes.get(&Role::Gateway.node(*it)).is_none_or(|info| info.state == NodeState::Down)
+        };
         restoring.retain(|feeder, from| {
-            let Some(_) = compared(*feeder) else { return true };
+            let Some(compared) = compared(*feeder) else { return true };
+            // An earlier life may have shown what a former holder has yet to hand over. Nobody waits for one that is away.
+            let is_gathered = gaps.get(feeder).is_none_or(|it| it.gathered.is_some_and(|at| at <= compared));
+            let recent = kept_from..Window::NEVER;
+            if !is_gathered && !catalogue.holders(*feeder, &recent).any(|set| set.iter().all(is_away)) {
+                return true;
+            }
             *from = whole_from.max(kept_from).min(*from);
             if is_refilled {
                 *restored_from = (*restored_from).max(*from);
@@ -416,7 +428,7 @@ impl Feeds {
             }
             let Some(_) = missing.gathered.filter(|gathered| *gathered <= compared) else { return true };
             if is_refilled && missing.from < kept_from {
-                unfilled.insert(*feeder, missing.until.min(kept_from));
+                leave_unfilled(*feeder, missing.until);
             }
             missing.until = missing.until.min(whole_from);
             !is_refilled
@@ -501,11 +513,7 @@ mod tests {
         }
 
         fn is_stale(&self, window: Window) -> bool {
-            !self
-                .feeds
-                .completeness_by_feeder(self.now, self.window(), Completeness::ALL)
-                .of_all(&[0], &self.feeds.map)
-                .covers(window, window)
+            self.feeds.doubts(self.now, self.window())[0].of(window).next().is_some()
         }
     }
 
@@ -681,11 +689,10 @@ mod tests {
             bench.feeds.follow([0].into(), &map(2, 1), bench.window());
             (0..copy_heard_s).for_each(|_| bench.run_for_a_second(&[1, 2]));
             (0..2).for_each(|_| bench.run_for_a_second(&[1]));
-            let (now, window) = (bench.now, bench.window());
-            let completeness =
-                bench.feeds.completeness_by_feeder(now, window, Completeness::ALL).of(0, &bench.feeds.map);
+            let doubts = &bench.feeds.doubts(bench.now, bench.window())[0];
+            let causes = Vec::from_iter(doubts.of(bench.window().minus(2)));
             assert_eq!(
-                (completeness.unheard_from < window, bench.is_stale(window.minus(2))),
+                (causes.contains(&StaleCause::CopiesAway), !causes.is_empty()),
                 (is_doubted, is_doubted)
             );
         }

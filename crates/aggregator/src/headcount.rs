@@ -19,8 +19,6 @@ use nordlicht_core::vouching::{aggregators_can_vouch, is_most_of_cluster};
 use nordlicht_core::{ClusterMap, Mono, NodeId, Role};
 use nordlicht_wire::Window;
 
-use crate::completeness::Completeness;
-
 const RIGHT_FOR_WINDOWS: u64 = 5;
 /// The last of several reports takes longer to come than the first.
 const WIDELY_RIGHT_FOR_WINDOWS: u64 = LEAD_WINDOWS - 1;
@@ -104,20 +102,18 @@ impl Headcount {
         }
     }
 
-    pub fn completeness(&self, now: Window) -> Completeness {
+    /// The first window for which it may have missed an enrolment, if that has begun by `now`. Otherwise [`Window::NEVER`].
+    pub fn sure_until(&self, now: Window) -> Window {
         let until = self.confirmed.map(|window| window.plus(RIGHT_FOR_WINDOWS));
         let widely = self.widely.map(|window| window.plus(WIDELY_RIGHT_FOR_WINDOWS));
-        Completeness {
-            until: until
-                .into_iter()
-                .chain(widely)
-                .chain(self.open_from)
-                .chain(self.warned_since.map(|since| since.plus(LEAD_WINDOWS - 1)))
-                .min()
-                .filter(|until| *until <= now)
-                .unwrap_or(Window::NEVER),
-            ..Completeness::ALL
-        }
+        until
+            .into_iter()
+            .chain(widely)
+            .chain(self.open_from)
+            .chain(self.warned_since.map(|since| since.plus(LEAD_WINDOWS - 1)))
+            .min()
+            .filter(|until| *until <= now)
+            .unwrap_or(Window::NEVER)
     }
 }
 
@@ -139,19 +135,15 @@ mod tests {
     fn reports_that_queued_during_a_pause_vouch_only_for_their_own_time() {
         let (mut headcount, woken) = (Headcount::default(), Mono(9_000_000));
         headcount.on_roster(Mono(0), NEAR, 1, (1, Window(100)));
-        assert_eq!(headcount.completeness(Window(101)), Completeness::ALL);
+        assert_eq!(headcount.sure_until(Window(101)), Window::NEVER);
 
         headcount.on_roster(woken, NEAR, 1, (1, Window(102)));
         headcount.on_roster(woken, NEAR, 1, (2, Window(103)));
         headcount.on_roster(woken, FAR, 1, (1, Window(144)));
-        assert_eq!(
-            headcount.completeness(Window(145)).until,
-            Window(107),
-            "a node that lags too proves nothing"
-        );
+        assert_eq!(headcount.sure_until(Window(145)), Window(107), "a node that lags too proves nothing");
 
         headcount.on_roster(woken, NEAR, 2, (2, Window(145)));
-        assert_eq!(headcount.completeness(Window(145)), Completeness::ALL);
+        assert_eq!(headcount.sure_until(Window(145)), Window::NEVER);
     }
 
     #[test]
@@ -163,7 +155,7 @@ mod tests {
             }
             headcount.on_roster(Mono(9_000_000), NEAR, 1, (1, Window(145)));
             headcount.on_roster(Mono(9_000_000), FAR, 1, (2, Window(145)));
-            assert_eq!(headcount.completeness(Window(145)).until, until);
+            assert_eq!(headcount.sure_until(Window(145)), until);
         }
     }
 
@@ -173,7 +165,7 @@ mod tests {
         let mut headcount = Headcount::default();
         headcount.on_current(Window(140), &Voters::default());
         headcount.on_roster(Mono(0), FAR, 1, (2, Window(145)));
-        assert_eq!(headcount.completeness(Window(146)).until, Window(145));
+        assert_eq!(headcount.sure_until(Window(146)), Window(145));
     }
 
     /// Three nodes of each role, in three sites.
@@ -199,9 +191,9 @@ mod tests {
                 headcount.on_report(Mono(0), &map, (ME, role.node(1)), &warned);
                 headcount.on_report(Mono(0), &map, (ME, role.node(2)), &report);
             }
-            assert!((Window(112)..=Window(114)).contains(&headcount.completeness(Window(120)).until));
+            assert!((Window(112)..=Window(114)).contains(&headcount.sure_until(Window(120))));
             headcount.warned_since = Some(Window(101));
-            assert_eq!(headcount.completeness(Window(120)).until, Window(110));
+            assert_eq!(headcount.sure_until(Window(120)), Window(110));
         }
     }
 
@@ -212,7 +204,7 @@ mod tests {
         map.nodes.insert(learner, map.nodes[&voter].clone());
         report.roster = Some(RosterHeld { version: 1, window: Window(100) });
         [voter, learner].into_iter().for_each(|from| headcount.on_report(Mono(0), &map, (ME, from), &report));
-        assert_eq!(headcount.completeness(Window(100)).until, Window(9));
+        assert_eq!(headcount.sure_until(Window(100)), Window(9));
     }
 
     #[test]
@@ -222,7 +214,7 @@ mod tests {
             let roster = Some(RosterHeld { version: 1, window: Window(window) });
             let report = Report { roster, ..Report::default() };
             nodes.iter().for_each(|from| headcount.on_report(Mono(0), &map, (ME, *from), &report));
-            headcount.completeness(Window(window)).until
+            headcount.sure_until(Window(window))
         };
         let [first, second] = [Role::Coordinator, Role::Aggregator].map(|role| [role.node(1), role.node(2)]);
         assert_eq!(hear(&first, 100), Window::NEVER);
@@ -244,7 +236,7 @@ mod tests {
             let roster = Some(RosterHeld { version: theirs.roster_version, window: Window(window) });
             let report = Report { roster, enrolment_ready: ready.map(Window), ..Report::default() };
             headcount.on_report(Mono(0), map, (ME, Role::Coordinator.node(from)), &report);
-            headcount.completeness(Window(window)).until
+            headcount.sure_until(Window(window))
         };
         let mut hear = |map: &ClusterMap, from, window, ready| hear_from(map, map, from, window, ready);
         assert_eq!(hear(&map, 0, 105, Some(100)), Window::NEVER);

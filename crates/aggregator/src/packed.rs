@@ -14,7 +14,7 @@ pub type Column = [Totals; ChunkKey::rows_of(Step::Window) as usize];
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct HeldChunk {
-    /// Without cells once it is packed. A row's grade is `Final`, or else `Missing` until it goes to history.
+    /// Without cells once it is packed. Its rows get their grades only as they go to history.
     pub chunk: Arc<Chunk>,
     /// Indexed by a feeder's place. One without readings may be empty or missing.
     columns: Option<Arc<Vec<Arc<[u8]>>>>,

@@ -185,9 +185,9 @@ pub fn join_commands(pages: Vec<CommandPage>) -> CommandPage {
     joined.commands.sort_by_key(|command| (command.time, command.region));
     joined.gaps.sort_unstable();
     joined.gaps.dedup_by(|[start, end], [_, reached]| {
-        let completeness_by_feeder = *start <= *reached;
-        *reached = if completeness_by_feeder { *end.max(reached) } else { *reached };
-        completeness_by_feeder
+        let adjoins = *start <= *reached;
+        *reached = if adjoins { *end.max(reached) } else { *reached };
+        adjoins
     });
     joined.stale = !joined.gaps.is_empty();
     joined

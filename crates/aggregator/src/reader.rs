@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_api::reply::{Aggregate, CommandPage, Gap, GapCause, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
+use nordlicht_api::reply::{CommandPage, Gap, GapCause, StaleCause, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::history::Absences;
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+use nordlicht_core::ranges::hull;
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{Causes, FileError, RegionFiles};
@@ -31,8 +32,8 @@ pub struct Reader<'a> {
     absences: Arc<Absences>,
     /// The rows are read for a region, and not for its feeders.
     is_region: bool,
-    /// The feeders that lack readings of the time that was looked at last.
-    lacking: (Range<Window>, Vec<FeederId>),
+    /// The places of the feeders that lack readings of the time that was looked at last.
+    lacking: (Range<Window>, Vec<usize>),
     /// A row was neither in memory nor final on disk, and there may have been readings.
     missed: bool,
 }
@@ -79,13 +80,20 @@ impl<'a> Reader<'a> {
                 break;
             }
             match self.row(step, start)? {
-                Some(found) => {
-                    // Late readings may have been shown that had not reached this disk.
-                    self.missed |= found.stored != Grade::Final;
+                Some(mut found) => {
+                    if found.stored != Grade::Final {
+                        // An earlier life may have shown more, or shown it as final.
+                        let is_closed = view.copies.catalogue().is_none_or(|it| it.is_closed(&(start..end)));
+                        self.missed |= found.stored != Grade::Open || is_closed;
+                        found.lacks = self.lacks(view, step, start);
+                    }
                     let first = page.windows.len();
                     page.windows.extend(view.aggregates(groups, start..end, &found));
-                    if found.stored != Grade::Final {
-                        self.doubt(view, step, &mut page.windows[first..]);
+                    let mut shown = groups.iter().zip(&page.windows[first..]);
+                    if step == Step::Window
+                        && shown.any(|(group, it)| view.may_have_fallen(group, it, &found))
+                    {
+                        return Err(Unknown::Recounting);
                     }
                 }
                 None => self.name_gap(&mut page, view, step, start.max(range.start)..end.min(last)),
@@ -95,25 +103,18 @@ impl<'a> Reader<'a> {
         if self.missed && !self.files.is_whole() { Err(Unknown::Repairing) } else { Ok(page) }
     }
 
-    /// A row that was saved before it was final is stale while the gateways can't give all its readings.
-    fn doubt(&mut self, view: &RegionView, step: Step, row: &mut [Aggregate]) {
-        let Some(first) = row.first().map(Aggregate::window) else { return };
-        let windows = if step == Step::Minute {
-            first..first.plus(step.windows())
-        } else {
-            FINEST.key(first).windows()
-        };
-        if self.lacking.0 != windows {
+    /// Why the gateways can't give all readings of a row, by place. Most feeders are ruled out for many rows at once.
+    fn lacks(&mut self, view: &RegionView, step: Step, start: Window) -> Vec<Option<StaleCause>> {
+        let own = start..start.plus(step.windows());
+        let around = if step == Step::Minute { own.clone() } else { FINEST.key(start).windows() };
+        if self.lacking.0 != around {
             let lacking =
-                view.feeders.iter().copied().filter(|it| view.copies.lacks(*it, &windows)).collect();
-            self.lacking = (windows, lacking);
+                (0..view.feeders.len()).filter(|place| view.copies.lacks(view.feeders[*place], &around));
+            self.lacking = (around.clone(), lacking.collect());
         }
-        let own = first..first.plus(step.windows());
-        let lacking = Vec::from_iter(self.lacking.1.iter().filter(|it| view.copies.lacks(**it, &own)));
-        for aggregate in row {
-            aggregate.stale |=
-                if self.is_region { !lacking.is_empty() } else { lacking.contains(&&aggregate.id) };
-        }
+        let mut lacks = vec![None; self.lacking.1.last().map_or(0, |last| last + 1)];
+        self.lacking.1.iter().for_each(|&place| lacks[place] = view.copies.lack(view.feeders[place], &own));
+        lacks
     }
 
     fn name_gap(&mut self, page: &mut WindowPage, view: &RegionView, step: Step, windows: Range<Window>) {
@@ -268,14 +269,19 @@ impl<'a> Reader<'a> {
     fn stored(&mut self, step: Step, start: Window) -> Result<Option<Found>, FileError> {
         let row = self.chunk(step, start)?.map(|chunk| &chunk.rows[chunk.key.row_of(start)]);
         let known = row.filter(|(grade, _)| *grade != Grade::Missing);
-        Ok(known.map(|(grade, row)| Found { row: row.clone(), stored: *grade, live: None }))
+        Ok(known.map(|(grade, row)| Found {
+            row: row.clone(),
+            stored: *grade,
+            lacks: Vec::new(),
+            live: None,
+        }))
     }
 
     fn sum(&mut self, step: Step, start: Window) -> Result<Option<Found>, FileError> {
         let Some(finer) = (step as usize).checked_sub(1).map(|finer| Step::ALL[finer]) else {
             return Ok(None);
         };
-        let (mut parts, mut stored, mut live) = (Vec::new(), Grade::Final, None);
+        let (mut parts, mut stored, mut live) = (Vec::new(), Grade::Final, None::<Range<Window>>);
         // Those of all its stale parts.
         let mut sound: Option<Places> = None;
         for offset in (0..step.windows()).step_by(finer.windows() as usize) {
@@ -292,10 +298,10 @@ impl<'a> Reader<'a> {
             }
             stored = stored.and(part.stored);
             parts.push(part.row);
-            live = live.or(part.live).map(|(first, last)| (first, part.live.map_or(last, |part| part.1)));
+            live = live.into_iter().chain(part.live).reduce(|a, b| hull(&a, &b));
         }
         let row = || Arc::new(Row { sound: sound.unwrap_or_default(), ..Row::sum(&parts) });
-        Ok((!parts.is_empty()).then(|| Found { row: row(), stored, live }))
+        Ok((!parts.is_empty()).then(|| Found { row: row(), stored, lacks: Vec::new(), live }))
     }
 }
 

@@ -11,13 +11,12 @@ use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::completeness::Completeness;
+use crate::doubts::Doubts;
 use crate::packed::{Column, HeldChunk};
 
-/// A window can be made final this long after its start: the horizon for late readings, and 20 s to save and publish
-/// them. It shows as final once history has it so, which takes until all of its chunk is.
-pub const FINAL_WINDOWS: u64 = HORIZON_WINDOWS + 100;
-/// A window that can't be made final, for want of a gateway, leaves memory after this long all the same.
+/// No backlog adds to a window this long after its start: the horizon, and 20 s to save and publish the last.
+const QUIET_WINDOWS: u64 = HORIZON_WINDOWS + 100;
+/// A window that is still in doubt leaves memory after this long all the same.
 pub const KEPT_WINDOWS: u64 = HORIZON_WINDOWS + 300;
 /// A chunk is first written this long after its end, when its windows have settled.
 const WRITE_AFTER_WINDOWS: u64 = 10;
@@ -30,11 +29,6 @@ const PACK_AFTER_WINDOWS: u64 = LIVE_WINDOWS + 10;
 const OVERDUE_EVERY: Duration = Duration::from_secs(5);
 /// More than one horizon's worth. What finds no room is counted, and left to the other aggregators.
 const MAX_OVERDUE: usize = 100;
-
-/// The grade of the windows from `first` to `last` in memory, until they are made final.
-pub fn grade(completeness: Completeness, (first, last): (Window, Window)) -> Grade {
-    if completeness.covers(first, last) { Grade::Open } else { Grade::Stale }
-}
 
 /// When a chunk that history has had for good is written again.
 const CLOSED: Mono = Mono(u64::MAX);
@@ -181,28 +175,12 @@ impl Recent {
         std::mem::take(&mut self.grown_logs).into_iter().filter_map(bare).collect()
     }
 
-    /// Makes final the windows that nobody can add to. They stay so, whoever falls silent later.
-    pub fn make_final(&mut self, now: Window, completeness: Completeness) {
-        let is_old = |window: &Window| window.plus(FINAL_WINDOWS) <= now;
-        let old = self.held.values_mut().take_while(|held| is_old(&held.stored.chunk.key.windows().start));
-        for held in old.filter(|held| held.rewrite != CLOSED) {
-            for (place, window) in held.stored.chunk.key.row_starts().take_while(is_old).enumerate() {
-                if held.stored.chunk.rows[place].0 != Grade::Final
-                    && completeness.covers(window, window)
-                    && completeness.is_settled(window, window)
-                {
-                    Arc::make_mut(&mut held.stored.chunk).rows[place].0 = Grade::Final;
-                }
-            }
-        }
-    }
-
     pub fn snapshot(&self) -> BTreeMap<u64, HeldChunk> {
         self.held.iter().map(|(number, held)| (*number, held.stored.clone())).collect()
     }
 
     /// Adds to `due` the chunks that history should have now, and forgets those that it has had for good.
-    pub fn pass_on(&mut self, now: Mono, window: Window, completeness: Completeness, due: &mut Vec<Chunk>) {
+    pub fn pass_on(&mut self, now: Mono, window: Window, doubts: &Doubts, due: &mut Vec<Chunk>) {
         if now >= self.next_overdue {
             self.next_overdue = now + OVERDUE_EVERY;
             due.extend(std::mem::take(&mut self.overdue).into_values());
@@ -210,16 +188,17 @@ impl Recent {
         self.held.retain(|_, held| {
             let windows = held.stored.chunk.key.windows();
             let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
-            let is_final = held.stored.chunk.rows.iter().all(|(grade, _)| *grade == Grade::Final);
+            let is_quiet = windows.end.plus(QUIET_WINDOWS) <= window;
+            let is_whole = is_quiet && doubts.causes(windows.clone()).next().is_none();
             let settled = windows.end.plus(WRITE_AFTER_WINDOWS) <= window;
             // A chunk is kept for a while after its last write, so that no reader finds it in neither place.
             let gone = windows.end.plus(KEPT_WINDOWS) <= window;
-            let closing = (is_final || last_chance) && held.rewrite != CLOSED;
-            let refilled = completeness.from <= windows.end || windows.end.plus(FINAL_WINDOWS) <= window;
+            let closing = (is_whole || last_chance) && held.rewrite != CLOSED;
+            let refilled = is_quiet || !doubts.awaits_refill(windows.end);
             if closing || (held.changed && (gone || (settled && refilled && now >= held.rewrite))) {
-                due.push(graded(&held.stored.unpacked(), completeness, window));
+                due.push(graded(&held.stored.unpacked(), doubts, window));
                 held.changed = false;
-                held.rewrite = if is_final || last_chance { CLOSED } else { now + REWRITE_EVERY };
+                held.rewrite = if is_whole || last_chance { CLOSED } else { now + REWRITE_EVERY };
             }
             if !held.stored.is_packed() && windows.end.plus(PACK_AFTER_WINDOWS) <= window {
                 held.stored.pack();
@@ -229,24 +208,23 @@ impl Recent {
     }
 
     /// Every chunk that has changed since history last had it, for an orderly stop.
-    pub fn changed(&self, window: Window, completeness: Completeness) -> Vec<Chunk> {
-        let completeness = completeness.and(Completeness { until: window, ..Completeness::ALL });
+    pub fn changed(&self, window: Window, doubts: &Doubts) -> Vec<Chunk> {
         let begun =
             self.held.values().filter(|held| held.changed && held.stored.chunk.key.windows().start <= window);
         begun
-            .map(|held| graded(&held.stored.unpacked(), completeness, window))
+            .map(|held| graded(&held.stored.unpacked(), doubts, window))
             .chain(self.overdue.values().cloned())
             .collect()
     }
 }
 
-fn graded(chunk: &Chunk, completeness: Completeness, now: Window) -> Chunk {
-    let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (made, row))| {
-        let unknown = **row == Row::default() && (window < completeness.from || window > now);
+fn graded(chunk: &Chunk, doubts: &Doubts, now: Window) -> Chunk {
+    let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (_, row))| {
+        let is_unknown = **row == Row::default() && (doubts.awaits_refill(window) || window > now);
         // A backlog may yet add to a young one, and history keeps the higher grade whatever this aggregator misses.
-        let best = if window.plus(FINAL_WINDOWS) <= now { Grade::Open } else { Grade::Stale };
-        let grade = if unknown { Grade::Missing } else { grade(completeness, (window, window)).min(best) };
-        (grade.max(*made), row.clone())
+        let is_whole = window.plus(QUIET_WINDOWS) <= now && doubts.of(window).next().is_none();
+        let grade = if is_whole { Grade::Open } else { Grade::Stale };
+        (if is_unknown { Grade::Missing } else { grade }, row.clone())
     });
     Chunk { rows: rows.collect(), ..*chunk }
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_api::reply::StaleCause;
 use nordlicht_core::catalogue::{Catalogue, settled_before};
 use nordlicht_core::message::control::{Issued, Standing};
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster};
@@ -10,8 +11,8 @@ use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
 use crate::balancer::{Balancer, Remade, make_up};
 use crate::chunk::{Chunk, Logged};
-use crate::completeness::Completeness;
 use crate::copies::Copies;
+use crate::doubts::Doubts;
 use crate::feed::LAST_PIECE_MS;
 use crate::feeds::Feeds;
 use crate::recall::{Recall, whole_by_fences};
@@ -39,8 +40,8 @@ pub struct OwnedRegion {
     started: Window,
     /// From here on, memory holds all that it can have published.
     known_from: Window,
-    /// After a restore, two gateways that have not been heard may go on acking for any feeder.
-    strays: Completeness,
+    /// After a restore, two gateways that have not been heard may go on acking for any feeder, from this window on.
+    strays_from: Window,
     pub current: Window,
     /// The command with the highest fence, and when it came.
     newest: Option<(Mono, Logged)>,
@@ -57,8 +58,20 @@ impl OwnedRegion {
     ) -> Self {
         let (recent, recall, balancer, current, newest, standing) = Default::default();
         let feeds = Feeds::new(boot, feeders, map, window);
-        let (started, known_from, strays) = (window, window, Completeness::ALL);
-        Self { id, feeds, recent, recall, balancer, started, known_from, strays, current, newest, standing }
+        let (started, known_from, strays_from) = (window, window, Window::NEVER);
+        Self {
+            id,
+            feeds,
+            recent,
+            recall,
+            balancer,
+            started,
+            known_from,
+            strays_from,
+            current,
+            newest,
+            standing,
+        }
     }
 
     pub fn follow_catalogue(&mut self, catalogue: &Catalogue, window: Window) {
@@ -68,7 +81,7 @@ impl OwnedRegion {
             |it: &u16| nodes.get(&Role::Gateway.node(*it)).is_none_or(|it| it.state == NodeState::Down);
         let may_be_a_pair = catalogue.strays(&(window..Window::NEVER)).filter(is_away).count() > 1;
         let undone = catalogue.undone().last().filter(|_| may_be_a_pair);
-        self.strays.unheard_from = undone.map_or(Window::NEVER, |it| settled_before(it.start));
+        self.strays_from = undone.map_or(Window::NEVER, |it| settled_before(it.start));
     }
 
     pub fn make_room(&mut self, window: Window) {
@@ -147,31 +160,26 @@ impl OwnedRegion {
         }
     }
 
-    /// Call it with each new window. All of a window's feeders become final together, as history keeps them.
-    pub fn make_final(&mut self, now: Mono, window: Window, limit: Completeness) {
-        self.recent.make_final(window, self.completeness(now, window).and(limit));
-    }
-
     /// The chunks that history should have now.
     pub fn pass_on(&mut self, now: Mono, window: Window) -> Vec<Chunk> {
         self.feeds.forget(window);
         let mut due = Vec::new();
-        self.recent.pass_on(now, window, self.completeness(now, window), &mut due);
+        self.recent.pass_on(now, window, &self.doubts_of_all(now, window), &mut due);
         due
     }
 
     /// Every chunk that history doesn't have yet.
     pub fn close(mut self, now: Mono, window: Window) -> Vec<Chunk> {
-        let mut due = self.recent.changed(window, self.completeness(now, window));
+        let mut due = self.recent.changed(window, &self.doubts_of_all(now, window));
         due.extend(self.recent.take_logs());
         due
     }
 
-    /// No feeder's completeness reaches beyond `limit`.
+    /// It may have missed an enrolment from `roster_until` on.
     pub fn view(
         &self,
         (now, time): (Mono, ClusterTime),
-        limit: Completeness,
+        roster_until: Window,
         roster: Arc<Roster>,
         copies: Arc<Copies>,
     ) -> RegionView {
@@ -182,14 +190,10 @@ impl OwnedRegion {
             feeders: self.feeds.feeders().clone(),
             map: self.feeds.map().clone(),
             roster,
-            roster_until: limit.until,
+            roster_until,
             copies,
             chunks: self.recent.snapshot(),
-            completeness_by_feeder: self.feeds.completeness_by_feeder(
-                now,
-                time.window(),
-                limit.and(self.strays),
-            ),
+            doubts: self.doubts(now, time.window()),
             cache: Default::default(),
             started: self.started,
             known_from: self.known_from,
@@ -198,13 +202,23 @@ impl OwnedRegion {
         }
     }
 
-    /// What history may be told of all feeders together.
-    fn completeness(&self, now: Mono, window: Window) -> Completeness {
-        let known = Completeness { from: self.known_from, ..self.strays };
-        self.feeds
-            .completeness_by_feeder(now, window, known)
-            .of_all(self.feeds.feeders(), self.feeds.map())
-            .and(known)
+    /// By each feeder's place.
+    fn doubts(&self, now: Mono, window: Window) -> Vec<Doubts> {
+        let mut all = self.feeds.doubts(now, window);
+        all.iter_mut().for_each(|it| it.add(StaleCause::Restore, self.strays_from..Window::NEVER));
+        all
+    }
+
+    /// History grades a row for all feeders together.
+    fn doubts_of_all(&self, now: Mono, window: Window) -> Doubts {
+        let mut all = Doubts::default();
+        all.add(StaleCause::CatchingUp, Window(0)..self.known_from);
+        self.doubts(now, window).iter().for_each(|it| all.add_all(it));
+        // What leaves the gateways' memory uncompared may never be published, so history has it counted.
+        if !self.feeds.is_compared(now) {
+            all.add(StaleCause::Handover, Window(0)..Window::NEVER);
+        }
+        all
     }
 
     /// Whether a window has settled early: no feeder is partial, and readings cover 99% of the region. It goes by the

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, Step};
+use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, StaleCause, Step};
 use nordlicht_core::catalogue::{Miscount, settled_before};
 use nordlicht_core::message::control::Standing;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
@@ -14,12 +14,12 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::balance::Balance;
+use crate::certainty::{Certainty, Evidence, certainty};
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::completeness::{Completeness, CompletenessByFeeder};
 use crate::copies::Copies;
+use crate::doubts::Doubts;
 use crate::feed::republished_from;
 use crate::packed::HeldChunk;
-use crate::recent::grade;
 use crate::undone::{first_with_devices, repeats_of};
 use crate::unknown::Unknown;
 
@@ -46,7 +46,8 @@ pub struct RegionView {
     pub(crate) roster_until: Window,
     pub(crate) copies: Arc<Copies>,
     pub(crate) chunks: BTreeMap<u64, HeldChunk>,
-    pub(crate) completeness_by_feeder: CompletenessByFeeder,
+    /// What the gateways' streams leave open, by each feeder's place.
+    pub(crate) doubts: Vec<Doubts>,
     pub(crate) started: Window,
     pub(crate) known_from: Window,
     /// The command with the highest fence, and how long ago it came.
@@ -59,7 +60,8 @@ pub struct RegionView {
 /// What is said of the region as a whole. Every aggregator with a client asks for the same.
 #[derive(Default)]
 pub(crate) struct Cache {
-    completeness: OnceLock<Completeness>,
+    /// By place, with those that the catalogue adds.
+    doubts: OnceLock<Vec<Doubts>>,
     is_in_touch: OnceLock<bool>,
     windows: Mutex<BTreeMap<Window, Aggregate>>,
     pub responses: Mutex<BTreeMap<Window, Response>>,
@@ -70,7 +72,6 @@ pub struct Group {
     id: u16,
     scope: Scope,
     places: Range<usize>,
-    completeness: Completeness,
 }
 
 impl Group {
@@ -85,49 +86,47 @@ pub(crate) struct Found {
     pub row: Arc<Row>,
     /// The grade of the part for which the disk vouches.
     pub stored: Grade,
-    /// The first and last window of the rest, whose grade differs from feeder to feeder.
-    pub live: Option<(Window, Window)>,
+    /// Why the gateways can't give all readings of that part, by place. It may be left empty if they can.
+    pub lacks: Vec<Option<StaleCause>>,
+    /// The rest.
+    pub live: Option<Range<Window>>,
 }
 
 impl RegionView {
     /// The region as a whole, or those of `ids` that are its feeders.
     pub fn groups(&self, scope: Scope, ids: &[u16]) -> Vec<Group> {
-        // A doubt of what has left the ledgers is no doubt of later windows.
-        let settled = republished_from(self.time.window()).min(self.started);
-        let parts = [self.memory_from().max(settled)..self.started, self.memory_from()..settled];
-        let completeness_of = |&feeder: &FeederId| {
-            let doubted = parts.iter().find(|it| self.copies.may_have_forgotten(feeder, it, self.started));
-            let from = doubted.map_or(Window(0), |windows| windows.end);
-            self.completeness_by_feeder.of(feeder, &self.map).and(Completeness { from, ..Completeness::ALL })
-        };
         let one = |&id: &u16| {
             let place = self.feeders.binary_search(&id).ok()?;
-            Some(Group { id, scope, places: place..place + 1, completeness: completeness_of(&id) })
+            Some(Group { id, scope, places: place..place + 1 })
         };
         match scope {
-            Scope::Regions => {
-                let all =
-                    || self.feeders.iter().map(completeness_of).fold(Completeness::ALL, Completeness::and);
-                vec![Group {
-                    id: self.id,
-                    scope,
-                    places: 0..self.feeders.len(),
-                    completeness: *self.cache.completeness.get_or_init(all),
-                }]
-            }
+            Scope::Regions => vec![Group { id: self.id, scope, places: 0..self.feeders.len() }],
             Scope::Feeders => ids.iter().filter_map(one).collect(),
         }
     }
 
+    /// Of the windows in memory, by each feeder's place.
+    fn doubts(&self) -> &[Doubts] {
+        // A doubt of what has left the ledgers is no doubt of later windows.
+        let settled = republished_from(self.time.window()).min(self.started);
+        let parts = [self.memory_from().max(settled)..self.started, self.memory_from()..settled];
+        let with_forgotten = |(&feeder, doubts): (&FeederId, &Doubts)| {
+            let mut doubts = doubts.clone();
+            for windows in &parts {
+                let cause = self.copies.may_have_forgotten(feeder, windows, self.started);
+                cause.into_iter().for_each(|cause| doubts.add(cause, Window(0)..windows.end));
+            }
+            doubts
+        };
+        self.cache.doubts.get_or_init(|| self.feeders.iter().zip(&self.doubts).map(with_forgotten).collect())
+    }
+
     /// Whether it has been sent all that the running gateways have published, so that no other owner can know more.
     pub fn is_in_touch(&self) -> bool {
-        let mut heard =
-            self.feeders.iter().filter(|feeder| !self.completeness_by_feeder.stranded.contains(feeder));
-        let is_whole = |feeder: &FeederId| {
-            let completeness = self.completeness_by_feeder.of(*feeder, &self.map);
-            completeness.is_unbroken() && completeness.from <= self.time.window().minus(HORIZON_WINDOWS)
-        };
-        *self.cache.is_in_touch.get_or_init(|| heard.all(is_whole))
+        let horizon = self.time.window().minus(HORIZON_WINDOWS);
+        let is_in_touch =
+            || self.roster_until == Window::NEVER && self.doubts.iter().all(|it| it.is_in_touch(horizon));
+        *self.cache.is_in_touch.get_or_init(is_in_touch)
     }
 
     /// The first window in which it may have had a device.
@@ -158,7 +157,7 @@ impl RegionView {
         let held = self.chunks.get(&key.number).filter(|_| window >= self.known_from)?;
         unpacked.take_if(|chunk| chunk.key != key);
         let row = unpacked.get_or_insert_with(|| held.unpacked()).rows[key.row_of(window)].1.clone();
-        Some(Found { row, stored: Grade::Final, live: Some((window, window)) })
+        Some(Found { row, stored: Grade::Final, lacks: Vec::new(), live: Some(window..window.plus(1)) })
     }
 
     pub(crate) fn held_from(&self) -> Window {
@@ -194,12 +193,12 @@ impl RegionView {
         (windows, first): (Range<Window>, Window),
         before: Option<(&Self, &[Group], Window)>,
     ) -> Vec<Aggregate> {
-        let same_completeness = before.is_some_and(|(old, ..)| old.marks_by() == self.marks_by());
+        let same_doubts = before.is_some_and(|(old, ..)| old.marks_by() == self.marks_by());
         let mut news = Vec::new();
         for window in (windows.start.0..windows.end.0).map(Window) {
             let old = before.filter(|(.., told)| window <= *told);
             let same = |old: &Self| {
-                same_completeness && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
+                same_doubts && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
             };
             if old.is_some_and(|(old, ..)| if window < old.known_from { window < first } else { same(old) }) {
                 continue;
@@ -217,7 +216,7 @@ impl RegionView {
         for group in groups {
             let is_clear = |window: &Window| {
                 (self.memory_from()..self.roster_until).contains(window)
-                    && group.completeness.covers(*window, *window)
+                    && self.doubts()[group.places.clone()].iter().all(|it| it.of(*window).next().is_none())
                     && !self.copies.may_have_undone(&(*window..window.plus(1)), |_| false)
             };
             let own = marked[marked.partition_point(|(id, _)| *id < group.id)..].iter();
@@ -244,7 +243,18 @@ impl RegionView {
     /// All that an aggregate in memory depends on, besides its row.
     fn marks_by(&self) -> impl PartialEq {
         let versions = (self.map.version, self.roster.version, self.copies.catalogue().map(|it| it.version));
-        (&self.completeness_by_feeder, self.roster_until, versions)
+        (&self.doubts, self.roster_until, versions)
+    }
+
+    /// Whether an earlier life may have shown more than this stale window from the disk, which running gateways are
+    /// about to give again.
+    pub(crate) fn may_have_fallen(&self, group: &Group, shown: &Aggregate, found: &Found) -> bool {
+        let windows = shown.window()..Window::of_ms(shown.window_end);
+        let mut short = group.places.clone().filter(|place| !found.row.sound.contains(*place));
+        shown.stale
+            && found.stored < Grade::Open
+            && windows.start < self.started
+            && short.any(|place| self.copies.will_count(self.feeders[place], &windows))
     }
 
     /// Whether a restore may have undone an enrolment that counted in `windows`.
@@ -278,31 +288,47 @@ impl RegionView {
                 watt_eighths += cell.watt_eighths;
                 frequency_sum_mhz += cell.frequency_sum_mhz;
             }
-            for &feeder in &self.feeders[group.places.clone()] {
-                enrolled += self.roster.feeders()[usize::from(feeder)].device_windows(windows.clone());
+            let roster = match self.may_be_undone(group, &windows, &found.row) {
+                true => Some(StaleCause::Restore),
+                false => (windows.end > self.roster_until).then_some(StaleCause::Roster),
+            };
+            let mut least = if found.live.is_none() && found.stored == Grade::Final {
+                Certainty::Final
+            } else {
+                Certainty::Open
+            };
+            for place in group.places.clone() {
+                let own =
+                    self.roster.feeders()[usize::from(self.feeders[place])].device_windows(windows.clone());
+                let is_sound = found.stored == Grade::Stale && found.row.sound.contains(place);
+                enrolled += own;
+                least = least.min(certainty(Evidence {
+                    totals: found.row.cell(place),
+                    enrolled: own,
+                    roster,
+                    stored: if is_sound { Grade::Open } else { found.stored },
+                    lack: found.lacks.get(place).copied().flatten(),
+                    live: found.live.clone(),
+                    doubts: &self.doubts()[place],
+                }));
             }
-            let partial = is_partial(devices, enrolled);
-            let live = found.live.map(|live| grade(group.completeness, live));
-            let is_sound = || !group.is_region() && found.row.sound.contains(group.places.start);
-            let stored = if found.stored == Grade::Stale && is_sound() { Grade::Open } else { found.stored };
-            // More devices than are enrolled means that the gateway has a newer roster than this node.
-            let is_enrolled = devices <= enrolled
-                && windows.end <= self.roster_until
-                && !self.may_be_undone(group, &windows, &found.row);
-            let grade = if is_enrolled { live.into_iter().fold(stored, Grade::and) } else { Grade::Stale };
+            let stale_cause = if let Certainty::Stale(cause) = least { Some(cause) } else { None };
             let mut aggregate = Aggregate {
                 id: group.id,
                 window_start: windows.start.start_ms(),
                 window_end: windows.end.start_ms(),
                 coverage: share(devices, enrolled),
-                partial,
-                stale: grade <= Grade::Stale,
-                is_final: grade == Grade::Final,
+                partial: is_partial(devices, enrolled),
+                stale: stale_cause.is_some(),
+                stale_cause,
+                time_unsure: self.map.settings.is_time_unsure(&windows),
+                is_final: least == Certainty::Final,
                 revision: readings,
                 frequency_hz: (readings > 0).then(|| frequency_sum_mhz as f64 / (readings * 1000) as f64),
                 power_w: watt_eighths as f64 / (8 * (windows.end.0 - windows.start.0)) as f64,
                 devices,
                 enrolled,
+                conflicts: cells.iter().map(|cell| u64::from(cell.conflicts)).sum(),
                 watt_eighths,
                 frequency_sum_mhz,
                 ..Aggregate::default()

@@ -43,8 +43,7 @@ impl Unheard {
         now: Mono,
         window: Window,
     ) -> impl Iterator<Item = (Pair, Window)> {
-        let silent_from =
-            move |it| streams.get(&it).map_or(Window(0), |feed| feed.completeness(now, window).until);
+        let silent_from = move |it| streams.get(&it).map_or(Window(0), |feed| feed.silent_from(now, window));
         let pairs = self.0.keys().map(move |it| (*it, silent_from(it.owner).max(silent_from(it.copy))));
         pairs.filter(|(_, from)| *from != Window::NEVER)
     }

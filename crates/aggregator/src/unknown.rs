@@ -13,6 +13,8 @@ pub enum Unknown {
     Behind,
     #[error("this aggregator is still fetching the history that it lacks from the others")]
     Repairing,
+    #[error("this aggregator has restarted, and the gateways have yet to count these windows again")]
+    Recounting,
     #[error("this aggregator can't read its history: {0}")]
     Unreadable(#[from] FileError),
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::Aggregate;
+use nordlicht_api::reply::{Aggregate, StaleCause};
 use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
 use nordlicht_wire::{RegionId, Window};
@@ -108,6 +108,7 @@ impl View {
             window_end: window.end_ms(),
             partial: true,
             stale: true,
+            stale_cause: Some(StaleCause::NoOwner),
             enrolled: feeders
                 .iter()
                 .map(|it| u64::from(self.roster.feeders()[usize::from(*it)].enrolled(window)))

@@ -8,6 +8,7 @@ use bytes::Bytes;
 pub use nordlicht_core::message::control::Basis;
 use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_wire::{FULL_ACTIVATION, Window};
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
@@ -39,9 +40,12 @@ pub struct Aggregate {
     pub coverage: f64,
     /// Coverage is below 90%.
     pub partial: bool,
-    /// The aggregator was out of touch with a gateway, or with the region's owners, so more may have been saved than is counted here.
+    /// More may have been saved, or other devices enrolled, than is counted here.
     pub stale: bool,
-    /// No later revision will follow.
+    /// Why. Null unless it is `stale`.
+    #[serde(with = "only_in_text", default)]
+    pub stale_cause: Option<StaleCause>,
+    /// It was counted from the sealed files of closed time, and never changes.
     #[serde(rename = "final")]
     pub is_final: bool,
     /// The number of readings counted. Of two revisions of a window, the higher one stands.
@@ -54,6 +58,12 @@ pub struct Aggregate {
     pub devices: u64,
     /// Enrolled devices, added up in the same way.
     pub enrolled: u64,
+    /// Devices that have two different readings for one slot, added up in the same way. Both are in the sums.
+    #[serde(with = "only_in_text", default)]
+    pub conflicts: u64,
+    /// Cluster time then differed from the servers' wall clocks, so the window may have the wrong date.
+    #[serde(with = "only_in_text", default)]
+    pub time_unsure: bool,
     /// The exact sum of each reading's watts times the 25 ms steps that it covers.
     pub watt_eighths: i64,
     /// The exact sum of the readings' frequencies.
@@ -89,6 +99,55 @@ pub struct Aggregate {
     /// For a viewer, every power is rounded to a multiple of this, and those by class are null. Otherwise null.
     #[serde(with = "only_in_text", default)]
     pub rounded_to_w: Option<u32>,
+}
+
+/// Why a window or a page is `stale`. Of several causes, the first of this list is named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StaleCause {
+    /// A loss names readings of that time.
+    Lost,
+    /// Retention has deleted readings of that time. Only for a page of readings.
+    Deleted,
+    /// A restore has undone that time, and not all of it has been found again.
+    Restore,
+    /// No running gateway has some of the readings.
+    CopiesAway,
+    /// A gateway has restarted, and only one that has yet to be compared with can tell whether it lost its last writes.
+    Unconfirmed,
+    /// The aggregator hears no majority of coordinators, so feeders or files may have moved unknown to it.
+    CutOff,
+    /// The aggregator may have missed an enrolment.
+    Roster,
+    /// No aggregator that owns the region is in reach.
+    NoOwner,
+    /// A gateway that may be saving the feeder's readings is not heard.
+    GatewayUnheard,
+    /// The feeder has moved or its gateway has restarted, and its gateways have yet to compare what they have.
+    Handover,
+    /// The aggregator has missed some of what a gateway published, and is getting it again.
+    CatchingUp,
+    /// The aggregator missed that time, and has yet to have it counted from the gateways' disks.
+    NotCounted,
+}
+
+impl StaleCause {
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Lost => "lost",
+            Self::Deleted => "deleted",
+            Self::Restore => "restore",
+            Self::CopiesAway => "copies_away",
+            Self::Unconfirmed => "unconfirmed",
+            Self::CutOff => "cut_off",
+            Self::Roster => "roster",
+            Self::NoOwner => "no_owner",
+            Self::GatewayUnheard => "gateway_unheard",
+            Self::Handover => "handover",
+            Self::CatchingUp => "catching_up",
+            Self::NotCounted => "not_counted",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -156,7 +215,44 @@ impl<'de> Deserialize<'de> for Aggregate {
     }
 }
 
-/// For a field that follows from the others, and takes no room in postcard.
+/// The fields of an [`Aggregate`] that few windows have, with its place in the reply. In postcard they follow the rest.
+type Rare = (usize, Option<StaleCause>, u64, bool);
+
+/// Postcard has the `$windows` of `$reply`, its other fields, and then the windows' [`Rare`] fields.
+macro_rules! with_rare_fields_last {
+    ($reply:ident { $windows:ident $(, $field:ident)* }) => {
+        impl Serialize for $reply {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if to.is_human_readable() {
+                    return Self::serialize(self, to);
+                }
+                let all = self.$windows.iter().enumerate();
+                let rare = all.map(|(place, it)| (place, it.stale_cause, it.conflicts, it.time_unsure));
+                let rare: Vec<Rare> = rare.filter(|it| (it.1, it.2, it.3) != Default::default()).collect();
+                (&self.$windows, $(&self.$field,)* rare).serialize(to)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $reply {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                if from.is_human_readable() {
+                    return Self::deserialize(from);
+                }
+                let ($windows, $($field,)* rare) = Deserialize::deserialize(from)?;
+                let (mut reply, rare): (_, Vec<Rare>) = (Self { $windows, $($field),* }, rare);
+                for (place, cause, conflicts, time_unsure) in rare {
+                    let it = reply.$windows.get_mut(place).ok_or_else(|| D::Error::custom("no such window"))?;
+                    (it.stale_cause, it.conflicts, it.time_unsure) = (cause, conflicts, time_unsure);
+                }
+                Ok(reply)
+            }
+        }
+    };
+}
+with_rare_fields_last!(WindowPage { windows, next, gaps });
+with_rare_fields_last!(Feeders { feeders });
+
+/// For a field that takes no room in postcard, since it follows from the others or is [`Rare`].
 mod only_in_text {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -214,6 +310,7 @@ impl Step {
 
 /// Aggregates in the order of time, then of id.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct WindowPage {
     pub windows: Vec<Aggregate>,
     /// The `from` of the next page, if there is one.
@@ -315,6 +412,7 @@ pub struct Regions {
 
 /// The current window of every feeder asked for.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Feeders {
     pub feeders: Vec<Aggregate>,
 }
@@ -388,6 +486,7 @@ pub struct FeederPlacement {
     pub two_copies: bool,
     /// The gateways whose blocks make up its readings of the time asked for. If there are several, a reading may be on more than one.
     pub read_from: Vec<u16>,
+    /// For a viewer, this and the next are rounded down to a multiple of 500.
     pub offered_per_s: u32,
     pub accepted_per_s: u32,
 }
@@ -463,7 +562,7 @@ pub struct SiteLoss {
     pub history_survives: bool,
 }
 
-/// At `at`, the last copy of some acked readings of these feeders was found to be gone.
+/// At `at`, the last copy of some acked readings of these feeders was found to be gone, or possibly so.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Loss {
     pub at: u64,
@@ -471,7 +570,13 @@ pub struct Loss {
     /// The readings that are lost lie between these two times.
     pub from: u64,
     pub until: u64,
-    /// No disk has lost anything. One id has sent two readings for some slots, both may have been acked, and one is kept.
+    /// The start and end of each stretch between those that has any.
+    #[serde(default)]
+    pub ranges: Vec<[u64; 2]>,
+    /// Nothing proves that acked readings are gone: they would have been in logs, and no disk is left to tell.
+    #[serde(default)]
+    pub possible: bool,
+    /// No disk has lost anything. One id sent two readings for some slots, and release 0.4 kept only one.
     #[serde(default)]
     pub contested: bool,
 }
@@ -550,8 +655,17 @@ pub struct ReadingPage {
     pub readings: Vec<Reading>,
     /// The `from` of the next page, if there is one.
     pub next: Option<u64>,
-    /// Readings may be missing: a feeder of the device is not known to have two equal copies, or has lost both.
+    /// Readings may be missing.
     pub stale: bool,
+    /// Why. Null unless it is `stale`.
+    #[serde(default)]
+    pub stale_cause: Option<StaleCause>,
+    /// Readings that turned up after their time was closed. No window counts them.
+    #[serde(default)]
+    pub late: Vec<Reading>,
+    /// As in a window, for any time of this page.
+    #[serde(default)]
+    pub time_unsure: bool,
 }
 
 /// Stored blocks of one gateway, as `nordlicht_store` encodes them. Always in postcard.
@@ -560,6 +674,17 @@ pub struct BlockPage {
     pub blocks: Vec<Bytes>,
     /// The `cursor` of the next page, if there is one.
     pub next: Option<u64>,
+    /// So many of the last blocks are of closed time, and no window counts them. Those of their readings that no other
+    /// block has are late.
+    pub late: usize,
+}
+
+impl BlockPage {
+    /// Each with whether it is among the late ones.
+    pub fn into_blocks(self) -> impl Iterator<Item = (Bytes, bool)> {
+        let counted = self.blocks.len().saturating_sub(self.late);
+        self.blocks.into_iter().enumerate().map(move |(place, block)| (block, place >= counted))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -85,6 +85,7 @@ pub struct Legacy {
     files: Vec<File>,
     unreadable: BTreeSet<FileId>,
     kept_from: Window,
+    late: Vec<FileId>,
     losses: Vec<Loss>,
     pub lost_lists: BTreeMap<String, Loss>,
     pub undone: Undone,
@@ -159,6 +160,7 @@ impl Legacy {
             files: files.into_values().collect(),
             unreadable,
             kept_from,
+            late: manifest.map(|(_, it)| it.late.clone()).unwrap_or_default(),
             losses,
             lost_lists,
             undone: manifest.map(|(_, it)| it.undone.clone()).unwrap_or_default(),
@@ -204,6 +206,7 @@ impl Legacy {
             losses: self.losses.iter().cloned().chain(lost).filter(|it| !catalogue.has_named(it)).collect(),
             unaudited: left.map(|file| file.id.windows()).reduce(|a, b| hull(&a, &b)).unwrap_or_default(),
             kept_from: self.kept_from,
+            late: self.late.clone(),
             ..ArchiveStock::default()
         };
         for file in &self.files[first..ahead] {

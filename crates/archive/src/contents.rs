@@ -140,7 +140,7 @@ impl Search<'_> {
 /// For time of which nobody knows whose readings are missing.
 pub fn loss_of_all(at: ClusterTime, feeders: usize, windows: Range<Window>) -> Loss {
     let feeders = (0..=FeederId::MAX).take(feeders).collect();
-    Loss { at, feeders, windows, sealed: false, tenures: Vec::new(), contested: false }
+    Loss { at, feeders, windows, ..Loss::default() }
 }
 
 impl Contents {

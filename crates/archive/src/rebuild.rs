@@ -74,6 +74,7 @@ pub fn rebuild(
     let until = catalogue.sealed_until.max(complete_until).max(kept_from);
     catalogue.sealed_until = until;
     catalogue.inherited = Some(Inheritance { of: life.0.unwrap_or_default(), until });
+    catalogue.late = manifest.late.iter().copied().collect();
     catalogue.losses = manifest.final_losses().collect();
     let (doubted, reasons): (Vec<_>, Vec<_>) = doubts.into_iter().map(|it| (it.windows, it.reason)).unzip();
     let doubted = nordlicht_core::ranges::merged(doubted.into_iter().map(|it| (it.start, it.end.min(until))));

@@ -82,12 +82,15 @@ pub struct Manifest {
     /// The roster may be wrong for these times.
     #[serde(default)]
     pub undone: Undone,
+    /// The listed files that no total counts.
+    #[serde(default)]
+    pub late: Vec<FileId>,
 }
 
 impl Manifest {
     /// Its losses for another catalogue, which has neither the files nor the logs whose return would withdraw them.
     pub fn final_losses(&self) -> impl Iterator<Item = Loss> {
-        self.losses.iter().map(|loss| Loss { sealed: false, tenures: Vec::new(), ..loss.clone() })
+        self.losses.iter().map(Loss::for_good)
     }
 }
 

@@ -76,6 +76,7 @@ impl Recorder {
             roster: 0,
             lists: Some(self.name_lists(life, catalogue)),
             damaged: catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied().collect(),
+            late: catalogue.late.iter().copied().collect(),
             undone: Undone {
                 times: catalogue.undone().to_vec(),
                 miscounts: catalogue.recalled.miscounts.clone(),

@@ -25,6 +25,12 @@ pub fn merged<T: Copy + Ord>(ranges: impl IntoIterator<Item = (T, T)>) -> Vec<(T
     ranges
 }
 
+/// Whether `ranges`, as [`merged`] makes them, have every point of `range`.
+pub fn contains<T: Copy + Ord>(ranges: &[(T, T)], range: &Range<T>) -> bool {
+    let reaching = ranges.get(ranges.partition_point(|(_, end)| *end < range.end));
+    range.is_empty() || reaching.is_some_and(|(start, _)| *start <= range.start)
+}
+
 /// The points of `ranges` that are not in `holes`. Both are as [`merged`] makes them, and so is the result.
 pub fn without<T: Copy + Ord>(ranges: &[(T, T)], holes: &[(T, T)]) -> Vec<(T, T)> {
     let mut left = Vec::new();

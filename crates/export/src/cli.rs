@@ -82,8 +82,8 @@ impl Command {
                     "--by region takes --region, not --feeder"
                 );
                 let (scope, table) = match by {
-                    By::Feeder => (Scope::Feeders, table::FEEDER_WINDOWS),
-                    By::Region => (Scope::Regions, table::REGION_WINDOWS),
+                    By::Feeder => (Scope::Feeders, &table::FEEDER_WINDOWS),
+                    By::Region => (Scope::Regions, &table::REGION_WINDOWS),
                 };
                 options.export("windows", table, step, |client, selection, output, bar| {
                     history::windows(client, selection, (scope, step), output, bar)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, bail};
 use indicatif::HumanCount;
 use nordlicht_api::moment;
-use nordlicht_api::reply::{Aggregate, Gap, GapCause};
+use nordlicht_api::reply::{Aggregate, Gap, GapCause, StaleCause};
 use nordlicht_core::ranges::merged;
 
 use crate::retry::Doubt;
@@ -48,9 +48,10 @@ pub fn require_whole<'a>(
         bail!(Doubt(unknown));
     } else if let Some(stale) = windows.find(|window| window.stale) {
         bail!(Doubt(format!(
-            "the window of {whose} {} at {} is stale: more may have been saved than any aggregator has counted. {REMEDY}",
+            "the window of {whose} {} at {} is stale ({}): more may have been saved than any aggregator has counted. {REMEDY}",
             stale.id,
-            moment::text(stale.window_start)
+            moment::text(stale.window_start),
+            stale.stale_cause.map_or("", StaleCause::name)
         )));
     }
     Ok(())

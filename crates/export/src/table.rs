@@ -1,10 +1,13 @@
 //! The columns of the three tables. Both file formats are written from these lists.
 
-use nordlicht_api::reply::{Aggregate, Command};
+use std::sync::LazyLock;
+
+use nordlicht_api::reply::{Aggregate, Command, StaleCause};
 use nordlicht_store::Row;
 use nordlicht_wire::{DeviceId, FeederId, Mode, RegionId};
 
 /// A column's type, and how to get it from a record.
+#[derive(Clone)]
 pub enum Getter<T> {
     /// Milliseconds since 1970, UTC.
     Time(fn(&T) -> u64),
@@ -19,13 +22,16 @@ pub enum Getter<T> {
 
 use Getter::{Flag, Int, Long, Real, Time, Word};
 
-pub type Table<T> = &'static [(&'static str, Getter<T>)];
+pub type Column<T> = (&'static str, Getter<T>);
+pub type Table<T> = &'static [Column<T>];
 
 pub struct Reading {
     pub row: Row,
     pub device: DeviceId,
     pub feeder: FeederId,
     pub region: RegionId,
+    /// No window counts it.
+    pub is_late: bool,
 }
 
 pub const READINGS: Table<Reading> = &[
@@ -42,14 +48,16 @@ pub const READINGS: Table<Reading> = &[
     ("charge", Long(|reading| reading.row.values.state.charge().into())),
     ("fault", Flag(|reading| reading.row.values.state.mode() == Mode::Fault)),
     ("overruling", Flag(|reading| reading.row.values.state.mode() == Mode::Overruling)),
+    ("late", Flag(|reading| reading.is_late)),
 ];
 
+#[derive(Clone)]
 pub struct Window {
     pub aggregate: Aggregate,
     pub region: RegionId,
 }
 
-/// The first column is for feeders alone, and the last six are for regions alone.
+/// The first column is for feeders alone.
 const WINDOWS: Table<Window> = &[
     ("feeder", Int(|window| window.aggregate.id.into())),
     ("region", Int(|window| window.region.into())),
@@ -74,6 +82,10 @@ const WINDOWS: Table<Window> = &[
     ("heat_pump_w", Real(|window| Some(window.aggregate.class_power_w?.heat_pump))),
     ("charger_w", Real(|window| Some(window.aggregate.class_power_w?.charger))),
     ("solar_w", Real(|window| Some(window.aggregate.class_power_w?.solar))),
+];
+
+/// For regions alone.
+const MEGAWATTS: Table<Window> = &[
     ("headroom_coverage", Real(|window| window.aggregate.headroom_coverage)),
     ("reserve_up_w", Real(|window| window.aggregate.reserve_up_w)),
     ("reserve_down_w", Real(|window| window.aggregate.reserve_down_w)),
@@ -82,8 +94,16 @@ const WINDOWS: Table<Window> = &[
     ("headroom_partial", Flag(|window| !window.aggregate.has_whole_megawatts())),
 ];
 
-pub const FEEDER_WINDOWS: Table<Window> = WINDOWS.split_at(WINDOWS.len() - 6).0;
-pub const REGION_WINDOWS: Table<Window> = WINDOWS.split_at(1).1;
+/// Columns that are new go last, so that the others keep their places.
+const MARKS: Table<Window> = &[
+    ("stale_cause", Word(|window| window.aggregate.stale_cause.map_or("", StaleCause::name))),
+    ("conflicts", Long(|window| window.aggregate.conflicts as i64)),
+    ("time_unsure", Flag(|window| window.aggregate.time_unsure)),
+];
+
+pub static FEEDER_WINDOWS: LazyLock<Vec<Column<Window>>> = LazyLock::new(|| [WINDOWS, MARKS].concat());
+pub static REGION_WINDOWS: LazyLock<Vec<Column<Window>>> =
+    LazyLock::new(|| [&WINDOWS[1..], MEGAWATTS, MARKS].concat());
 
 pub const COMMANDS: Table<Command> = &[
     ("time", Time(|command| command.time)),
@@ -111,7 +131,7 @@ mod tests {
 
     #[test]
     fn nothing_that_anyone_would_sum_has_32_bits() {
-        for name in narrow(READINGS).chain(narrow(FEEDER_WINDOWS)).chain(narrow(COMMANDS)) {
+        for name in narrow(READINGS).chain(narrow(&FEEDER_WINDOWS)).chain(narrow(COMMANDS)) {
             assert!(["region", "feeder", "controller"].iter().any(|id| name.ends_with(id)), "{name}");
         }
     }

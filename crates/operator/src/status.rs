@@ -103,7 +103,11 @@ fn copies(status: &Status) -> Vec<String> {
     }
     lines.extend(status.losses.iter().map(|loss| {
         let [at, from, until] = [loss.at, loss.from, loss.until].map(moment::text);
-        let what = if loss.contested { "ONE OF TWO READINGS FOR A SLOT LOST" } else { "BOTH COPIES LOST" };
+        let what = match (loss.contested, loss.possible) {
+            (true, _) => "ONE OF TWO READINGS FOR A SLOT POSSIBLY LOST",
+            (_, true) => "BOTH COPIES POSSIBLY LOST",
+            _ => "BOTH COPIES LOST",
+        };
         format!("{what} at {at}: readings of feeders {} from {from} to {until}", list(&loss.feeders))
     }));
     lines

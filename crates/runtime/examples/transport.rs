@@ -87,7 +87,12 @@ fn quantiles(mut times: Vec<Duration>) -> String {
 }
 
 fn bulk(bytes: usize) -> Message {
-    Message::Query(QueryMessage::Page { id: 0, blocks: vec![vec![1; bytes].into()], next: None })
+    Message::Query(QueryMessage::Page {
+        id: 0,
+        blocks: vec![vec![1; bytes].into()],
+        origins: Vec::new(),
+        next: None,
+    })
 }
 
 const BURST: usize = 960;

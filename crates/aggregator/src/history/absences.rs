@@ -8,7 +8,7 @@ use std::time::Duration;
 use nordlicht_api::reply::{GapCause, Step};
 use nordlicht_core::catalogue::{Catalogue, FileId};
 use nordlicht_core::message::history::Absences;
-use nordlicht_core::ranges::{merged, without};
+use nordlicht_core::ranges::{contains, merged, without};
 use nordlicht_core::{Mono, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
@@ -68,8 +68,7 @@ impl Causes for Absences {
     }
 
     fn is_off(&self, windows: &Range<Window>) -> bool {
-        let reaching = self.off.get(self.off.partition_point(|(_, end)| *end < windows.end));
-        windows.is_empty() || reaching.is_some_and(|(start, _)| *start <= windows.start)
+        contains(&self.off, windows)
     }
 
     fn causes(

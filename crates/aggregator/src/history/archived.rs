@@ -1,78 +1,44 @@
 //! Counting readings that only the archive has, as a gateway counts its own.
 
-use std::collections::BTreeMap;
 use std::io;
 
-use nordlicht_api::reply::Step;
-use nordlicht_core::catalogue::{Catalogue, File};
+use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::message::history::Recounted;
-use nordlicht_core::message::windows::FeederWindow;
-use nordlicht_core::totals::Planes;
-use nordlicht_store::{Archive, Block, Union};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_core::message::query::Recount;
+use nordlicht_store::{Archive, Block, Span};
 
 use crate::archive_gauges::Gauges;
-use crate::chunk::ChunkKey;
 
-const PAGE_BYTES: usize = 8 << 20;
-
-/// It waits for the store. After an error, the answer names no file.
-pub fn count(
-    (archive, gauges): (&Archive, &Gauges),
-    catalogue: &Catalogue,
-    span: u64,
-    feeders: Vec<FeederId>,
-) -> Recounted {
-    let windows = ChunkKey::new(Step::Window, span).windows();
-    let is_wanted = |file: &&File| file.is_archived() && feeders.iter().any(|it| file.has_feeder(*it));
-    let files =
-        Vec::from_iter(catalogue.files_in(&windows).filter(is_wanted).map(|it| (it.id, it.seal.bytes)));
-    let read = || {
-        let (mut union, mut cursor) = (Union::default(), Some(0));
-        let mut cells = BTreeMap::<_, (Planes, BTreeMap<usize, u64>)>::new();
+/// It waits for the store.
+pub fn count((archive, gauges): (&Archive, &Gauges), catalogue: &Catalogue, question: Recount) -> Recounted {
+    let sized = |id: &_| Some((*id, catalogue.file(*id)?.seal.bytes));
+    let read = |files: Vec<_>| {
+        let (windows, mut blocks, mut cursor) = (Span(question.span).windows(), Vec::new(), Some(0));
         while let Some(at) = cursor {
-            let page = archive.scan(files.iter().copied(), &feeders, windows.clone(), at, PAGE_BYTES)?;
+            let page =
+                archive.scan(files.iter().copied(), &question.feeders, windows.clone(), at, usize::MAX)?;
+            page.blocks.into_iter().try_for_each(|bytes| Block::parse(bytes).map(|it| blocks.push(it)))?;
             cursor = page.next;
-            for bytes in page.blocks {
-                let Some(block) = union.add_new(&Block::parse(bytes)?)? else { continue };
-                for plane in block.planes() {
-                    let (planes, seats) = cells.entry((block.feeder(), plane.window)).or_default();
-                    planes.add(plane.slot, plane.totals);
-                    plane.words().for_each(|(index, bits)| *seats.entry(index).or_default() |= bits);
-                }
-            }
         }
-        let cells = cells.into_iter().map(|((feeder, window), (planes, seats))| {
-            let devices = seats.values().map(|bits| bits.count_ones()).sum();
-            FeederWindow { feeder, window, totals: planes.totals(devices) }
-        });
-        io::Result::Ok((cells.collect(), files.iter().map(|(id, _)| *id).collect()))
+        io::Result::Ok(nordlicht_store::count(blocks)?)
     };
-    let counted = read().inspect_err(|error| {
+    let counted = question.files.iter().map(sized).collect::<Option<_>>().map(read);
+    if let Some(Err(error)) = &counted {
         tracing::warn!("can't count readings in the archive: {error}");
         gauges.on_failed_scan(error);
-    });
-    let (windows, files) = counted.unwrap_or_default();
-    Recounted {
-        span,
-        feeders,
-        windows,
-        fingerprints: Default::default(),
-        damaged: 0,
-        files,
-        log_from: Window::NEVER,
     }
+    Recounted { question, windows: counted.and_then(Result::ok), damaged: 0 }
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use nordlicht_core::catalogue::{ARCHIVE, FileId};
+    use nordlicht_core::catalogue::{ARCHIVE, File, FileId};
     use nordlicht_core::disk::MemoryDisk;
     use nordlicht_core::lock;
     use nordlicht_store::{Encoder, Row, Sealed};
-    use nordlicht_wire::Interval;
+    use nordlicht_wire::{Interval, Window};
 
     use super::*;
 
@@ -103,14 +69,14 @@ mod tests {
         };
         let mut catalogue = Catalogue::default();
         catalogue.seal(window.plus(3000), vec![file(1, &[(1, 0), (2, 0)]), file(2, &[(1, 0), (1, 100)])]);
-        let span = ChunkKey::containing(Step::Window, window).number;
+        let files = Vec::from_iter(catalogue.files().map(|file| file.id));
+        let question = Recount { span: Span::of(window).0, feeders: vec![7], files };
 
         let gauges = Gauges::default();
-        let counted = count((&archive, &gauges), &catalogue, span, vec![7]);
-        let [FeederWindow { feeder: 7, totals, .. }] = counted.windows[..] else { panic!("{counted:?}") };
-        assert_eq!((totals.readings, totals.devices, counted.files.len()), (3, 2, 2));
+        let counted = count((&archive, &gauges), &catalogue, question.clone()).windows.unwrap();
+        assert_eq!((counted.len(), counted[0].totals.readings, counted[0].totals.devices), (1, 3, 2));
         archive.0.delete(&bucket.files()[0].0).unwrap();
-        assert_eq!(count((&archive, &gauges), &catalogue, span, vec![7]).files, []);
-        assert!(counted.files.contains(&lock(&gauges.0).suspect.unwrap()));
+        assert_eq!(count((&archive, &gauges), &catalogue, question.clone()).windows, None);
+        assert!(question.files.contains(&lock(&gauges.0).suspect.unwrap()));
     }
 }

@@ -6,6 +6,7 @@ mod aside;
 mod files;
 pub(crate) mod format;
 mod handover;
+mod legacy;
 mod megawatts;
 mod recount;
 mod region;
@@ -180,7 +181,8 @@ impl HistoryWriter {
                 }
             }
             (Role::Gateway, HistoryMessage::Recounted(answer)) => {
-                let place = answer.feeders.first().and_then(|feeder| assignment.layout.place(*feeder));
+                let place =
+                    answer.question.feeders.first().and_then(|feeder| assignment.layout.place(*feeder));
                 if let Some(region) = place.and_then(|(region, _)| self.regions.get_mut(&region)) {
                     region.recount.on_recounted(from, &answer);
                 }

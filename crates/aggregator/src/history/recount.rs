@@ -1,6 +1,7 @@
-//! Settles each chunk that left memory without being final, as happens in an outage of over ten minutes.
+//! Has each chunk counted from the gateways' disks, or by this aggregator from the archive.
 //!
-//! The holders that the catalogue names count the region's feeders again, or else this aggregator does from the archive.
+//! That is how every window becomes final: it is counted from the sealed files, once its time is closed. Before that a
+//! chunk is counted only if memory has left it in doubt, as happens in an outage of over ten minutes.
 //! A chunk's number is also that of the gateways' span.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_api::reply::Step;
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, has_archive, settled_before};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, has_archive, settled_before};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
-use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::ranges::hull;
+use nordlicht_core::message::query::{self, QueryMessage};
+use nordlicht_core::ranges::{hull, without};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{FeederId, Window};
 
@@ -38,8 +39,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const REVIEWED_AT_ONCE: usize = 4;
 /// After the archive has failed, or a gateway has not had what the catalogue says.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
-/// A commit that has waited this long may hold readings of a time that has settled.
-const STUCK_COMMIT_MS: u32 = 10_000;
 const MAX_UNSETTLED: usize = 4096;
 /// A catalogue that was the newest this long ago names every holder of what has settled by now, 40 s past the horizon.
 const CURRENT_FOR_WINDOWS: u64 = 25;
@@ -58,16 +57,10 @@ struct Count {
     grade: Grade,
     /// The places of the feeders that are counted in full, as far as their readings are in reach.
     covered: Vec<usize>,
-    /// The feeders that each gateway has yet to count.
-    awaited: BTreeMap<u16, Vec<FeederId>>,
-    /// What each must have counted, for the grade to hold: these files, and its log if the time is not sealed.
-    files: BTreeSet<(u16, FileId)>,
-    is_sealed: bool,
-    /// One has answered without that.
+    /// What each gateway has yet to answer.
+    awaited: BTreeMap<u16, query::Recount>,
+    /// One has not had what the catalogue says.
     has_failed: bool,
-    /// For each feeder, the first answer's fingerprint, and whether a later one has differed.
-    fingerprints: BTreeMap<FeederId, Option<u64>>,
-    differs: bool,
     asked: Mono,
     /// Zero until they have been asked.
     patience: Duration,
@@ -140,11 +133,10 @@ fn summed_from(key: ChunkKey, seconds_from: Window, files: &RegionFiles) -> Opti
     }
 }
 
-/// Whether a gateway that was awaited has had its say, a loss is withdrawn, or a supplement has moved.
-fn is_supplemented(old: &Catalogue, new: &Catalogue) -> bool {
+/// Whether a gateway that was awaited has had its say, or a loss is withdrawn.
+fn has_ended_a_doubt(old: &Catalogue, new: &Catalogue) -> bool {
     old.version != new.version
-        && ((&old.awaited, &old.unvouched, &old.losses) != (&new.awaited, &new.unvouched, &new.losses)
-            || new.periods.values().any(|period| period.version > old.version && period.is_supplemented()))
+        && (&old.awaited, &old.unvouched, &old.losses) != (&new.awaited, &new.unvouched, &new.losses)
 }
 
 /// The first window of the sealed periods that have more files than they had.
@@ -156,7 +148,7 @@ fn found_from(old: &Catalogue, new: &Catalogue) -> Option<Window> {
 }
 
 impl Recount {
-    /// What could not be settled may be once a gateway returns, or a period is sealed or supplemented.
+    /// What could not be settled may be once a gateway returns, or a period is sealed, supplemented or closed.
     pub fn follow(&mut self, feeders: Arc<[FeederId]>, copies: Arc<Copies>) {
         self.feeders = feeders;
         let sealed = |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until));
@@ -164,12 +156,13 @@ impl Recount {
             let has_returned = copies.present().any(|gateway| !old.is_present(gateway));
             let catalogues = old.catalogue().zip(copies.catalogue());
             if let Some(from) = self.missed
-                && (has_returned || catalogues.is_some_and(|(old, new)| is_supplemented(old, new)))
+                && (has_returned || catalogues.is_some_and(|(old, new)| has_ended_a_doubt(old, new)))
             {
                 self.next_from = self.next_from.min(from);
             }
             let found = catalogues.and_then(|(old, new)| found_from(old, new));
-            if let Some(from) = found {
+            let closed = catalogues.and_then(|(old, new)| Some(without(&new.closed, &old.closed).first()?.0));
+            for from in found.into_iter().chain(closed) {
                 self.next_from = self.next_from.min(number(from));
             }
             if sealed(old) != sealed(&copies) {
@@ -217,27 +210,25 @@ impl Recount {
     }
 
     pub fn on_recounted(&mut self, from: NodeId, answer: &Recounted) {
-        let Some(count) = self.counts.iter_mut().find(|it| it.chunk.key.number == answer.span) else {
+        let Some(count) = self.counts.iter_mut().find(|it| it.chunk.key.number == answer.question.span)
+        else {
             return;
         };
         let report = self.copies.as_ref().and_then(|copies| copies.report(from.index));
         let is_sound =
             from.index == ARCHIVE || report.is_some_and(|report| report.stamp.damaged == answer.damaged);
-        if !is_sound || count.awaited.get(&from.index) != Some(&answer.feeders) {
+        if !is_sound || count.awaited.get(&from.index) != Some(&answer.question) {
             return;
         }
         let key = count.chunk.key;
         // This replica of the catalogue may be behind a trim or a move.
-        count.has_failed |= !count.is_sealed && answer.log_from > key.windows().start
-            || count.files.iter().any(|(holder, file)| *holder == from.index && !answer.files.contains(file));
-        for new in answer.windows.iter().filter(|new| key.windows().contains(&new.window)) {
+        count.has_failed |= answer.windows.is_none();
+        for new in answer.windows.iter().flatten().filter(|new| key.windows().contains(&new.window)) {
             if let Ok(place) = self.feeders.binary_search(&new.feeder) {
-                Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1).revise(place, new.totals);
+                let row = Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1);
+                row.widen(self.feeders.len());
+                row.revise(place, new.totals);
             }
-        }
-        for feeder in answer.feeders.iter().filter(|_| !count.is_sealed) {
-            let theirs = answer.fingerprints.get(feeder).copied();
-            count.differs |= *count.fingerprints.entry(*feeder).or_insert(theirs) != theirs;
         }
         count.awaited.remove(&from.index);
     }
@@ -341,6 +332,8 @@ impl Recount {
         let is_off = summary.is_none_or(|it| it.grades == 0) && files.absences().is_off(&windows);
         let in_files = Vec::from_iter(catalogue.files_in(&windows));
         let is_held = windows.start >= self.held_from;
+        // Memory has given it every acked reading, so it is counted just once, to become final.
+        let is_open = summary.is_some_and(|it| key.is_graded(it, Grade::Open));
         let is_blank = is_held || summary.is_some_and(|it| it.readings == 0 && it.grades > 0);
         self.round.end -= 1;
         match summary {
@@ -349,6 +342,7 @@ impl Recount {
             Some(summary) if key.is_final(summary) => {}
             None if !is_held && had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
             _ if is_off && !is_held && !in_files.is_empty() => {}
+            _ if is_open && !catalogue.is_closed(&windows) => {}
             _ if windows.start >= catalogue.sealed_until => {
                 let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
                 if is_blank || tenures.any(|it| it.windows.start < windows.end) {
@@ -361,9 +355,6 @@ impl Recount {
             _ if in_files.is_empty() => {
                 let earlier = catalogue.periods.range(..windows.start).next_back();
                 self.skip_to(earlier.map_or(0, |(_, period)| number(period.files[0].id.until)), files);
-                if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
-                    self.miss(self.round.end, Grade::Open);
-                }
             }
             _ if !self.has_archive && in_files.iter().all(|file| file.holders == [ARCHIVE]) => {
                 self.round.end = in_files.iter().map(|file| number(file.id.from)).min().unwrap_or(0);
@@ -414,23 +405,11 @@ impl Recount {
                 self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
             }
         }
-        for Count { mut chunk, mut grade, has_failed, differs, is_sealed, .. } in
-            std::mem::take(&mut self.counts)
-        {
+        for Count { chunk, grade, has_failed, .. } in std::mem::take(&mut self.counts) {
             if has_failed {
                 self.miss(chunk.key.number, Grade::Open);
                 self.retry = Some(now + RETRY_AFTER);
                 continue;
-            }
-            // Each log has every acked reading. Sealing will unite the others, and has the chunk counted again.
-            if differs && grade == Grade::Final {
-                grade = Grade::Open;
-                chunk.rows.iter_mut().for_each(|row| row.0 = grade);
-                self.miss(chunk.key.number, grade);
-            }
-            for (_, row) in chunk.rows.iter_mut().filter(|_| !is_sealed && grade < Grade::Final) {
-                let counted = (0..row.cells.len()).filter(|place| row.cell(*place).readings > 0).collect();
-                Arc::make_mut(row).unproven = counted;
             }
             let stored = files.summary(chunk.key).unwrap_or_default();
             let is_held = chunk.key.windows().start >= self.held_from;
@@ -452,61 +431,55 @@ impl Recount {
 
     /// Who must count a chunk, and how far their word can be trusted.
     fn plan(&self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Count {
-        let (windows, (awaited, files, has_failed, asked, patience)) = (key.windows(), Default::default());
-        // A gateway that was away when the time was sealed may yet add to it.
-        let grade = if catalogue.awaits(&windows) { Grade::Open } else { Grade::Final };
-        let (chunk, is_sealed) = (Chunk::empty(key), windows.end <= catalogue.sealed_until);
-        let (covered, fingerprints, differs) = Default::default();
+        let (windows, (covered, awaited, has_failed, asked, patience)) = (key.windows(), Default::default());
         let mut count = Count {
-            chunk,
-            grade,
+            chunk: Chunk::empty(key),
+            grade: Grade::Final,
             covered,
             awaited,
-            files,
-            is_sealed,
             has_failed,
-            fingerprints,
-            differs,
             asked,
             patience,
         };
-        if !is_sealed && catalogue.seal_due > catalogue.sealed_until {
-            // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
-            count.grade = if windows.start < catalogue.seal_due { Grade::Stale } else { Grade::Open };
-        }
-        let has_written_all =
-            |gateway: &u16| copies.report(*gateway).is_some_and(|it| it.commit_ms < STUCK_COMMIT_MS);
-        let may_be_whole = count.grade > Grade::Stale;
+        let is_sealed = windows.end <= catalogue.sealed_until;
+        // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
+        let may_differ = !is_sealed && windows.start < catalogue.seal_due;
         for (place, &feeder) in self.feeders.iter().enumerate() {
-            let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
+            let files = Vec::from_iter(catalogue.counted_files(feeder, &windows));
+            let sets = match is_sealed {
+                true => BTreeSet::from_iter(files.iter().map(|file| &file.holders[..])),
+                false => BTreeSet::from_iter(catalogue.holders(feeder, &windows)),
+            };
             let mut gateways = copies.cover(feeder, sets.iter().copied());
             let mut needs_archive = sets.iter().any(|set| copies.needs_archive(set));
             if needs_archive && self.has_archive && sets.iter().all(|set| has_archive(set)) {
                 (gateways, needs_archive) = (vec![ARCHIVE], false);
             }
             // The totals of two gateways can't be added up, since they may share readings.
-            let is_covered = may_be_whole && gateways.len() <= 1 && !needs_archive;
+            let is_covered = !may_differ && gateways.len() <= 1 && !needs_archive;
             count.covered.extend(is_covered.then_some(place));
             if !is_covered || copies.lacks(feeder, &windows) {
                 count.grade = Grade::Stale;
-            } else if !is_sealed && !sets.iter().copied().flatten().all(has_written_all) {
+            } else if !catalogue.is_final(feeder, &windows) {
                 count.grade = count.grade.min(Grade::Open);
             }
+            if may_differ {
+                gateways =
+                    Vec::from_iter(copies.present().filter(|it| sets.iter().any(|set| set.contains(it))));
+            }
             for gateway in gateways {
-                let is_held = |file: &&File| file.has_feeder(feeder) && file.holders.contains(&gateway);
-                count
+                let question = count.awaited.entry(gateway).or_default();
+                question.span = key.number;
+                question.feeders.push(feeder);
+                question
                     .files
-                    .extend(catalogue.files_in(&windows).filter(is_held).map(|file| (gateway, file.id)));
-                count.awaited.entry(gateway).or_default().push(feeder);
+                    .extend(files.iter().filter(|it| it.holders.contains(&gateway)).map(|it| it.id));
+                question.files.sort_unstable();
+                question.files.dedup();
             }
-            // Holders that could not compare their logs before the horizon never will.
-            for &gateway in sets.iter().copied().flatten().filter(|it| !is_sealed && copies.is_present(**it))
-            {
-                let feeders = count.awaited.entry(gateway).or_default();
-                if feeders.last() != Some(&feeder) {
-                    feeders.push(feeder);
-                }
-            }
+        }
+        if self.feeders.is_empty() && !catalogue.is_closed(&windows) {
+            count.grade = Grade::Open;
         }
         count
     }
@@ -520,9 +493,11 @@ impl Count {
             if self.awaited.contains_key(&ARCHIVE) {
                 self.patience = LONGEST_PATIENCE;
             }
-            for (gateway, feeders) in &self.awaited {
-                let ask = QueryMessage::Recount { span: self.chunk.key.number, feeders: feeders.clone() };
-                out.send(Role::Gateway.node(*gateway), Message::Query(ask));
+            for (gateway, question) in &self.awaited {
+                out.send(
+                    Role::Gateway.node(*gateway),
+                    Message::Query(QueryMessage::Recount(question.clone())),
+                );
             }
         }
     }

@@ -364,6 +364,14 @@ impl RegionHistory {
         let written = stored.and_then(|stored| {
             stored.iter().for_each(|stored| chunk.merge(stored));
             let summary = chunk.summary();
+            let counted = stored.as_ref().map_or(0, |it| it.summary().readings);
+            if let Some(missing @ 1..) = counted.checked_sub(summary.readings) {
+                tracing::warn!(
+                    "{}: the sealed files lack {missing} readings that were counted",
+                    key.file_name()
+                );
+                self.files.counters.unsealed_readings.fetch_add(missing, Relaxed);
+            }
             // An earlier release has weighed megawatts differently in the header.
             let is_stored = stored.as_ref() == Some(&chunk) && self.files.summary(key) == Some(summary);
             if is_stored || summary == ChunkSummary::default() { Ok(()) } else { self.files.store(&chunk) }

@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 
 use super::admission::QUERIES;
 use super::auth::Viewer;
+use super::sight::Sight;
 use super::{Api, Failure, Routes};
 
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(3);
@@ -65,9 +66,10 @@ struct DeviceRefusal {
     cause: Cause,
 }
 
-/// A device's enrolment, when it was last heard, and its last refusal.
+/// A device's enrolment, when it was last heard, and its last refusal. Not for viewers.
 #[utoipa::path(get, path = "/v1/devices/{id}", responses((status = OK, body = Device)))]
 async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>, Failure> {
+    Sight::of(&caller.token).require_exact("whether a device is on")?;
     let Viewer { api, view, .. } = caller;
     api.admission.enter(QUERIES)?;
     super::roster::require_current(&view)?;

@@ -57,11 +57,12 @@ async fn placement(
     headers: HeaderMap,
     query: Query<PlacementQuery>,
 ) -> Result<Response, Failure> {
-    let (Viewer { api, view, .. }, from, to) = (caller, query.from.as_deref(), query.to.as_deref());
+    let (Viewer { api, view, token, .. }, from, to) = (caller, query.from.as_deref(), query.to.as_deref());
     let range = from.or(to).map(|_| params::range_ms(from, to, view.time)).transpose()?;
     let copies = api.calls.confirm(&view).await;
-    let placements =
+    let mut placements =
         Lane::Listings.run(move || view.placements(&copies, range.as_ref().map(params::windows_of))).await;
+    Sight::of(&token).blur_rates(&mut placements.feeders);
     Ok(super::encode(super::accepts_postcard(&headers), &placements))
 }
 

@@ -8,12 +8,12 @@ use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{BlockPage, Reading, ReadingPage};
+use nordlicht_api::reply::{BlockPage, Reading, ReadingPage, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS};
-use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::message::query::{Origin, QueryMessage};
 use nordlicht_core::roster::Listing;
 use nordlicht_core::{Message, Role};
-use nordlicht_store::{Archive, Block, Row};
+use nordlicht_store::{Archive, Block, RawPage, Row, Span};
 use nordlicht_wire::{DeviceId, FeederId, HORIZON_WINDOWS, Mode, SeatId, Window};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -76,57 +76,76 @@ async fn readings(
     // An undone enrolment may have reinstated it on any feeder.
     let is_revoked = seats.iter().all(|(_, term)| !term.is_open());
     let enrolled_from = seated.iter().copied().min().unwrap_or(Window::NEVER);
-    let (mut sources, mut stale) = (Vec::new(), false);
+    let (mut sources, mut causes) = (Vec::new(), Vec::new());
     for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
         // A pair that had no notice of a forced enrolment may have saved more. No other device gets the seat.
         let held = term.from..Window::NEVER;
         let wanted = asked.start.max(held.start)..asked.end.min(held.end);
-        stale |= !copies.is_agreed(feeder)
-            || copies.lacks(feeder, &wanted)
-            || copies.may_have_moved(&wanted, view.time);
+        causes.extend([
+            copies.lack(feeder, &wanted),
+            (!copies.is_agreed(feeder)).then_some(StaleCause::Handover),
+            copies.may_have_moved(&wanted, view.time).then_some(StaleCause::CutOff),
+        ]);
         let sets = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.holders(feeder, &wanted));
         let gateways = copies.read_from(feeder, sets).into_iter();
         sources.extend(gateways.map(|gateway| Source { gateway, feeder, seat, held: held.clone() }));
     }
 
     let end = asked.end.min(Window::of_ms(view.time.ms() + params::AHEAD_MS));
-    // A tentative time may lie before saved readings.
-    stale |= view.is_tentative && view.time.window() < asked.end;
     let span = (FEEDER_READINGS_PER_PAGE / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
     let start = skip_empty(&api, &sources, asked.start..end, span).await?;
     let page = start..end.min(start.plus(span));
-    // By window and slot, so that what both owner and copy hold counts once.
-    let mut found = BTreeMap::new();
+    // What both owner and copy hold counts once, and is late only if no counted block has it.
+    let mut found = BTreeMap::<_, bool>::new();
     for source in &sources {
         let mut next = Some(0);
         while let Some(cursor) = next {
             let (blocks, seat) = (source.fetch(&api, &page, cursor).await?, source.seat);
             next = blocks.next;
-            let mut rows = Lane::Queries.run(move || rows_of(blocks, seat)).await?;
-            rows.retain(|row| page.contains(&row.window) && range.contains(&row.time_ms()));
-            found.extend(rows.iter().map(|row| ((row.window, row.slot()), reading(source.feeder, row))));
+            for (row, is_late) in Lane::Queries.run(move || rows_of(blocks, seat)).await? {
+                if page.contains(&row.window) && range.contains(&row.time_ms()) {
+                    *found.entry((row.time_ms(), row, source.feeder)).or_insert(true) &= is_late;
+                }
+            }
         }
     }
     // A gateway may have found damage, or lost its disk, since the sources were chosen.
     let newest = api.view()?;
     let still = api.calls.confirm(&newest).await;
-    stale |=
-        sources.iter().any(|it| copies.report(it.gateway).is_some() && still.report(it.gateway).is_none());
-    stale |= sources.iter().any(|it| {
-        let covered = asked.start.max(it.held.start)..page.end;
+    let covered = asked.start..page.end;
+    let has_lost_a_source = sources.iter().any(|it| {
         let read = Vec::from_iter(sources.iter().filter(|of| of.feeder == it.feeder).map(|of| of.gateway));
-        still.catalogue().is_some_and(|catalogue| may_have_missed(catalogue, it.feeder, &covered, &read))
+        let own = covered.start.max(it.held.start)..covered.end;
+        copies.report(it.gateway).is_some() && still.report(it.gateway).is_none()
+            || still.catalogue().is_some_and(|catalogue| may_have_missed(catalogue, it.feeder, &own, &read))
     });
-    stale |= still.catalogue().is_some_and(|it| has_deleted(it, asked.start.max(enrolled_from)..page.end));
-    stale |= still
-        .may_have_undone(&(asked.start..page.end), |undone| seated.iter().any(|from| *from >= undone.end));
-    stale |= still.has_undone(&(asked.start..page.end), |it| {
-        is_revoked || feeders.iter().any(|own| it.reseated.contains(own))
-    });
-    stale |= still.may_be_outdated(&(asked.start..page.end), newest.time);
-    stale |= view.roster_until.min(newest.roster_until) < page.end;
-    let next = (page.end < end).then(|| page.end.start_ms());
-    let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };
+    let is_deleted =
+        still.catalogue().is_some_and(|it| has_deleted(it, covered.start.max(enrolled_from)..covered.end));
+    let is_undone = still.may_have_undone(&covered, |undone| seated.iter().any(|from| *from >= undone.end))
+        || still.has_undone(&covered, |it| is_revoked || feeders.iter().any(|own| it.reseated.contains(own)));
+    causes.extend([
+        has_lost_a_source.then_some(StaleCause::CopiesAway),
+        is_deleted.then_some(StaleCause::Deleted),
+        is_undone.then_some(StaleCause::Restore),
+        still.may_be_outdated(&covered, newest.time).then_some(StaleCause::CutOff),
+        (view.roster_until.min(newest.roster_until) < covered.end).then_some(StaleCause::Roster),
+        // A tentative time may lie before saved readings.
+        (view.is_tentative && view.time.window() < asked.end).then_some(StaleCause::CatchingUp),
+    ]);
+    let stale_cause = causes.into_iter().flatten().min();
+    let listed = |late: bool| {
+        let chosen = found.iter().filter(|(_, is_late)| **is_late == late);
+        chosen.map(|((_, row, feeder), _)| reading(*feeder, row)).collect()
+    };
+    let page = ReadingPage {
+        device,
+        readings: listed(false),
+        next: (page.end < end).then(|| page.end.start_ms()),
+        stale: stale_cause.is_some(),
+        stale_cause,
+        late: listed(true),
+        time_unsure: newest.map.settings.is_time_unsure(&page),
+    };
     super::query(super::accepts_postcard(&headers), || Ok(page)).await
 }
 
@@ -251,7 +270,9 @@ async fn fetch(
     let (id, gateway) = (rand::random(), Role::Gateway.node(gateway));
     let question = Message::Query(QueryMessage::Blocks { id, feeders, windows, cursor });
     match api.calls.open(id).ask(gateway, &question, GATEWAY_PATIENCE).await {
-        Some(Message::Query(QueryMessage::Page { blocks, next, .. })) => Ok(BlockPage { blocks, next }),
+        Some(Message::Query(QueryMessage::Page { blocks, origins, next, .. })) => {
+            Ok(late_last(RawPage { blocks, origins, next }, api.view()?.copies.catalogue()))
+        }
         Some(Message::Query(QueryMessage::Failed { cause, .. })) => {
             Err(Failure::unavailable(format!("{gateway}: {cause}")))
         }
@@ -280,17 +301,38 @@ async fn fetch_archived(
             .scan(files, &feeders, windows, cursor, ARCHIVE_PAGE_BYTES)
             .inspect_err(|error| gauges.on_failed_scan(error));
         let page = page.map_err(|error| Failure::unavailable(format!("can't read the archive: {error}")))?;
-        Ok(BlockPage { blocks: page.blocks, next: page.next })
+        Ok(late_last(page, Some(catalogue)))
     })
     .await
 }
 
-fn rows_of(page: BlockPage, seat: SeatId) -> Result<Vec<Row>, Failure> {
-    let rows = page.blocks.into_iter().map(|bytes| Block::rows_of_seat(bytes, seat));
-    let rows = rows.collect::<Result<Vec<_>, _>>();
-    Ok(rows
-        .map_err(|damage| Failure::unavailable(format!("a gateway sent a damaged block: {damage}")))?
-        .concat())
+/// Sets apart the blocks of final windows that are from a late file, or from a log that has yet to be trimmed.
+fn late_last(RawPage { blocks, origins, next }: RawPage, catalogue: Option<&Catalogue>) -> BlockPage {
+    let is_late = |&Origin { feeder, span, file }: &Origin| {
+        let windows = Span(span).windows();
+        catalogue.is_some_and(|catalogue| {
+            catalogue.is_final(feeder, &windows)
+                && catalogue.counted_files(feeder, &windows).all(|it| Some(it.id) != file)
+        })
+    };
+    let (late, counted): (Vec<_>, Vec<_>) = blocks.into_iter().zip(origins).partition(|(_, it)| is_late(it));
+    BlockPage {
+        late: late.len(),
+        blocks: counted.into_iter().chain(late).map(|(block, _)| block).collect(),
+        next,
+    }
+}
+
+/// Each with whether its block is among the late ones.
+fn rows_of(page: BlockPage, seat: SeatId) -> Result<Vec<(Row, bool)>, Failure> {
+    let mut all = Vec::new();
+    for (bytes, is_late) in page.into_blocks() {
+        let rows = Block::rows_of_seat(bytes, seat);
+        let rows =
+            rows.map_err(|damage| Failure::unavailable(format!("a gateway sent a damaged block: {damage}")))?;
+        all.extend(rows.into_iter().map(|row| (row, is_late)));
+    }
+    Ok(all)
 }
 
 fn reading(feeder: FeederId, row: &Row) -> Reading {
@@ -315,6 +357,24 @@ mod tests {
     use nordlicht_core::catalogue::{FileId, Inheritance, Seal};
 
     use super::*;
+
+    #[test]
+    fn blocks_of_closed_time_are_late_unless_a_counted_file_has_them() {
+        let (mut catalogue, windows) = (Catalogue::default(), Window(6000)..Window(9000));
+        let [counted, late] = [1, 2].map(|attempt| FileId::new(windows.clone(), attempt, 0));
+        let file = |id| File { id, feeders: vec![4].into(), seal: Seal::default(), holders: vec![0, 1] };
+        catalogue.seal(windows.end, vec![file(counted), file(late)]);
+        let origins = [(120, None), (120, Some(late)), (120, Some(counted)), (180, None)];
+        let origins = origins.map(|(span, file)| Origin { feeder: 4, span, file }).to_vec();
+        let page =
+            RawPage { blocks: (0..4).map(|number| vec![number].into()).collect(), origins, next: None };
+        assert_eq!(late_last(page.clone(), Some(&catalogue)).late, 0);
+
+        (catalogue.closed, catalogue.late) = (catalogue.closable(Window(0)), [late].into());
+        let sorted =
+            late_last(page, Some(&catalogue)).into_blocks().map(|(block, is_late)| (block[0], is_late));
+        assert_eq!(Vec::from_iter(sorted), [(2, false), (3, false), (0, true), (1, true)]);
+    }
 
     #[test]
     fn a_page_is_stale_if_its_time_is_deleted_or_has_moved_to_a_gateway_that_was_not_read() {

@@ -1,11 +1,11 @@
-//! What a token sees of power, so that a viewer's shows no household.
+//! What a token sees of power and of feeders, so that a viewer's shows no household.
 //!
 //! A least size of feeder would not do. A class may have one device, two revisions of a window may differ by one
 //! reading, and a region less its other feeders is the one left. So a viewer gets only the totals of regions, rounded.
 
 use axum::http::StatusCode;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::Aggregate;
+use nordlicht_api::reply::{Aggregate, FeederPlacement};
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_wire::WINDOW_MS;
 
@@ -13,6 +13,8 @@ use super::Failure;
 
 /// Several times what a home can draw.
 const ROUNDED_TO_W: u32 = 100_000;
+/// The readings that a hundred devices send in a second.
+const ROUNDED_TO_PER_S: u32 = 500;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Sight {
@@ -29,15 +31,31 @@ impl Sight {
 
     /// The compact form has no room to say that it is rounded.
     pub fn allowing(self, scope: Scope, compact: bool) -> Result<Self, Failure> {
-        let what = match (self, scope, compact) {
-            (Self::Exact, ..) | (_, Scope::Regions, false) => return Ok(self),
-            (_, Scope::Feeders, _) => "the windows of feeders",
-            (_, Scope::Regions, true) => "exact windows",
-        };
+        match (scope, compact) {
+            (Scope::Regions, false) => Ok(self),
+            (Scope::Feeders, _) => self.require_exact("the windows of feeders"),
+            (Scope::Regions, true) => self.require_exact("exact windows"),
+        }
+    }
+
+    /// `what` names the thing that is asked for.
+    pub fn require_exact(self, what: &str) -> Result<Self, Failure> {
+        if self == Self::Exact {
+            return Ok(self);
+        }
         let cause = format!(
             "{what} can show a household, so this takes the analyst or operator role, and the token has viewer"
         );
         Err(Failure::new(StatusCode::FORBIDDEN, cause))
+    }
+
+    /// A feeder may have one device, and its rates would show whether that is on.
+    pub fn blur_rates(self, feeders: &mut [FeederPlacement]) {
+        for feeder in feeders.iter_mut().filter(|_| self == Self::Rounded) {
+            for rate in [&mut feeder.offered_per_s, &mut feeder.accepted_per_s] {
+                *rate -= *rate % ROUNDED_TO_PER_S;
+            }
+        }
     }
 
     pub fn blur(self, windows: &mut [Aggregate]) {

@@ -17,7 +17,7 @@ fn after_a_power_cut() -> World {
     (0..2).for_each(|index| world.kill(index));
     world.disks[1].restore(&Snapshot::default());
     world.controllers = [(); 2].map(|()| Some(Controller::default()));
-    world.now = world.now + Duration::from_secs(900);
+    world.now = world.now + Duration::from_secs(1300);
     world
 }
 

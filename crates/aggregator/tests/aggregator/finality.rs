@@ -1,13 +1,16 @@
-//! Age alone makes no window final.
+//! Only the sealed files of closed time make a window final.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::history::Retention;
-use nordlicht_api::reply::{Aggregate, Step};
-use nordlicht_core::catalogue::{Miscount, Unvouched};
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, StaleCause, Step};
+use nordlicht_core::catalogue::{Change, File, FileId, Miscount, Unvouched};
+use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::roster::Roll;
-use nordlicht_core::{ClusterTime, Roster};
+use nordlicht_core::{ClusterTime, Roster, Totals};
 
 use crate::world::World;
 
@@ -16,20 +19,59 @@ fn at(world: &World, second: u64) -> Aggregate {
     world.read(0, Step::Window, World::span(second, second + 1)).unwrap()[0]
 }
 
-#[test]
-fn no_window_becomes_final_while_its_owner_has_yet_to_compare() {
-    let mut world = World::new(Retention::default());
-    world.reporting[0] = 9;
-    world.run_s(640.0);
-    world.compared = false;
-    world.run_s(35.0);
-    assert!(at(&world, 25).is_final, "it was beyond the horizon before the copy went");
-    assert!(!at(&world, 42).is_final);
+/// A supplement to the first period, with which feeder 0's first window of second 42 has a further reading.
+fn supplement(world: &mut World) {
+    let (window, period) = (World::span(42, 42).start, World::span(0, 60));
+    let (id, totals) = (FileId::new(period.clone(), 2, 0), world.saved[&(window, 0)]);
+    world.late.push((
+        id,
+        FeederWindow { feeder: 0, window, totals: Totals { readings: totals.readings + 1, ..totals } },
+    ));
+    let files = vec![File { id, feeders: vec![0].into(), holders: vec![0, 1], ..File::default() }];
+    world.edit(Change::Supplemented { gateway: 7, until: period.end, files });
+}
 
-    world.publish(0, World::span(42, 42).start, 10);
-    world.compared = true;
-    world.run_s(1.0);
-    assert_eq!((at(&world, 42).is_final, at(&world, 42).revision), (true, 10));
+#[test]
+fn a_window_is_final_once_its_period_is_sealed_and_closed_and_is_counted_only_then() {
+    let mut world = World::with_short_periods(60.0);
+    world.catalogue.awaited.insert(7, World::span(50, 55));
+    world.catalogue.version += 1;
+    for seconds in [630.0, 70.0] {
+        world.run_s(seconds);
+        assert!(!at(&world, 42).is_final && !at(&world, 42).stale);
+    }
+    world.run_s(5.0);
+    assert_eq!(
+        world.recounts,
+        6 * 2 * 2 * 2,
+        "each span once, for two regions, their owners and their gateways"
+    );
+    assert!(at(&world, 70).is_final, "a later period doesn't wait for that gateway");
+
+    world.catalogue.disks.insert(7, Default::default());
+    supplement(&mut world);
+    world.run_s(3.0);
+    assert_eq!((at(&world, 42).is_final, at(&world, 42).revision), (true, 11));
+}
+
+#[test]
+fn what_turns_up_for_closed_time_changes_no_final_window_even_if_that_is_counted_anew() {
+    let mut world = World::with_short_periods(705.0);
+    let read = |world: &World| Step::ALL.map(|step| world.read(0, step, World::span(0, 60)).unwrap());
+    let shown = read(&world);
+    assert!(shown.iter().flatten().all(|it| it.is_final));
+    let saved_at_43 = world.saved[&(World::span(43, 43).start, 0)];
+    supplement(&mut world);
+    world.publish(0, World::span(43, 43).start, 11);
+    world.run_s(10.0);
+    assert_eq!(read(&world), shown);
+
+    world.saved.insert((World::span(43, 43).start, 0), saved_at_43);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks = Default::default();
+    world.start(0);
+    world.run_s(40.0);
+    assert_eq!(read(&world), shown);
 }
 
 #[test]
@@ -49,19 +91,7 @@ fn a_window_with_acked_readings_that_are_not_published_is_stale_until_it_is_coun
         let shown = at(&world, 42);
         assert!(shown.revision == 5 || shown.stale && !shown.is_final, "after {second} s: {shown:?}");
     }
-    assert!(at(&world, 42).is_final && at(&world, 150).is_final);
-}
-
-#[test]
-fn a_window_is_not_final_while_a_former_holder_that_may_add_to_it_is_away() {
-    let mut world = World::new(Retention::default());
-    world.run_s(100.0);
-    world.catalogue.awaited.insert(7, World::span(0, 50));
-    world.catalogue.version += 1;
-    world.run_s(560.0);
-    assert!(!at(&world, 20).is_final && !at(&world, 20).stale);
-    world.run_s(30.0);
-    assert!(at(&world, 55).is_final);
+    assert!(!at(&world, 42).stale && !at(&world, 150).stale);
 }
 
 #[test]
@@ -77,31 +107,8 @@ fn a_cut_off_aggregator_does_not_vouch_for_windows_that_a_backlog_may_have_added
 }
 
 #[test]
-fn a_window_that_was_final_stays_so_whichever_gateway_falls_silent() {
-    let mut world = World::after(644.0);
-    world.kill(1);
-    let is_final = |world: &World| {
-        let read = world.read(0, Step::Window, World::span(1, 40)).unwrap();
-        Vec::from_iter(read.iter().map(|window| window.is_final && !window.stale))
-    };
-    let mut shown = is_final(&world);
-    assert!(shown.contains(&true) && shown.contains(&false));
-    for gateway in [1, 0] {
-        world.cuts.push((gateway, 0));
-        for _ in 0..100 {
-            world.run_s(0.5);
-            let before = std::mem::replace(&mut shown, is_final(&world));
-            assert!(before.iter().zip(&shown).all(|(before, now)| before <= now), "at {:?}", world.now);
-        }
-    }
-    world.cuts.clear();
-    world.run_s(5.0);
-    assert!(!is_final(&world).contains(&false));
-}
-
-#[test]
 fn no_window_after_an_enrolment_that_was_missed_is_final_or_fresh_even_from_the_disk() {
-    let mut world = World::after(60.0);
+    let mut world = World::with_short_periods(60.0);
     world.gateways_roster = 2;
     world.run_s(800.0);
     for step in Step::ALL {
@@ -134,7 +141,12 @@ fn a_window_that_was_saved_young_is_stale_until_it_is_counted_again() {
         // The gateways are back, and their count is slow to come.
         (world.cuts, world.withholds_counts) = (Vec::new(), true);
         world.run_s(5.0);
-        assert!(at(&world, 10).stale && at(&world, 10).revision == 4);
+        match world.read(0, Step::Window, World::span(10, 11)) {
+            Ok(read) => assert!(has_power && read[0].stale && read[0].revision == 4),
+            Err(error) => {
+                assert!(!has_power && matches!(error, Unknown::Recounting), "it may have shown more")
+            }
+        }
         world.withholds_counts = false;
         world.run_s(20.0);
         assert!(!at(&world, 10).stale && at(&world, 10).revision == 5);
@@ -144,9 +156,9 @@ fn a_window_that_was_saved_young_is_stale_until_it_is_counted_again() {
 #[test]
 fn windows_that_a_restore_has_undone_are_stale_until_the_resume_and_for_good_where_an_enrolment_is_repeated()
 {
-    let mut world = World::after(700.0);
+    let mut world = World::with_short_periods(705.0);
     let [ends, restored] =
-        [20, 700].map(|second| ClusterTime(World::span(second, second).start.start_ms() * 1000));
+        [20, 705].map(|second| ClusterTime(World::span(second, second).start.start_ms() * 1000));
     world.catalogue.undo(ends, restored.window(), Default::default());
     world.catalogue.version += 1;
     let stale = |world: &mut World, restored_to| {
@@ -207,14 +219,14 @@ fn after_a_restore_recent_windows_are_stale_until_their_owners_have_taken_what_t
 
 #[test]
 fn no_restart_takes_final_back_even_with_every_other_node_away() {
-    for seconds in [631.0, 636.0, 644.0] {
-        let mut world = World::after(seconds);
+    for seconds in [700.5, 705.0] {
+        let mut world = World::with_short_periods(seconds);
         let finals = |world: &World| {
-            let read = world.read(0, Step::Window, World::span(1, 30)).unwrap();
+            let read = world.read(0, Step::Window, World::span(1, 60)).unwrap();
             Vec::from_iter(read.into_iter().filter(|window| window.is_final))
         };
         let shown = finals(&world);
-        assert!(shown.len() as f64 >= 4.0 * 5.0 * (seconds - 631.0), "final after 10 min 30 s");
+        assert!(!shown.is_empty());
         (0..2).for_each(|index| world.kill(index));
         world.cuts = vec![(0, 0), (1, 0)];
         world.start(0);
@@ -242,7 +254,7 @@ fn a_gateway_that_was_cut_off_together_with_the_aggregator_vouches_for_nothing()
     }
     world.withholds_counts = false;
     world.run_s(20.0);
-    assert!(at(&world, 10).is_final && at(&world, 10).revision == 5);
+    assert!(!at(&world, 10).stale && at(&world, 10).revision == 5);
 }
 
 #[test]
@@ -262,7 +274,7 @@ fn a_backlog_that_was_missed_and_has_left_the_ledgers_is_stale_until_it_is_count
     }
     world.withholds_counts = false;
     world.run_s(10.0);
-    assert!(at(&world, 25).is_final && at(&world, 25).revision == 5);
+    assert!(!at(&world, 25).stale && at(&world, 25).revision == 5);
 }
 
 /// From `from_s` until a few seconds ago.
@@ -292,7 +304,7 @@ fn no_window_at_the_horizon_stays_stale_after_a_gateways_return_or_a_restart() {
 }
 
 #[test]
-fn empty_windows_that_memory_could_not_make_final_become_so_by_the_count() {
+fn empty_windows_become_final_like_any_others() {
     let mut world = World::after(20.0);
     (0..2).for_each(|index| world.kill(index));
     (world.reporting, world.withholds_seals) = ([0; 4], true);
@@ -302,7 +314,7 @@ fn empty_windows_that_memory_could_not_make_final_become_so_by_the_count() {
     // Their owner has yet to compare when they leave its ledgers.
     world.compared = false;
     world.run_s(65.0);
-    world.compared = true;
+    (world.compared, world.withholds_seals) = (true, false);
     world.run_s(35.0);
     let read = world.read(0, Step::Window, World::span(2900, 3080)).unwrap();
     assert!(!read.is_empty());
@@ -310,73 +322,99 @@ fn empty_windows_that_memory_could_not_make_final_become_so_by_the_count() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_revision_stays_fallen_until_supplement() {
-    let mut world = World::after(60.0);
+fn a_window_from_before_a_start_is_refused_while_a_running_gateway_has_yet_to_add_to_it() {
+    let mut world = World::with_short_periods(60.0);
     (0..2).for_each(|index| world.kill(index));
     world.disks = Default::default();
-    world.torn = World::span(40, 46);
-    world.run_s(1200.0);
-    let (feeders, windows) = (vec![0], world.torn.clone());
-    world.catalogue.unvouched.push(Unvouched { gateway: 0, witness: 1, feeders, windows, is_torn: false });
-    world.catalogue.awaited.insert(1, World::span(0, 60));
-    world.catalogue.version += 1;
+    let torn = World::span(40, 46);
+    let acked =
+        Vec::from_iter(world.saved.extract_if((torn.start, 0)..(torn.end, 0), |(_, feeder), _| *feeder == 0));
+    world.catalogue.unvouched.push(Unvouched {
+        gateway: 0,
+        witness: 1,
+        feeders: vec![0],
+        windows: torn,
+        is_torn: false,
+    });
+    world.run_s(700.0);
     world.start(0);
+    let read = |world: &World, feeder| {
+        world.read_of(0, (Scope::Feeders, &[feeder]), Step::Window, World::span(42, 43))
+    };
+    world.cuts.push((1, 0));
     world.run_s(40.0);
-    let read = world.read(0, Step::Window, World::span(42, 43)).unwrap();
-    assert!(read[0].stale && !read[0].is_final);
-    assert_eq!(read[0].revision, 10, "known issue: the late holder is not asked");
+    let shown = read(&world, 0).unwrap()[0];
+    assert_eq!(
+        (shown.revision, shown.stale_cause),
+        (0, Some(StaleCause::Unconfirmed)),
+        "its witness is away"
+    );
+
+    world.cuts.clear();
+    for _ in 0..20 {
+        world.run_s(1.0);
+        assert!(matches!(read(&world, 0), Err(Unknown::Recounting)) && read(&world, 2).is_ok());
+    }
+    world.saved.extend(acked);
+    world.catalogue.unvouched.clear();
+    world.catalogue.version += 1;
+    for _ in 0..30 {
+        world.run_s(0.1);
+        assert!(read(&world, 0).ok().is_none_or(|it| it[0].revision == 10));
+    }
+    assert!(read(&world, 0).unwrap()[0].is_final);
 }
 
 #[test]
-fn unsealed_windows_are_not_final_while_the_logs_of_their_holders_differ() {
-    let mut world = World::after(30.0);
-    (world.compared, world.withholds_seals, world.torn) = (false, true, World::span(40, 50));
-    world.reporting[0] = 4;
-    world.run_s(30.0);
-    world.saved.entry((world.torn.start, 0)).and_modify(|totals| totals.readings += 1);
-    world.run_s(700.0);
-    assert!(at(&world, 55).is_final && !at(&world, 40).is_final);
-
-    (world.withholds_seals, world.torn) = (false, Default::default());
-    world.run_s(500.0);
-    assert_eq!((at(&world, 40).is_final, at(&world, 40).revision), (true, 5));
+fn an_absent_witness_leaves_only_those_windows_stale_that_lack_a_reading() {
+    let mut world = World::after(5.0);
+    world.reporting[2] = 19;
+    world.run_s(20.0);
+    let (feeders, windows) = (vec![0, 2], World::span(10, 20));
+    world.catalogue.unvouched.push(Unvouched { gateway: 0, witness: 7, feeders, windows, is_torn: false });
+    world.catalogue.version += 1;
+    // In memory, and from the disk.
+    for seconds in [1.0, 700.0] {
+        world.run_s(seconds);
+        for step in [Step::Window, Step::Second] {
+            let read = world.read(0, step, World::span(12, 13)).unwrap();
+            let causes = Vec::from_iter(read[..4].iter().map(|it| it.stale_cause));
+            assert_eq!(causes, [None, None, Some(StaleCause::Unconfirmed), None]);
+        }
+    }
 }
 
 #[test]
 fn unacked_readings_of_a_log_that_is_lost_before_its_sealing_leave_the_final_windows() {
-    let mut world = World::after(30.0);
-    (world.compared, world.withholds_seals, world.torn) = (false, true, World::span(40, 50));
-    world.reporting[0] = 4;
+    let mut world = World::with_short_periods(30.0);
+    (world.reporting[0], world.cuts, world.withholds_seals) = (4, vec![(0, 0), (0, 1)], true);
     world.run_s(30.0);
-    let unacked = (world.torn.start, 0);
+    let unacked = (World::span(40, 40).start, 0);
     let acked = world.saved[&unacked];
     world.saved.entry(unacked).and_modify(|totals| totals.readings += 1);
     world.run_s(700.0);
+    world.cuts.clear();
+    world.run_s(10.0);
     assert_eq!((at(&world, 40).is_final, at(&world, 40).revision), (false, 5));
 
     // The second aggregator keeps the higher count on its disk, and offers it to the first later.
     world.kill(1);
     world.saved.insert(unacked, acked);
-    (world.compared, world.withholds_seals, world.torn) = (true, false, Default::default());
-    world.run_s(500.0);
+    world.withholds_seals = false;
+    world.run_s(20.0);
     world.start(1);
-    world.run_s(100.0);
+    world.run_s(20.0);
     for (index, step) in (0..2).flat_map(|index| Step::ALL.map(|step| (index, step))) {
         assert!(world.assert_exact(index, step, World::span(0, 120)).iter().all(|it| it.is_final));
     }
 }
 
 #[test]
-fn equal_logs_make_no_window_final_while_its_readings_may_wait_for_a_commit() {
-    let mut world = World::after(30.0);
-    (world.compared, world.withholds_seals, world.commit_ms) = (false, true, 600_000);
-    world.reporting[0] = 0;
+fn no_window_is_final_while_sealing_is_held_up() {
+    let mut world = World::with_short_periods(30.0);
+    world.withholds_seals = true;
     world.run_s(700.0);
-    assert!(!at(&world, 40).is_final);
-
-    world.publish(0, World::span(40, 40).start, 10);
-    world.commit_ms = 0;
-    world.run_s(10.0);
-    assert_eq!((at(&world, 40).is_final, at(&world, 40).revision), (true, 10));
+    assert!(
+        world.read(0, Step::Second, World::span(1, 90)).unwrap().iter().all(|it| !it.is_final && !it.stale)
+    );
 }

@@ -99,7 +99,7 @@ fn what_only_an_absent_owner_has_is_unknown_until_it_returns() {
     world.disks[1].restore(&Snapshot::default());
     world.start(1);
     world.run_s(40.0);
-    assert_eq!(gaps(&world, 1, Step::Second, World::span(0, 700)), [(0..590, GapCause::Unknown)]);
+    assert_eq!(gaps(&world, 1, Step::Second, World::span(0, 700)), [(0..600, GapCause::Unknown)]);
     world.start(0);
     world.run_s(30.0);
     assert_eq!(gaps(&world, 1, Step::Second, World::span(0, 700)), []);
@@ -148,7 +148,7 @@ fn a_restart_without_the_gateways_shows_what_the_disk_has_counted() {
 }
 
 #[test]
-fn windows_that_memory_cannot_make_final_are_counted_again_as_soon_as_they_are_settled() {
+fn windows_that_memory_leaves_in_doubt_are_counted_again_as_soon_as_they_are_settled() {
     let mut world = World::after(30.0);
     world.kill(1);
     world.cuts = vec![(0, 0)];
@@ -156,7 +156,7 @@ fn windows_that_memory_cannot_make_final_are_counted_again_as_soon_as_they_are_s
     world.compared = false;
     world.cuts.clear();
     world.run_s(35.0);
-    assert_final(&world, 0, Step::Window, 1, 40);
+    assert!(world.assert_exact(0, Step::Window, World::span(1, 40)).iter().all(|it| !it.stale));
 }
 
 #[test]
@@ -164,8 +164,8 @@ fn a_gateway_that_no_longer_has_a_file_makes_nothing_final_or_off() {
     let mut world = after_a_day_off();
     world.has_moved_files = true;
     world.run_s(60.0);
-    assert!(causes(&world, 0, Step::Window, World::span(0, 3600)).contains(&GapCause::Unknown));
-    assert!(world.read(0, Step::Window, World::span(1, 44)).unwrap().iter().all(|window| !window.is_final));
+    assert!(causes(&world, 0, Step::Window, World::span(50, 3600)).contains(&GapCause::Unknown));
+    assert!(world.read(0, Step::Second, World::span(1, 44)).unwrap().iter().all(|window| !window.is_final));
     world.has_moved_files = false;
     world.run_s(10.0);
     assert_final(&world, 0, Step::Window, 1, 44);
@@ -229,9 +229,9 @@ fn a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_fil
             world.run_s(31.0);
             world.kill(0);
         }
-        let until = std::mem::take(&mut world.catalogue.sealed_until);
+        world.catalogue.sealed_until = Window(0);
         world.catalogue.version += 1;
-        world.catalogue.seal(until, periods.values().flat_map(|period| period.files.clone()).collect());
+        periods.values().for_each(|period| world.catalogue.seal(period.windows().end, period.files.clone()));
         if restarts {
             world.start(0);
         }
@@ -244,12 +244,13 @@ fn a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_fil
 #[test]
 fn a_doubt_about_one_feeders_seconds_makes_no_other_feeder_or_second_stale() {
     let mut world = World::new(Retention::default());
+    world.reporting[1] = 9;
     world.run_s(128.0);
     (0..2).for_each(|index| world.kill(index));
     world.disks[0].restore(&Snapshot::default());
     world.now = world.now + Duration::from_secs(7200);
     let (feeders, windows) = (vec![1], World::span(73, 76));
-    world.catalogue.unvouched.push(Unvouched { gateway: 0, witness: 1, feeders, windows, is_torn: false });
+    world.catalogue.unvouched.push(Unvouched { gateway: 0, witness: 7, feeders, windows, is_torn: false });
     world.catalogue.version += 1;
     world.start(0);
     let stale = |world: &World, scope, step| {
@@ -338,9 +339,9 @@ fn a_file_that_turns_up_withdraws_off_at_once_for_good_and_for_both_owners() {
     assert_eq!(causes(&world, 1, Step::Window, range.clone()), [Off]);
     world.kill(1);
 
-    let until = std::mem::take(&mut world.catalogue.sealed_until);
+    world.catalogue.sealed_until = Window(0);
     world.catalogue.version += 1;
-    world.catalogue.seal(until, periods.values().flat_map(|period| period.files.clone()).collect());
+    periods.values().for_each(|period| world.catalogue.seal(period.windows().end, period.files.clone()));
     world.withholds_counts = true;
     world.run_s(0.3);
     assert_eq!(causes(&world, 0, Step::Window, range.clone()), [GapCause::Unknown]);

@@ -27,7 +27,7 @@ pub fn assert_final(world: &World, index: usize, step: Step, from_s: u64, to_s: 
 
 #[test]
 fn every_step_is_exact_across_disk_and_memory_and_only_old_windows_are_final() {
-    let mut world = World::new(Retention::default());
+    let mut world = World::with_short_periods(2.0);
     world.reporting[1] = 7;
     world.run_s(598.0);
     world.publish(1, World::span(70, 70).start, 10);
@@ -50,7 +50,7 @@ fn any_disk_is_made_whole_from_the_other_aggregator_and_never_answers_wrongly_me
     ];
     let empty = nordlicht_core::disk::MemoryDisk::new().snapshot();
     for damage in damages {
-        let mut world = World::after(90.0);
+        let mut world = World::with_short_periods(90.0);
         let old = world.disks[0].snapshot();
         world.run_s(810.0);
         world.kill(0);
@@ -86,9 +86,9 @@ fn a_history_of_more_files_than_one_message_names_is_fetched_whole() {
 
 #[test]
 fn damage_that_nobody_can_repair_is_left_out() {
-    let mut world = World::after(800.0);
+    let mut world = World::with_short_periods(800.0);
     world.kill(1);
-    (world.catalogue.kept_from, world.catalogue.version) = (world.window(), 99);
+    (world.catalogue.kept_from, world.catalogue.version) = (world.window(), world.catalogue.version + 1);
     world.disks[0].flip_bit(&file(Step::Window, 50), 3000);
     assert!(matches!(world.read(0, Step::Window, World::span(40, 70)), Err(Unknown::Unreadable(_))));
     world.run_s(10.0);
@@ -100,7 +100,7 @@ fn damage_that_nobody_can_repair_is_left_out() {
 
 #[test]
 fn a_file_on_a_bad_sector_is_fetched_again() {
-    let mut world = World::after(800.0);
+    let mut world = World::with_short_periods(800.0);
     world.disks[0].spoil(&file(Step::Window, 50));
     assert!(matches!(world.read(0, Step::Window, World::span(40, 70)), Err(Unknown::Unreadable(_))));
     world.run_s(10.0);
@@ -122,7 +122,7 @@ fn a_full_disk_holds_up_no_window_and_is_filled_in_afterwards() {
 
 #[test]
 fn a_cut_that_outlasts_the_gateways_memory_is_repaired_from_the_other_aggregator() {
-    let mut world = World::after(30.0);
+    let mut world = World::with_short_periods(30.0);
     world.cuts.push((0, 0));
     world.run_s(800.0);
     world.cuts.clear();
@@ -186,7 +186,7 @@ fn a_time_without_readings_is_counted_only_once() {
 
 #[test]
 fn windows_that_every_aggregator_missed_are_counted_from_the_logs() {
-    let mut world = World::after(30.0);
+    let mut world = World::with_short_periods(30.0);
     world.cuts = vec![(0, 0), (0, 1)];
     world.run_s(800.0);
     world.cuts.clear();
@@ -199,6 +199,7 @@ fn windows_that_every_aggregator_missed_are_counted_from_the_logs() {
 fn coarse_windows_outlive_fine_ones() {
     let age = [600, 1200, 100_000, 100_000].map(|seconds| Some(Duration::from_secs(seconds)));
     let mut world = World::new(Retention { age, bytes: None });
+    world.period_windows = 300;
     world.run_s(5000.0);
     assert!(world.read(0, Step::Window, World::span(0, 4200)).unwrap().is_empty());
     assert!(world.read(0, Step::Second, World::span(0, 3600)).unwrap().is_empty());
@@ -212,6 +213,7 @@ fn a_size_limit_removes_the_oldest_fine_windows_first() {
     let bytes = |world: &World| world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>();
     let limit = bytes(&World::after(1800.0)) * 2 / 3;
     let mut world = World::new(Retention { bytes: Some(limit), ..Retention::default() });
+    world.period_windows = 300;
     world.run_s(1800.0);
     assert!(bytes(&world) <= limit);
     assert!(world.read(0, Step::Window, Window(0)..World::span(0, 300).end).unwrap().is_empty());
@@ -242,7 +244,7 @@ fn a_size_limit_that_has_been_reached_gives_up_old_seconds_for_new_ones() {
     let bytes = |world: &World| world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>();
     let limit = bytes(&crate::commands::commanded_for(1200.0));
     let mut world = World::new(Retention { bytes: Some(limit), ..Retention::default() });
-    world.holder = Some(0);
+    (world.holder, world.period_windows) = (Some(0), 300);
     world.run_s(1760.0);
     // Memory has only what is newer than the second 1,080.
     let read = world.read_of(0, (Scope::Regions, &[1]), Step::Second, World::span(0, 1080)).unwrap();

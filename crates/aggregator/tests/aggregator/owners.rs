@@ -25,6 +25,7 @@ fn files_of_region_1(world: &World, index: usize) -> usize {
 #[test]
 fn a_newcomer_is_ready_only_with_all_history_and_marks_none_of_its_other_regions_meanwhile() {
     let mut world = commanded_for(3.0);
+    world.period_windows = 300;
     world.set_owners(1, &[0], None);
     world.run_s(897.0);
     assert_eq!(files_of_region_1(&world, 1), 0);

@@ -284,6 +284,7 @@ fn what_a_restarted_aggregator_published_before_is_stale_while_its_only_copy_is_
 #[test]
 fn windows_whose_holders_are_all_gone_are_stale_since_a_late_reading_may_not_have_been_published() {
     let mut world = world();
+    world.reporting[2] = 19;
     world.run_s(20.0);
     Arc::make_mut(&mut world.catalogue.tenures)[2].insert(0, Tenure::new(World::span(0, 10), vec![7, 8]));
     world.catalogue.version += 1;

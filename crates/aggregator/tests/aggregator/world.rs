@@ -12,7 +12,7 @@ use nordlicht_aggregator::{Aggregator, Unknown, View};
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, CommandPage, Step, WindowPage};
 use nordlicht_controller::{Logbook, LogbookFiles};
-use nordlicht_core::catalogue::{Catalogue, CheckedDisk, File, FileId, Seal, settled_before};
+use nordlicht_core::catalogue::{Catalogue, Change, CheckedDisk, Edit, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
@@ -21,7 +21,7 @@ use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::{LeaseMessage, Promises, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, GatewayReport, Gathered, MemberMessage, Report, RosterHeld};
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
-use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::message::query::{QueryMessage, Recount};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::settings::Droop;
@@ -97,13 +97,13 @@ pub struct World {
     pub has_moved_files: bool,
     /// The version of the catalogue by which they say that they have last deleted a file.
     pub deleted_by: u64,
-    /// Windows that gateway 0 has lost, and that only the log of gateway 1 has.
-    pub torn: Range<Window>,
-    /// For how long the gateways' commits have been waiting.
-    pub commit_ms: u32,
+    /// Supplements, each with the totals that a window has with it.
+    pub late: Vec<(FileId, FeederWindow)>,
     /// They answer no request to count again.
     pub withholds_counts: bool,
     pub withholds_seals: bool,
+    /// The length of a sealed period.
+    pub period_windows: u64,
     /// The windows of power that gateway 1 would repeat.
     pub powers: Vec<FeederPower>,
     /// How many chunks of them history takes with each tick.
@@ -172,10 +172,10 @@ impl World {
             recounts: 0,
             has_moved_files: false,
             deleted_by: 0,
-            torn: Range::default(),
-            commit_ms: 0,
+            late: Vec::new(),
             withholds_counts: false,
             withholds_seals: false,
+            period_windows: HORIZON_WINDOWS,
             powers: Vec::new(),
             makes_up: usize::MAX,
             repeats: 0,
@@ -206,6 +206,13 @@ impl World {
     /// One that has run for `seconds`, and keeps everything.
     pub fn after(seconds: f64) -> Self {
         let mut world = Self::new(Retention::default());
+        world.run_s(seconds - 2.0);
+        world
+    }
+
+    /// The same with periods of a minute, so that the first is final after 700 s, and not 1,240.
+    pub fn with_short_periods(seconds: f64) -> Self {
+        let mut world = Self { period_windows: 300, ..Self::new(Retention::default()) };
         world.run_s(seconds - 2.0);
         world
     }
@@ -376,18 +383,26 @@ impl World {
             if !self.withholds_seals {
                 self.seal();
             }
+            if self.catalogue.closable(Window(0)) != self.catalogue.closed {
+                self.edit(Change::Close { from: Window(0) });
+            }
             self.command();
             (0..2).for_each(|index| self.tick(index));
         }
     }
 
-    /// Every ten minutes, one file on both gateways.
+    pub fn edit(&mut self, change: Change) {
+        let (basis, at) = (self.catalogue.version, ClusterTime(EPOCH_US + self.now.0));
+        self.catalogue.apply(basis + 1, &Edit { basis, at, changes: vec![change] });
+    }
+
+    /// For each period, one file on both gateways.
     fn seal(&mut self) {
         let (from, settled) = (self.catalogue.sealed_until, settled_before(self.window()));
         let first =
             self.saved.range((from, 0)..).next().map_or(settled, |((first, _), _)| *first).min(settled);
-        let start = first.minus(first.0 % HORIZON_WINDOWS).max(from);
-        let until = start.plus(HORIZON_WINDOWS);
+        let period = first.minus(first.0 % self.period_windows);
+        let (start, until) = (period.max(from), period.plus(self.period_windows));
         if first == settled && from < settled {
             self.catalogue.version += 1;
             self.catalogue.seal(settled, Vec::new());
@@ -480,11 +495,9 @@ impl World {
         };
         let gathered =
             (0..2).filter(|_| self.has_gathered).map(|gateway| Gathered { gateway, boot: 0, map_version: 1 });
-        let (deleted_by, commit_ms) = (self.deleted_by, self.commit_ms);
         let own = Some(GatewayReport {
             gathered: gathered.collect(),
-            deleted_by,
-            commit_ms,
+            deleted_by: self.deleted_by,
             ..GatewayReport::default()
         });
         let mut report = Report { gateway: own, ..Report::default() };
@@ -571,10 +584,10 @@ impl World {
                     answers.0.into_iter().for_each(|(_, answer)| self.deliver(to, index, answer));
                     continue;
                 }
-                Message::Query(QueryMessage::Recount { span, feeders })
+                Message::Query(QueryMessage::Recount(question))
                     if !self.withholds_counts && !self.cuts.contains(&(to.index, index)) =>
                 {
-                    let answer = HistoryMessage::Recounted(self.recount(to.index, span, feeders));
+                    let answer = HistoryMessage::Recounted(self.recount(question));
                     self.deliver(to, index, Message::History(answer));
                     continue;
                 }
@@ -608,27 +621,23 @@ impl World {
         }
     }
 
-    fn recount(&mut self, gateway: u16, span: u64, feeders: Vec<u16>) -> Recounted {
-        let Range { start, end } = ChunkKey::new(Step::Window, span).windows();
-        let saved =
-            self.saved.range((start, 0)..(end, 0)).filter(|((_, feeder), _)| feeders.contains(feeder));
-        let saved = saved.filter(|((window, _), _)| gateway == 1 || !self.torn.contains(window));
-        let fingerprints = saved.clone().map(|((window, feeder), _)| (*feeder, window.0)).collect();
-        let windows =
-            saved.map(|(&(window, feeder), &totals)| FeederWindow { feeder, window, totals }).collect();
+    fn recount(&mut self, question: Recount) -> Recounted {
+        let Range { start, end } = ChunkKey::new(Step::Window, question.span).windows();
+        let saved = self.saved.range((start, 0)..(end, 0));
+        let saved = saved.filter(|((_, feeder), _)| question.feeders.contains(feeder));
+        let windows = saved.map(|(&(window, feeder), &totals)| {
+            let mut late = self.late.iter().filter(|it| (it.1.window, it.1.feeder) == (window, feeder));
+            let late = late.rfind(|(file, _)| question.files.contains(file));
+            late.map_or(FeederWindow { feeder, window, totals }, |(_, with_late)| *with_late)
+        });
+        let has_all = if question.files.is_empty() {
+            start >= self.catalogue.sealed_until
+        } else {
+            !self.has_moved_files
+        };
+        let windows = has_all.then(|| windows.collect());
         self.recounts += usize::from(Self::span(0, 600).contains(&start));
-        let is_held = |_: &FileId| !self.has_moved_files;
-        let files = self.catalogue.files_in(&(start..end)).map(|file| file.id).filter(is_held).collect();
-        let windows = if self.has_moved_files { Vec::new() } else { windows };
-        Recounted {
-            span,
-            feeders,
-            windows,
-            fingerprints,
-            damaged: 0,
-            files,
-            log_from: self.catalogue.sealed_until,
-        }
+        Recounted { question, windows, damaged: 0 }
     }
 
     fn refill(&mut self, gateway: u16, index: usize, (region, id): (u16, u64), from: Window) {

@@ -44,6 +44,8 @@ struct Contents {
     /// The newest files that only the archive has.
     #[serde(default)]
     archived: Vec<FileId>,
+    #[serde(default)]
+    late: BTreeSet<FileId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,6 +108,7 @@ impl Memos {
         };
         let contents = Contents {
             archived,
+            late: catalogue.late.clone(),
             founded: catalogue.founded,
             feeders,
             gateways: gateways.chain(unknown).collect(),
@@ -234,6 +237,7 @@ impl Contents {
             has_archive: self.has_archive,
             added: added.map(|(gateway, (site, _))| (*gateway, site.clone())).collect(),
             left: left.collect(),
+            late: self.late.clone(),
             losses: later.filter_map(|loss| still_lost(loss, undone.start, catalogue)).collect(),
         }
     }
@@ -244,7 +248,7 @@ fn still_lost(loss: &Loss, ends: Window, catalogue: &Catalogue) -> Option<Loss> 
     if loss.sealed {
         // It finds out about its own files. It has never heard of the later ones, so none can withdraw their loss.
         let windows = loss.windows.start.max(ends.minus(UNSEALED_WINDOWS))..loss.windows.end;
-        return (!windows.is_empty()).then(|| Loss { windows, sealed: false, ..loss.clone() });
+        return (!windows.is_empty()).then(|| Loss { windows, ..loss.for_good() });
     }
     let is_back = |log: &FormerLog| {
         catalogue.disks.get(&log.gateway).is_some_and(|disk| {

@@ -36,7 +36,7 @@ pub fn narrow(at: ClusterTime, id: FileId, remains: &Remains) -> Change {
 }
 
 fn loss(at: ClusterTime, feeders: Vec<FeederId>, windows: Range<Window>) -> Loss {
-    Loss { at, feeders, windows, sealed: false, tenures: Vec::new(), contested: false }
+    Loss { at, feeders, windows, ..Loss::default() }
 }
 
 fn has_left(file: &File) -> bool {

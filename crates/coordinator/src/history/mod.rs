@@ -186,6 +186,7 @@ impl History {
             self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
         }
         missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
+        sealing::close(cluster, &mut changes);
         let of_sealing = changes.len();
         self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
         self.mending.plan((now, at), catalogue, &states, &mut changes);

@@ -256,6 +256,15 @@ fn adopt(surveys: &Surveys) -> Option<Step> {
     (!periods.is_empty()).then(|| Step::Known(periods.into_iter().map(sealed).collect()))
 }
 
+/// Closes the sealed time that awaits nobody. Two gateways that have never shown their disks may have been a pair
+/// before the founding.
+pub fn close(Cluster { map, catalogue, .. }: &Cluster, changes: &mut Vec<Change>) {
+    let unseen = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.disks.contains_key(&it.index));
+    let may_have_past = catalogue.inherited.is_none() && unseen.count() > 1;
+    let from = if may_have_past { catalogue.founded.window() } else { Window(0) };
+    changes.extend((catalogue.closable(from) != catalogue.closed).then_some(Change::Close { from }));
+}
+
 /// Takes over such files of the time that it has sealed: supplements, and those of a gateway that it didn't know.
 pub fn adopt_unlisted(catalogue: &Catalogue, states: &States, changes: &mut Vec<Change>) {
     for (gateway, state, _) in states.all_present() {

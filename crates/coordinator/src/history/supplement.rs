@@ -2,7 +2,7 @@
 //!
 //! The gateway fetches the period's files of its feeders, and seals what its log has beyond them, which is usually
 //! nothing. Only then may it trim its log. Repair gives the new files a second copy, and sheds those that the
-//! fetching has made too many.
+//! fetching has made too many. If the period has been closed meanwhile, the catalogue lists the new files as late.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -118,14 +118,18 @@ impl Supplements {
     }
 }
 
-/// The period that has this sealed window, or a new one in the gap between two.
+/// The period that has this sealed window, or a new one in the gap between two. That is closed whole or not at all.
 fn period_of(window: Window, period_windows: u64, catalogue: &Catalogue) -> Range<Window> {
     match catalogue.periods.range(..=window).next_back().map(|(_, period)| period.windows()) {
         Some(period) if period.contains(&window) => period,
         _ => {
             let next =
                 catalogue.periods.range(window..).next().map_or(catalogue.sealed_until, |(from, _)| *from);
-            window..next.min(window.minus(window.0 % period_windows).plus(period_windows))
+            let edges = catalogue.closed.iter().flat_map(|it| [it.0, it.1]).filter(|edge| *edge > window);
+            window
+                ..edges
+                    .fold(next, Window::min)
+                    .min(window.minus(window.0 % period_windows).plus(period_windows))
         }
     }
 }
@@ -153,13 +157,14 @@ impl Attempt {
             return None;
         }
         let listed: Vec<_> = catalogue.files_in(&windows).filter(|file| !file.holders.is_empty()).collect();
-        let mut groups = BTreeMap::<Vec<FileId>, Vec<FeederId>>::new();
+        let mut groups = BTreeMap::<(Vec<FileId>, bool), Vec<FeederId>>::new();
         for &feeder in &survey.feeders {
             // Lost files keep their feeders apart too, so that the catalogue can tell when one is made up for.
             let files = catalogue.files_in(&windows).filter(|file| file.has_feeder(feeder));
-            groups.entry(files.map(|file| file.id).collect()).or_default().push(feeder);
+            let is_late = catalogue.is_final(feeder, &windows);
+            groups.entry((files.map(|file| file.id).collect(), is_late)).or_default().push(feeder);
         }
-        let is_needed = |file: &&File| groups.keys().flatten().any(|id| *id == file.id);
+        let is_needed = |file: &&File| groups.keys().any(|(ids, _)| ids.contains(&file.id));
         let fetch = |file: &File| {
             let sources: Vec<_> = file.holders.iter().filter(|it| states.present(**it).is_some()).collect();
             let source = **sources.get(at.ms() as usize % sources.len().max(1))?;
@@ -171,7 +176,7 @@ impl Attempt {
             .filter(is_needed)
             .filter(|file| !is_at_hand(file, gateway, catalogue, states));
         let copies = lacking.map(fetch).collect::<Option<_>>()?;
-        let files = (0..).zip(groups).map(|(number, (without, feeders))| {
+        let files = (0..).zip(groups).map(|(number, ((without, _), feeders))| {
             let id = FileId::new(windows.clone(), at.ms(), number);
             let without =
                 listed.iter().filter(|it| without.contains(&it.id)).map(|it| (it.id, it.seal)).collect();

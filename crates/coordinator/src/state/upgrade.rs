@@ -40,6 +40,10 @@ fn to_format_4(state: &mut State) {
         .cluster
         .iter_mut()
         .for_each(|it| super::stops::stamp_inherited(&mut Arc::make_mut(&mut it.map).settings));
+    // A loss was one range. Only those that were replayed have got several.
+    for cluster in state.cluster.iter_mut() {
+        Arc::make_mut(&mut cluster.catalogue).losses.iter_mut().for_each(|loss| loss.sound.clear());
+    }
 }
 
 /// Sets each field that format 1 lacked from fields that it had, whatever the replay has left there.

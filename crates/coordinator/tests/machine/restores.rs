@@ -307,8 +307,7 @@ fn a_log_that_outlives_its_partner_at_a_restore_is_a_loss_if_it_goes_before_it_i
 fn the_loss_of_a_rebuild_ends_at_the_founding_though_the_operators_clock_was_ahead() {
     let (ends, ahead) = (ClusterTime(WALL_US - 600_000_000), ClusterTime(WALL_US + 3_600_000_000));
     let (windows, tenures) = (ends.window()..ahead.window(), Vec::new());
-    let losses =
-        vec![Loss { at: ahead, feeders: vec![0], windows, sealed: false, tenures, contested: false }];
+    let losses = vec![Loss { at: ahead, feeders: vec![0], windows, tenures, ..Loss::default() }];
     let archived = Some((Catalogue { losses, ..Catalogue::default() }, ends));
     let world = World::start(Arc::new(Founding { archived, ..Founding::clone(&founding(3, 2, 12, 3)) }));
     let is_lost = |at: ClusterTime| catalogue(&world).has_lost(0, &(at.window()..at.window().plus(1)));
@@ -405,8 +404,7 @@ fn the_end_of_a_tentative_time_stretches_no_loss_that_was_told_with_its_dates() 
     let at = ClusterTime(WALL_US + world.now + 1_000_000);
     restore_tentatively(&mut world, &[]);
     let windows = at.window().minus(100)..at.window();
-    let losses =
-        vec![Loss { at, feeders: vec![0], windows, sealed: false, tenures: Vec::new(), contested: false }];
+    let losses = vec![Loss { at, feeders: vec![0], windows, ..Loss::default() }];
     let changes = vec![Change::Audited(ArchiveStock { losses: losses.clone(), ..ArchiveStock::default() })];
     world.commit(&Command::Catalogue(Edit { basis: catalogue(&world).version, at, changes }));
     world.devices = Devices::Running;

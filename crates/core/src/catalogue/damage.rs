@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
 use super::logs::common;
 use super::{ARCHIVE, Catalogue, File, FileId, Remains, Seal};
-use crate::ranges::hull;
 
 /// Of the files that may make up for a lost one, so many of the oldest are also tried without.
 const OPTIONAL_PARTS: usize = 10;
@@ -60,6 +59,7 @@ impl Catalogue {
         let Some(old) = self.file(damaged).filter(|file| file.holders.is_empty()) else { return };
         let (id, feeders, seal) = (remains.id, old.feeders.clone(), remains.seal);
         self.adopt(&File { id, feeders, seal, holders: vec![gateway] });
+        self.late.extend(self.late.contains(&damaged).then_some(id));
         let mut remains = remains.clone();
         // The file of an earlier salvage stays, so only what both lack is lost.
         if let Some(earlier) = self.damage.salvaged.get(&damaged) {
@@ -93,22 +93,21 @@ impl Catalogue {
             if !loss.sealed || loss.windows.end <= self.kept_from {
                 return true;
             }
-            let (mut feeders, mut windows) = (BTreeSet::<FeederId>::new(), None::<Range<Window>>);
+            let (ranges, mut lost) = (loss.ranges(), Vec::new());
             for file in self.files_in(&loss.windows).filter(|file| file.holders.is_empty()) {
                 let (gone, during) = match self.damage.salvaged.get(&file.id) {
                     Some(remains) => (&remains.lost_feeders[..], remains.lost_windows.clone()),
                     None => (&file.feeders[..], file.id.windows()),
                 };
-                let named: Vec<_> = gone.iter().filter(|feeder| loss.touches(**feeder, &during)).collect();
-                if !named.is_empty() {
-                    feeders.extend(named);
-                    windows = Some(windows.map_or(during.clone(), |all| hull(&all, &during)));
+                let times =
+                    ranges.iter().map(|it| common(&(it.0..it.1), &during)).filter(|it| !it.is_empty());
+                for windows in times {
+                    let named = gone.iter().filter(|feeder| loss.feeders.binary_search(feeder).is_ok());
+                    lost.extend(named.map(|feeder| (*feeder, windows.clone())));
                 }
             }
-            let Some(windows) = windows else { return false };
-            loss.feeders = Vec::from_iter(feeders);
-            loss.windows = loss.windows.start.max(windows.start)..loss.windows.end.min(windows.end);
-            true
+            loss.name(lost);
+            !loss.is_withdrawn()
         });
         self.losses = losses;
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::logs::common;
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Holes,
-    ListNews, Period, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, Undone, all_time,
+    ListNews, Loss, Period, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, Undone, all_time,
     settled_before,
 };
 use crate::ranges::{hull, overlap};
@@ -129,12 +129,12 @@ pub enum Change {
         damaged: FileId,
         remains: Remains,
     },
-    /// The gateway is to delete its file of this id, which has other readings than the listed one.
+    /// Only in entries of format 3: the gateway is to delete its file of this id, which has other readings than the listed one.
     Rival {
         gateway: u16,
         file: FileId,
     },
-    /// Gateways have saved different readings for some slot of each feeder's windows.
+    /// Only in entries of format 3: one of two readings for some slot of each feeder's windows was dropped.
     Contested(Vec<(FeederId, Range<Window>)>),
     /// The leader knows of no archive to audit.
     AuditPutOff,
@@ -153,6 +153,10 @@ pub enum Change {
     KeepsMemos,
     /// From a memo or a manifest.
     Undone(Undone),
+    /// Closes all sealed time from this window on that awaits nobody.
+    Close {
+        from: Window,
+    },
 }
 
 impl Edit {
@@ -325,7 +329,9 @@ impl Catalogue {
                     kept_from,
                     losses,
                     is_routine,
+                    late,
                 } = stock;
+                self.late.extend(late);
                 self.expire(*kept_from);
                 self.damage.copies.entry(ARCHIVE).or_default().extend(damaged);
                 if !is_routine {
@@ -356,6 +362,7 @@ impl Catalogue {
             Change::Recalled(ref told) => self.recall(at, told),
             Change::Undone(ref told) => self.take_undone(told),
             Change::Lists(ref news) => self.follow_lists(news),
+            Change::Close { from } => self.closed = self.closable(from),
         }
     }
 
@@ -438,6 +445,7 @@ impl Catalogue {
 
     pub(super) fn forget_expired(&mut self) {
         let kept_from = self.kept_from;
+        self.late.retain(|id| id.until > kept_from);
         let is_kept = |period: &Arc<Period>| period.files[0].id.until > kept_from;
         if self.periods.values().next().is_some_and(|oldest| !is_kept(oldest)) {
             Arc::make_mut(&mut self.periods).retain(|_, period| is_kept(period));
@@ -446,6 +454,7 @@ impl Catalogue {
 
     pub(super) fn adopt(&mut self, file: &File) {
         if self.can_adopt(file.id) {
+            self.late.extend(self.is_too_late(file).then_some(file.id));
             let empty = || Arc::new(Period { version: 0, files: Vec::new() });
             let period =
                 Arc::make_mut(Arc::make_mut(&mut self.periods).entry(file.id.from).or_insert_with(empty));
@@ -506,7 +515,7 @@ impl Catalogue {
         self.review_losses();
         let lost = changed.iter().filter(|file| file.holders == [gateway]);
         let lost = lost.flat_map(|file| file.feeders.iter().map(|feeder| (*feeder, file.id.windows())));
-        self.record_loss(at, true, lost);
+        self.add_loss(Loss { sealed: true, ..Loss::new(at, lost) });
     }
 
     /// A log that has come through the end of `former` would make up for it.

@@ -43,6 +43,9 @@ pub struct ArchiveStock {
     /// It comes of no audit, so `unaudited` says nothing.
     #[serde(default)]
     pub is_routine: bool,
+    /// After a restore: the files that are late by the archive's manifest.
+    #[serde(default)]
+    pub late: Vec<FileId>,
 }
 
 /// What a rebuilt cluster has from the one whose archive it took over.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, Tenure};
+use super::{Catalogue, Loss, Tenure};
 use crate::ClusterTime;
 use crate::ranges::{hull, merged, overlap};
 
@@ -144,7 +144,7 @@ pub(super) fn common(a: &Range<Window>, b: &Range<Window>) -> Range<Window> {
 }
 
 impl Unvouched {
-    fn touches(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+    pub fn touches(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
         overlap(&self.windows, windows) && self.feeders.binary_search(&feeder).is_ok()
     }
 
@@ -299,11 +299,9 @@ impl Catalogue {
     /// Names a loss of unsealed readings, and keeps what it takes to withdraw it.
     pub(super) fn lose_tenures(&mut self, at: ClusterTime, mut lost: Vec<(FeederId, Tenure)>) {
         lost.retain(|(_, tenure)| !tenure.windows.is_empty());
-        self.record_loss(at, false, lost.iter().map(|(feeder, tenure)| (*feeder, tenure.windows.clone())));
-        if let Some(loss) = self.losses.last_mut().filter(|_| lost.iter().any(|it| !it.1.formers.is_empty()))
-        {
-            loss.tenures = lost;
-        }
+        let loss = Loss::new(at, lost.iter().map(|(feeder, tenure)| (*feeder, tenure.windows.clone())));
+        let may_return = lost.iter().any(|it| !it.1.formers.is_empty());
+        self.add_loss(Loss { tenures: if may_return { lost } else { Vec::new() }, ..loss });
     }
 
     /// If the gateway has come back with a log that it had lost, it holds again what that one held. Its last seconds

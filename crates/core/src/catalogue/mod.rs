@@ -3,7 +3,7 @@
 //! Time before `sealed_until` is in sealed [`File`]s. Later time is in the gateways' logs, and each feeder's
 //! [`Tenure`]s say in whose. The coordinators agree on it through Raft, and aggregators keep a [`Replica`].
 
-mod contests;
+mod closing;
 mod damage;
 mod edit;
 mod file;
@@ -23,7 +23,7 @@ pub use edit::{Change, Edit};
 pub use file::{ARCHIVE, ArchiveStock, File, FileId, Inheritance, Remains, SALVAGED, Seal, has_archive};
 pub use holdings::Holdings;
 pub use logs::{CheckedLog, FormerLog, Holes, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
-pub use losses::LOSSES_KEPT;
+pub use losses::{LOSSES_KEPT, Loss};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 pub use recalled::{ListNews, Miscount, Recalled, Recollection, Undone};
 pub use replica::{Cursor, Replica, Update};
@@ -64,6 +64,12 @@ pub struct Catalogue {
     /// Retention has given up every period that ends by this window.
     pub kept_from: Window,
     pub sealed_until: Window,
+    /// The sealed times that await nobody, as [`crate::ranges::merged`] makes them. They only grow.
+    #[serde(default)]
+    pub closed: Vec<(Window, Window)>,
+    /// The files that have turned up for closed time. No total counts them.
+    #[serde(default)]
+    pub late: BTreeSet<FileId>,
     /// Sealing doesn't wait for the end of a period before it has come this far.
     pub seal_due: Window,
     /// The attempt at sealing that is under way.
@@ -158,34 +164,8 @@ impl CheckedDisk {
     }
 }
 
-/// At `at`, the last copy of some acked readings of these feeders and windows was found to be gone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Loss {
-    pub at: ClusterTime,
-    /// In rising order.
-    pub feeders: Vec<FeederId>,
-    #[serde(default = "all_time")]
-    pub windows: Range<Window>,
-    /// They were in sealed files. If those all turn up again, the loss is withdrawn.
-    #[serde(default)]
-    pub sealed: bool,
-    /// If they were in logs that may come back: all that is lost, by feeder. One with holders has come back, and is
-    /// kept until it is safe.
-    #[serde(default)]
-    pub tenures: Vec<(FeederId, Tenure)>,
-    /// No disk has lost anything. Some slots got two readings, and only one of each is kept.
-    #[serde(default)]
-    pub contested: bool,
-}
-
 fn all_time() -> Range<Window> {
     Window(0)..Window::NEVER
-}
-
-impl Loss {
-    pub fn touches(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        overlap(&self.windows, windows) && self.feeders.binary_search(&feeder).is_ok()
-    }
 }
 
 impl Catalogue {
@@ -270,15 +250,6 @@ impl Catalogue {
             (!files.is_empty()).then(|| (*from, Arc::new(Period { version: period.version, files })))
         });
         (self.periods, self.unaudited) = (Arc::new(held.collect()), all_time());
-    }
-
-    /// Oldest first, without those that are withdrawn.
-    pub fn named_losses(&self) -> impl Iterator<Item = &Loss> {
-        self.losses.iter().filter(|loss| !loss.is_withdrawn())
-    }
-
-    pub fn has_lost(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        self.losses.iter().any(|loss| loss.touches(feeder, windows))
     }
 
     /// Whether the catalogue has held that very state of the gateway's disk against itself, and the disk works.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, Loss};
+use super::{Catalogue, FileId, Loss};
 use crate::ClusterTime;
 use crate::ranges::overlap;
 
@@ -75,6 +75,9 @@ pub struct Recollection {
     pub added: BTreeMap<u16, String>,
     pub left: BTreeSet<u16>,
     pub losses: Vec<Loss>,
+    /// As in [`Catalogue::late`].
+    #[serde(default)]
+    pub late: BTreeSet<FileId>,
 }
 
 impl Recalled {
@@ -129,6 +132,7 @@ impl Catalogue {
     }
 
     pub(super) fn recall(&mut self, at: ClusterTime, told: &Recollection) {
+        self.late.extend(&told.late);
         let recalled = Arc::make_mut(&mut self.recalled);
         recalled.memos.insert(told.memo);
         recalled.lives.insert(told.founded);

@@ -33,6 +33,11 @@ impl Untracked {
         self.undone.splice(..0, undone);
     }
 
+    /// Those of which any log may have readings that no tenure names.
+    pub(super) fn windows(&self) -> impl Iterator<Item = &Range<Window>> {
+        self.logs.values()
+    }
+
     pub(super) fn is_unchecked(&self, gateway: u16) -> bool {
         self.unchecked.contains(&gateway)
     }
@@ -217,7 +222,7 @@ impl Catalogue {
     }
 
     /// Whether a log that has not been heard since the restore may have the last copy of what a lost one had.
-    pub(super) fn relies_on_strays(&self, windows: &Range<Window>) -> bool {
+    pub fn relies_on_strays(&self, windows: &Range<Window>) -> bool {
         let Untracked { logs, lost, .. } = &self.untracked;
         lost.values().any(|(gone, _)| overlap(gone, windows))
             && self.strays(windows).any(|it| overlap(&logs[&it], windows))

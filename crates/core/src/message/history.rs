@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, RegionId, Window};
+use nordlicht_wire::{RegionId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::query::Recount;
 use super::windows::FeederWindow;
 use crate::catalogue::FileId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HistoryMessage {
     Files(RegionId, FilesMessage),
-    /// A gateway's answer to [`super::query::QueryMessage::Recount`].
+    /// A gateway's answer to a [`Recount`].
     Recounted(Recounted),
     /// A part of a client's query, for regions that the receiver owns.
     Ask {
@@ -68,19 +69,13 @@ pub struct Absences {
     pub sealed_until: Window,
 }
 
-/// The totals of all that one gateway holds of some feeders in a span.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recounted {
-    pub span: u64,
-    pub feeders: Vec<FeederId>,
-    pub windows: Vec<FeederWindow>,
-    /// Of the slots that each feeder has readings in, unless there are none. The archive gives none.
-    pub fingerprints: BTreeMap<FeederId, u64>,
-    /// How many of its sealed files it had found damaged, once it had counted.
+    pub question: Recount,
+    /// None if it lacks one of the files, or has trimmed its log of that time.
+    pub windows: Option<Vec<FeederWindow>>,
+    /// How much damage it had found, once it had counted.
     pub damaged: u64,
-    /// Its sealed files of that time, and where its log began. It had these both before and after it counted.
-    pub files: Vec<FileId>,
-    pub log_from: Window,
 }
 
 /// Without retention there are 3.7 million files a year, which no one message can name.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::DiskStamp;
+use crate::catalogue::{DiskStamp, FileId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum QueryMessage {
@@ -21,6 +21,8 @@ pub enum QueryMessage {
     Page {
         id: u64,
         blocks: Vec<Bytes>,
+        /// One for each.
+        origins: Vec<Origin>,
         next: Option<u64>,
     },
     Failed {
@@ -45,11 +47,25 @@ pub enum QueryMessage {
         id: u64,
         contact: Contact,
     },
-    /// Asks for the totals of these feeders in a span of 10 s.
-    Recount {
-        span: u64,
-        feeders: Vec<FeederId>,
-    },
+    Recount(Recount),
+}
+
+/// Where a block is stored.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub feeder: FeederId,
+    pub span: u64,
+    /// None stands for the log.
+    pub file: Option<FileId>,
+}
+
+/// Asks for the totals of some feeders in a span of 10 s.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Recount {
+    pub span: u64,
+    pub feeders: Vec<FeederId>,
+    /// The sealed files to count, in order. Without any, it is the log.
+    pub files: Vec<FileId>,
 }
 
 /// When a device was last heard and last refused, if that was after `since_ms`.

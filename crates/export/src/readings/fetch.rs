@@ -19,6 +19,8 @@ use crate::selection::Selection;
 pub struct Fetched {
     /// Each reading is in one of them. They may reach beyond the windows asked for.
     pub blocks: Vec<Block>,
+    /// Likewise the readings that no window counts, since they turned up after their time was closed.
+    pub late: Vec<Block>,
     pub missing: Option<Missing>,
     pub unchecked: u64,
     pub recorded: bool,
@@ -43,11 +45,18 @@ pub fn part(
             require_whole("feeder", published.aggregates.iter(), &published.gaps)?;
         }
         let from = |gateways: &[u16]| {
-            let blocks = union(client, gateways, &group.feeders, &published.reach())?;
+            let [blocks, late] = union(client, gateways, &group.feeders, &published.reach())?;
             let (missing, unchecked) = (published.missing(&blocks), published.unchecked(&blocks));
             let mut omissions = Omissions::default();
             omissions.add(published.aggregates.iter(), &published.gaps);
-            anyhow::Ok(Fetched { blocks, missing, unchecked, recorded: published.is_recorded(), omissions })
+            anyhow::Ok(Fetched {
+                blocks,
+                late,
+                missing,
+                unchecked,
+                recorded: published.is_recorded(),
+                omissions,
+            })
         };
         if !failed_before && !group.gateways.is_empty() {
             let fetched = from(&group.gateways)?;
@@ -68,26 +77,35 @@ fn every_holder(client: &Client, feeders: &[FeederId]) -> Result<Vec<u16>> {
     Ok(all.collect::<BTreeSet<_>>().into_iter().collect())
 }
 
+/// The counted readings, and the late ones.
 fn union(
     client: &Client,
     gateways: &[u16],
     feeders: &[FeederId],
     windows: &Range<Window>,
-) -> Result<Vec<Block>> {
-    let (mut union, mut blocks) = (Union::default(), Vec::new());
+) -> Result<[Vec<Block>; 2]> {
+    let (mut union, mut counted, mut others) = (Union::default(), Vec::new(), Vec::new());
     for &gateway in gateways {
         for page in client.block_pages(gateway, feeders, windows.clone()) {
-            for block in parse(gateway, page?)?.iter().filter(|block| feeders.contains(&block.feeder())) {
-                blocks.extend(union.add_new(block)?);
+            for (block, is_late) in
+                parse(gateway, page?)?.into_iter().filter(|it| feeders.contains(&it.0.feeder()))
+            {
+                if is_late {
+                    others.push(block);
+                } else {
+                    counted.extend(union.add_new(&block)?);
+                }
             }
         }
     }
-    Ok(blocks)
+    let late = others.iter().filter_map(|block| union.add_new(block).transpose());
+    Ok([counted, late.collect::<Result<_, _>>()?])
 }
 
-fn parse(gateway: u16, page: BlockPage) -> Result<Vec<Block>> {
-    let blocks = page.blocks.into_iter().map(Block::parse).collect::<Result<_, _>>();
-    blocks.with_context(|| format!("cannot read what gateway {gateway} sent"))
+/// Each block with whether it is among the late ones.
+fn parse(gateway: u16, page: BlockPage) -> Result<Vec<(Block, bool)>> {
+    let blocks = page.into_blocks().map(|(bytes, is_late)| Block::parse(bytes).map(|block| (block, is_late)));
+    blocks.collect::<Result<_, _>>().with_context(|| format!("cannot read what gateway {gateway} sent"))
 }
 
 /// A window before which the selection has nothing published and no stored reading, and the gaps before it.
@@ -117,7 +135,9 @@ pub fn first_window(client: &Client, selection: &Selection) -> Result<(Window, V
                 let mut pages = client.block_pages(gateway, selection.feeder_ids(), start..first);
                 let page = pages.find(|page| !page.as_ref().is_ok_and(|page| page.blocks.is_empty()));
                 let blocks = parse(gateway, page.transpose()?.unwrap_or_default())?;
-                let Some(earlier) = blocks.iter().map(|block| block.windows().start).min() else { break };
+                let Some(earlier) = blocks.iter().map(|(block, _)| block.windows().start).min() else {
+                    break;
+                };
                 first = earlier.min(first.minus(1));
             }
         }

@@ -170,14 +170,15 @@ impl Export<'_> {
                 ),
                 None => {}
             }
-            self.write(&fetched.blocks, &windows, &mut batch, &mut doubts)?;
+            self.write((&fetched.blocks, false), &windows, &mut batch, &mut doubts)?;
+            self.write((&fetched.late, true), &windows, &mut batch, &mut doubts)?;
             self.bar.inc(1);
         }
     }
 
     fn write(
         &self,
-        blocks: &[Block],
+        (blocks, is_late): (&[Block], bool),
         windows: &Range<Window>,
         batch: &mut Batch<Reading>,
         doubts: &mut Doubts,
@@ -208,7 +209,7 @@ impl Export<'_> {
                     moment::text(row.window.start_ms())
                 );
                 doubts.unattributed += u64::from(!is_sure);
-                batch.push(Reading { row, device, feeder, region: roll.region })?;
+                batch.push(Reading { row, device, feeder, region: roll.region, is_late })?;
             }
         }
         Ok(())

@@ -11,7 +11,7 @@ use std::ops::Range;
 use nordlicht_core::catalogue::{FileId, LogMark};
 use nordlicht_core::message::copy::{CopyMessage, Purpose, SpanMark};
 use nordlicht_core::message::history::HistoryMessage;
-use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::message::query::{QueryMessage, Recount};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Role};
 use nordlicht_store::{Block, Gain, RawPage, Reader, Sealed, Span, Store};
@@ -92,8 +92,7 @@ pub enum Read {
     /// The totals of a span.
     Recount {
         to: NodeId,
-        span: Span,
-        feeders: Vec<FeederId>,
+        question: Recount,
     },
 }
 
@@ -276,7 +275,7 @@ impl Read {
                             cause: "has just found damage on its disk; try again".into(),
                         }
                     }
-                    Ok(RawPage { blocks, next }) => QueryMessage::Page { id, blocks, next },
+                    Ok(RawPage { blocks, origins, next }) => QueryMessage::Page { id, blocks, origins, next },
                     Err(error) => QueryMessage::Failed { id, cause: format!("can't read its disk: {error}") },
                 };
                 Ok(Done::Send(to, Message::Query(answer)))
@@ -296,7 +295,7 @@ impl Read {
                 differing(reader, spans).map(|differing| Done::Compared { from, purpose, differing })
             }
             Self::Vet(suspects) => Ok(Done::Vetted(vet(reader, suspects))),
-            Self::Recount { to, span, feeders } => recount(stored, span, &feeders)
+            Self::Recount { to, question } => recount(stored, question)
                 .map(|counted| Done::Send(to, Message::History(HistoryMessage::Recounted(counted)))),
         };
         outcome.inspect_err(|error| tracing::warn!("can't read the log: {error}")).ok()

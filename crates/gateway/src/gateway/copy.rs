@@ -168,7 +168,7 @@ impl Gateway {
                 let damaged = self.files.stamp.damaged;
                 self.reads.push(Read::Page { to: from, id, feeders, windows, cursor, damaged });
             }
-            QueryMessage::Page { id, blocks, next } if from.role == Role::Gateway => {
+            QueryMessage::Page { id, blocks, next, .. } if from.role == Role::Gateway => {
                 if let Some(saved) = self.save_blocks(now, from.index, blocks, true) {
                     self.counters.blocks_fetched += saved.len() as u64;
                     self.fetcher.on_page((from.index, id), &saved, next);
@@ -178,8 +178,8 @@ impl Gateway {
                     self.fetch(now, out);
                 }
             }
-            QueryMessage::Recount { span, feeders } if self.files.is_checked() => {
-                self.reads.push(Read::Recount { to: from, span: Span(span), feeders });
+            QueryMessage::Recount(question) if self.files.is_checked() => {
+                self.reads.push(Read::Recount { to: from, question });
             }
             QueryMessage::AskContact { id, feeder, seat } => {
                 let answer = match self.feeders.jobs([(feeder, ())].into_iter()).pop() {

@@ -96,6 +96,7 @@ fn urgent(number: u64) -> Message {
 
 fn bulk(number: u64, bytes: usize) -> Message {
     Message::Query(QueryMessage::Page {
+        origins: Vec::new(),
         id: number,
         blocks: vec![vec![number as u8; bytes].into()],
         next: None,

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::FileId;
+use nordlicht_core::message::query::Origin;
 use nordlicht_wire::{FeederId, Window};
 
 use super::index::{Entry, Key};
@@ -19,6 +20,8 @@ const IN_SEALED: u64 = 1 << 63;
 #[derive(Clone, Debug, Default)]
 pub struct RawPage {
     pub blocks: Vec<Bytes>,
+    /// One for each.
+    pub origins: Vec<Origin>,
     /// The cursor of the next page, if there is one.
     pub next: Option<u64>,
 }
@@ -47,6 +50,7 @@ impl Sealed {
             let found = log.scan(feeders, windows.clone(), cursor, max_bytes)?;
             page = RawPage {
                 blocks: found.blocks.iter().map(|it| it.bytes().clone()).collect(),
+                origins: found.blocks.iter().map(|it| origin((it.span(), it.feeder()), None)).collect(),
                 next: found.next,
             };
         }
@@ -58,6 +62,25 @@ impl Sealed {
         }
         Ok(page)
     }
+
+    /// The same through these files alone, which are in order.
+    pub fn scan_files(
+        &self,
+        files: &[FileId],
+        feeders: &[FeederId],
+        windows: Range<Window>,
+        cursor: u64,
+        max_bytes: usize,
+    ) -> io::Result<RawPage> {
+        let mut page = RawPage::default();
+        Scan { source: self, feeders: Feeders::new(feeders), windows }
+            .fill(&mut page, files, cursor, max_bytes)?;
+        Ok(page)
+    }
+}
+
+fn origin((span, feeder): Key, file: Option<FileId>) -> Origin {
+    Origin { feeder, span: span.0, file }
 }
 
 pub(super) fn key_of(cursor: u64) -> Key {
@@ -161,7 +184,10 @@ impl<S: Source> Scan<'_, S> {
 
     fn read(&self, file: &SealedFile, entries: &[Entry], page: &mut RawPage) -> io::Result<()> {
         match self.source.attempt(file.id(), || file.blocks(entries))? {
-            Some(blocks) => page.blocks.extend(blocks),
+            Some(blocks) => {
+                page.blocks.extend(blocks);
+                page.origins.extend(entries.iter().map(|entry| origin(entry.key, Some(file.id()))));
+            }
             None if entries.len() > 1 => {
                 entries.iter().try_for_each(|entry| self.read(file, &[*entry], page))?
             }

@@ -1,0 +1,3 @@
+//! What earlier releases have stored, converted as it is read.
+
+pub mod chunks;
