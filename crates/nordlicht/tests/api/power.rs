@@ -119,7 +119,7 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
         eventually(cause, || cluster.refused(line).contains(cause).then_some(()));
     };
     await_refusal(&format!("dispatch 0 --mw {} --for-s 60", 1.02 * up_w / 1e6), "beyond the reserve");
-    assert!(cluster.refused("dispatch all --mw 0.01 --for-s 60").contains("for one region"));
+    assert!(cluster.refused("dispatch all --mw 0.01 --for-s 60").contains("invalid value 'all'"));
     await_refusal("dispatch 0 --mw 0.01 --for-s 5 --ramp-s 6", "doesn't fit");
     for power_w in [up_w / 5.0, -down_w / 5.0] {
         // It is refused in a window for which too few devices were heard.
@@ -190,14 +190,10 @@ fn a_holder_that_hears_no_aggregator_limits_a_feeder_and_stopped_devices_do_not_
             {{ at = 5.0, do = "overload", devices = {{ feeders = [0] }}, factor = 1.5 }},
         ]"#
     ));
-    // No aggregator hears that controller's commands, so only the devices' power can show the relief. An overload
-    // raises baselines too, and until those are reported it looks like the opposite.
+    // No aggregator hears that controller's commands, so the reserve of 966 kW is not known, and only the devices'
+    // power can show the relief.
     await_region(&cluster, 0, "the relief", |region| {
-        region
-            .window
-            .delivered_w
-            .zip(region.window.reserve_up_w)
-            .is_some_and(|(given_w, all_w)| given_w > all_w / 3.0)
+        region.window.delivered_w.is_some_and(|given_w| given_w > 966_000.0 / 3.0)
     });
     cluster.run("emergency-stop");
     await_region(&cluster, 0, "no device following", |region| region.window.following == Some(0.0));
