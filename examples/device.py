@@ -74,6 +74,11 @@ def fast(span: int) -> int:
     return span + span // 499
 
 
+def slow(span: int) -> int:
+    """The least."""
+    return span - span // 499 - 1
+
+
 def addresses(data: bytes) -> list[Address]:
     found = ((ipaddress.IPv6Address(ip), port) for ip, port in struct.iter_unpack("<16sH", data))
     return [(str(ip.ipv4_mapped or ip), port) for ip, port in found]
@@ -147,7 +152,6 @@ class Clocks:
     bounds: dict[int, int] = field(default_factory=dict)
     of_relay: dict[Address, int] = field(default_factory=dict)
     taught: list[int] = field(default_factory=list)
-    first_heard: dict[int, int] = field(default_factory=dict)
 
     def learn(self, clock: int, reading: int, at: int) -> None:
         bound = reading - fast(at) + 1
@@ -161,28 +165,25 @@ class Clocks:
 
     def on_welcome(self, now: int, relay: Address, asked: int, clock: int, reading: int) -> None:
         if self.disprove(now, clock, reading):
-            self.bounds = {c: bound for c, bound in self.bounds.items() if c not in self.taught}
-            self.taught = []
+            self.forget_taught()
         self.of_relay[relay] = clock
-        self.first_heard.setdefault(clock, reading)
         self.learn(clock, reading, asked)
         self.prune()
 
-    def age(self, now: int, command: Command, is_first: bool) -> int | None:
-        """The first command after a boot must be younger than a welcome, or it might have been applied before."""
+    def age(self, now: int, command: Command) -> int | None:
         for clock, issued, _ in command.anchors:
             self.disprove(now, clock, issued)
-        ages = [
-            self.bounds[clock] + fast(now) - issued
-            for clock, issued, _ in command.anchors
-            if clock in self.bounds and not (is_first and issued < self.first_heard.get(clock, 2**64))
-        ]
+        ages = [self.bounds[clock] + fast(now) - issued for clock, issued, _ in command.anchors if clock in self.bounds]
         return min(ages, default=None)
 
     def on_applied(self, now: int, command: Command, age: int) -> None:
         self.taught = [clock for clock, _, _ in command.anchors[:3]]
         for clock, issued, slack in command.anchors:
             self.learn(clock, issued + slack + fast(age) + 1, now)
+        self.prune()
+
+    def forget_taught(self) -> None:
+        self.taught = []
         self.prune()
 
     def keep_relays(self, relays: list[Address]) -> None:
@@ -192,7 +193,6 @@ class Clocks:
     def prune(self) -> None:
         kept = {*self.of_relay.values(), *self.taught}
         self.bounds = {clock: bound for clock, bound in self.bounds.items() if clock in kept}
-        self.first_heard = {clock: first for clock, first in self.first_heard.items() if clock in kept}
 
 
 @dataclass
@@ -277,7 +277,6 @@ class Device:
         self.key_list = bytes.fromhex(keys["key_list"])
         stamp, _, region = keys.get("stop", "0").partition(" ")
         self.stop_stamp, self.stop_region = int(stamp), int(region) if region else None
-        self.last_signer: bytes | None = None
         self.send, self.battery, self.report, self.clock = send, battery, report, clock
 
         listed = [relay.rpartition(":") for relay in keys["relays"]]
@@ -311,7 +310,7 @@ class Device:
         self.clocks = Clocks()
         self.named: set[int] | None = None
         self.command: Command | None = None
-        self.highest = (0, 0)
+        self.highest, self.fenced_since = (0, 0), now
         self.tickets: list[Ticket] = []
         self.ticket: Ticket | None = None
         self.applied = self.hold_until = self.checked = now
@@ -451,18 +450,17 @@ class Device:
         seat = Seat(number(body[32:34]), number(body[34:37]))
         feeder = seat.feeder ^ moved
         if version >= self.map_version:
-            if region != self.region:
-                self.forget_commands(now)
+            if self.region not in (None, region):
+                self.start_over(now)
             if (region, feeder) != (self.region, self.feeder):
                 self.drop_tickets()
             self.region, self.feeder, self.map_version, self.welcomed_seat = region, feeder, version, seat
             self.take_gateways(addresses(body[49:85]))
             self.take_relays(addresses(body[85:121]))
             self.change_seat(now)
-            self.repeat_moved(now)
         roll, serial, life = struct.unpack_from("<IIB", body, 121)
         if roll and feeder == self.feeder:
-            ticket = Ticket(roll, serial, asked + life * SECOND - life * SECOND // 499 - 1, hello.worth)
+            ticket = Ticket(roll, serial, asked + slow(life * SECOND), hello.worth)
             self.tickets, self.routine = [ticket, *self.tickets[:3]], max(1, life * 5 // 3)
         if relay in self.relays:
             self.clocks.on_welcome(now, relay, asked, relay_boot, relay_clock)
@@ -507,11 +505,6 @@ class Device:
                 reading.moved = False
             self.report("seated", region=self.region, **vars(self.seat))
 
-    def repeat_moved(self, now: int) -> None:
-        oldest = next(iter(self.unacked.values()), None)
-        if self.seat and oldest and oldest.moved and now - oldest.sent > 1200 * MS:
-            self.transmit(now, self.seat, oldest)
-
     def counted(self, kind: int, seat: Seat) -> bytes:
         """The header of a join, a vote, a batch or a headroom report."""
         self.counter += 1
@@ -547,11 +540,11 @@ class Device:
 
     def retry(self, now: int, seat: Seat) -> None:
         self.unacked = {w: r for w, r in self.unacked.items() if self.window - w < 600 * SECOND // WINDOW}
-        due = [r for r in self.unacked.values() if not r.moved and now - r.sent > 1200 * MS]
+        due = [r for r in self.unacked.values() if now - r.sent > 1200 * MS]
         if now - self.acked < SECOND:
             turn = self.window + seat.index
             most = (turn + 1) * self.credit // 256 - turn * self.credit // 256
-            due = [r for r in due if r.sent < self.answered_sent][: min(most, 120)]
+            due = [r for r in due if r.sent <= self.answered_sent][: min(most, 120)]
         else:
             due = due[:1] if now - self.acked < 2 * SECOND or self.window % 5 == 0 else []
         due = [r for r in due if r.time_ms - due[0].time_ms < 2**16]
@@ -622,11 +615,9 @@ class Device:
             return
         before, self.key_list = self.command_keys(), key_list
         self.report("key_list", key_list=key_list.hex())
-        if self.stop_stamp and not before <= self.command_keys():
+        if not before <= self.command_keys():
             self.save_stop(0, None)
-        if self.last_signer and self.last_signer not in self.command_keys():
-            self.last_signer, self.must_greet = None, True
-            self.forget_commands(now)
+            self.start_over(now)
 
     def save_stop(self, stamp: int, region: int | None) -> None:
         self.stop_stamp, self.stop_region = stamp, region
@@ -637,9 +628,9 @@ class Device:
             self.report("reverted")
         self.tickets, self.ticket, self.is_counted = [], None, False
 
-    def forget_commands(self, now: int) -> None:
-        self.hold_until, self.highest, self.clocks, self.named = now, (0, 0), Clocks(), None
-        self.expire(now)
+    def start_over(self, now: int) -> None:
+        self.highest, self.fenced_since = (0, 0), now
+        self.clocks.forget_taught()
 
     def on_command(self, now: int, datagram: bytes) -> str | None:
         """Applies the command, or returns why not."""
@@ -650,20 +641,20 @@ class Device:
             return "not_mine"
         if (command.epoch, command.seq) <= self.highest:
             return "superseded"
-        if not (signer := next((key for key in self.command_keys() if is_signed(datagram, key)), None)):
+        if not any(is_signed(datagram, key) for key in self.command_keys()):
             return "forged"
-        self.last_signer, self.named = signer, {clock for clock, _, _ in command.anchors}
+        self.named = {clock for clock, _, _ in command.anchors}
 
         now = self.clock() if self.clock else now  # The signature may have taken longer than the lease had left.
-        age = self.clocks.age(now, command, is_first=self.highest == (0, 0))
+        age = self.clocks.age(now, command)
         if age is None and not self.undated:
             self.undated, self.troubled_windows = True, 0
-        if age is None or age >= command.accept:
+        if age is None or age >= min(command.accept, slow(now - self.fenced_since)):
             return "stale"
         self.clocks.on_applied(now, command, age)
         hold = max(0, min(command.hold_ms, 2000) * MS - age)
         was_acting = self.order is not None
-        self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + hold - hold // 499
+        self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
         self.applied, self.undated = now, False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)
         if command.switch != ARMED and command.stamp > self.stop_stamp:

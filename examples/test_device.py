@@ -181,13 +181,11 @@ class Vectors(unittest.TestCase):
             self.give(2 * SECOND, 5, window)
             self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
 
-    def test_it_sends_a_moved_reading_again_after_a_welcome_that_names_no_other_seat(self) -> None:
+    def test_it_sends_a_moved_reading_again_while_welcomes_name_no_other_seat(self) -> None:
         self.device.tick(SECOND + 48 * MS)
         self.give(2 * SECOND, 5, 0)
-        self.device.hello_counter = 1
-        self.device.greet(3 * SECOND)
         self.sent.clear()
-        self.device.receive(3 * SECOND, self.vectors["welcome"])
+        self.device.tick(2 * SECOND + 448 * MS)
         self.assertIn(self.vectors["reading"][:16], [datagram[:16] for datagram, _ in self.sent])
 
     def test_it_leaves_a_seat_that_gets_no_verdict_while_welcomes_name_another(self) -> None:

@@ -12,7 +12,7 @@ const SENT_STEP_MS: u32 = 20;
 #[derive(Clone, Copy)]
 pub(crate) enum Status {
     Unacked,
-    /// It belongs to the device's next seat.
+    /// It belongs to another seat. Each retry makes the gateway tell the relays which.
     Moved,
     /// Acked or refused. It leaves the backlog once everything older has.
     Settled,

@@ -49,8 +49,6 @@ pub(crate) struct Dated {
 #[derive(Clone, Debug, Default)]
 #[repr(C)]
 pub(crate) struct Clocks {
-    /// The first reading of each relay's clock. A command from before it may have been applied in an earlier boot.
-    first: [Mono; RELAYS],
     /// The relays', and then those that the last applied command taught.
     bounds: [Bound; RELAYS + TAUGHT],
 }
@@ -67,27 +65,28 @@ impl Clocks {
     ) -> bool {
         if self.bounds.iter().any(|known| known.clock == clock && known.beyond(reading, now).is_none()) {
             // That clock has run too fast, and what was taught may rest on it.
-            self.bounds[RELAYS..].fill(Bound::default());
+            self.forget_taught();
             self.forget(relay);
         }
         let (known, new) = (self.bounds[relay], Bound::new(clock, reading, asked));
         if known.is_tighter_than(new) {
             return false;
         }
-        if known.clock != clock {
-            self.first[relay] = reading;
-        }
         self.bounds[relay] = new;
         true
+    }
+
+    pub fn forget_taught(&mut self) {
+        self.bounds[RELAYS..].fill(Bound::default());
     }
 
     pub fn forget(&mut self, relay: usize) {
         self.bounds[relay] = Bound::default();
     }
 
-    /// Takes a signed command, and drops the bounds that it disproves. `is_first` until one has been applied.
+    /// Takes a signed command, and drops the bounds that it disproves.
     #[inline(always)]
-    pub fn date(&mut self, now: DeviceTime, command: &Command<'_>, is_first: bool) -> Dated {
+    pub fn date(&mut self, now: DeviceTime, command: &Command<'_>) -> Dated {
         let (mut least_us, mut relays) = (u64::MAX, 0);
         for (index, bound) in self.bounds.iter_mut().enumerate().filter(|(_, bound)| bound.clock != 0) {
             let Some(anchor) = command.anchor_of(bound.clock) else { continue };
@@ -96,9 +95,7 @@ impl Clocks {
                 continue;
             };
             relays |= u8::from(index < RELAYS) << index;
-            if !is_first || self.first.get(index).is_some_and(|&first| anchor.issued >= first) {
-                least_us = least_us.min(age_us);
-            }
+            least_us = least_us.min(age_us);
         }
         Dated { age_us: (least_us < u64::MAX).then_some(least_us), relays }
     }

@@ -82,6 +82,8 @@ pub(crate) struct Orders {
     awaits_count: bool,
     class: Class,
     headroom: Watts,
+    /// It knows of no fence from before, so it takes only commands that were signed later.
+    fenced_since: DeviceTime,
     /// The one in use.
     ticket: Kept,
     pub stop: Stop,
@@ -90,8 +92,8 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub fn new(stop: Stop) -> Self {
-        Self { stop, ..Self::default() }
+    pub fn new(stop: Stop, now: DeviceTime) -> Self {
+        Self { stop, fenced_since: now, ..Self::default() }
     }
 
     #[inline]
@@ -126,19 +128,20 @@ impl Orders {
 
     /// Epochs compare only within a region, so a device that changes region starts as after a boot. A claim is counted
     /// only on the feeder where it was made.
-    pub fn join(&mut self, region: RegionId, feeder: FeederId, tickets: &mut Tickets) {
+    pub fn join(&mut self, now: DeviceTime, region: RegionId, feeder: FeederId, tickets: &mut Tickets) {
         let Some(known) = self.group.replace((region, feeder)) else { return };
         if known.0 != region {
-            self.start_over();
+            self.start_over(now);
         }
         if known != (region, feeder) {
             self.drop_tickets(tickets);
         }
     }
 
-    /// Forgets the order, the highest fence and all clocks.
-    pub fn start_over(&mut self) {
-        (self.clocks, self.order, self.unnamed_relays) = Default::default();
+    /// Forgets the highest fence, and the clocks that commands have taught.
+    pub fn start_over(&mut self, now: DeviceTime) {
+        (self.order.fence, self.fenced_since) = (Fence::default(), now);
+        self.clocks.forget_taught();
     }
 
     pub fn drop_tickets(&mut self, tickets: &mut Tickets) {
@@ -215,10 +218,11 @@ impl Orders {
     ) -> Result<Order, Ignored> {
         let head = &command.head;
         assert!(head.fence > self.order.fence, "a device applies only rising fences");
-        let dated = self.clocks.date(now, command, self.order.fence == Fence::default());
+        let dated = self.clocks.date(now, command);
         self.unnamed_relays = !dated.relays & 0b11;
         // The fence can't stop a deposed controller until its successor is heard. Expiry covers that gap.
-        let age_us = dated.age_us.filter(|&age_us| age_us < head.accept_us.into()).ok_or(Ignored::Expired)?;
+        let accept_us = drift::at_least(now.0.saturating_sub(self.fenced_since.0)).min(head.accept_us.into());
+        let age_us = dated.age_us.filter(|&age_us| age_us < accept_us).ok_or(Ignored::Expired)?;
         let hold_us = u64::from(head.hold_ms.min(MAX_HOLD_MS)) * 1000;
         let left_us = hold_us.checked_sub(age_us).ok_or(Ignored::Expired)?;
         self.clocks.learn(now, command, age_us);

@@ -8,12 +8,12 @@ use nordlicht_wire::{
 };
 
 use super::headroom::has_changed;
-use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
+use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS};
 use crate::backlog::Status;
 use crate::greeter::{BOTH, Need, Situation};
 use crate::schedule::FIRST_ROUND_TRIP_MS;
 use crate::tickets::Kept;
-use crate::{Backlog, DeviceTime, Event, Held, Host, Path, Stop};
+use crate::{Backlog, DeviceTime, Event, Host, Path, Stop};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
@@ -178,14 +178,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let is_current = place.version >= self.contacts().route_version;
         if is_current {
-            self.orders.join(place.region, place.feeder, &mut self.contacts.borrow_mut().tickets);
+            self.orders.join(now, place.region, place.feeder, &mut self.contacts.borrow_mut().tickets);
         }
         let usual_ms = u64::from(self.contacts().greeter.round_trip_ms);
         if self.schedule.synced {
             self.schedule.correct(now, attempt.at, welcome.cluster_time, round_trip_ms <= usual_ms + 5);
             if is_current {
                 self.change_seat(now, place.seat);
-                self.repeat_moved(now, host);
             }
         } else {
             self.attach(now, attempt.at, welcome.cluster_time, place.seat, host);
@@ -263,12 +262,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return Ok(());
         };
         // A thief may have raised the fence, or a stop's stamp, out of any controller's reach.
-        let withdrawn = keys.take(list)?;
-        if withdrawn.last_signer {
-            self.orders.start_over();
-            self.ask_again(now, 0);
-        }
-        if withdrawn.any && core::mem::take(&mut self.orders.stop) != Stop::default() {
+        if keys.take(list)? {
+            self.orders.start_over(now);
+            self.orders.stop = Stop::default();
             host.save_stop(Stop::default());
         }
         host.save_key_list(list);
@@ -292,16 +288,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             let held = self.backlog.at_mut(index);
             held.set_time_ms(self.schedule.time_ms(DeviceTime(held.time_ms() * 1000)));
             host.note(Event::Sampled(self.reading(self.backlog.at(index))));
-        }
-    }
-
-    /// A welcome has left its oldest reading without a seat. Only that reading makes a gateway tell the relays again.
-    fn repeat_moved(&mut self, now: DeviceTime, host: &mut impl Host) {
-        let is_due = |held: &Held| held.is(Status::Moved) && held.ms_since_sent(now) >= RESEND_MS;
-        if self.backlog.count() > 0 && is_due(self.backlog.at(0)) {
-            self.backlog.at_mut(0).set_sent(now);
-            let reading = self.reading(self.backlog.at(0));
-            host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
         }
     }
 

@@ -142,7 +142,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             is_turned_away: false,
         };
         let mut device = Self {
-            orders: Orders::new(provision.stop),
+            orders: Orders::new(provision.stop, now),
             last_command: now,
             greet_at: now,
             telemetry_key: provision.telemetry_key,

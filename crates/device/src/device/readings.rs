@@ -104,7 +104,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         for index in start..end {
             let held = *self.backlog.at(index);
             let reading = self.reading(&held);
-            if !held.is(Status::Unacked) || !ack.covers(reading.head.window(), reading.head.slot()) {
+            if held.is(Status::Settled) || !ack.covers(reading.head.window(), reading.head.slot()) {
                 continue;
             }
             // Only news counts as a sign of life, so a replayed ack changes nothing.

@@ -64,7 +64,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         now: DeviceTime,
         host: &mut impl Host,
     ) {
-        let is_due = |held: &Held| held.is(Status::Unacked) && held.ms_since_sent(now) >= ms;
+        let is_due = |held: &Held| !held.is(Status::Settled) && held.ms_since_sent(now) >= ms;
         let mut from = 0;
         while credit > 0 {
             let mut due = [0; BATCH];

@@ -124,7 +124,7 @@ fn changes_seat_only_after_the_old_seats_readings() {
 }
 
 #[test]
-fn sends_a_moved_reading_again_after_a_welcome_that_names_no_other_seat() {
+fn sends_a_moved_reading_again_while_welcomes_name_no_other_seat() {
     let mut bench = Bench::attached();
     let first = bench.sampled()[0];
     bench.give(Verdict::Moved, &first);
