@@ -49,3 +49,5 @@ Holding back only ever cost time, since what a link drops is free, and a device 
 a credit of 12 would offer it ten times what it carries. Its effect on the votes was not measured.
 
 The rule is now one sentence, with no state of its own. I had suspected the back-off for a storm that never drained, and was wrong: see [overload.md](overload.md#a-flood-made-every-device-a-suspect).
+
+Batches have since replaced the halving: see [protocol-3.md](protocol-3.md#retries).

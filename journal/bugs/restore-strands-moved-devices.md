@@ -13,3 +13,5 @@ its older readings get the verdict 5 under the new seat, and it is led back to t
 
 **Why servers can't mend older firmware:** a verdict is sealed with the device's key, and a reading names only its seat. Who had that seat is just what the restore has undone.
 No welcome makes such firmware leave a seat. It needs the same moves in the same order, or a reboot.
+
+**Ended by [protocol 3](../protocol-3.md),** which serves no firmware without the rule. The rule also lost its second timer: 10 s without a verdict suffice, whenever welcomes began to name another seat.

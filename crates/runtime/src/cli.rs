@@ -197,13 +197,12 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
 fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Result<()> {
     let (telemetry, control) = (cluster.telemetry_key(), cluster.control_key());
     let (command, relays) = (hex::encode(cluster.command_public_key()), cluster.relay_addresses());
-    let listed = cluster.key_list().map(|(root, list)| (hex::encode(root), hex::encode(list.0)));
-    let (root, list) = listed.unzip();
-    if root.is_none() {
-        eprintln!(
-            "warning: these devices could never take a new command key; run `nordlicht init` again first"
+    let Some((root, list)) = cluster.key_list() else {
+        anyhow::bail!(
+            "this cluster has no list of command keys, which devices need; run `nordlicht init` again first"
         );
-    }
+    };
+    let (root, list) = (hex::encode(root), hex::encode(list.0));
     let mut out = BufWriter::new(std::io::stdout().lock());
     let mut print = || {
         for id in ids.iter().flat_map(|&(first, last)| first..=last) {

@@ -7,5 +7,6 @@ mod headroom;
 mod nonces;
 mod orders;
 mod readings;
+mod schedules;
 mod stops;
 mod tickets;
