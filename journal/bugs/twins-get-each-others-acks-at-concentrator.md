@@ -14,4 +14,4 @@
 
 **Left:** three devices with one id, and an ack that is held up across two changes of link, so for over 2 s.
 
-**Ended by [protocol 3](../protocol-3.md):** an ack has the fingerprint of the values that it covers, so it settles nothing in a device that it was not meant for, however it got there. `an_ack_for_the_reading_of_a_twin_settles_nothing` shows that.
+**Ended by [protocol 3](../protocol-3.md):** an ack has the fingerprint of the values that it covers, so it settles nothing in a device that it was not meant for, however it got there. `an_ack_for_the_reading_of_a_twin_settles_nothing` shows that. The second port is gone.

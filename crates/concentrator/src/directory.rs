@@ -12,8 +12,6 @@ use crate::{FanOut, MAX_DEVICES, Regions};
 /// A link gives way to another after this long: without a frame if there is no room for both, and without naming its
 /// seat if both claim that.
 const IDLE: Duration = Duration::from_secs(2);
-/// A seat that passes to another link takes another port, so that no ack on its way can reach the wrong device.
-pub const GATEWAY_PORTS: usize = 2;
 /// Longer than a device without acks waits between two frames that name its seat.
 const BARRED_FOR: Duration = Duration::from_secs(2);
 /// One that has been silent this long gets no more commands. A healthy device greets every 20 s.
@@ -36,8 +34,6 @@ struct Link {
     heard: Mono,
     /// When it last named its seat. Its address may have gone to another device since.
     seated: Mono,
-    /// Which of the [`GATEWAY_PORTS`] carries its frames.
-    port: usize,
     /// Its seat, then its device. One of each, which bounds `by_name`.
     names: [Option<Name>; 2],
     /// Until then its hellos are dropped, so that its device goes direct.
@@ -53,8 +49,8 @@ pub enum Barred {
     SeatTaken,
 }
 
-/// An ack names only its seat, so a seat stays with its link. Otherwise each of two devices with one id would take
-/// the other's acks for its own. The second is left to go direct, where gateways can tell the two apart.
+/// An ack is routed by its seat, so a seat stays with its link. Otherwise two devices with one id would each get half of
+/// their acks. The second is left to go direct, where gateways can tell the two apart.
 ///
 /// Headers can't be checked here, so a false one can keep a device from using the concentrator. It can't divert
 /// commands, which go to every link.
@@ -70,14 +66,8 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Notes a frame from a device. Returns its port, if it is for a gateway.
-    pub fn on_frame(
-        &mut self,
-        now: Mono,
-        from: SocketAddr,
-        kind: Kind,
-        frame: &[u8],
-    ) -> Result<usize, Barred> {
+    /// Notes a frame from a device.
+    pub fn on_frame(&mut self, now: Mono, from: SocketAddr, kind: Kind, frame: &[u8]) -> Result<(), Barred> {
         let index =
             self.by_address.get(&from).copied().or_else(|| self.add(now, from)).ok_or(Barred::Full)?;
         self.links[usize::from(index)].heard = now;
@@ -92,7 +82,7 @@ impl Directory {
         if let Ok(hello) = Hello::peek(frame) {
             self.fan_out.on_hello(index, hello.round_trip_ms);
         }
-        Ok(self.links[usize::from(index)].port)
+        Ok(())
     }
 
     fn claim(&mut self, now: Mono, index: u16, name: Name) -> Result<(), Barred> {
@@ -104,10 +94,8 @@ impl Directory {
                 Err(Barred::SeatTaken)
             }
             Name::Seat(_) => {
-                let former = self.by_name.get(&name).filter(|former| **former != index);
-                let next = former.map(|&former| (self.links[usize::from(former)].port + 1) % GATEWAY_PORTS);
                 let link = &mut self.links[usize::from(index)];
-                (link.barred_until, link.seated, link.port) = (now, now, next.unwrap_or(link.port));
+                (link.barred_until, link.seated) = (now, now);
                 Ok(())
             }
             Name::Device(_) if now < self.links[usize::from(index)].barred_until => Err(Barred::SeatTaken),
@@ -115,10 +103,10 @@ impl Directory {
         }
     }
 
-    /// Where an ack, route or welcome goes. `port` is the one on which it came, if that is known.
-    pub fn route(&self, kind: Kind, frame: &[u8], port: Option<usize>) -> Option<SocketAddr> {
+    /// Where an ack, route or welcome goes.
+    pub fn route(&self, kind: Kind, frame: &[u8]) -> Option<SocketAddr> {
         let link = &self.links[usize::from(*self.by_name.get(&Name::of(kind, frame)?)?)];
-        (kind != Kind::Ack || port.is_none_or(|port| port == link.port)).then_some(link.address)
+        Some(link.address)
     }
 
     /// Where a command goes, the slowest links first: those that it may be for, and the others.
@@ -140,7 +128,7 @@ impl Directory {
     }
 
     fn add(&mut self, now: Mono, address: SocketAddr) -> Option<u16> {
-        let link = Link { address, heard: now, seated: now, port: 0, names: [None; 2], barred_until: now };
+        let link = Link { address, heard: now, seated: now, names: [None; 2], barred_until: now };
         let index = if self.links.len() < MAX_DEVICES {
             self.links.push(link);
             self.links.len() as u16 - 1
@@ -167,7 +155,7 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Ack, Join, Key, Servers, Verdict, Window};
+    use nordlicht_wire::{Join, Key, Servers};
 
     use super::*;
 
@@ -175,7 +163,7 @@ mod tests {
         let frame = Join { seat: Seat { feeder: 0, index }, servers: Servers::Gateways, boot: 1, counter: 1 }
             .seal(&Key([0; 16]));
         let taken = directory.on_frame(Mono(ms * 1000), ([127, 0, 0, 1], port).into(), Kind::Join, &frame);
-        (taken.is_ok(), directory.route(Kind::Join, &frame, None).map(|address| address.port()))
+        (taken.is_ok(), directory.route(Kind::Join, &frame).map(|address| address.port()))
     }
 
     #[test]
@@ -220,29 +208,6 @@ mod tests {
             "the first has gone, or has another address"
         );
         assert!(hello(&mut directory, 6800).is_ok());
-    }
-
-    #[test]
-    fn an_ack_for_a_seats_former_link_does_not_reach_the_next() {
-        let (mut directory, key, seat) = (Directory::default(), Key([0; 16]), Seat { feeder: 0, index: 7 });
-        let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }.seal(&key);
-        let ack = Ack {
-            seat,
-            verdict: Verdict::Saved,
-            first: Window(1),
-            slots: 1,
-            dense: false,
-            fingerprint: 0,
-            credit: nordlicht_wire::Credit::whole(1),
-        }
-        .seal(&key, 0);
-        let mut former = Some(1);
-        for (second, link) in [(0, 1), (3, 2), (6, 1)] {
-            let from = SocketAddr::from(([127, 0, 0, 1], link));
-            let port = directory.on_frame(Mono(second * 1_000_000), from, Kind::Join, &frame).ok();
-            assert_eq!([port, former].map(|port| directory.route(Kind::Ack, &ack, port)), [Some(from), None]);
-            former = port;
-        }
     }
 
     #[test]

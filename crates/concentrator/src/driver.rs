@@ -15,7 +15,7 @@ use nordlicht_core::{Mono, lock};
 use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::{FeederRegion, Kind, frames, unwrap_envelope};
 
-use crate::directory::{Directory, GATEWAY_PORTS};
+use crate::directory::Directory;
 use crate::{Barred, Bundler, FanOuts, MAX_DEVICES, Regions};
 
 const SLOTS: usize = 64;
@@ -49,7 +49,7 @@ const _: () = assert!(MAX_DEVICES == 2000);
 struct Concentrator<'a> {
     config: &'a ConcentratorConfig,
     devices: DeviceSocket,
-    gateways: [DeviceSocket; GATEWAY_PORTS],
+    gateways: DeviceSocket,
     relays: DeviceSocket,
     directory: Mutex<Directory>,
     dropped: [AtomicU64; CAUSES.len()],
@@ -63,7 +63,7 @@ pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
     let concentrator = Concentrator {
         config,
         devices: bind(config.listen)?,
-        gateways: [bind(upstream)?, bind(upstream)?],
+        gateways: bind(upstream)?,
         relays: bind_relay_side(upstream.ip(), config.listen)
             .context("cannot open a port towards the relays")?,
         directory: Mutex::default(),
@@ -117,25 +117,22 @@ impl Concentrator<'_> {
 
     fn carry_telemetry(&self) -> ! {
         let (mut arrived, mut replies) = (RecvBatch::new(SLOTS), SendBatch::default());
-        let [one, other] = &self.gateways;
         let mut uplinks =
-            [one, other, &self.relays].map(|socket| (socket, Bundler::new(), SendBatch::default()));
+            [&self.gateways, &self.relays].map(|socket| (socket, Bundler::new(), SendBatch::default()));
         let mut complained = Mono(0);
         loop {
             self.devices.recv(&mut arrived);
             let now = self.now();
             let mut directory = lock(&self.directory);
             for (from, datagram) in arrived.iter() {
-                let outcome =
-                    self.take_up(&mut directory, now, from, datagram, |server, port, kind, frame| {
-                        let is_for_relay = matches!(kind, Kind::Hello | Kind::Vote | Kind::FeederRegion);
-                        let (_, bundler, batch) =
-                            &mut uplinks[if is_for_relay { GATEWAY_PORTS } else { port }];
-                        if kind == Kind::FeederRegion {
-                            return batch.bundle(server, frame);
-                        }
-                        bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
-                    });
+                let outcome = self.take_up(&mut directory, now, from, datagram, |server, kind, frame| {
+                    let is_for_relay = matches!(kind, Kind::Hello | Kind::Vote | Kind::FeederRegion);
+                    let (_, bundler, batch) = &mut uplinks[usize::from(is_for_relay)];
+                    if kind == Kind::FeederRegion {
+                        return batch.bundle(server, frame);
+                    }
+                    bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
+                });
                 outcome.unwrap_or_else(|cause| self.count(cause));
             }
             drop(directory);
@@ -144,10 +141,8 @@ impl Concentrator<'_> {
                 socket.send(batch);
             }
 
-            for (port, socket) in self.gateways.iter().enumerate() {
-                socket.recv(&mut arrived);
-                self.take_down(&arrived, Some(port), &mut replies, |_, _| self.count(Cause::Malformed));
-            }
+            self.gateways.recv(&mut arrived);
+            self.take_down(&arrived, &mut replies, |_, _| self.count(Cause::Malformed));
             self.devices.send(&mut replies);
             if now.since(complained) >= COMPLAINT_INTERVAL {
                 complained = now;
@@ -155,7 +150,7 @@ impl Concentrator<'_> {
             }
             let due = uplinks.iter().filter_map(|(_, bundler, _)| bundler.next_due()).min();
             wait_readable(
-                &[self.devices.as_fd(), one.as_fd(), other.as_fd()],
+                &[self.devices.as_fd(), self.gateways.as_fd()],
                 due.map_or(IDLE, |due| due.since(self.now())),
             );
         }
@@ -166,7 +161,7 @@ impl Concentrator<'_> {
         let mut waiting = FanOuts::default();
         loop {
             self.relays.recv(&mut arrived);
-            self.take_down(&arrived, None, &mut replies, |directory, signed| {
+            self.take_down(&arrived, &mut replies, |directory, signed| {
                 if waiting.on_command(self.now(), directory, signed) {
                     self.count(Cause::Backlog);
                 }
@@ -189,7 +184,7 @@ impl Concentrator<'_> {
         now: Mono,
         from: SocketAddr,
         datagram: &[u8],
-        mut forward: impl FnMut(SocketAddr, usize, Kind, &[u8]),
+        mut forward: impl FnMut(SocketAddr, Kind, &[u8]),
     ) -> Result<(), Cause> {
         let (server, contents) = unwrap_envelope(datagram).ok_or(Cause::Malformed)?;
         if !self.config.may_forward_to(server) {
@@ -203,14 +198,14 @@ impl Concentrator<'_> {
             else {
                 return Err(Cause::Malformed);
             };
-            let port = directory.on_frame(now, from, kind, frame).map_err(|barred| match barred {
+            directory.on_frame(now, from, kind, frame).map_err(|barred| match barred {
                 Barred::Full => Cause::Full,
                 Barred::SeatTaken => Cause::SeatTaken,
             })?;
-            forward(server, port, kind, frame);
+            forward(server, kind, frame);
             if kind == Kind::Hello {
                 for question in directory.regions.questions(now) {
-                    forward(server, port, Kind::FeederRegion, &question.frame());
+                    forward(server, Kind::FeederRegion, &question.frame());
                 }
             }
         }
@@ -221,7 +216,6 @@ impl Concentrator<'_> {
     fn take_down(
         &self,
         arrived: &RecvBatch,
-        port: Option<usize>,
         replies: &mut SendBatch,
         mut on_command: impl FnMut(&mut Directory, &[u8]),
     ) {
@@ -236,7 +230,7 @@ impl Concentrator<'_> {
                     Ok((Kind::Command, signed)) => on_command(&mut directory, signed),
                     Ok((kind @ (Kind::Ack | Kind::Route | Kind::Welcome | Kind::KeyList), frame)) => {
                         directory
-                            .route(kind, frame, port)
+                            .route(kind, frame)
                             .into_iter()
                             .for_each(|device| replies.bundle(device, frame));
                     }

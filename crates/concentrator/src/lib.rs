@@ -11,7 +11,7 @@ mod queue;
 mod regions;
 
 pub use bundler::{Bundler, READING_LINGER};
-pub use directory::{Barred, Directory, GATEWAY_PORTS};
+pub use directory::{Barred, Directory};
 pub use fan_out::FanOut;
 pub use queue::{CommandQueue, FanOuts};
 pub use regions::Regions;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, Directory, FanOuts, GATEWAY_PORTS};
+use nordlicht_concentrator::{Bundler, Directory, FanOuts};
 use nordlicht_core::{Mono, Role};
 use nordlicht_wire::{FeederId, Kind, frames};
 
@@ -13,11 +13,10 @@ use crate::{MS, Micros};
 #[derive(Default)]
 pub struct Substation {
     directory: Directory,
-    /// The first also has what goes to the relays.
-    bundlers: [Bundler; GATEWAY_PORTS],
+    bundler: Bundler,
     commands: FanOuts,
-    /// The number of its first port towards the gateways.
-    first_port: u16,
+    /// Its port towards the gateways, which is another after a restart.
+    port: u16,
 }
 
 fn sender(feeder: FeederId, port: u16, network: &mut Network) -> impl FnMut(SocketAddr, &[u8]) {
@@ -33,7 +32,7 @@ fn is_gateway(address: SocketAddr) -> bool {
 
 impl Substation {
     pub fn new(now: Micros) -> Self {
-        Self { first_port: (now / MS % 30_000) as u16 * GATEWAY_PORTS as u16, ..Self::default() }
+        Self { port: (now / MS % 30_000) as u16, ..Self::default() }
     }
 
     pub fn receive(
@@ -44,25 +43,20 @@ impl Substation {
         network: &mut Network,
     ) {
         let now = Mono(network.now);
-        let port = match to {
-            End::Uplink(_, number) => Some(usize::from(number.wrapping_sub(self.first_port))),
-            _ => None,
-        };
+        let is_for_former_port = matches!(to, End::Uplink(_, port) if port != self.port);
         match payload {
             Payload::Envelope(server, bytes) => {
                 for (kind, frame) in frames(bytes).flatten() {
-                    if let Ok(port) = self.directory.on_frame(now, from.address(), kind, frame) {
-                        let port = if is_gateway(*server) { port } else { 0 };
-                        let mut send = sender(feeder, self.first_port + port as u16, network);
-                        self.bundlers[port].push(now, *server, frame, &mut send);
+                    if self.directory.on_frame(now, from.address(), kind, frame).is_ok() {
+                        self.bundler.push(now, *server, frame, sender(feeder, self.port, network));
                     }
                 }
             }
-            Payload::Datagram(bytes) if port < Some(GATEWAY_PORTS) => {
-                let mut send = sender(feeder, self.first_port, network);
+            Payload::Datagram(bytes) if !is_for_former_port => {
+                let mut send = sender(feeder, self.port, network);
                 for (kind, frame) in frames(bytes).flatten() {
                     if kind != Kind::Command {
-                        self.directory.route(kind, frame, port).into_iter().for_each(|to| send(to, frame));
+                        self.directory.route(kind, frame).into_iter().for_each(|to| send(to, frame));
                     } else {
                         self.commands.on_command(now, &mut self.directory, frame);
                     }
@@ -77,8 +71,6 @@ impl Substation {
     }
 
     pub fn tick(&mut self, feeder: FeederId, network: &mut Network) {
-        for (port, bundler) in (self.first_port..).zip(&mut self.bundlers) {
-            bundler.flush(Mono(network.now), sender(feeder, port, network));
-        }
+        self.bundler.flush(Mono(network.now), sender(feeder, self.port, network));
     }
 }
