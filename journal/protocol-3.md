@@ -67,7 +67,7 @@ since a gateway's work is per reading. Counting frames would have let a credit o
 So the halving went, and with it the rule that a direct device sends an eighth of its backlog: it now sends one more datagram a window, whatever its credit. More trains are dropped
 during the shorter drain, and what that does to votes on the same link was not measured.
 
-A saturated gateway's credit falls to a quarter. A mobile link loses about one reading or ack in 25, so much less would never catch up. The gain in a storm was not measured.
+A saturated gateway's credit falls to a quarter. A mobile link loses about one reading or ack in 50, and the floor must leave ample room for that. The gain in a storm was not measured.
 
 ## Fewer rules?
 

@@ -13,7 +13,7 @@ use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Held, Host};
 
-/// While no acks come, a device that samples tries one old reading in this many windows.
+/// While no acks come, a device tries one old reading in this many windows.
 const WINDOWS_BETWEEN_PROBES: u64 = 5;
 /// As many as one ack can cover. A longer batch would gain little, and its loss would cost more.
 const BATCH: usize = Ack::DENSE_WINDOWS as usize;
@@ -33,7 +33,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if silence_ms >= ACK_SILENCE_MS {
             let probes = Window::of_ms(slot.time_ms).0.is_multiple_of(WINDOWS_BETWEEN_PROBES);
             // A short silence is most often two lost acks.
-            if probes || !samples || silence_ms < 2 * ACK_SILENCE_MS {
+            if probes || silence_ms < 2 * ACK_SILENCE_MS {
                 self.resend_due(count, RESEND_MS, 1, now, host);
             }
             return;
