@@ -7,7 +7,7 @@ from signal import SIGTERM
 
 from harness import Deployment, Fleet, wait_for
 
-from .case import Stage, Wrong, case
+from .case import NoVerdict, Stage, Wrong, case
 
 
 def power_cut(cluster: Deployment, fleet: Fleet, until_minute: int) -> None:
@@ -51,7 +51,11 @@ def restore_salvages_no_unlisted_file(stage: Stage) -> Wrong | None:
     cluster.order("resume")
     fleet.collect(25)
     lost, losses = lacking(cluster, acked), cluster.status()["losses"]
-    return Wrong(f"{lost} readings of sound blocks are lacking, and the losses are {losses}") if lost or losses else None
+    if not (lost or losses or any(cluster.dir.glob("nodes/gateway-*/data/readings-*ffff-*.sealed"))):
+        raise NoVerdict("nothing was salvaged, so the logs still had the readings")
+    return (
+        Wrong(f"{lost} readings of sound blocks are lacking, and the losses are {losses}") if lost or losses else None
+    )
 
 
 @case

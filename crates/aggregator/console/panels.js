@@ -91,7 +91,9 @@ function condition(region) {
   if (!region.armed) return mark("disarmed");
   if (region.held_devices) return make("span", "mark grave", "HELD");
   if (region.not_following) return make("span", "mark grave", "IGNORED");
-  const other = region.basis === "manual" ? "manual" : region.limited_feeders.length ? "limited" : "";
+  if (region.dispatch_missed) return make("span", "mark grave", "MISSED");
+  const bound = region.capped_feeders.length ? "capped" : region.limited_feeders.length ? "limited" : "";
+  const other = region.basis === "manual" ? "manual" : bound;
   return (
     mark(doubt(region) || other || (megawattDoubt(region) && "MW partial")) ||
     `ctl ${region.controller} · ${region.epoch}`

@@ -14,7 +14,10 @@ export function drawWorst({ status, feeders, placements }, chosen, by) {
     return median_hz && region ? Math.abs(median_hz - region) : 0;
   };
   const disagreeing = new Set(regions.flatMap((it) => it.disagreeing_feeders).map((it) => it.feeder));
-  const limited = new Set(regions.flatMap((it) => it.limited_feeders).map((it) => it.feeder));
+  const bounds = new Map([
+    ...regions.flatMap((it) => it.limited_feeders).map((it) => /** @type {const} */ ([it.feeder, "limited"])),
+    ...regions.flatMap((it) => it.capped_feeders).map((id) => /** @type {const} */ ([id, "capped"])),
+  ]);
   /** @type {Record<string, (feeder: Aggregate) => number>} */
   const badness = {
     load: (feeder) => Math.abs(load(feeder, placements[feeder.id])),
@@ -30,11 +33,7 @@ export function drawWorst({ status, feeders, placements }, chosen, by) {
     .slice(0, ROWS);
   const rows = worst.map((feeder) => {
     const share = load(feeder, placements[feeder.id]);
-    const state = disagreeing.has(feeder.id)
-      ? "disagrees"
-      : limited.has(feeder.id)
-        ? "limited"
-        : doubt(feeder);
+    const state = disagreeing.has(feeder.id) ? "disagrees" : (bounds.get(feeder.id) ?? doubt(feeder));
     const cells = [
       String(feeder.id),
       String(placements[feeder.id].region),

@@ -141,9 +141,6 @@ fn region(region: &Region) -> String {
     let control = match (region.controller, region.activation, region.basis) {
         (None, ..) => "NO CONTROLLER".to_owned(),
         (Some(id), ..) if !region.armed => format!("controller:{id}, DISARMED"),
-        (Some(id), Some(activation), Some(Basis::Droop)) if region.dispatch.is_some() => {
-            format!("controller:{id}, dispatch and droop {activation:+.3}")
-        }
         (Some(id), Some(activation), Some(basis)) => {
             let with = if basis == Basis::Droop && region.dispatch.is_some() { " and dispatch" } else { "" };
             format!("controller:{id}, {}{with} {activation:+.3}", basis.name())

@@ -137,7 +137,7 @@ test("a dispatch is shown as suspended while its region is disarmed", async () =
     }
   }
   await alarm(page, "DISPATCH: region 4").waitFor();
-  assert.match(run("status"), /dispatch and droop/);
+  assert.match(run("status"), /droop and dispatch/);
   await click(page, "Disarm region 4", "Disarm");
   await alarm(page, "DISPATCH SUSPENDED: region 4").waitFor();
   assert.match(run("status"), /Region 4: dispatch of .* SUSPENDED/);
@@ -172,6 +172,19 @@ test("devices that hold a lost stop raise an alarm, and Resume is offered", asyn
   await alarm(page, "DEVICES HOLD A STOP THAT WAS LOST: region 3", ".grave").waitFor();
   await page.getByRole("button", { name: "Resume" }).waitFor();
   await finish(page, "held");
+});
+
+test("a missed dispatch and capped feeders show in the banner and in their rows", async () => {
+  const page = await openAs("operator");
+  await alter(page, "status", ({ regions }) => {
+    Object.assign(regions[1], { dispatch_missed: true, dispatch: { power_w: 1e6 } });
+    Object.assign(regions[2], { capped_feeders: [14] });
+  });
+  await alarm(page, "DISPATCH MISSED: region 1", ".grave").waitFor();
+  await alarm(page, "CAPPED FOR WANT OF LOADS: region 2").waitFor();
+  await page.locator("#regions tr").nth(1).getByText("MISSED").waitFor();
+  await page.locator("#regions tr").nth(2).getByText("CAPPED").waitFor();
+  await finish(page, "missed");
 });
 
 test("megawatts always come with the share that they are known for", async () => {
