@@ -14,7 +14,7 @@ use serde::Serialize;
 use crate::raft::{End, Leadership, Options, Provenance, Replica};
 use crate::state::{Cluster, Founding, strays};
 use crate::threads::Threads;
-use crate::timekeeper::MARK_EVERY;
+use crate::time::MARK_EVERY;
 use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
 
 /// At most this many messages are taken between two looks at the clock and the log.

@@ -1,34 +1,27 @@
 //! The coordinator role, which keeps epochs, placement and membership.
 //!
+//! | Folder | Holds |
+//! |---|---|
+//! | `state` | What the coordinators agree on, and the commands that change it |
+//! | `coordinator` | The state machine: leases, cluster time, heartbeats and operators' requests |
+//! | `placement` | How the leader judges nodes, and which of them serve each feeder and region |
+//! | `history` | How the leader has readings sealed, copied, mended and archived |
+//! | `raft` | The replicated log |
+//!
 //! [`Coordinator`] and [`state::State`] own no socket, clock or disk. [`raft`] turns the first's proposals into
-//! the second's entries, and a simulation may put any log in its place.
+//! the second's entries, and a simulation may put any log in its place. [`driver`] runs them in a process.
 
-mod absences;
-pub mod background;
 mod checksummed;
 pub mod cli;
 mod coordinator;
 pub mod driver;
-mod duties;
 mod history;
-mod maps;
-mod node_changes;
-mod notices;
-mod partings;
-mod peers;
 pub mod placement;
-mod planner;
+mod proposals;
 pub mod raft;
-mod reboots;
 mod rebuild;
-mod requests;
-mod seats;
-mod shown;
 pub mod state;
 mod threads;
-pub mod timekeeper;
-mod warnings;
-mod watch;
 
-pub use coordinator::{Coordinator, Setup, Start, TICK};
+pub use coordinator::{Coordinator, Setup, Start, TICK, background, time};
 pub use history::{Limits, Thresholds};

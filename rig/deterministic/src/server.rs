@@ -8,7 +8,7 @@ use nordlicht_aggregator::Aggregator;
 use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention};
 use nordlicht_controller::Controller;
 use nordlicht_coordinator::state::Founding;
-use nordlicht_coordinator::timekeeper::{MARK_EVERY, TimeMark};
+use nordlicht_coordinator::time::{MARK_EVERY, TimeMark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;

@@ -1,16 +1,19 @@
 //! A coordinator's part in telling histories apart, and in finding the nodes after a restore.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_wire::Window;
 
 use super::Coordinator;
-use crate::background::Background;
-use crate::peers::Gossip;
-use crate::raft::TOGETHER;
+use super::background::Background;
+use super::peers::Gossip;
 use crate::state::{Beginning, Command, Restore};
+
+/// Disks that lost power together last saved their marks within this of each other.
+pub const TOGETHER: Duration = Duration::from_millis(1200);
 
 impl<B: Background> Coordinator<B> {
     /// Whether the map's addresses of the coordinators may be out of date.
@@ -62,12 +65,10 @@ impl<B: Background> Coordinator<B> {
             || leads
                 && (self.shown.overdue(now).is_some()
                     || history.tentative_since.is_some() && !self.is_tentative(now));
-        if is_due && self.history_pace.take(now, history.base) {
-            self.propose(Command::Begin(self.beginning(now, time, None)), out);
-        } else if let Some(command) = self.doubt_of_dates(now, time).filter(|_| !is_due)
-            && self.history_pace.take(now, self.state.settings_version())
-        {
-            self.propose(command, out);
+        if is_due {
+            self.insist(now, history.base, Command::Begin(self.beginning(now, time, None)), out);
+        } else if let Some(command) = self.doubt_of_dates(now, time) {
+            self.insist(now, self.state.settings_version(), command, out);
         }
     }
 
@@ -155,8 +156,8 @@ impl<B: Background> Coordinator<B> {
             || !is_reached && self.liveness.is_heard(now, node) == Some(true)
         {
             self.liveness.on_wrong_place(node, boot, has, listed);
-        } else if self.address_pace.take(now, map.version) {
-            self.propose(Command::Located(node, has.clone()), out);
+        } else {
+            self.insist(now, map.version, Command::Located(node, has.clone()), out);
         }
         is_reached
     }

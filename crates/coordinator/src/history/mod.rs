@@ -34,7 +34,7 @@ use retention::Retention;
 use sealing::Sealing;
 use supplement::Supplements;
 
-use crate::duties::ProposalGate;
+use crate::proposals::ProposalGate;
 use crate::state::{Cluster, State};
 
 /// Of one gateway's unlisted files at a time.

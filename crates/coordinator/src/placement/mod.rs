@@ -5,6 +5,7 @@
 pub mod aggregators;
 mod gateways;
 mod relays;
+pub(crate) mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 

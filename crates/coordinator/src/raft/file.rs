@@ -13,7 +13,7 @@ use openraft::entry::RaftEntry;
 use super::origin::{Copied, Home};
 use super::record::{HEAD, NAME, Origin, Record};
 use super::{Entry, Index, LogId, SnapshotMeta, Vote, legacy};
-use crate::timekeeper::TimeMark;
+use crate::time::TimeMark;
 
 const FORMAT: u32 = 4;
 const SECTOR: usize = 4096;

@@ -18,7 +18,7 @@ use super::file::Contents;
 use super::origin::Copied;
 use super::record::Origin;
 use super::{Index, LogId, Vote};
-use crate::shown::Seen;
+use crate::coordinator::{Seen, TOGETHER};
 use crate::state::Restore;
 
 /// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
@@ -26,8 +26,6 @@ const PATIENCE: Duration = Duration::from_millis(250);
 /// A coordinator that falls silent no longer sets the bar, since its last entries may never have been committed.
 const ANSWER_LIFE: Duration = Duration::from_millis(500);
 
-/// Disks that lost power together last saved their marks within this of each other.
-pub const TOGETHER: Duration = Duration::from_millis(1200);
 /// Coordinators that start together should come to the same term.
 const TERM_STEP_MS: u64 = 250;
 /// The vote that begins a history names no coordinator. Raft never stands again on a node that meets a later vote for

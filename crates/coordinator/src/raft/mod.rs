@@ -27,7 +27,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use file::Contents as LogContents;
-pub use guard::TOGETHER;
 use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 pub use origin::Provenance;
@@ -37,9 +36,9 @@ use store::Store;
 use tokio::sync::{mpsc, watch};
 
 use crate::Start;
-use crate::shown::Seen;
+use crate::coordinator::Seen;
 use crate::state::{Command, State};
-use crate::timekeeper::TimeMark;
+use crate::time::TimeMark;
 
 openraft::declare_raft_types!(pub Types: D = Command, R = (), NodeId = Index, Node = ());
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::origin::Home;
 use super::{Entry, Index, SnapshotMeta, Vote};
-use crate::timekeeper::TimeMark;
+use crate::time::TimeMark;
 
 pub const NAME: &str = "raft.log";
 

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::agreement::{Digest, Standing, standing};
 use super::file::Contents;
 use super::fitness::Fitness;
-use super::guard::{Bar, Guard, LogStatus, Phase, TOGETHER, Verdict, Wait};
+use super::guard::{Bar, Guard, LogStatus, Phase, Verdict, Wait};
 use super::machine::{Machine, Snapshot};
 use super::origin::{REMEDY, file_time_us};
 use super::record::{NAME, Origin, Record};
@@ -29,7 +29,7 @@ use super::transfer::{Arriving, wants_snapshot};
 use super::{
     End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, SnapshotMeta, Types, Vote, members,
 };
-use crate::Start;
+use crate::coordinator::{Start, TOGETHER};
 use crate::state::State;
 
 /// The pace of chores until the coordinator has caught up, and after. Its questions must not crowd out a snapshot.

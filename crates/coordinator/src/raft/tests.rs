@@ -16,7 +16,7 @@ use super::origin::Home;
 use super::record::{NAME, Record};
 use super::rpc::Packet;
 use super::{Entry, LogId, Provenance, SnapshotMeta, Store, Types, Vote};
-use crate::peers::PeerMessage;
+use crate::coordinator::peers::PeerMessage;
 use crate::state::Command;
 
 struct Closer(Store);

@@ -1,6 +1,5 @@
 //! What the coordinators agree on through Raft, and the commands that change it.
 
-mod draft;
 mod enrolment;
 mod epochs;
 mod history;
@@ -10,9 +9,7 @@ mod redundancy;
 mod restore;
 mod step;
 mod stops;
-mod summary;
 mod upgrade;
-mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -226,7 +223,7 @@ pub struct State {
     pub raft_voters: BTreeSet<u16>,
     pub audit: Arc<VecDeque<Arc<AuditEntry>>>,
     outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
-    uploads: uploads::Uploads,
+    uploads: enrolment::Uploads,
     /// Those that have been ordered and not yet applied.
     #[serde(default)]
     enrolments: VecDeque<enrolment::Queued>,

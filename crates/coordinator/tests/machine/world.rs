@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_coordinator::state::{Command, Founding, State};
-use nordlicht_coordinator::timekeeper::TimeMark;
+use nordlicht_coordinator::time::TimeMark;
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::member::{ClockReport, Member};
 use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply};

@@ -9,7 +9,7 @@ use nordlicht_aggregator::history::{Assignment, HistoryStore, HistoryWriter, Ret
 use nordlicht_aggregator::{Copies, Layout};
 use nordlicht_api::reply::Step;
 use nordlicht_coordinator::raft::{Options, Provenance, Replica};
-use nordlicht_coordinator::timekeeper::TimeMark;
+use nordlicht_coordinator::time::TimeMark;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::{ClusterMap, Mono, Outbox, Roster, Settings};

@@ -21,7 +21,7 @@ use super::origin::{Home, Provenance, REMEDY};
 use super::record::{NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 use crate::state::Command;
-use crate::timekeeper::TimeMark;
+use crate::time::TimeMark;
 
 pub const SET_ASIDE: &str = "raft.set-aside";
 const DAMAGED: &str = "raft.damaged";

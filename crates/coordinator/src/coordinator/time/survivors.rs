@@ -43,7 +43,7 @@ mod tests {
     use nordlicht_core::WallTime;
 
     use super::*;
-    use crate::timekeeper::TimeMark;
+    use crate::time::TimeMark;
 
     const TRUE: ClusterTime = ClusterTime(1_800_000_000_000_000);
     const YEAR_US: u64 = 365 * 86_400_000_000;

@@ -4,6 +4,10 @@
 //! the queue's first beside the log, and once most have, and the gateways have notice of it, a second entry applies it.
 //! So no other entry waits for it.
 
+mod draft;
+mod summary;
+mod uploads;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
@@ -16,9 +20,10 @@ use nordlicht_core::{ClusterTime, Role, Roster, Settings};
 use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
-use super::draft::{Draft, draft};
-use super::uploads::{Part, gone};
-use super::{Cluster, Format, Signed, State, summary};
+use self::draft::{Draft, draft};
+pub use self::uploads::Uploads;
+use self::uploads::{Part, gone};
+use super::{Cluster, Format, Signed, State};
 use crate::placement;
 
 /// More orders are ignored, and their senders repeat them.

@@ -9,6 +9,7 @@
 //! resumes from the last saved reading, plus the time for which rebooted devices have waited. They date what they have sampled
 //! backwards from then, into unused slots.
 
+mod reboots;
 mod survivors;
 mod wall_clocks;
 
@@ -24,8 +25,8 @@ use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role, WallTime};
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, drift};
 use serde::{Deserialize, Serialize};
 
+use self::reboots::{BOOT_SLACK_US, Reboots};
 use self::wall_clocks::WallClocks;
-use crate::reboots::{BOOT_SLACK_US, Reboots};
 use crate::state::Cluster;
 
 /// How often a [`TimeMark`] is saved.

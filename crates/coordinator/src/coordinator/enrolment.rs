@@ -1,26 +1,26 @@
-//! Gives the gateways notice of the seats that an enrolment will end, before it is applied.
-//!
-//! One gateway of a pair is enough. An owner without notice takes readings only as far as its copy or the coordinators
-//! have vouched for its roster, and neither does that for a window from which the enrolment can count.
+//! What the leader tells the other nodes before an enrolment is applied.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::member::HEARTBEAT;
+use nordlicht_core::message::member::{MemberMessage, Warning};
 use nordlicht_core::message::roster::{EnrolmentMessage, Notice, vouched_until};
+use nordlicht_core::vouching::{Changes, Unaware};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_wire::Window;
 
 use crate::state::{Cluster, State};
 
-/// A gateway repeats its answer every 200 ms. One that has stopped may have restarted, and gets the notice again.
+/// Nodes repeat their answers. One that has stopped may have restarted, and is told again.
 const ANSWER_LIFE: Duration = Duration::from_millis(500);
 /// Until then it waits for every gateway that is up, since any of them may be given a feeder meanwhile.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(500);
-/// A pair that has not answered by then is named to the operator.
-const WAIT_FOR_PAIRS: Duration = Duration::from_secs(5);
+/// Those that are needed and have not answered by then are named to the operator.
+const PATIENCE: Duration = Duration::from_secs(5);
 
-struct Given {
+struct GivenNotice {
     notice: Arc<Notice>,
     /// An enrolment that was put off may come again under its id.
     put_off: Option<u64>,
@@ -30,8 +30,12 @@ struct Given {
     answers: BTreeMap<u16, Mono>,
 }
 
+/// Gives the gateways notice of the seats that the enrolment will end.
+///
+/// One gateway of a pair is enough. An owner without notice takes readings only as far as its copy or the coordinators
+/// have vouched for its roster, and neither does that for a window from which the enrolment can count.
 #[derive(Default)]
-pub struct Notices(Option<Given>);
+pub struct Notices(Option<GivenNotice>);
 
 /// What a coordinator that has caught up tells a gateway with each echo.
 pub fn unchanged(state: &State, time: ClusterTime) -> Option<Message> {
@@ -79,7 +83,7 @@ impl Notices {
         });
         let given = self.0.get_or_insert_with(|| {
             let notice = Arc::new(Notice { id, basis, ending: state.ending_seats() });
-            Given { notice, put_off, since: now, next: now, answers: BTreeMap::new() }
+            GivenNotice { notice, put_off, since: now, next: now, answers: BTreeMap::new() }
         });
         if given.notice.ending.is_empty() {
             return Some(Vec::new());
@@ -108,6 +112,77 @@ impl Notices {
             }
         }
         let has_all = waited >= WAIT_FOR_ALL || lacking.iter().all(|(_, it)| it.state == NodeState::Down);
-        (has_all && unheard.is_empty() || waited >= WAIT_FOR_PAIRS).then_some(unheard)
+        (has_all && unheard.is_empty() || waited >= PATIENCE).then_some(unheard)
+    }
+}
+
+struct GivenWarning {
+    warning: Warning,
+    /// An enrolment that was put off may come again under its id.
+    put_off: Option<u64>,
+    since: Mono,
+    next: Mono,
+    answers: BTreeMap<NodeId, Mono>,
+}
+
+/// Warns every node of the enrolment.
+///
+/// A node that is warned vouches for its roster no more. The enrolment waits until the others are too few to assure an
+/// aggregator of the old one. So whenever a cut comes, no window is shown with a count that changes later.
+#[derive(Default)]
+pub struct Warnings(Option<GivenWarning>);
+
+impl Warnings {
+    /// For the leader.
+    pub fn on_answer(&mut self, now: Mono, from: NodeId, warning: Warning, state: &State, out: &mut Outbox) {
+        if state.is_queued(warning.enrolment) {
+            self.0
+                .iter_mut()
+                .filter(|it| it.warning == warning)
+                .for_each(|it| _ = it.answers.insert(from, now));
+        } else if state.cluster.as_ref().is_some_and(|it| it.roster.version == warning.roster_version) {
+            out.send(from, Message::Member(MemberMessage::WarningOver(warning)));
+        }
+    }
+
+    /// Call it at each tick of the leader while the `enrolment` is next, and most coordinators are `ready` for it. Once
+    /// it has waited enough, it returns the aggregators that may go on with the old roster: usually none.
+    pub fn give(
+        &mut self,
+        now: Mono,
+        enrolment: u64,
+        (state, cluster): (&State, &Cluster),
+        (is_ready, changes): (impl Fn(u16) -> bool, &Changes),
+        out: &mut Outbox,
+    ) -> Option<Vec<u16>> {
+        let (map, put_off) = (&cluster.map, state.put_off_version());
+        let warning = Warning { enrolment, roster_version: cluster.roster.version };
+        self.0.take_if(|it| (it.warning, it.put_off) != (warning, put_off) || now > it.next + ANSWER_LIFE);
+        let given = self.0.get_or_insert_with(|| GivenWarning {
+            warning,
+            put_off,
+            since: now,
+            next: now,
+            answers: BTreeMap::new(),
+        });
+        given.answers.retain(|_, at| now.since(*at) < ANSWER_LIFE);
+        let lacks = |node: &NodeId| node.role != Role::Coordinator && !given.answers.contains_key(node);
+        if now >= given.next {
+            given.next = now + HEARTBEAT;
+            for &node in map.nodes.keys().filter(|node| lacks(node)) {
+                out.send(node, Message::Member(MemberMessage::Warn(warning)));
+            }
+        }
+        let is_unaware = |node: NodeId| match node.role {
+            Role::Coordinator => !is_ready(node.index),
+            // A new cluster may get its devices before its gateways have run.
+            Role::Gateway => lacks(&node) && cluster.catalogue.disks.contains_key(&node.index),
+            _ => lacks(&node),
+        };
+        let unaware = Unaware { map, changes, is_unaware };
+        let may_be_assured = unaware.may_be_most_of_cluster() || unaware.may_be_all_aggregators();
+        let misled = map.with_role(Role::Aggregator).filter(|(node, _)| may_be_assured && is_unaware(*node));
+        let misled = Vec::from_iter(misled.map(|(node, _)| node.index));
+        (misled.is_empty() || now.since(given.since) >= PATIENCE).then_some(misled)
     }
 }

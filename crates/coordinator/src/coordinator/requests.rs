@@ -11,7 +11,7 @@ use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
-use crate::absences::Absences;
+use super::removals::Absences;
 use crate::state::{Command, State, check_archived, check_machines, check_strays};
 
 /// More are refused as unavailable, except for as many emergency stops again.

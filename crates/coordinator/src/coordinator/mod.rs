@@ -1,34 +1,48 @@
 //! The coordinator as a state machine: messages and applied state in, messages and proposals out.
 
+mod answers;
+pub mod background;
+mod enrolment;
 mod lineage;
+mod members;
+mod node_changes;
+pub(crate) mod peers;
+mod planner;
+mod removals;
+mod requests;
+mod shown;
+mod succession;
+pub mod time;
 
+use std::collections::HashMap;
+use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
-use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
-use nordlicht_core::message::member::{Echo, MemberMessage, Place};
+use nordlicht_core::message::lease::{LeaseMessage, Request, Voters};
+use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_lease::{Grant, Grantor, Promised, Terms};
 use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 
-use crate::absences::Absences;
-use crate::background::{Background, Job, Worker};
-use crate::duties::{ProposalGate, Succession};
+use self::background::{Background, Job, Worker};
+use self::enrolment::{Notices, Warnings};
+pub use self::lineage::TOGETHER;
+use self::node_changes::NodeChanges;
+use self::peers::{Gossip, PeerMessage, Peers};
+use self::planner::{Input, Round};
+use self::removals::{Absences, Partings};
+use self::requests::{Context, Requests, Spread};
+pub use self::shown::Seen;
+use self::shown::Shown;
+use self::succession::Succession;
+use self::time::{TimeMark, Timekeeper};
 use crate::history::Thresholds;
-use crate::node_changes::NodeChanges;
-use crate::notices::{self, Notices};
-use crate::partings::Partings;
-use crate::peers::{Gossip, PeerMessage, Peers};
-use crate::planner::{Input, Round};
-use crate::requests::{Context, Requests, Spread};
-use crate::shown::{Seen, Shown};
+use crate::placement::watch::{Liveness, Opinion};
+use crate::proposals::ProposalGate;
 use crate::state::{Cluster, Command, Format, Founding, Restore, State, Step};
-use crate::timekeeper::{TimeMark, Timekeeper};
-use crate::warnings::Warnings;
-use crate::watch::{Liveness, Opinion};
 
 /// How often [`Coordinator::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(20);
@@ -57,6 +71,9 @@ pub struct Start {
     pub restore: Option<Restore>,
 }
 
+/// Its driver calls [`Self::on_message`] for each message, [`Self::on_state`] and [`Self::on_leader`] when the log has
+/// news, and [`Self::tick`] every [`TICK`]. It changes no state but by `proposals`, which it repeats until the state
+/// shows them. It grants no lease until its own boot has come back through the log.
 pub struct Coordinator<B = Worker> {
     /// For the log, which may lose or repeat them. The driver drains this after every call.
     pub proposals: Vec<Command>,
@@ -104,14 +121,10 @@ pub struct Coordinator<B = Worker> {
     peers: Peers,
     requests: Requests,
     succession: Succession,
-    start_pace: ProposalGate,
-    reserve_pace: ProposalGate,
-    adoption_pace: ProposalGate,
-    voters_pace: ProposalGate,
-    enrolment_pace: ProposalGate,
-    history_pace: ProposalGate,
-    address_pace: ProposalGate,
-    known_pace: ProposalGate,
+    /// One for each kind of command that it [insists](Self::insist) on.
+    gates: HashMap<Discriminant<Command>, ProposalGate>,
+    /// One for all the ways in which an enrolment can leave the queue.
+    enrolment_gate: ProposalGate,
     next_gossip: Mono,
     next_complaint: Mono,
     /// The enrolment that it has told the others it can apply, and since when.
@@ -166,14 +179,8 @@ impl<B: Background> Coordinator<B> {
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
             succession: Succession::default(),
-            start_pace: ProposalGate::default(),
-            reserve_pace: ProposalGate::default(),
-            adoption_pace: ProposalGate::default(),
-            voters_pace: ProposalGate::default(),
-            enrolment_pace: ProposalGate::default(),
-            history_pace: ProposalGate::default(),
-            address_pace: ProposalGate::default(),
-            known_pace: ProposalGate::default(),
+            gates: HashMap::new(),
+            enrolment_gate: ProposalGate::default(),
             next_gossip: now,
             next_complaint: now,
             drafted: None,
@@ -283,8 +290,8 @@ impl<B: Background> Coordinator<B> {
             self.watched_until = Some(now);
         }
         let used = self.grantor.used().max(self.late_floor);
-        if state.epochs.runs_low(used) && self.reserve_pace.take(now, state.epochs.ceiling.0) {
-            self.propose(Command::Reserve { used }, out);
+        if state.epochs.runs_low(used) {
+            self.insist(now, state.epochs.ceiling.0, Command::Reserve { used }, out);
         }
         if self.leader == Some(self.me.index) {
             self.lead(now, time, cluster, &voters, out);
@@ -311,7 +318,7 @@ impl<B: Background> Coordinator<B> {
         self.timekeeper.offsets_us(now, self.voters())
     }
 
-    /// What to save, every [`crate::timekeeper::MARK_EVERY`], for the next start.
+    /// What to save, every [`super::time::MARK_EVERY`], for the next start.
     pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
         // With a mark, the next start would wait for devices, and relays hear none before the founding.
         self.timekeeper.mark(now, wall).filter(|_| self.state.cluster.is_some() || self.timekeeper.has_run())
@@ -402,182 +409,6 @@ impl<B: Background> Coordinator<B> {
         self.requests.answer(spread, out);
     }
 
-    fn on_member(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
-        let state = self.state.clone();
-        match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
-            (MemberMessage::Heartbeat(beat), _) => {
-                if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out) {
-                    self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
-                    self.liveness.on_map_version(now, from, beat.map_version, state.map_version());
-                }
-                if state.unadopted.contains(&from)
-                    && self.adoption_pace.take(now, state.unadopted.len() as u64)
-                {
-                    self.propose(Command::Adopted(from), out);
-                }
-                self.shown.hear(now, from, beat.map_version, beat.saved_version, &state);
-                self.node_changes.on_heartbeat(from, beat.map_version);
-                if beat.wants_echo
-                    || self.timekeeper.sure_time(now).is_none()
-                    || beat.map_version < self.state.map_version()
-                {
-                    self.echo(now, from, beat.boot, beat.sent, out);
-                }
-            }
-            (MemberMessage::Time { stamp, time, device_clocks }, _) if stamp.boot == self.boot => {
-                self.timekeeper.on_told(from, stamp.clock, now, time, device_clocks);
-            }
-            (MemberMessage::NoDeviceClocks { stamp }, _)
-                if stamp.boot == self.boot && from.role == Role::Relay =>
-            {
-                self.timekeeper.expect_no_device_clocks(now);
-            }
-            (MemberMessage::Rebooted { stamp, waiting }, _)
-                if stamp.boot == self.boot && from.role == Role::Relay =>
-            {
-                self.timekeeper.on_rebooted(now, from, waiting);
-            }
-            (MemberMessage::Uptimes { stamp, page }, _)
-                if stamp.boot == self.boot && from.role == Role::Relay =>
-            {
-                self.timekeeper.reboots.on_uptimes(now, &page);
-            }
-            (MemberMessage::LastSaved(page), _) if from.role == Role::Gateway => {
-                self.timekeeper.reboots.on_last_saved(&page);
-            }
-            (MemberMessage::Saved { until }, _) if from.role == Role::Gateway => {
-                self.timekeeper.on_saved(from, until);
-            }
-            (MemberMessage::Warned(warning), _)
-                if self.floor.is_some() && self.leader == Some(self.me.index) =>
-            {
-                self.warnings.on_answer(now, from, warning, &state, out);
-            }
-            (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
-            (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
-                self.liveness.on_report(now, from);
-                self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
-            }
-            (MemberMessage::MayAdopt, Some(_)) => {
-                let expected = state.format == Format::V1 || state.unadopted.contains(&from);
-                let founded = state.epochs.founded().unwrap_or_default();
-                out.send(from, Message::Member(MemberMessage::Adoption { founded, expected }));
-            }
-            (MemberMessage::FetchMap { held: Some(held) }, Some(_))
-                if state.history.has_skipped(held.version) =>
-            {
-                out.send(from, Message::Member(MemberMessage::Outlived { map_version: held.version }));
-            }
-            (MemberMessage::FetchMap { held }, Some(_)) if !self.lags_behind(now, from) => {
-                self.run(now, Job::SendMap { to: from, held }, out)
-            }
-            (MemberMessage::AskRoster { id, version, question }, Some(Cluster { roster, .. }))
-                if version <= roster.version =>
-            {
-                self.run(now, Job::Answer { to: from, id, question, roster: roster.clone() }, out);
-            }
-            _ if from.role != Role::Coordinator => {}
-            (MemberMessage::Echo(Echo { boot, sent, time: Some(time), .. }), _) if boot == self.boot => {
-                self.timekeeper.on_sample(from.index, sent..now, time, false);
-            }
-            (MemberMessage::TentativeEcho(Echo { boot, sent, time: Some(time), .. }), _)
-                if boot == self.boot =>
-            {
-                self.timekeeper.on_sample(from.index, sent..now, time, true);
-            }
-            (MemberMessage::Peer(bytes), _) => match PeerMessage::decode(&bytes) {
-                Some(PeerMessage::Gossip(gossip)) => self.on_gossip(now, from, gossip, out),
-                Some(PeerMessage::Propose(command)) if self.leader == Some(self.me.index) => {
-                    self.proposals.push(command)
-                }
-                _ => {}
-            },
-            _ => {}
-        }
-    }
-
-    fn on_gossip(&mut self, now: Mono, from: NodeId, gossip: Gossip, out: &mut Outbox) {
-        if self.is_of_another_history(&gossip) {
-            return;
-        }
-        if self.is_in_place(now, from, gossip.boot, gossip.place.as_ref(), out) && !gossip.disk_failed {
-            self.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
-        }
-        self.timekeeper.on_guess(now, from.index, gossip.boot, gossip.guess);
-        self.ceiling = self.ceiling.max(gossip.ceiling);
-
-        self.echo(now, from, gossip.boot, gossip.sent, out);
-        self.peers.hear(now, from.index, gossip);
-        self.answer_requests(now, out);
-    }
-
-    /// Catching up needs the time. After a blackout, relays need the roster first, to get that from the devices.
-    fn serves_maps(&self, now: Mono) -> bool {
-        let is_ready = self.floor.is_some() && !self.shown.has_missed_a_history();
-        let needs_time = self.leader.is_some() && self.time(now).is_none() && self.names_the_voters();
-        (is_ready || needs_time) && self.shown.lost().is_none()
-    }
-
-    /// A node that has restarted would take this map, and lose orders and enrolments that it had. If most
-    /// coordinators have no later one, their logs have gone back, and [`Shown`] deals with that.
-    fn lags_behind(&self, now: Mono, node: NodeId) -> bool {
-        self.shown.is_ahead(node) && !self.is_current(now)
-    }
-
-    fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {
-        let map_version =
-            if self.serves_maps(now) && !self.lags_behind(now, to) { self.state.map_version() } else { 0 };
-        if let Some(time) = self.time(now).filter(|_| to.role == Role::Gateway && self.floor.is_some()) {
-            notices::unchanged(&self.state, time).into_iter().for_each(|message| out.send(to, message));
-        }
-        let stamp = Stamp { boot: self.boot, clock: now };
-        let kind = if self.is_tentative(now) { MemberMessage::TentativeEcho } else { MemberMessage::Echo };
-        out.send(to, Message::Member(kind(Echo { boot, sent, time: self.time(now), stamp, map_version })));
-    }
-
-    /// Ten times a second, and at once when there is news.
-    fn gossip(&mut self, now: Mono, out: &mut Outbox) {
-        let drafted = self.state.next_enrolment().and_then(|(id, is_drafted)| is_drafted.then_some(id));
-        self.drafted.take_if(|(id, _)| Some(*id) != drafted);
-        self.drafted = self.drafted.or(drafted.zip(self.time(now).map(ClusterTime::window)));
-        let applied = self.cluster().map(|cluster| cluster.map.settings.version);
-        let settings_in_force = applied.map_or(0, |applied| self.grantor.settings_in_force(now, applied));
-        let cluster = self.cluster();
-        let opinion =
-            cluster.map(|cluster| self.liveness.opinion(now, self.me, &cluster.map)).unwrap_or_default();
-        let unchanged = self.peers.recent(now, self.me.index).is_some_and(|last| {
-            (&last.opinion, last.settings_in_force, last.drafted, last.map_version)
-                == (&opinion, settings_in_force, drafted, self.state.map_version())
-        });
-        if now < self.next_gossip && unchanged && self.time(now).is_some() {
-            return;
-        }
-        let gossip = Gossip {
-            boot: self.boot,
-            sent: now,
-            guess: self.timekeeper.guess(now),
-            caught_up: cluster.is_some(),
-            would_rebuild: self.founding.as_ref().is_some_and(|it| it.archived.is_some()),
-            disk_failed: self.disk_failed,
-            founded: self.state.epochs.founded(),
-            map_version: self.state.map_version(),
-            place: self.place.clone(),
-            ceiling: self.ceiling,
-            voters_version: self.state.epochs.voters.version,
-            settings_in_force,
-            drafted,
-            opinion,
-        };
-        let message = PeerMessage::Gossip(gossip.clone()).encode();
-        let others: Vec<NodeId> = match self.state.cluster.as_ref().filter(|_| self.knows_voters()) {
-            Some(cluster) => cluster.map.with_role(Role::Coordinator).map(|(node, _)| node).collect(),
-            None => self.first_voters.members().map(|index| Role::Coordinator.node(index)).collect(),
-        };
-        others.into_iter().filter(|node| *node != self.me).for_each(|node| out.send(node, message.clone()));
-        self.peers.hear(now, self.me.index, gossip);
-        self.next_gossip = now + HEARTBEAT;
-    }
-
     /// Puts this boot in the log. If the log then shows no cluster, the leader founds it.
     fn join(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
         let command = match &self.founding {
@@ -605,24 +436,20 @@ impl<B: Background> Coordinator<B> {
             }
             _ => return,
         };
-        if self.leader.is_some() && self.start_pace.take(now, self.term * 2 + u64::from(caught_up)) {
-            self.propose(command, out);
+        if self.leader.is_some() {
+            self.insist(now, self.term, command, out);
         }
     }
 
     fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters, out: &mut Outbox) {
-        if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers)
-            && self.voters_pace.take(now, voters.version)
-        {
-            self.proposals.push(step);
+        if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers) {
+            self.insist(now, voters.version, step, out);
         }
         if let Some(step) = self.enrolment_step(now, time, cluster, voters, out) {
             self.proposals.push(step);
         }
-        if let Some(version) = self.node_changes.newly_known(&cluster.map)
-            && self.known_pace.take(now, version)
-        {
-            self.proposals.push(Command::NodesKnown { version });
+        if let Some(version) = self.node_changes.newly_known(&cluster.map) {
+            self.insist(now, version, Command::NodesKnown { version }, out);
         }
         let agreed = Opinion::agreed(voters, |voter| Some(&self.peers.recent(now, voter)?.opinion));
         let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
@@ -645,7 +472,7 @@ impl<B: Background> Coordinator<B> {
         let (state, changes) = ((&*self.state, cluster), self.node_changes.open());
         let unheard = self.notices.give(now, id, state, out);
         let misled = self.warnings.give(now, id, state, (is_ready, &changes), out);
-        let (unheard, misled) = unheard.zip(misled).filter(|_| self.enrolment_pace.take(now, id))?;
+        let (unheard, misled) = unheard.zip(misled).filter(|_| self.enrolment_gate.take(now, id))?;
         let at = self.timekeeper.past_readings(now).unwrap_or(time);
         Some(match self.timekeeper.may_have_later_readings(now, &cluster.map) {
             silent if !silent.is_empty() => Command::CannotDate { id, silent },
@@ -656,6 +483,13 @@ impl<B: Background> Coordinator<B> {
 
     fn run(&mut self, now: Mono, job: Job, out: &mut Outbox) {
         self.background.run(now, job, out, &mut self.proposals);
+    }
+
+    /// Proposes it, unless one of its kind for the state that `basis` names may still be on its way.
+    fn insist(&mut self, now: Mono, basis: u64, command: Command, out: &mut Outbox) {
+        if self.gates.entry(discriminant(&command)).or_default().take(now, basis) {
+            self.propose(command, out);
+        }
     }
 
     fn propose(&mut self, command: Command, out: &mut Outbox) {

@@ -6,10 +6,10 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Outbox, Role};
 
-use crate::duties::ProposalGate;
 use crate::history::{History, Thresholds};
+use crate::placement::watch::{Opinion, Watch};
+use crate::proposals::ProposalGate;
 use crate::state::{Command, State};
-use crate::watch::{Opinion, Watch};
 
 pub enum Input {
     /// Of a coordinator that has caught up.

@@ -8,9 +8,9 @@ use nordlicht_core::{ClusterTime, Message, Mono};
 use nordlicht_wire::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::time::Guess;
+use crate::placement::watch::Opinion;
 use crate::state::Command;
-use crate::timekeeper::Guess;
-use crate::watch::Opinion;
 
 const GOSSIP_LIFE: Duration = Duration::from_millis(300);
 

@@ -1,36 +1,12 @@
-//! The entries that a coordinator proposes unasked. Each is repeated until the state shows that it is done.
-
-use std::time::Duration;
+//! Brings the voters in line with the map's coordinators, by way of both majorities.
 
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::{Mono, Role};
 use nordlicht_lease::SIT_OUT;
 
-use crate::peers::Peers;
+use super::peers::Peers;
 use crate::state::{Cluster, Command};
 
-const RETRY: Duration = Duration::from_millis(200);
-
-/// Holds back one kind of proposal while the last may still be on its way.
-#[derive(Debug, Default)]
-pub struct ProposalGate(Option<(Mono, u64)>);
-
-impl ProposalGate {
-    /// `basis` names the state that the proposal is for. A new one needs no wait.
-    pub fn allows(&self, now: Mono, basis: u64) -> bool {
-        self.0.is_none_or(|(at, old)| old != basis || now.since(at) >= RETRY)
-    }
-
-    pub fn take(&mut self, now: Mono, basis: u64) -> bool {
-        let allowed = self.allows(now, basis);
-        if allowed {
-            self.0 = Some((now, basis));
-        }
-        allowed
-    }
-}
-
-/// Brings the voters in line with the map's coordinators, by way of both majorities.
 #[derive(Debug, Default)]
 pub struct Succession {
     /// The version that a majority of the old voters was seen to know, and since when.

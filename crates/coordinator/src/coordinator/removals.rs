@@ -1,14 +1,12 @@
-//! The gateways that are away, and the removals that must wait for them.
-//!
-//! The catalogue names two holders, and forgets a former one once its successors have all that it had. If those are in
-//! one site, its log is still the only copy in a second. Once that log is sealed, the files' holders say so.
+//! The removals of gateways and relays that must wait. They go by this coordinator's clock, so they are no rules of the
+//! state.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{Holdings, has_archive};
 use nordlicht_core::message::admin::Refusal;
-use nordlicht_core::{Mono, NodeId, Role};
+use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Placement, RELAY_PARTING, Role};
 use nordlicht_wire::Window;
 
 use crate::state::{Cluster, runs};
@@ -19,6 +17,10 @@ struct Absence {
     began_in_drain: bool,
 }
 
+/// The gateways that are away.
+///
+/// The catalogue names two holders, and forgets a former one once its successors have all that it had. If those are in
+/// one site, its log is still the only copy in a second. Once that log is sealed, the files' holders say so.
 pub struct Absences {
     repair_after: Duration,
     away: BTreeMap<NodeId, Absence>,
@@ -72,5 +74,41 @@ impl Absences {
                  once another gateway outside their site works"
             ))),
         }
+    }
+}
+
+/// When each relay last lost a feeder. Some of its devices may still take it for theirs.
+#[derive(Debug, Default)]
+pub struct Partings(BTreeMap<u16, Mono>);
+
+impl Partings {
+    pub fn on_placements(&mut self, now: Mono, old: &[Placement], new: &[Placement]) {
+        for (old, new) in old.iter().zip(new).filter(|(old, new)| old.relays != new.relays) {
+            let left = old.relays.into_iter().filter(|relay| !new.relays.contains(relay));
+            self.0.extend(left.map(|relay| (relay, now)));
+        }
+    }
+
+    pub fn running(&self, now: Mono, map: &ClusterMap) -> Vec<NodeId> {
+        let is_running = |relay: &NodeId| map.nodes.get(relay).is_some_and(|it| it.state != NodeState::Down);
+        self.recent(now).map(|index| Role::Relay.node(index)).filter(is_running).collect()
+    }
+
+    fn recent(&self, now: Mono) -> impl Iterator<Item = u16> {
+        self.0.iter().filter(move |(_, left)| now.since(**left) < RELAY_PARTING).map(|(relay, _)| *relay)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_that_lost_a_feeder_is_parting_until_its_devices_have_greeted() {
+        let [old, new] = [[0, 1], [2, 1]].map(|relays| [Placement { epoch: 1, owner: 0, copy: 1, relays }]);
+        let mut partings = Partings::default();
+        partings.on_placements(Mono(0), &old, &new);
+        assert_eq!(partings.recent(Mono(20_000_000)).collect::<Vec<_>>(), [0]);
+        assert_eq!(partings.recent(Mono(24_000_000)).count(), 0);
     }
 }

@@ -9,10 +9,9 @@ use nordlicht_core::message::roster::RosterQuestion;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Roster};
 
+use super::answers::{self, Maps};
+use super::planner::{self, Planner};
 use crate::history::Thresholds;
-use crate::maps::Maps;
-use crate::planner::{self, Planner};
-use crate::seats;
 use crate::state::{Command, State};
 
 pub enum Job {
@@ -90,7 +89,7 @@ impl Background for Worker {
                 }
             }
             Job::Answer { to, id, question, roster } => {
-                let answer = seats::answer(&roster, question);
+                let answer = answers::of_roster(&roster, question);
                 out.send(to, Message::Member(MemberMessage::Roster { id, answer }));
             }
             Job::DraftEnrolment(state) => state.draft_enrolment(),
