@@ -11,7 +11,7 @@ use nordlicht_core::{Message, Mono, NodeId, Outbox, Roster};
 
 use super::answers::{self, Maps};
 use super::planner::{self, Planner};
-use crate::history::Thresholds;
+use crate::catalogue::Thresholds;
 use crate::state::{Command, State};
 
 pub enum Job {

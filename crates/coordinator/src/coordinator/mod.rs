@@ -39,7 +39,7 @@ pub use self::shown::Seen;
 use self::shown::Shown;
 use self::succession::Succession;
 use self::time::{TimeMark, Timekeeper};
-use crate::history::Thresholds;
+use crate::catalogue::Thresholds;
 use crate::placement::watch::{Liveness, Opinion};
 use crate::proposals::ProposalGate;
 use crate::state::{Cluster, Command, Format, Founding, Restore, State, Step};

@@ -6,7 +6,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Outbox, Role};
 
-use crate::history::{History, Thresholds};
+use crate::catalogue::{History, Thresholds};
 use crate::placement::watch::{Opinion, Watch};
 use crate::proposals::ProposalGate;
 use crate::state::{Command, State};

@@ -12,7 +12,8 @@ use openraft::entry::RaftEntry;
 
 use super::origin::{Copied, Home};
 use super::record::{HEAD, NAME, Origin, Record};
-use super::{Entry, Index, LogId, SnapshotMeta, Vote, legacy};
+use super::{Entry, Index, LogId, SnapshotMeta, Vote};
+use crate::legacy;
 use crate::time::TimeMark;
 
 const FORMAT: u32 = 4;

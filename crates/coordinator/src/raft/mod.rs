@@ -5,11 +5,10 @@ mod agreement;
 mod file;
 mod fitness;
 mod guard;
-mod legacy;
 mod machine;
 mod members;
 mod origin;
-mod record;
+pub(crate) mod record;
 #[cfg(test)]
 mod replay_tests;
 mod rpc;
@@ -43,12 +42,12 @@ use crate::time::TimeMark;
 openraft::declare_raft_types!(pub Types: D = Command, R = (), NodeId = Index, Node = ());
 
 /// A coordinator's index, as wide as openraft's test suite needs it.
-type Index = u64;
+pub(crate) type Index = u64;
 type Raft = openraft::Raft<Types, machine::Machine>;
-type Entry = openraft::type_config::alias::EntryOf<Types>;
-type LogId = openraft::type_config::alias::LogIdOf<Types>;
-type SnapshotMeta = openraft::type_config::alias::SnapshotMetaOf<Types>;
-type Vote = openraft::type_config::alias::VoteOf<Types>;
+pub(crate) type Entry = openraft::type_config::alias::EntryOf<Types>;
+pub(crate) type LogId = openraft::type_config::alias::LogIdOf<Types>;
+pub(crate) type SnapshotMeta = openraft::type_config::alias::SnapshotMetaOf<Types>;
+pub(crate) type Vote = openraft::type_config::alias::VoteOf<Types>;
 
 /// Beyond this, inputs are dropped and counted. Whoever sent them sends them again.
 const QUEUE: usize = 1024;

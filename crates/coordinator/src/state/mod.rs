@@ -9,7 +9,6 @@ mod redundancy;
 mod restore;
 mod step;
 mod stops;
-mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,8 +27,8 @@ pub use redundancy::{check_archived, check_machines, check_strays, runs, strays}
 pub use restore::Restore;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
-pub use upgrade::Format;
 
+use crate::legacy::upgrade;
 use crate::placement;
 
 /// How many requests are remembered, so that a retry takes no second effect.
@@ -37,6 +36,16 @@ const OUTCOMES_KEPT: usize = 4096;
 const AUDIT_KEPT: usize = 100_000;
 
 type Outcome = Result<Reply, Refusal>;
+
+/// A format of the log, and with it the rules by which its entries were applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Format {
+    #[default]
+    V1,
+    V2,
+    V3,
+    V4,
+}
 
 /// An entry of the log. Applying one twice, or late, does no harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -253,7 +262,7 @@ pub struct Cluster {
     #[serde(default)]
     pub catalogue: Arc<Catalogue>,
     /// Those of format 1, until the upgrade moves them to the catalogue.
-    losses: Vec<Loss>,
+    pub(crate) losses: Vec<Loss>,
 }
 
 impl State {

@@ -21,9 +21,3 @@ pub fn stamp(before: &Settings, settings: &mut Settings, order: &Order, at: Clus
         _ => {}
     }
 }
-
-/// Gives the stops of a release without stamps the lowest that a device saves. That release's armings have 0.
-pub fn stamp_inherited(settings: &mut Settings) {
-    settings.stopped = (settings.emergency_stop && settings.restored_to.is_none()).into();
-    settings.regions.iter_mut().for_each(|region| region.switched = (!region.armed).into());
-}

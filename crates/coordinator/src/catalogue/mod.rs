@@ -4,18 +4,15 @@
 //! however long the history is, because this runs on the thread that grants leases.
 
 mod gateways;
-mod gathering;
 mod inventories;
 mod memos;
 mod mending;
 mod missing;
-mod parting;
 mod repair;
 mod retention;
-mod room;
 mod sealing;
-mod shedding;
 mod supplement;
+mod tenures;
 mod uploads;
 
 use std::time::Duration;
@@ -175,8 +172,8 @@ impl History {
         changes.extend(self.gateways.changes(at, cluster));
         self.inventories.add_to(at.window(), catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
-        parting::plan(cluster, &states, &mut changes);
-        gathering::plan(at, cluster, &states, &mut changes);
+        tenures::end_parted(cluster, &states, &mut changes);
+        tenures::plan(at, cluster, &states, &mut changes);
         sealing::adopt_unlisted(catalogue, &states, &mut changes);
         // The catalogue has one attempt at a time. Supplements go first, or their gateways would miss this period too.
         let period_windows = self.thresholds.period_windows;

@@ -3,8 +3,9 @@
 //! Postcard goes by position, so the types of an earlier format must never change. The conversion goes by *name*: a
 //! field that is new since needs `#[serde(default)]`, a renamed one `#[serde(alias)]`, and a removed one nothing. A type
 //! that has changed in another way gets a `Serialize` of its own here, which writes what today's type reads.
-//! What needs the whole state belongs in `state/upgrade.rs`.
+//! What needs the whole state belongs in [`upgrade`].
 
+pub mod upgrade;
 mod v1;
 mod v2;
 mod v3;
@@ -14,8 +15,8 @@ use std::io;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::SnapshotMeta;
-use super::record::{NAME, Record};
+use crate::raft::SnapshotMeta;
+use crate::raft::record::{NAME, Record};
 
 /// None if the body is no record of its format. An error means that it is one, and that today's types can't hold it.
 type Converted = Option<io::Result<Record>>;

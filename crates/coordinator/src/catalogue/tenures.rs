@@ -1,4 +1,4 @@
-//! Shortens the tenures of former holders, and the doubts that they can settle, once a feeder's owner and copy both have what those had.
+//! Ends and shortens the tenures of former holders, and the doubts that they can settle, once a feeder's owner and copy both have what those had.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -96,4 +96,27 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
         gateways,
         feeders,
     }));
+}
+
+/// Ends the tenure of a replaced pair, once one of the two is known to confirm no more of its commits.
+///
+/// Until then the pair may go on acking, however long it is cut off, since gateways need no coordinator for that.
+pub fn end_parted(cluster: &Cluster, states: &States, changes: &mut Vec<Change>) {
+    let mut parted = BTreeMap::<&[u16], Vec<FeederId>>::new();
+    for (feeder, placement) in (0..=FeederId::MAX).zip(&cluster.map.placements) {
+        let Some((_, former)) = cluster.catalogue.tenures(feeder).split_last() else { continue };
+        let has_stopped = |gateway: &u16| {
+            states.present(*gateway).is_some_and(|it| {
+                it.map_version >= placement.epoch && it.parting.binary_search(&feeder).is_err()
+            })
+        };
+        for tenure in former.iter().filter(|it| it.windows.end == Window::NEVER) {
+            if tenure.holders.len() < 2 || tenure.holders.iter().any(has_stopped) {
+                parted.entry(&tenure.holders).or_default().push(feeder);
+            }
+        }
+    }
+    changes.extend(
+        parted.into_iter().map(|(holders, feeders)| Change::Parted { holders: holders.to_vec(), feeders }),
+    );
 }

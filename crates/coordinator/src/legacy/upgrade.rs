@@ -6,20 +6,9 @@
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, LOSSES_KEPT};
-use nordlicht_core::{ClusterTime, NodeId, Owners, Role};
-use serde::{Deserialize, Serialize};
+use nordlicht_core::{ClusterTime, NodeId, Owners, Role, Settings};
 
-use super::{Command, State};
-
-/// A format of the log, and with it the rules by which its entries were applied.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Format {
-    #[default]
-    V1,
-    V2,
-    V3,
-    V4,
-}
+use crate::state::{Command, Format, Plan, State};
 
 /// A coordinator has booted whose release writes `format`. That entry has this `version`.
 pub fn upgrade(state: &mut State, version: u64, format: Format) {
@@ -36,14 +25,17 @@ pub fn upgrade(state: &mut State, version: u64, format: Format) {
 fn to_format_4(state: &mut State) {
     // The upgrade has restarted every aggregator, and none keeps a map on its disk.
     state.nodes_known = state.map_version();
-    state
-        .cluster
-        .iter_mut()
-        .for_each(|it| super::stops::stamp_inherited(&mut Arc::make_mut(&mut it.map).settings));
+    state.cluster.iter_mut().for_each(|it| stamp_stops(&mut Arc::make_mut(&mut it.map).settings));
     // A loss was one range. Only those that were replayed have got several.
     for cluster in state.cluster.iter_mut() {
         Arc::make_mut(&mut cluster.catalogue).losses.iter_mut().for_each(|loss| loss.sound.clear());
     }
+}
+
+/// Gives the stops of a release without stamps the lowest that a device saves. That release's armings have 0.
+fn stamp_stops(settings: &mut Settings) {
+    settings.stopped = (settings.emergency_stop && settings.restored_to.is_none()).into();
+    settings.regions.iter_mut().for_each(|region| region.switched = (!region.armed).into());
 }
 
 /// Sets each field that format 1 lacked from fields that it had, whatever the replay has left there.
@@ -73,8 +65,7 @@ fn to_format_2(state: &mut State, version: u64) {
 /// Later entries rest on the versions and the outcomes that an entry had then. A tenure ended with the move, and
 /// one that stayed open could make a removal fail that had been confirmed.
 pub fn as_in_format_2(state: &mut State, version: u64, command: &Command) {
-    let (&Command::Plan(super::Plan { at, .. }) | &Command::Order { at, .. } | &Command::Enrol { at, .. }) =
-        command
+    let (&Command::Plan(Plan { at, .. }) | &Command::Order { at, .. } | &Command::Enrol { at, .. }) = command
     else {
         return;
     };

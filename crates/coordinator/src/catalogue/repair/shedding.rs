@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use nordlicht_core::catalogue::{Catalogue, Change, File, FileId};
 
-use super::gateways::States;
-use super::repair::MOST_SURPLUS;
+use super::MOST_SURPLUS;
+use crate::catalogue::gateways::States;
 
 /// What one gateway is given to read at a time.
 const MOST_VERIFIES: usize = 256;

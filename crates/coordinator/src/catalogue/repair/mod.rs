@@ -3,6 +3,9 @@
 //! It sweeps the catalogue again and again, a part in each round. Files with one copy come first: drains, and moves
 //! to another site, start only after a whole sweep has found none that it could mend.
 
+mod room;
+mod shedding;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,10 +15,10 @@ use nordlicht_core::catalogue::{Catalogue, Change, File, FileId};
 use nordlicht_core::message::sealed::CopyJob;
 use nordlicht_wire::Window;
 
+use self::room::Room;
+use self::shedding::Shedding;
 use super::gateways::{State, States};
 use super::retention::Limits;
-use super::room::Room;
-use super::shedding::Shedding;
 use crate::state::Cluster;
 
 /// A month of the full fleet is swept in 8 s.
