@@ -73,3 +73,24 @@ pub fn as_in_format_2(state: &mut State, version: u64, command: &Command) {
         Arc::make_mut(&mut cluster.catalogue).part_all(at);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::settings::Droop;
+    use nordlicht_wire::Switch::{Armed, Disarmed, Stopped};
+
+    use super::*;
+
+    #[test]
+    fn devices_save_an_operators_stop_of_an_earlier_release_but_not_that_of_a_restore() {
+        let switches = |emergency_stop, restored_to| {
+            let mut settings = Settings { emergency_stop, restored_to, ..Settings::new(2, Droop::default()) };
+            settings.regions[1].armed = false;
+            stamp_stops(&mut settings);
+            [0, 1].map(|region| settings.switch(region))
+        };
+        assert_eq!(switches(false, None), [(Armed, 0), (Disarmed, 1)]);
+        assert_eq!(switches(true, None), [(Stopped, 1); 2]);
+        assert_eq!(switches(true, Some(ClusterTime(5))), [(Stopped, 0); 2]);
+    }
+}
