@@ -2,4 +2,4 @@
 
 from . import archive, dispatch, drills, finality, health, last_copies, limits, losses, rust, stops
 
-__all__ = ["archive", "dispatch", "drills", "finality", "health", "limits", "losses", "rust", "stops"]
+__all__ = ["archive", "dispatch", "drills", "finality", "health", "last_copies", "limits", "losses", "rust", "stops"]

@@ -1,6 +1,6 @@
 """Nothing gives up the last copy of a reading."""
 
-import contextlib
+import shutil
 import subprocess
 import time
 from signal import SIGTERM
@@ -75,11 +75,7 @@ def full_disk_trims_only_copy_in_its_site(stage: Stage) -> Wrong | None:
     wait_for("its feeders", works)
     acked = fleet.collect(150)
     log_bytes = sum(file.stat().st_size for file in data.glob("*.seg"))
-    with contextlib.suppress(OSError), (data / "filler").open("wb", buffering=0) as filler:
-        while True:
-            filler.write(bytes(1 << 20))
-    with (data / "filler").open("r+b") as filler:
-        filler.truncate(filler.seek(0, 2) - log_bytes * 9 // 10)
+    (data / "filler").write_bytes(bytes(shutil.disk_usage(data).free - log_bytes * 9 // 10))
     time.sleep(5)
     node = next(it for it in cluster.status()["nodes"] if (it["role"], it["id"]) == ("gateway", 0))
     if works() or node["gauges"]["gateway_disk_failed"]:
