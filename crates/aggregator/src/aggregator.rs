@@ -15,17 +15,17 @@ use nordlicht_core::message::windows::{Publish, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{RegionId, Window};
 
-use crate::access::Access;
-use crate::balancer::Remade;
-use crate::chunk::{Chunk, ChunkKey};
-use crate::feed::Head;
-use crate::headcount::Headcount;
-use crate::layout::Layout;
-use crate::loads::LoadMerger;
-use crate::region::{OwnedRegion, SETTLE_MS, ended_before};
-use crate::reports::Cluster;
-use crate::signers::Signers;
-use crate::view::View;
+use crate::cluster::headcount::Headcount;
+use crate::cluster::reports::Cluster;
+use crate::live::balancer::Repeated;
+use crate::live::feed::Head;
+use crate::live::loads::LoadMerger;
+use crate::live::recall::Signers;
+use crate::live::region::{OwnedRegion, SETTLE_MS, ended_before};
+use crate::query::access::Access;
+use crate::query::view::View;
+use crate::window::chunk::{Chunk, ChunkKey};
+use crate::window::layout::Layout;
 
 const CHORES_EVERY: Duration = Duration::from_millis(180);
 /// A third of the time after which a gateway takes an aggregator for unreachable.
@@ -56,9 +56,6 @@ struct Fleet {
     limits_since: Window,
     current: Window,
 }
-
-/// What the gateways and controllers have repeated of one of a region's chunks.
-pub struct Repeated(pub(crate) RegionId, pub(crate) Remade);
 
 pub struct Aggregator {
     me: NodeId,
@@ -150,7 +147,7 @@ impl Aggregator {
                 self.member
                     .map()
                     .into_iter()
-                    .for_each(|map| crate::notices::pass_on(from, message.clone(), map, out));
+                    .for_each(|map| crate::cluster::notices::pass_on(from, message.clone(), map, out));
             }
             (Role::Gateway, Message::Power(PowerMessage::Repeated { region, windows, feeders })) => {
                 if let Some(region) = self.regions.get_mut(&region) {

@@ -10,7 +10,7 @@ use nordlicht_core::{Message, Role, Roster, lock};
 use nordlicht_runtime::Handle;
 
 use crate::View;
-use crate::archive_gauges::Gauges;
+use crate::history::archived::Gauges;
 use crate::http::{Api, Views};
 
 const EVERY: Duration = Duration::from_secs(2);

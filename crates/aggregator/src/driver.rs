@@ -16,10 +16,10 @@ use nordlicht_store::Archive;
 use nordlicht_wire::RegionId;
 use tokio::sync::watch;
 
-use crate::archive_gauges::Gauges;
-use crate::chunk::{Chunk, ChunkKey};
+use crate::history::archived::Gauges;
 use crate::history::{HistoryStore, HistoryWriter, Retention, archived};
 use crate::http::{self, Api, Views};
+use crate::window::chunk::{Chunk, ChunkKey};
 use crate::{Aggregator, Repeated};
 
 const TICK: Duration = Duration::from_millis(20);

@@ -3,57 +3,35 @@
 //! [`Aggregator`] merges what the gateways publish of its regions, and hands out immutable [`View`]s, from which the HTTP
 //! threads answer without ever holding it up. Its chunks go to a [`history::HistoryWriter`], which owns the disk.
 //! For other regions, the HTTP threads ask their owners.
+//!
+//! | Folder | Has |
+//! |---|---|
+//! | `window` | Rows and chunks, and the one decision whether a window is `stale` or `final` |
+//! | `cluster` | The other nodes' reports, the catalogue, and how current those are |
+//! | `live` | The last eleven minutes of each region, from the streams |
+//! | `history` | Chunks on disk, their repair, and the count that makes them final |
+//! | `query` | Snapshots, and the answers made from them |
+//! | `http` | The API and the console |
 
-mod access;
 mod aggregator;
 mod archive;
-mod archive_gauges;
-mod asking;
-pub mod balance;
-mod balancer;
-mod certainty;
-pub mod chunk;
 pub mod cli;
 mod cluster;
-mod copies;
-mod currency;
-mod cut;
-mod doubts;
 mod driver;
-mod feed;
-mod feeds;
-mod headcount;
 pub mod history;
 mod http;
-mod layout;
-mod loads;
-mod marks;
-mod notices;
-mod packed;
-mod places;
+mod live;
 pub mod query;
-mod reader;
-mod recall;
-mod recent;
-mod region;
-mod region_view;
-mod reports;
-mod response;
-mod signers;
-mod silence;
-mod sources;
-mod survival;
-mod undone;
-mod unheard;
-mod unknown;
-mod view;
+mod window;
 
-pub use access::Spread;
-pub use aggregator::{Aggregator, Repeated};
-pub use copies::Copies;
-pub use layout::Layout;
-pub use marks::Marks;
-pub use reader::Reader;
-pub use region_view::RegionView;
-pub use unknown::Unknown;
-pub use view::{Selection, View};
+pub use aggregator::Aggregator;
+pub use cluster::copies::Copies;
+pub use live::balancer::Repeated;
+pub use live::region_view::RegionView;
+pub use query::access::Spread;
+pub use query::marks::Marks;
+pub use query::reader::Reader;
+pub use query::unknown::Unknown;
+pub use query::view::{Selection, View};
+pub use window::layout::Layout;
+pub use window::{balance, chunk};

@@ -14,7 +14,7 @@ use nordlicht_wire::{RegionId, Window};
 
 use super::aside::Aside;
 use super::format::{self, FormatError, HEADER};
-use crate::chunk::{Chunk, ChunkKey, Series};
+use crate::window::chunk::{Chunk, ChunkKey, Series};
 
 /// Files are written under this name and then renamed, so a reader or a power cut never sees half of one.
 const DRAFT: &str = "windows.draft";

@@ -12,9 +12,9 @@ use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_core::totals::Breakdown;
 
 use super::legacy;
-use crate::balance::{Balance, Evidence};
-use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
-use crate::places::Places;
+use crate::window::balance::{Balance, Evidence};
+use crate::window::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
+use crate::window::places::Places;
 
 const MAGIC: &[u8; 6] = b"NLHIST";
 const VERSION: u8 = 7;

@@ -8,9 +8,9 @@ use nordlicht_core::Mono;
 use nordlicht_wire::Window;
 
 use super::region::RegionHistory;
-use crate::balancer::{Commands, Remade, add_newest, balance};
-use crate::chunk::{Chunk, ChunkKey, Row, Series};
-use crate::recall::whole_by_fences;
+use crate::live::balancer::{Commands, Remade, add_newest, balance};
+use crate::live::recall::whole_by_fences;
+use crate::window::chunk::{Chunk, ChunkKey, Row, Series};
 
 /// A chunk, and the one before it, whose last commands may hold in it.
 struct Neighbours([Chunk; 2]);

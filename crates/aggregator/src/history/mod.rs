@@ -3,6 +3,8 @@
 mod absences;
 pub mod archived;
 mod aside;
+mod assignment;
+mod damage;
 mod files;
 pub(crate) mod format;
 mod handover;
@@ -13,6 +15,7 @@ mod region;
 mod repair;
 mod retention;
 mod shared;
+mod survey;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,60 +24,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub(crate) use absences::Causes;
+pub use assignment::{Assignment, Memory};
 pub use files::{FileError, HistoryStore, RegionFiles, file_name, parse_file_name};
 use nordlicht_core::message::history::{Absences, FilesMessage, HistoryMessage};
 use nordlicht_core::message::history::{AggregatorReport, RegionReport};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, lock};
-use nordlicht_wire::{RegionId, Window};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
+use nordlicht_wire::RegionId;
 use region::RegionHistory;
 pub use region::Retention;
 
-use crate::chunk::{Chunk, ChunkKey};
-use crate::{Copies, Layout, RegionView, Repeated, View};
+use crate::Repeated;
+use crate::window::chunk::{Chunk, ChunkKey};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One chunk is checked this often, so that damage is found before someone asks for it.
 const SCRUB_EVERY: Duration = Duration::from_secs(1);
 /// What a crash takes of the absences is found again.
 const ABSENCES_EVERY: Duration = Duration::from_secs(30);
-
-/// What the aggregator's memory has of a region.
-#[derive(Clone, Copy)]
-pub struct Memory {
-    /// It holds no earlier window.
-    pub from: Window,
-    /// The gateways have published again what they have from before its start.
-    pub is_refilled: bool,
-}
-
-/// What the writer needs to know of the aggregator.
-#[derive(Clone)]
-pub struct Assignment {
-    pub me: u16,
-    pub window: Window,
-    pub map: Arc<ClusterMap>,
-    pub layout: Arc<Layout>,
-    pub copies: Arc<Copies>,
-    /// The regions that it owns or is joining.
-    pub regions: BTreeMap<RegionId, Memory>,
-}
-
-impl View {
-    pub fn assignment(&self) -> Assignment {
-        let memory = |region: &RegionView| Memory {
-            from: region.held_from(),
-            is_refilled: region.refilling().is_empty(),
-        };
-        Assignment {
-            me: self.me.index,
-            window: self.time.window(),
-            map: self.map.clone(),
-            layout: self.layout.clone(),
-            copies: Arc::new(self.copies.clone()),
-            regions: self.regions.iter().map(|(id, region)| (*id, memory(region))).collect(),
-        }
-    }
-}
 
 /// It waits for the disk, so its driver gives it a thread of its own.
 pub struct HistoryWriter {

@@ -19,8 +19,8 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::RegionFiles;
 use super::absences::Causes;
-use crate::chunk::{Chunk, ChunkKey, Grade};
-use crate::copies::Copies;
+use crate::cluster::copies::Copies;
+use crate::window::chunk::{Chunk, ChunkKey, Grade};
 
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(8);

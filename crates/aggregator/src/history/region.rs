@@ -19,10 +19,10 @@ use super::files::{Entry, FileError, RegionFiles};
 use super::recount::{Counted, Recount};
 use super::repair::{FILES_AT_ONCE, Repair};
 use super::{Assignment, format};
-use crate::balance::Balance;
-use crate::chunk::{Chunk, ChunkKey};
-use crate::reader::Reader;
-use crate::recent::KEPT_WINDOWS;
+use crate::live::recent::KEPT_WINDOWS;
+use crate::query::reader::Reader;
+use crate::window::balance::Balance;
+use crate::window::chunk::{Chunk, ChunkKey};
 
 /// Chunks held in memory while the disk refuses them. Beyond it the oldest is dropped, and repaired later.
 const MAX_UNSAVED: usize = 128;

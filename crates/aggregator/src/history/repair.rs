@@ -6,7 +6,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::history::FilesMessage;
 
-use crate::chunk::ChunkKey;
+use crate::window::chunk::ChunkKey;
 
 const ROUND_EVERY: Duration = Duration::from_secs(60);
 /// The first rounds come early: for the balances of this one's first second, and for the chunks that were being filled.

@@ -13,7 +13,7 @@ use nordlicht_wire::{RegionId, Window};
 
 use super::region::RegionHistory;
 use super::{Assignment, FileError, Retention};
-use crate::chunk::{Chunk, ChunkKey, Grade, Series};
+use crate::window::chunk::{Chunk, ChunkKey, Grade, Series};
 
 const AGEING_EVERY: Duration = Duration::from_secs(5);
 const FINEST: Series = Series::Windows(Step::Window);

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::files::replace_file;
 use super::format;
-use crate::chunk::Chunk;
+use crate::window::chunk::Chunk;
 
 /// The newest parts of the command logs, which are saved five times a second.
 pub const JOURNAL: &str = "journal.windows";

@@ -55,7 +55,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::View;
 use crate::history::HistoryStore;
-use crate::sources::Sources;
+use crate::query::sources::Sources;
 
 const MAX_ORDER_BYTES: usize = 64 << 10;
 const FRESH_VIEW: Duration = Duration::from_secs(1);
@@ -73,7 +73,7 @@ pub struct Api {
     sources: Mutex<BTreeMap<RegionId, Sources>>,
     pub peers: peers::Peers,
     pub archive: Option<nordlicht_store::Archive>,
-    pub archive_gauges: crate::archive_gauges::Gauges,
+    pub archive_gauges: crate::history::archived::Gauges,
     pub calls: calls::Calls,
     pub admission: Arc<admission::Admission>,
     pub requests: AtomicU64,

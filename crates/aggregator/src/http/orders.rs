@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use super::auth::{Admin, Caller, Operator};
 use super::calls::unexpected;
 use super::{Failure, Routes, plausible};
-use crate::access::{Spread, TRUST};
+use crate::query::access::{Spread, TRUST};
 
 const PATIENCE: Duration = Duration::from_secs(8);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);

@@ -11,9 +11,9 @@ use nordlicht_wire::{RegionId, Window};
 use tokio::time::timeout;
 
 use super::{Api, Failure, peers};
-use crate::asking::{Asking, Owner, Wait};
+use crate::query::asking::{Asking, Owner, Wait};
+use crate::query::sources::Sources;
 use crate::query::{Part, Query, Question, Wanted};
-use crate::sources::Sources;
 use crate::{Selection, View};
 
 /// While a silent owner is awaited, the map is looked at this often.

@@ -13,8 +13,8 @@ use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::{Api, Lane};
+use crate::query::silence::{PROBE_EVERY, Silence};
 use crate::query::{Part, Query, Question, Subscriptions, Wanted};
-use crate::silence::{PROBE_EVERY, Silence};
 use crate::{Unknown, View};
 
 /// Beyond these a query is dropped, and its sender turns to the other owner.

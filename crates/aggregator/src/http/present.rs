@@ -13,9 +13,9 @@ use tokio::time::timeout;
 use super::owners::{self, Answer};
 use super::sight::Sight;
 use super::{Api, Failure, params};
+use crate::live::recent::LIVE_WINDOWS;
+use crate::live::region_view::Response;
 use crate::query::{Question, sort};
-use crate::recent::LIVE_WINDOWS;
-use crate::region_view::Response;
 use crate::{Marks, View};
 
 /// For a window of which nothing has been given yet.

@@ -11,9 +11,9 @@ use nordlicht_api::reply::Basis;
 use nordlicht_core::Totals;
 use nordlicht_wire::{FeederId, Fence, RegionId};
 
-use crate::balance::Balance;
-use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::history::format::{Sums, restore};
+use crate::window::balance::Balance;
+use crate::window::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 
 type Cell = (Sums, ([i64; 5], Option<[i64; 7]>));
 type CommandV1 = (u64, RegionId, Fence, u16, i16, i16, u8, Basis, u16, (FeederId, FeederId), u32);

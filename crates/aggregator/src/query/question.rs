@@ -11,10 +11,10 @@ use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HistoryStore;
-use crate::reader::Reader;
-use crate::recent::LIVE_WINDOWS;
-use crate::region_view::{Group, RegionView, Response};
-use crate::unknown::Unknown;
+use crate::live::recent::LIVE_WINDOWS;
+use crate::live::region_view::{Group, RegionView, Response};
+use crate::query::reader::Reader;
+use crate::query::unknown::Unknown;
 
 /// Over all streams and regions. One that finds no room is told the last 10 s again with each event.
 const MAX_SUBSCRIPTIONS: usize = 65_536;

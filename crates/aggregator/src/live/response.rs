@@ -7,9 +7,9 @@ use nordlicht_core::frequency::AGREE_MHZ;
 use nordlicht_core::{Totals, lock};
 use nordlicht_wire::Window;
 
-use crate::chunk::{Logged, Row};
-use crate::region_view::{RegionView, Response, is_partial};
-use crate::reports::FRESH;
+use crate::cluster::reports::FRESH;
+use crate::live::region_view::{RegionView, Response, is_partial};
+use crate::window::chunk::{Logged, Row};
 
 /// A state must last this many windows, or a second, to be shown. A step or an arming reaches devices unevenly.
 const LASTING: u64 = 5;

@@ -9,9 +9,9 @@ use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscoun
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Placement, Role};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
-use crate::cut::moved_from;
+use crate::cluster::currency::moved_from;
 
 /// A gateway keeps a file for longer than this after the catalogue has taken it away.
 const FILES_STAY_WINDOWS: u64 = 20;
@@ -335,4 +335,22 @@ impl Copies {
             catalogue.holders(feeder, windows).any(is_apart).then_some(StaleCause::CopiesAway)
         }
     }
+}
+
+/// An enrolment within a day after a restore is taken for one that it had undone.
+const REPEATED_WITHIN_WINDOWS: u64 = 86_400_000 / WINDOW_MS;
+
+/// The time in which an enrolment counts as the repeat of one from the `undone` time.
+pub fn repeats_of(undone: &Range<Window>) -> Range<Window> {
+    undone.end..undone.end.plus(REPEATED_WITHIN_WINDOWS)
+}
+
+/// The first window in which a region may have had a device, if the roster says `enrolled`.
+pub fn first_with_devices(copies: &Copies, region: RegionId, enrolled: Window) -> Window {
+    let may_have_had = |undone: &&Range<Window>| {
+        copies.has_undone(undone, |it| it.regions.contains(&region))
+            || copies.may_have_undone(undone, |it| repeats_of(it).contains(&enrolled))
+    };
+    let undone = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.undone());
+    undone.filter(may_have_had).map(|it| it.start).fold(enrolled, Window::min)
 }

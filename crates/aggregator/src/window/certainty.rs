@@ -1,6 +1,6 @@
 //! The one decision whether a window is `stale`, `final` or neither.
 //!
-//! Everything else only gathers evidence: [`crate::feeds`] of what the gateways have published, [`crate::Copies`] of
+//! Everything else only gathers evidence: [`crate::live::feeds`] of what the gateways have published, [`crate::Copies`] of
 //! where the readings are, and history of what has been counted from sealed files.
 
 use std::ops::Range;
@@ -9,8 +9,8 @@ use nordlicht_api::reply::StaleCause;
 use nordlicht_core::Totals;
 use nordlicht_wire::Window;
 
-use crate::chunk::Grade;
-use crate::doubts::Doubts;
+use crate::window::chunk::Grade;
+use crate::window::doubts::Doubts;
 
 /// That of several feeders together is the least of theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

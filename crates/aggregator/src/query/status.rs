@@ -13,10 +13,10 @@ use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{NodeId, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
-use crate::copies::Copies;
-use crate::region_view::Response;
-use crate::reports::FRESH;
-use crate::view::View;
+use crate::cluster::copies::Copies;
+use crate::cluster::reports::FRESH;
+use crate::live::region_view::Response;
+use crate::query::view::View;
 
 impl View {
     pub fn report(&self, node: NodeId) -> Option<&Report> {

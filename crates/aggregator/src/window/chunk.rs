@@ -10,8 +10,8 @@ use nordlicht_core::{NodeId, Totals};
 use nordlicht_wire::{FeederId, Fence, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::balance::Balance;
-use crate::places::Places;
+use crate::window::balance::Balance;
+use crate::window::places::Places;
 
 /// How far a row can be trusted. Merging two copies keeps the higher grade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, Window};
 
-use crate::chunk::{Chunk, Row};
+use crate::window::chunk::{Chunk, Row};
 
 #[derive(Default)]
 pub struct Layout {

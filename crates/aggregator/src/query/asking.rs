@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::ClusterTime;
 
-use crate::query::{Part, Question};
+use super::question::{Part, Question};
 
 /// After this the other owner is asked too, and any answer will do.
 const SLOW: Duration = Duration::from_millis(300);
@@ -25,7 +25,7 @@ pub struct Owner {
     pub is_down: bool,
     /// It has sent no report lately.
     pub is_unheard: bool,
-    /// See [`crate::silence::Silence::patience`].
+    /// See [`crate::query::silence::Silence::patience`].
     pub patience: Duration,
 }
 

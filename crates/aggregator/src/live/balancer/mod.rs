@@ -10,11 +10,11 @@ pub use missed::{Answers, add_newest};
 use nordlicht_api::reply::activation;
 use nordlicht_core::message::power::{FeederPower, Headroom};
 use nordlicht_core::{ClusterTime, Roster};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, MAX_HOLD_MS, WINDOW_MS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
 
-use crate::balance::{Balance, Evidence, Watts};
-use crate::chunk::{ChunkKey, Logged, Row};
-use crate::recent::Recent;
+use crate::live::recent::Recent;
+use crate::window::balance::{Balance, Evidence, Watts};
+use crate::window::chunk::{ChunkKey, Logged, Row};
 
 /// Gateways send a window 100 to 150 ms after its end.
 const ARRIVED_MS: u64 = 190;
@@ -140,6 +140,9 @@ pub struct Remade {
     /// In the order of their fences. Some are of the chunks beside it.
     pub commands: Vec<Logged>,
 }
+
+/// What the gateways and controllers have repeated of one of a region's chunks.
+pub struct Repeated(pub(crate) RegionId, pub(crate) Remade);
 
 /// Revises the balances that the repeated windows, or the commands by now, know more of. Log the repeated commands first.
 pub fn make_up(Answers { key, powers, commands }: Answers, recent: &mut Recent) -> Option<Remade> {

@@ -9,10 +9,10 @@ use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
 use nordlicht_wire::{RegionId, Window};
 
-use crate::copies::Copies;
-use crate::layout::Layout;
-use crate::region_view::RegionView;
-use crate::reports::Cluster;
+use crate::cluster::copies::Copies;
+use crate::cluster::reports::Cluster;
+use crate::live::region_view::RegionView;
+use crate::window::layout::Layout;
 
 pub struct View {
     pub me: NodeId,

@@ -9,10 +9,10 @@ use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::{Mono, Totals};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
-use crate::balance::Balance;
-use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::doubts::Doubts;
-use crate::packed::{Column, HeldChunk};
+use crate::live::packed::{Column, HeldChunk};
+use crate::window::balance::Balance;
+use crate::window::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::window::doubts::Doubts;
 
 /// No backlog adds to a window this long after its start: the horizon, and 20 s to save and publish the last.
 const QUIET_WINDOWS: u64 = HORIZON_WINDOWS + 100;

@@ -9,11 +9,11 @@ use nordlicht_core::message::history::Absences;
 use nordlicht_core::ranges::hull;
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
-use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{Causes, FileError, RegionFiles};
-use crate::places::Places;
-use crate::region_view::{Found, Group, RegionView};
-use crate::unknown::Unknown;
+use crate::live::region_view::{Found, Group, RegionView};
+use crate::query::unknown::Unknown;
+use crate::window::chunk::{Chunk, ChunkKey, Grade, Row, Series};
+use crate::window::places::Places;
 
 /// A page covers at most this many windows.
 pub const MAX_PAGE_WINDOWS: usize = 1500;

@@ -1,16 +1,17 @@
 //! Which windows of a region's command log are whole: each controller has read its commands back, or held no lease.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use nordlicht_api::reply::UNSETTLED_LOG_WINDOWS;
 use nordlicht_core::message::control::{ControlMessage, Issued};
+use nordlicht_core::message::lease::Promises;
 use nordlicht_core::ranges::merged;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{Epoch, HORIZON_WINDOWS, RegionId, Window};
 
-use crate::chunk::Logged;
-use crate::signers::Signers;
+use crate::window::chunk::Logged;
 
 /// Their answers make a window whole sooner than the leases do.
 const FEW: usize = 3;
@@ -161,5 +162,44 @@ impl Recall {
         let each = cleared.into_iter().flat_map(|windows| (windows.start.0..windows.end.0).map(Window));
         let open = || self.controllers.values().chain([&self.strangers]).flat_map(|it| &it.windows);
         each.filter(move |window| !open().any(|it| it.contains(window)))
+    }
+}
+
+/// Each coordinator's last word. It names its windows, so it stays true however old it is.
+#[derive(Default)]
+pub struct Signers(BTreeMap<u16, Promises>);
+
+impl Signers {
+    pub fn on_promises(&mut self, coordinator: u16, promises: Promises) {
+        self.0.insert(coordinator, promises);
+        let newest = self.0[&coordinator].known.end;
+        self.0.retain(|_, it| it.known.end.plus(HORIZON_WINDOWS) > newest);
+    }
+
+    /// Those that were promised the region, whether or not the map has them.
+    pub fn named(&self, region: RegionId) -> impl Iterator<Item = NodeId> {
+        let all = self.0.values().flat_map(move |it| it.none_from.range((region, 0)..=(region, u16::MAX)));
+        all.map(|((_, controller), _)| Role::Controller.node(*controller))
+    }
+
+    /// The windows in which only the controllers of the map of `version` can have signed.
+    pub fn mapped(&self, version: u64) -> Option<Range<Window>> {
+        let from = self.0.values().filter(|it| it.map_version >= version).map(|it| it.mapped_from).max()?;
+        let until = |voter| self.0.get(&voter).filter(|it| it.map_version <= version).map(|it| it.known.end);
+        let voters = self.0.values().map(|it| &it.voters).max_by_key(|voters| voters.version)?;
+        Some(from..voters.majority(until)?).filter(|windows| !windows.is_empty())
+    }
+
+    /// Windows in which a majority had no promise to `controller`, or with `None`, to any that is not [`Self::named`].
+    pub fn idle(&self, region: RegionId, controller: Option<u16>) -> impl Iterator<Item = Range<Window>> {
+        self.0.values().filter_map(move |Promises { voters, known, .. }| {
+            let idle_from = |voter| {
+                let theirs =
+                    self.0.get(&voter).filter(|it| it.voters == *voters && it.known.end >= known.end)?;
+                let promised = controller.and_then(|controller| theirs.none_from.get(&(region, controller)));
+                Some(Reverse(promised.map_or(theirs.known.start, |until| theirs.known.start.max(*until))))
+            };
+            voters.majority(idle_from).map(|Reverse(from)| from..known.end).filter(|idle| !idle.is_empty())
+        })
     }
 }

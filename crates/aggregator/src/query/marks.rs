@@ -7,7 +7,7 @@ use nordlicht_api::reply::Aggregate;
 use nordlicht_core::ranges::{merged, without};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
-use crate::recent::LIVE_WINDOWS;
+use crate::live::recent::LIVE_WINDOWS;
 
 /// For each feeder or region. Beyond it the oldest two become one, so some windows are carried again for nothing.
 const MAX_RANGES: usize = 8;

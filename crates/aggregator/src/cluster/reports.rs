@@ -11,8 +11,8 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
 
-use crate::copies::Copies;
-use crate::currency::Currency;
+use crate::cluster::copies::Copies;
+use crate::cluster::currency::Currency;
 
 /// What a node said longer ago than this is no longer believed.
 pub const FRESH: Duration = Duration::from_secs(2);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use nordlicht_api::reply::Step;
 use nordlicht_core::Totals;
 
-use crate::chunk::{Chunk, ChunkKey};
 use crate::history::format::{decode_column, encode_column};
+use crate::window::chunk::{Chunk, ChunkKey};
 
 pub type Column = [Totals; ChunkKey::rows_of(Step::Window) as usize];
 

@@ -13,7 +13,7 @@ use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role}
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
 use super::OPEN_WINDOWS;
-use crate::chunk::{ChunkKey, Logged};
+use crate::window::chunk::{ChunkKey, Logged};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Those beyond the horizon come from the gateways' disks, and a day of them must not crowd out the present.

@@ -13,15 +13,14 @@ use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::balance::Balance;
-use crate::certainty::{Certainty, Evidence, certainty};
-use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::copies::Copies;
-use crate::doubts::Doubts;
-use crate::feed::republished_from;
-use crate::packed::HeldChunk;
-use crate::undone::{first_with_devices, repeats_of};
-use crate::unknown::Unknown;
+use crate::cluster::copies::{Copies, first_with_devices, repeats_of};
+use crate::live::feed::republished_from;
+use crate::live::packed::HeldChunk;
+use crate::query::unknown::Unknown;
+use crate::window::balance::Balance;
+use crate::window::certainty::{Certainty, Evidence, certainty};
+use crate::window::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::window::doubts::Doubts;
 
 /// What has left the gateways' ledgers is usually counted again this soon.
 const COUNTED_WITHIN_WINDOWS: u64 = 5;

@@ -15,11 +15,10 @@ use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
-use crate::cut::moved_from;
-use crate::doubts::Doubts;
-use crate::feed::{Feed, Head, republished_from};
-use crate::recent::KEPT_WINDOWS;
-use crate::unheard::Unheard;
+use crate::cluster::currency::moved_from;
+use crate::live::feed::{Feed, Head, Unheard, republished_from};
+use crate::live::recent::KEPT_WINDOWS;
+use crate::window::doubts::Doubts;
 
 /// Windows of one feeder, from before it changed hands, that this aggregator may lack.
 struct Gap {

@@ -9,16 +9,15 @@ use nordlicht_core::message::control::{Issued, Standing};
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, NodeState, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
-use crate::balancer::{Balancer, Remade, make_up};
-use crate::chunk::{Chunk, Logged};
-use crate::copies::Copies;
-use crate::doubts::Doubts;
-use crate::feed::LAST_PIECE_MS;
-use crate::feeds::Feeds;
-use crate::recall::{Recall, whole_by_fences};
-use crate::recent::Recent;
-use crate::region_view::{RegionView, is_partial};
-use crate::signers::Signers;
+use crate::cluster::copies::Copies;
+use crate::live::balancer::{Balancer, Remade, make_up};
+use crate::live::feed::LAST_PIECE_MS;
+use crate::live::feeds::Feeds;
+use crate::live::recall::{Recall, Signers, whole_by_fences};
+use crate::live::recent::Recent;
+use crate::live::region_view::{RegionView, is_partial};
+use crate::window::chunk::{Chunk, Logged};
+use crate::window::doubts::Doubts;
 
 /// A window becomes the current one this long after its end, however little has arrived.
 pub const SETTLE_MS: u64 = 700;

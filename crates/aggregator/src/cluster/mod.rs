@@ -1,0 +1,7 @@
+//! What an aggregator knows of the other nodes, and how far it can rely on that.
+
+pub mod copies;
+pub mod currency;
+pub mod headcount;
+pub mod notices;
+pub mod reports;

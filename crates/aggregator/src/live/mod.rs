@@ -1,0 +1,12 @@
+//! A region's recent windows, as the gateways' and controllers' streams build them in memory.
+
+pub mod balancer;
+pub mod feed;
+pub mod feeds;
+pub mod loads;
+pub mod packed;
+pub mod recall;
+pub mod recent;
+pub mod region;
+pub mod region_view;
+pub mod response;

@@ -1,0 +1,15 @@
+//! Answers from snapshots of memory and from history, and whom to ask for them.
+
+pub(crate) mod access;
+pub(crate) mod asking;
+pub(crate) mod marks;
+mod question;
+pub(crate) mod reader;
+pub(crate) mod silence;
+pub(crate) mod sources;
+mod status;
+mod survival;
+pub(crate) mod unknown;
+pub(crate) mod view;
+
+pub use question::*;
