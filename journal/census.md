@@ -36,6 +36,8 @@ Firmware got the fewest rules this way: it never knows which relay counts it.
 - **Setting the claim of a device that holds a stop to zero in the relay.** Its ticket would still have let it push once the stop was lifted. Only a device can lower its claim.
 - **A majority of hellos that say "unanswered" means a mute relay.** After any restart most do, and one device with a bad path greets many times more often than the rest. So seats are counted, and only
   those that have said it for 5 s and still do.
+- **Returns can go by TCP, since they are large.** That gave control a dependence which it had never had: a holder behind a firewall or a wrong MTU would have kept its lease while every ticket ran out.
+  A feeder's return stands alone, so they are cut into datagrams.
 - **A moved device's old claim can just run out.** Two limited feeders that exchanged 10 running devices each counted 30 for 20, and a dispatch of 26 kW fell to 17.6 for 5.4 s. The relay that tells a device of
   its new seat now ends the old claim.
 

@@ -17,12 +17,12 @@ use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
 use crate::Mono;
 use crate::message::census::{Claims, Cover, Return};
 
-/// A relay that has sent no returns for this long is passed over, if another has.
+/// A relay whose last return of a feeder is so much older than the other's is passed over.
 const SILENCE: Duration = Duration::from_millis(350);
 /// A relay that lacks tickets which are one to two of these old doesn't hear the relay that gave them.
 const COPYING: Duration = Duration::from_secs(1);
 
-/// One region's. Give it each relay's returns, and size and sign a command without a call in between.
+/// One region's. Give it the relays' returns as they come. What it says changes only with [`Self::settle`].
 #[derive(Default)]
 pub struct Census {
     /// The last of each feeder and relay, and when it came.
@@ -46,6 +46,10 @@ impl Census {
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: Vec<Return>) {
         self.returns.extend(returns.into_iter().map(|it| ((it.feeder, relay), (now, it))));
+    }
+
+    /// Call it about ten times a second.
+    pub fn settle(&mut self, now: Mono) {
         if now >= self.next_mark {
             self.mark(now);
         }
@@ -54,7 +58,7 @@ impl Census {
         let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
         self.claims.clear();
         for returns in all.chunk_by(|a, b| a.1.feeder == b.1.feeder) {
-            let Return { feeder, claims, covers } = self.unite(now, returns);
+            let Return { feeder, claims, covers } = self.unite(returns);
             self.claims.insert(feeder, claims);
             for cover in covers {
                 let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
@@ -82,8 +86,9 @@ impl Census {
     }
 
     /// The best of a feeder's returns. While its relays don't hear each other, only their sum is sure to have all.
-    fn unite(&self, now: Mono, returns: &[&(Mono, Return)]) -> Return {
-        let is_silent = |came: Mono| now.since(came) >= SILENCE;
+    fn unite(&self, returns: &[&(Mono, Return)]) -> Return {
+        let newest = returns.iter().map(|(came, _)| *came).max().expect("a chunk is not empty");
+        let is_silent = |came: Mono| newest.since(came) >= SILENCE;
         let heard = || returns.iter().filter(|(came, _)| !is_silent(*came)).map(|(_, it)| it);
         let is_behind = |it: &Return, other: &Return| {
             other.covers.iter().any(|cover| {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
-    ClusterMap, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings, census,
+    ClusterMap, Lane, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
+    census,
 };
 use nordlicht_relay::census::Census;
 use nordlicht_wire::{Claim, Hello, Seat, Ticket, Window};
@@ -51,7 +52,7 @@ impl World {
             site: String::new(),
             state: NodeState::Up,
         };
-        let pairs = [[0, 1], [1, 2], [0, 1]].into_iter().take(sizes.len());
+        let pairs = [[0, 1], [1, 2], [0, 1]].into_iter().cycle().take(sizes.len());
         let map = ClusterMap {
             version: 1,
             nodes: [(Role::Controller.node(0), info)].into(),
@@ -121,6 +122,10 @@ impl World {
 
     fn post(&mut self, from: NodeId, out: Outbox) {
         for (to, message) in out.0 {
+            assert!(
+                message.lane() == Lane::Bulk
+                    || postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES
+            );
             let Message::Census(message) = message else { panic!("{message:?}") };
             if !(self.rng.random_bool(self.loss) || self.relays_are_apart && to.role == Role::Relay) {
                 let delay = Duration::from_millis(self.rng.random_range(0..=self.delay_ms));
@@ -154,6 +159,7 @@ impl World {
             }
             self.post(to, out);
         }
+        self.controller.settle(self.now);
         let feeders = 0..self.map.placements.len() as u16;
         let mut watts = Vec::from_iter(feeders.map(|feeder| (0, self.controller.of(feeder).total().up_w)));
         for device in &self.devices {
@@ -256,6 +262,19 @@ fn a_moved_device_counts_on_its_old_feeder_until_it_greets_and_a_revoked_one_unt
     assert_eq!(world.run(400), [(11_000, 11_000), (13_000, 13_000), (12_000, 12_000)]);
     assert_eq!(world.controller.of(0).seats, 11);
     assert_eq!(world.run(60_000)[0], (10_000, 10_000));
+}
+
+#[test]
+fn many_feeders_stay_counted_while_they_change_relays_one_by_one() {
+    let mut world = World::new(8, &[2; 120]);
+    world.map.settings.feeder_limits_w = (0..120).map(|feeder| (feeder, 5000)).collect();
+    world.configure();
+    world.run(1000);
+    for feeder in (0..120).step_by(3) {
+        world.map.placements[feeder].relays = [2, 1];
+        world.configure();
+        assert!((0..50).all(|_| world.step() == [(2000, 2000); 120]), "at {:?}", world.now);
+    }
 }
 
 #[test]

@@ -161,6 +161,7 @@ impl Steering {
         if let Some((at, _)) = self.told.filter(|(at, _)| now >= *at + HOLD) {
             self.orders.note(at + HOLD, [0; 2], &[]);
         }
+        self.census.settle(now);
         self.feeders.iter_mut().for_each(|feeder| feeder.on_claims(now, self.census.of(feeder.id)));
         self.counted = self.census.counted().to_vec();
         if let Some(running) = running {

@@ -5,11 +5,12 @@
 use nordlicht_wire::{Claim, DeviceId, FeederId, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
 
+use super::Lane;
 use super::power::Headroom;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CensusMessage {
-    /// Relay to a region's controllers, ten times a second: each of its feeders there.
+    /// Relay to a region's controllers, ten times a second for each of its feeders there.
     Returns {
         region: RegionId,
         feeders: Vec<Return>,
@@ -17,6 +18,28 @@ pub enum CensusMessage {
     /// A relay to the other relay of these feeders, as often.
     Ask(Vec<Ask>),
     Answer(Vec<Changes>),
+}
+
+impl CensusMessage {
+    /// Without returns no device pushes for long, so they need no more of the network than commands do.
+    pub fn lane(&self) -> Lane {
+        if matches!(self, Self::Returns { .. }) { Lane::Urgent } else { Lane::Bulk }
+    }
+
+    /// As many as it takes for each to fit its lane.
+    pub fn returns(region: RegionId, all: impl Iterator<Item = Return>) -> Vec<Self> {
+        let (mut parts, mut room) = (Vec::<Vec<Return>>::new(), 0);
+        for one in all {
+            let size = postcard::experimental::serialized_size(&one).expect("plain data always encodes");
+            if size > room {
+                parts.push(Vec::new());
+                room = Lane::URGENT_BYTES - 8;
+            }
+            room -= size;
+            parts.last_mut().expect("it has room").push(one);
+        }
+        parts.into_iter().map(|feeders| Self::Returns { region, feeders }).collect()
+    }
 }
 
 /// For what a relay's register of one feeder lacks of the other's.
@@ -66,7 +89,7 @@ pub struct Entry {
 pub struct Return {
     pub feeder: FeederId,
     pub claims: Claims,
-    /// The tickets whose claims are in `claims`.
+    /// The tickets whose claims are in `claims`, of no more rolls than a command can name.
     pub covers: Vec<Cover>,
 }
 

@@ -58,8 +58,8 @@ impl Message {
             Self::Enrolment(roster::EnrolmentMessage::Notice { .. }) => Lane::Bulk,
             Self::Enrolment(_) => Lane::Urgent,
             Self::Lease(_) => Lane::Urgent,
-            Self::Census(_)
-            | Self::Copy(_)
+            Self::Census(message) => message.lane(),
+            Self::Copy(_)
             | Self::Windows(_)
             | Self::Query(_)
             | Self::Admin(_)

@@ -204,13 +204,9 @@ impl Census {
         self.choose_life();
         self.cover_own();
         for (&region, roll) in &mut self.rolls {
-            let feeders =
-                Vec::from_iter(roll.feeders.iter().map(|id| self.feeders[id].register.to_return(now)));
-            for &controller in &roll.controllers {
-                out.send(
-                    controller,
-                    Message::Census(CensusMessage::Returns { region, feeders: feeders.clone() }),
-                );
+            let feeders = roll.feeders.iter().map(|id| self.feeders[id].register.to_return(now));
+            for message in CensusMessage::returns(region, feeders) {
+                roll.controllers.iter().for_each(|to| out.send(*to, Message::Census(message.clone())));
             }
             if roll.given > u32::MAX / 2 {
                 (roll.id, roll.given) = (draw_id(self.me, &mut self.ids), 0);

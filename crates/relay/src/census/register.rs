@@ -4,13 +4,14 @@
 //! hello or a later one. That is enough, since a device lowers all its tickets to each claim that it sends.
 //! A device that has moved loads this feeder no more, so it needs no claim here.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::{DeviceId, FeederId, SeatId};
+use nordlicht_wire::{DeviceId, FeederId, MAX_COUNTED, SeatId};
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
 /// and still says so, has not just met a restart or a lost datagram.
@@ -121,6 +122,10 @@ impl Register {
             Some(known) if known.0.up_to < cover.up_to => *known = (cover, until),
             Some(_) => {}
             None => self.covers.push((cover, until)),
+        }
+        if self.covers.len() > MAX_COUNTED {
+            self.covers.sort_by_key(|(_, until)| Reverse(*until));
+            self.covers.pop();
         }
     }
 
