@@ -8,18 +8,15 @@ from .rust import TESTS
 
 WORST = {
     "arrived-devices-stay-awaited": 1,
-    "baseline-counts-as-delivered": 30,
     "blackout-overloads-feeder": 8,
     "dark-late-half": 1,
     "dark-waiters-back": 1,
-    "endless-listing": 1,
     "enrolment-dips-dispatch": 8,
     "exchanged-off-devices-cut-dispatch": 1,
     "false-loss": 700,
     "gateway-without-tcp-keeps-feeders": 8,
     "loss-names-sound-time": 100,
     "megawatts-lost": 1,
-    "mute-relay-counts-as-survivor": 1,
     "ramping-inverters": 0.3,
     "readded-gateway-supplements-final-windows": 40,
     "remounted-disk-supplements-final-windows": 40,
