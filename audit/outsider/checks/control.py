@@ -9,6 +9,7 @@ OWED_COUNT = """from (from commands semi join (from units where steady) using (u
     where valid and c.t between m.t0 and m.t1 and not voteless(c.t - 8000000, c.t)
     and not exists (from outages o where c.t between o.t0 and o.t1)"""
 IN_TURN = "over (partition by region order by epoch, seq)"
+EARLIER = "over (partition by region order by epoch, seq rows between unbounded preceding and 1 preceding)"
 CONTROL = [
     Promise(
         "pairs",
@@ -77,7 +78,8 @@ CONTROL = [
         "stamps",
         "Each stop and arming has a higher stamp than the one before, and no device stays held after a resume",
         f"""select t, region, epoch, seq, switch, stamp from signed
-           qualify switch != lag(switch) {IN_TURN} and stamp <= lag(stamp) {IN_TURN}
+           qualify switch != lag(switch) {IN_TURN} and stamp <= max(stamp) {EARLIER}
+                   and (switch, stamp) != (2, 0)  -- A restore's own stop has no stamp.
                or (switch = 0) != (classes != 0)
            union all select t, region, epoch, seq, switch, held_by from commands c
            where valid and held_by > 0 and not {IN_ORDER}""",
