@@ -50,6 +50,8 @@ def supplemented_final_windows(stage: Stage, unmounted: bool) -> Wrong | None:
         time.sleep(1)
         if (paged := wait_for("whole pages", paged_count)) != counted:
             return Wrong(f"final windows counted {counted} readings, and the pages now have {paged}", paged - counted)
+        if (again := wait_for("the final windows", final_count)) != counted:
+            return Wrong(f"final windows counted {counted} readings, and now count {again}")
     return None
 
 

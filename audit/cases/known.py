@@ -7,32 +7,11 @@ from .case import CASES, ROOT, Case
 from .rust import TESTS
 
 WORST = {
-    "arrived-devices-stay-awaited": 1,
-    "blackout-overloads-feeder": 8,
     "dark-late-half": 1,
     "dark-waiters-back": 1,
-    "enrolment-dips-dispatch": 8,
-    "exchanged-off-devices-cut-dispatch": 1,
-    "false-loss": 700,
-    "gateway-without-tcp-keeps-feeders": 8,
-    "loss-names-sound-time": 100,
-    "megawatts-lost": 1,
-    "ramping-inverters": 0.3,
-    "readded-gateway-supplements-final-windows": 40,
-    "remounted-disk-supplements-final-windows": 40,
-    "reserve-counts-room-kept-for-others": 1,
-    "rolling-restart-dips-reserve": 50,
     "seal-not-saved": 22,
     "site-split-quarter": 200,
-    "sleeping-inverters": 0.4,
-    "slow-devices-throttled": 0.5,
-    "slow-gateway-ends-limit": 11,
-    "slow-holder-after-dark": 1,
-    "slow-readings-end-limit": 21,
-    "slow-site-ends-limit": 21,
-    "starting-devices-overload-feeder": 2,
     "torn-tail-unnoticed": 10,
-    "unheard-moved-devices-add-to-dispatch": 14,
     "worst-day-eighth": 0.5,
 }
 """For each, the largest `Wrong.size` that the known issue explains. Every other case must be right."""

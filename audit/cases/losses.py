@@ -15,7 +15,7 @@ def page(cluster: Deployment, times: list[int]) -> Json:
 
 
 def missing(times: list[int], page: Json) -> set[int]:
-    return set(times) - {reading["time"] for reading in page["readings"]}
+    return set(times) - {reading["time"] for reading in page["readings"] + page["late"]}
 
 
 @case
@@ -62,10 +62,8 @@ def false_loss(stage: Stage) -> Wrong | None:
     losses = cluster.wait_until_healthy()["losses"]
     if missing(acked, page(cluster, acked)):
         raise NoVerdict("readings are really missing")
-    if not losses:
-        return None
-    named_s = sum(it["until"] - it["from"] for it in losses) / 1000
-    return Wrong(f"all {len(acked)} acked readings are there, and a loss is named: {losses[0]}", named_s)
+    sure = [it for it in losses if not it["possible"]]
+    return Wrong(f"all {len(acked)} acked readings are there, and a loss is named as sure: {sure[0]}") if sure else None
 
 
 @case
@@ -87,8 +85,10 @@ def loss_names_sound_time(stage: Stage) -> Wrong | None:
     cluster.start()
     fleet.collect(75)
     losses = wait_for("a loss", lambda: cluster.status()["losses"])
-    there = {*acked} - missing(acked, page(cluster, acked))
-    sound = sum(any(it["from"] <= at < it["until"] for it in losses) for at in there)
+    named = {at for at in acked for it in losses for start, end in it["ranges"] if start <= at < end}
+    if unnamed := (gone := missing(acked, page(cluster, acked))) - named:
+        return Wrong(f"{len(unnamed)} acked readings are gone, and no loss names them")
+    sound = len(named - gone)
     return Wrong(f"a loss of two blocks names {sound} readings that are there", sound) if sound > 10 else None
 
 

@@ -142,7 +142,7 @@ def stale_ends(case: Case) -> Iterator[str]:
             # A window in which nothing was sampled lies somewhere between its neighbours.
             at = bisect_left(starts, (p.window,))
             around = [start_us for _, start_us in starts[max(0, at - 1) : at + 1]]
-            if not (around and overlaps(doubted, around[0], around[-1])):
+            if p.devices == p.enrolled or not (around and overlaps(doubted, around[0], around[-1])):
                 yield f"{name(p)}: stale, over 3 s after any fault"
 
 

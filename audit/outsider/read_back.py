@@ -17,7 +17,8 @@ def read_back(o: Observer) -> None:
     """All of it, from each aggregator that is left, and through the exports."""
     c, end = o.c, o.shared.ms() // 1000 * 1000 - 1000
     o.stretches[-1][1] = end
-    due = [(a, min(b, end - 640_000)) for a, b in o.stretches if a < end - 640_000]
+    closed = (end - 640_000) // 600_000 * 600_000
+    due = [(a, min(b, closed)) for a, b in o.stretches if a < closed]
     for node in c.nodes("aggregator"):
         client = reader.Reader(c, node, o.own, timeout=20)
         for a, b in due if len(c.nodes("gateway")) == len(gateways_in_map(o)) else ():
@@ -72,7 +73,7 @@ def await_final(o: Observer, client: Client, node: str, start: int, end: int) ->
     o.c.fact(
         "finalised",
         not left,
-        f"{node}: {len(left)} seconds of regions over 640 s old are not final: {left[:1]} to {left[-1:]}",
+        f"{node}: {len(left)} seconds of regions whose periods are due are not final: {left[:1]} to {left[-1:]}",
     )
 
 

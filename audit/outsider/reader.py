@@ -22,7 +22,7 @@ from .world import MINE, MS, STOP, now
 
 KINDS = ("feeders", "regions")
 FIELDS = "id window_start window_end coverage partial stale revision final frequency_hz power_w devices enrolled"
-COLUMNS = itemgetter(*FIELDS.split(), "watt_eighths", "frequency_sum_mhz", "median_hz")
+COLUMNS = itemgetter(*FIELDS.split(), "watt_eighths", "frequency_sum_mhz", "median_hz", "stale_cause", "conflicts")
 CLASSES = ("battery", "heat_pump", "charger", "solar")
 
 
@@ -85,7 +85,7 @@ class Reader:
         for asked, first, last, page in self.pages(f"/v1/devices/{device}/readings?", start, end):
             name = f"{self.record.name}.{next(self.record.numbers)}"
             self.record.row("pages", name, asked, now(), self.node, device, first, last, page["stale"])
-            for r in page["readings"]:
+            for r in page["readings"] + page["late"]:
                 state = (
                     CLASSES.index(r["class"])
                     + 8 * r["charge"]
@@ -118,11 +118,11 @@ class Past:
         self.seconds: list[int] = []
 
     def moment(self) -> int:
-        """A random second of it, and one time in four the one that is just becoming final."""
+        """A random second of it, and one time in four one that may just be becoming final."""
         self.seconds.append(self.shared.ms() // 1000 * 1000)
         if (
             self.rng.random() < 0.25
-            and (edge := self.seconds[-1] - self.rng.randrange(628, 640) * 1000) > self.seconds[0]
+            and (edge := self.seconds[-1] - self.rng.randrange(628, 1260) * 1000) > self.seconds[0]
         ):
             return edge
         return self.rng.choice(self.seconds[-self.rng.choice((30, 120, 10**6)) :]) - 1000

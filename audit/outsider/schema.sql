@@ -17,7 +17,8 @@ load powers {t: bigint, feeder: int, w: bigint, response: int, told: int, watts:
 load served {asked: bigint, t: bigint, node: text, via: text, kind: text, id: int, window_start: bigint,
     window_end: bigint,
     coverage: double, partial: bool, stale: bool, revision: bigint, final: bool, frequency_hz: double, power_w: double,
-    devices: bigint, enrolled: bigint, watt_eighths: bigint, frequency_sum_mhz: bigint, median_hz: double};
+    devices: bigint, enrolled: bigint, watt_eighths: bigint, frequency_sum_mhz: bigint, median_hz: double,
+    stale_cause: text, conflicts: bigint};
 load pages {page: text, asked: bigint, t: bigint, node: text, device: int, ms0: bigint, ms1: bigint, stale: bool};
 load paged {page: text, feeder: int, ms: bigint, interval_ms: int, mhz: int, state: int, watts: int};
 load logs {page: text, asked: bigint, asked_ms: bigint, node: text, region: int, ms0: bigint, ms1: bigint, stale: bool,
@@ -31,7 +32,7 @@ create table in_files as
         region::int as region, epoch_ms(time) as ms, epoch_ms(window_start) // 200 as w, interval_ms,
             frequency_mhz as mhz,
         power_w as watts, list_position(['battery', 'heat_pump', 'charger', 'solar'], class::text) - 1
-            + 4 * following::int + 8 * charge::int + 128 * fault::int + 132 * overruling::int as state
+            + 4 * following::int + 8 * charge::int + 128 * fault::int + 132 * overruling::int as state, late
     from read_parquet({readings}, filename = true);
 create table exported as select * exclude (page) from in_files where page = '';
 delete from in_files where page = '';
@@ -58,7 +59,7 @@ insert into served by name
     select max(t) as asked, max(t) as t, 'export' as node, 'last' as via, 'feeders' as kind, feeder as id,
         epoch_ms(window_start) as window_start, epoch_ms(window_end) as window_end, coverage, partial, stale, revision,
             final,
-        frequency_hz, power_w, devices, enrolled, watt_eighths, frequency_sum_mhz, median_hz
+        frequency_hz, power_w, devices, enrolled, watt_eighths, frequency_sum_mhz, median_hz, stale_cause, conflicts
     from '{dir}/last-windows-*.parquet', (select max(t) as t from served) group by all;
 
 -- My own sums. `feeder` is where the enrolments' answers put the device in that window, or null.
@@ -78,7 +79,8 @@ create table readings as
 -- What aggregates must count: all that is acked, and what was saved although its device never heard so. Twins' readings
 -- for one slot both count.
 create table counted as
-    select r.* from readings r left join (select distinct device, ms, mhz, watts, true as found
+    select r.*, coalesce(late, false) as late from readings r left join (select distinct device, ms, mhz, watts, late,
+        true as found
         from exported) using (device, ms, mhz, watts)
     where (acked is not null or found) and feeder is not null
     qualify row_number() over (partition by device, ms, interval_ms, mhz, state, watts order by acked) = 1;
@@ -89,8 +91,10 @@ create table sums as
         w * 200 // span * span + span as window_end,
         count(*) as revision, count(distinct (device, w)) as devices, sum(watts * interval_ms // 25) as watt_eighths,
         sum(mhz) as frequency_sum_mhz, min(mhz) as least_mhz, max(mhz) as most_mhz,
+        count(distinct (device, w)) filter (is_shared) as conflicts,
         list_sort(list(t)) as sent_at, list_sort(list(acked)) as acked_at
-    from counted, kinds group by all;
+    from (select *, count(*) over (partition by device, w, slot) > 1 as is_shared from counted where not late), kinds
+    group by all;
 create table sizes as
     select kind, id, window_start, window_end,
         sum(n * greatest(0, least(w1, window_end // 200) - greatest(w0, window_start // 200))) as size
@@ -103,7 +107,7 @@ create view sized as
         left join sizes using (kind, id, window_start, window_end);
 create view compared as
     select sized.*, coalesce(sums.revision, 0) as my_revision, coalesce(sums.devices, 0) as my_devices, least_mhz,
-        most_mhz,
+        most_mhz, coalesce(sums.conflicts, 0) as my_conflicts,
         (sized.revision, sized.devices, sized.watt_eighths, sized.frequency_sum_mhz) = (my_revision, my_devices,
             coalesce(sums.watt_eighths, 0), coalesce(sums.frequency_sum_mhz, 0)) as same,
         coalesce(sent_at[sized.revision] <= t, sized.revision = 0) as sent_by_then,

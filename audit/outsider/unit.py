@@ -19,10 +19,12 @@ from .appliance import BASELINE_W, CHARGER, HEADROOM_W, Appliance
 from .wire import Address, fast
 from .world import CALM, DRAIN, MS, MUTE, OFF, OFFLINE, ON, REGIONS, SECOND, STORM, UNHEARD, Grid, Shared, now
 
+MISPRINTED = 7  # In place of a verdict, for an ack whose fingerprint is not that of this unit's readings.
+
 
 @dataclass(slots=True)
 class Reading:
-    values: tuple[int, int, int, int, int]
+    values: wire.Values
     frame: bytes
     sent: int
     moved: bool = False
@@ -63,6 +65,7 @@ class Unit:
         self.appliance: Appliance | None = None
         self.stop: tuple[int, int | None] = (0, None)  # In flash: the stamp, and the region of a disarming.
         self.pending: dict[int, Reading] = {}  # By 8 * window + slot.
+        self.prints: dict[int, int] = {}  # The same, of all readings.
 
     def start(self, t: int) -> None:
         """Boots, with nothing but its flash."""
@@ -85,7 +88,7 @@ class Unit:
         self.held_by = self.told_held_by = self.renounced = 0
         # Readings.
         self.recent: collections.deque[bytes] = collections.deque(maxlen=22)
-        self.next_ms = self.silent_until = self.joined = self.retried = self.answered = self.saved_credit = 0
+        self.next_ms = self.silent_until = self.joined = self.retried = self.answered = 0
         self.last_ack, self.credit, self.refused, self.voted = t, 256, False, 50_000
         self.applied, self.appliance = t, None
         self.reported_to: Address | None = None
@@ -204,6 +207,7 @@ class Unit:
         if not self.pending:
             self.last_ack = max(self.last_ack, t - 400 * MS)  # Silence counts only while an ack is owed.
         self.pending[ms // 200 * 8 + slot] = Reading(values, frame, t)
+        self.prints[ms // 200 * 8 + slot] = wire.fingerprint(*values)
         if self.loss.random() > 0.01:
             self.send(frame, self.gateways[0])
         if self.recent and self.loss.random() < 0.01:
@@ -236,16 +240,23 @@ class Unit:
             self.send_counted(self.telemetry, 0x30, self.gateways[1])
         if self.pending and next(iter(self.pending)) // 8 < window - 3000:
             self.drop(t, "expired", [key for key in self.pending if key // 8 < window - 3000])
-        earned, self.saved_credit = divmod((self.credit << self.code) + self.saved_credit, 256)
-        budget = min(earned, max(2, len(self.pending) // 8))
+        credit, share = self.credit << self.code, (window + self.index) % 256
+        budget = min(120, (share + 1) * credit // 256 - share * credit // 256)
         if no_ack > SECOND:
             budget = int(no_ack < 2 * SECOND or not sampling or t - self.retried > SECOND)
+        lost: list[Reading] = []
         for r in self.pending.values():
-            if not budget:
+            if len(lost) == budget or lost and not 0 < r.values[1] - lost[0].values[1] < 2**16:
                 break
             if not r.moved and t - r.sent > 1200 * MS and (r.sent < self.answered or no_ack > SECOND or not sampling):
-                budget, self.retried, r.sent = budget - 1, t, t
-                self.send(r.frame, self.gateways[0])
+                self.retried = r.sent = t
+                lost.append(r)
+        if len(lost) > 1:
+            self.counter += 1
+            readings = [r.values for r in lost]
+            self.send(wire.batch(self.telemetry, self.seat, self.boot, self.counter, readings), self.gateways[0])
+        elif lost:
+            self.send(lost[0].frame, self.gateways[0])
         if self.pending and next(iter(self.pending.values())).moved:
             self.greet(t, 400 * MS)
 
@@ -270,11 +281,13 @@ class Unit:
                 self.route_version, self.gateways = wire.number(plain[:8]), wire.addresses(plain[8:])
 
     def on_ack(self, t: int, frame: bytes, plain: bytes) -> None:
-        verdict = frame[0] & 7
-        heard = self.loss.random() > 0.01  # An ack that is "lost" is recorded all the same: it was promised.
+        keys, stated = wire.acked_slots(frame, plain), wire.number(plain[4:8])
+        verdict = frame[0] & 7 if sum(self.prints.get(key, 1) for key in keys) % 2**32 == stated else MISPRINTED
+        # A repeat, or an ack that is "lost", is recorded all the same: it was promised.
+        heard = verdict != MISPRINTED and all(key in self.pending for key in keys) and self.loss.random() > 0.01
         if heard:
             self.last_ack, self.credit = t, wire.number(plain[8:10])
-        for key in wire.acked_slots(frame, plain):
+        for key in keys:
             self.logs.ack(f"{t},{self.unit},{self.feeder},{key // 8},{key % 8},{verdict}\n")
             if heard and (r := self.pending.get(key)):
                 self.answered = max(self.answered, r.sent)

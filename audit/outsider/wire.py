@@ -13,7 +13,8 @@ from pyaegis import Aegis128L, DecryptionError
 AEGIS = Aegis128L(tag_size=16)
 Address = tuple[str, int]
 ACK, ROUTE, WELCOME, COMMAND, KEY_LIST = 2, 4, 6, 8, 9
-EDITION = 1
+EDITION, K = 1, 0x9E3779B97F4A7C15
+Values = tuple[int, int, int, int, int]  # The last arguments of `reading`.
 LENGTH = {ACK: 42, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 
 
@@ -74,8 +75,23 @@ def unseal(key: bytes, frame: bytes) -> bytes | None:
 
 def reading(key: bytes, seat: bytes, boot: int, code: int, ms: int, mhz: int, state: int, watts: int) -> bytes:
     """`code` is the interval plus four times the edition."""
-    header = bytes([0x10 + code]) + seat + le(ms, 6) + le(boot, 4)
-    return seal(key, header, le(mhz, 2) + le(state, 1) + le(watts, 3))
+    return seal(key, bytes([0x10 + code]) + seat + le(ms, 6) + le(boot, 4), plaintext(mhz, state, watts))
+
+
+def plaintext(mhz: int, state: int, watts: int) -> bytes:
+    return le(mhz, 2) + le(state, 1) + le(watts, 3)
+
+
+def fingerprint(code: int, ms: int, mhz: int, state: int, watts: int) -> int:
+    x = (((ms * 4 + code % 4) * K) ^ number(plaintext(mhz, state, watts))) * K % 2**64
+    return (x ^ x >> 32) * K % 2**64 >> 32
+
+
+def batch(key: bytes, seat: bytes, boot: int, counter: int, readings: list[Values]) -> bytes:
+    """They have one interval, and follow the first within 65 s."""
+    code, first_ms = readings[0][:2]
+    plain = le(first_ms, 6) + b"".join(le(it[1] - first_ms, 2) + plaintext(*it[2:]) for it in readings)
+    return seal(key, struct.pack("<B5sIIBB", 0xE0 + code % 4, seat, boot, counter, len(readings), 0), plain)
 
 
 def counted(key: bytes, first: int, seat: bytes, boot: int, counter: int, plain: bytes = b"") -> bytes:
@@ -123,6 +139,9 @@ def check_vectors() -> None:
     assert counted(control, 0xC0, seat, 3, 2, le(ms // 200, 5) + le(49987, 2)).hex().endswith("76bbce5d23a2fed589")
     assert counted(telemetry, 0x30, seat, 3, 1).hex().endswith("ece1151b4b5bca755ccd9d1f69346229")
     assert counted(telemetry, 0xB0, seat, 3, 3, struct.pack("<hHH", -400, 3000, 4500)).hex().endswith("6a9e2edd29cdee")
+    assert fingerprint(4, ms, 49987, 0x4C, -2500) == 2771383237
+    two = [(4, ms, 49987, 0x4C, -2500), (4, ms + 200, 49987, 0x4C, 700)]
+    assert batch(telemetry, seat, 3, 4, two).hex().endswith("13b8713b343a01f4a4381")
     claimed = claim((-400, 3000, 4500), (6000, 4000), 20)
     assert (
         hello(control, (70000, 3, 3, 10, 2), 4 + 16, claimed, 1000 * (ms - 48))

@@ -1,6 +1,6 @@
 """Aggregates, pages, exports and the command log are true."""
 
-from .promise import LAST, OUTAGE, SOME_FINAL, SOME_WINDOW, VALUES, WINDOW, Promise, fact, one
+from .promise import CAUSE, LAST, OUTAGE, SOME_FINAL, SOME_WINDOW, VALUES, WINDOW, Promise, fact, one
 
 TIMED = f"""from statuses s asof join (
         select max(t) as t, median(error_ms) as error_ms from welcomes where trip < 50000 group by t // 1000000
@@ -92,7 +92,39 @@ ANSWERS = [
         [f"update served set revision = revision - 1 where {SOME_FINAL}"],
         f"from served where {LAST} and final",
     ),
-    fact("finalised", "With every gateway in touch, all windows that are over 640 s old become final"),
+    Promise(
+        "fixed",
+        "All answers in which a window is final are the same, median included",
+        """select max(t) as t, kind, id, window_start, window_end, list(distinct median_hz) as medians from served
+           where final group by all having count(distinct (revision, devices, watt_eighths, median_hz)) > 1""",
+        [f"update served set median_hz = median_hz + 0.001 where {SOME_FINAL}"],
+        f"from served where {LAST} and final",
+    ),
+    fact("finalised", "With every gateway in touch, windows become final 640 s after their ten minutes have ended"),
+    Promise(
+        "late",
+        "No acked reading is set apart as late",
+        f"select acked as t, feeder, {VALUES} from counted where late and acked is not null",
+        [f"update counted set late = true where {one('counted', 'acked is not null')}"],
+    ),
+    Promise(
+        "conflicts",
+        "A window counts the devices that have two readings for one slot",
+        f"select {WINDOW}, conflicts, my_conflicts from compared where same and conflicts != my_conflicts",
+        [f"update served set conflicts = conflicts + 1 where {SOME_WINDOW}"],
+    ),
+    Promise(
+        "marks",
+        "A stale window names its cause, and none is stale 3 s after the last fault has ended",
+        f"""select {CAUSE} from served s, measured m
+           where stale != (stale_cause is not null) or stale and asked between m.t0 and m.t1
+               and not exists (from troubles x where s.t > x.t0 and s.asked - 3000000 < x.t1)
+               and not exists (from orders o where s.t > o.asked and s.asked - 3000000 < o.lift_done)
+               and not voteless(s.asked - 3000000, s.t)""",
+        [
+            "delete from troubles; delete from lags; delete from orders; update served set stale = true, stale_cause = 'x'"
+        ],
+    ),
     Promise(
         "timely",
         "The current window is never over 1.5 s old, by cluster time",

@@ -26,6 +26,7 @@ def fact(name: str, text: str) -> Promise:
 
 VALUES = "device, ms, interval_ms, mhz, state, watts"
 WINDOW = "t, node, via, kind, id, window_start, window_end - window_start as span, stale, final, revision"
+CAUSE = f"{WINDOW}, stale_cause"
 LAST = "via = 'last' and node != 'export' and devices > 0 and not stale and id % 4 != 3"
 SOME_WINDOW = one("served", LAST)
 SOME_FINAL = one("served", f"{LAST} and final")

@@ -56,6 +56,12 @@ SAVED = [
         ],
     ),
     Promise(
+        "prints",
+        "An ack's fingerprint is that of the readings that the device sent, unless it has a twin",
+        "select t, unit, w, slot from acks join units using (unit) where verdict = 7 and not doubled",
+        [f"update acks set verdict = 7 where {one('acks', 'unit = 0')}"],
+    ),
+    Promise(
         "copies",
         "When `status` shows two copies of a feeder, two running gateways have each acked reading on disk",
         """with spans as (select acked_on as feeder, w // 50 as span, list(acked) as acks, min(acked) as t0,

@@ -144,8 +144,10 @@ impl<'a> Aggregates<'a> {
 
     fn check_stale(&self, excused: &Spans, doubts: &Doubts, findings: &mut Findings) {
         for row in self.record.published.iter().filter(|row| row.stale && !row.afterwards) {
-            let needless =
-                !excused.contains(row.at_us) && !self.is_doubted(doubts, Scope::of(row), row.window);
+            // A window that has every device can lack nothing.
+            let is_doubted =
+                row.devices < row.enrolled && self.is_doubted(doubts, Scope::of(row), row.window);
+            let needless = !excused.contains(row.at_us) && !is_doubted;
             findings.add(Kind::NeedlesslyStale, needless.into(), row.at_us, || {
                 format!("{} is stale, over 3 s after any fault", source(row))
             });
