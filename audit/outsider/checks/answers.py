@@ -121,9 +121,7 @@ ANSWERS = [
                and not exists (from troubles x where s.t > x.t0 and s.asked - 3000000 < x.t1)
                and not exists (from orders o where s.t > o.asked and s.asked - 3000000 < o.lift_done)
                and not voteless(s.asked - 3000000, s.t)""",
-        [
-            "delete from troubles; delete from lags; delete from orders; update served set stale = true, stale_cause = 'x'"
-        ],
+        ["delete from troubles; delete from lags; update served set stale = true, stale_cause = 'lost'"],
     ),
     Promise(
         "timely",
