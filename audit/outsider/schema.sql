@@ -59,7 +59,8 @@ insert into served by name
     select max(t) as asked, max(t) as t, 'export' as node, 'last' as via, 'feeders' as kind, feeder as id,
         epoch_ms(window_start) as window_start, epoch_ms(window_end) as window_end, coverage, partial, stale, revision,
             final,
-        frequency_hz, power_w, devices, enrolled, watt_eighths, frequency_sum_mhz, median_hz, stale_cause, conflicts
+        frequency_hz, power_w, devices, enrolled, watt_eighths, frequency_sum_mhz, median_hz,
+        nullif(stale_cause, '') as stale_cause, conflicts
     from '{dir}/last-windows-*.parquet', (select max(t) as t from served) group by all;
 
 -- My own sums. `feeder` is where the enrolments' answers put the device in that window, or null.
