@@ -38,6 +38,7 @@ Firmware got the fewest rules this way: it never knows which relay counts it.
   those that have said it for 5 s and still do.
 - **Returns can go by TCP, since they are large.** That gave control a dependence which it had never had: a holder behind a firewall or a wrong MTU would have kept its lease while every ticket ran out.
   A feeder's return stands alone, so they are cut into datagrams.
+- **Of too many rolls, drop the oldest.** Draining a relay takes some 20 maps in a few seconds, and each begins a roll on two relays. The oldest rolls are then those that nearly every device depends on.
 - **A moved device's old claim can just run out.** Two limited feeders that exchanged 10 running devices each counted 30 for 20, and a dispatch of 26 kW fell to 17.6 for 5.4 s. The relay that tells a device of
   its new seat now ends the old claim.
 

@@ -21,6 +21,9 @@ use crate::message::census::{Claims, Cover, Return};
 const SILENCE: Duration = Duration::from_millis(350);
 /// A relay that lacks tickets which are one to two of these old doesn't hear the relay that gave them.
 const COPYING: Duration = Duration::from_secs(1);
+/// While feeders change their relays, there can be more rolls than a command can name. It then names so many of the
+/// newest, and of the rest those with the most tickets. A device with a ticket of a brief roll has an earlier one too.
+const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
 
 /// One region's. Give it the relays' returns as they come. What it says changes only with [`Self::settle`].
 #[derive(Default)]
@@ -67,6 +70,9 @@ impl Census {
         }
         let mut whole = Vec::from_iter(rolls.into_values().filter(|(it, feeders)| *feeders == it.feeders));
         whole.sort_by_key(|(cover, _)| Reverse(cover.life_ms));
+        if let Some(older) = whole.get_mut(NEWEST_ROLLS..) {
+            older.sort_by_key(|(cover, _)| Reverse(cover.up_to));
+        }
         let named = whole.into_iter().take(MAX_COUNTED);
         self.counted = named.map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
     }

@@ -10,7 +10,7 @@ use nordlicht_core::{
     census,
 };
 use nordlicht_relay::census::Census;
-use nordlicht_wire::{Claim, Hello, Seat, Ticket, Window};
+use nordlicht_wire::{Claim, Hello, MAX_COUNTED, Seat, Ticket, Window};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -267,14 +267,17 @@ fn a_moved_device_counts_on_its_old_feeder_until_it_greets_and_a_revoked_one_unt
 #[test]
 fn many_feeders_stay_counted_while_they_change_relays_one_by_one() {
     let mut world = World::new(8, &[2; 120]);
-    world.map.settings.feeder_limits_w = (0..120).map(|feeder| (feeder, 5000)).collect();
-    world.configure();
-    world.run(1000);
-    for feeder in (0..120).step_by(3) {
-        world.map.placements[feeder].relays = [2, 1];
+    world.devices.iter_mut().zip(0..).for_each(|(it, index)| it.next_hello = Mono(index * 83_000));
+    world.run(45_000);
+    // Each step begins a roll on every relay, so there are more than a command can name.
+    for feeder in (0..60).step_by(3) {
+        (world.map.placements[feeder].relays, world.map.placements[feeder + 1].relays) = ([2, 1], [0, 2]);
         world.configure();
-        assert!((0..50).all(|_| world.step() == [(2000, 2000); 120]), "at {:?}", world.now);
+        (2 * feeder..2 * feeder + 6).for_each(|index| world.greet(index));
+        assert!((0..10).all(|_| world.step() == [(2000, 2000); 120]), "at {:?}", world.now);
     }
+    assert_eq!(world.controller.counted().len(), MAX_COUNTED);
+    assert!((0..3500).all(|_| world.step() == [(2000, 2000); 120]), "at {:?}", world.now);
 }
 
 #[test]

@@ -89,7 +89,7 @@ pub struct Entry {
 pub struct Return {
     pub feeder: FeederId,
     pub claims: Claims,
-    /// The tickets whose claims are in `claims`, of no more rolls than a command can name.
+    /// The tickets whose claims are in `claims`.
     pub covers: Vec<Cover>,
 }
 
@@ -109,6 +109,11 @@ pub struct Claims {
     /// The watt-hours that are left each way.
     pub energy_up_wh: i64,
     pub energy_down_wh: i64,
+}
+
+impl Return {
+    /// With so many covers it still fits a datagram.
+    pub const MOST_COVERS: usize = 72;
 }
 
 impl Claims {
@@ -139,4 +144,30 @@ pub struct Cover {
     pub up_to: u32,
     /// The last of those tickets runs out within this.
     pub life_ms: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Message;
+
+    #[test]
+    fn the_largest_return_fits_a_datagram() {
+        let (most, headroom) = (i64::MIN, Headroom { up_w: i64::MAX, down_w: i64::MAX });
+        let claims = Claims {
+            seats: u32::MAX,
+            baseline_w: most,
+            unacked_seats: u32::MAX,
+            unacked_baseline_w: most,
+            headroom: [headroom; 4],
+            slow: headroom,
+            energy_up_wh: most,
+            energy_down_wh: most,
+        };
+        let cover = Cover { roll: u32::MAX, feeders: u16::MAX, up_to: u32::MAX, life_ms: 300_000 };
+        let one = Return { feeder: FeederId::MAX, claims, covers: vec![cover; Return::MOST_COVERS] };
+        let messages = CensusMessage::returns(RegionId::MAX, std::iter::repeat_n(one, 2));
+        let sizes = messages.into_iter().map(|it| postcard::to_stdvec(&Message::Census(it)).unwrap().len());
+        assert_eq!(sizes.filter(|size| *size <= Lane::URGENT_BYTES).count(), 2);
+    }
 }

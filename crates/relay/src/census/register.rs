@@ -11,7 +11,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::{DeviceId, FeederId, MAX_COUNTED, SeatId};
+use nordlicht_wire::{DeviceId, FeederId, SeatId};
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
 /// and still says so, has not just met a restart or a lost datagram.
@@ -123,7 +123,7 @@ impl Register {
             Some(_) => {}
             None => self.covers.push((cover, until)),
         }
-        if self.covers.len() > MAX_COUNTED {
+        if self.covers.len() > Return::MOST_COVERS {
             self.covers.sort_by_key(|(_, until)| Reverse(*until));
             self.covers.pop();
         }
