@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Status;
 use nordlicht_core::Role;
 use nordlicht_runtime::ClusterDir;
-use nordlicht_wire::Window;
+use nordlicht_store::{Encoder, Row};
+use nordlicht_wire::{Values, Window};
 
 use crate::cluster::{Cluster, DEVICES, eventually};
 
@@ -130,4 +132,36 @@ fn a_page_that_lacks_a_damaged_block_is_stale() {
         file.write_all_at(b"rot", block.offset + u64::from(block.len) - 4).unwrap();
     }
     assert_eq!(eventually("a page that is not stale", page).readings.len(), whole);
+}
+
+#[test]
+fn a_second_reading_for_a_slot_shows_in_its_window_page_and_export() {
+    let cluster = Cluster::start();
+    let window = fresh_windows(&cluster).0.start;
+    let range = window..window.plus(1);
+    let shown =
+        || cluster.client.windows(Scope::Feeders, &[0], range.clone()).ok()?.pop().filter(|it| !it.stale);
+    let before = eventually("the window", shown);
+
+    // As 0.4 kept it beside the log, which is the one way to give a gateway a reading that no owner would take.
+    let values = Values { power_w: 77_777, frequency_mhz: 50_000, ..Values::default() };
+    let block = Encoder::default().encode(0, &[Row { window, values, ..Row::default() }]);
+    let owner = Role::Gateway.node(cluster.client.placement().unwrap().feeders[0].owner);
+    let data = ClusterDir::open(cluster.dir()).unwrap().data_path(owner);
+    std::fs::write(data.join("readings.replacements"), block.bytes()).unwrap();
+    cluster.kill(owner);
+
+    let after = eventually("the conflict", || shown().filter(|it| it.conflicts > 0));
+    assert_eq!((after.conflicts, after.devices, after.revision), (1, before.devices, before.revision + 1));
+    assert!(status(&cluster, "two copies", |status| status.one_copy.is_empty()).losses.is_empty());
+    let page = || cluster.client.reading_pages(0, range.clone()).next()?.ok().filter(|page| !page.stale);
+    let powers = Vec::from_iter(eventually("a page", page).readings.iter().map(|it| it.power_w));
+    assert!(powers.len() == 2 && powers.contains(&77_777), "{powers:?}");
+    let (from, to) = (window.start_ms(), window.end_ms());
+    cluster.run(&format!("export readings --feeder 0 --from {from} --to {to} --out both.csv"));
+    let exported = std::fs::read_to_string(cluster.dir().join("both.csv")).unwrap();
+    assert!(
+        exported.lines().count() as u64 == 1 + after.revision && exported.contains(",77777,"),
+        "{exported}"
+    );
 }
