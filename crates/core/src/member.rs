@@ -182,12 +182,6 @@ impl Member {
         self.clock.is_sure()
     }
 
-    /// From here on this node has seen cluster time keep pace with its own clock, and had saved nothing before.
-    /// Earlier, it may have resumed too soon after a blackout. None while the time is not sure.
-    pub fn steady_since(&self) -> Option<ClusterTime> {
-        Some(self.clock.steady_since()?.max(self.saved_until.unwrap_or_default()))
-    }
-
     /// For coordinators that have no sure time.
     pub fn pass_on_device_clocks(&mut self, now: Mono, clock_report: ClockReport) {
         self.hears_devices = true;

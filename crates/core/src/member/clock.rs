@@ -17,8 +17,6 @@ const PATIENCE: Duration = Duration::from_millis(300);
 const LONGEST_FIRST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Bounds that are further apart may hide an error that slows the loop.
 const VAGUE_US: i64 = 20_000;
-/// A clock that is this far ahead has not merely drifted.
-const STEP_BACK_US: i64 = 100_000;
 
 /// What round trips have shown about one coordinator's cluster time minus this node's monotonic clock.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +46,6 @@ pub struct Clock {
     /// The clock waits here after a step back.
     floor: ClusterTime,
     steered: Mono,
-    steady_since: ClusterTime,
     first_sample: Option<Mono>,
     /// The time, and every source, may be far behind. It is never ahead.
     tentative: bool,
@@ -88,17 +85,11 @@ impl Clock {
         }
     }
 
-    /// The time at which the clock became sure, or was last found to be well ahead of the coordinators.
-    pub fn steady_since(&self) -> Option<ClusterTime> {
-        self.is_sure().then_some(self.steady_since)
-    }
-
     /// Starts a clock that has no time yet, or moves a tentative one forward and makes it sure.
     pub fn start(&mut self, now: Mono, time: ClusterTime) {
         if !self.is_sure() {
             let time = time.max(self.time(now).unwrap_or(time));
-            *self =
-                Self { offset: Some(offset(time, now)), steered: now, steady_since: time, ..Self::default() };
+            *self = Self { offset: Some(offset(time, now)), steered: now, ..Self::default() };
         }
     }
 
@@ -176,9 +167,6 @@ impl Clock {
             peer.map(|it| it.aged(now)).map_or((low, high), |it| (within(it.low), within(it.high)));
         if let Some(offset) = self.offset {
             self.floor = self.time(now).unwrap_or(self.floor);
-            if offset.saturating_sub(high) > STEP_BACK_US {
-                self.steady_since = self.floor;
-            }
             // Going back, the clock runs at half speed: windows must keep coming.
             let furthest_back = offset.saturating_sub(now.since(self.steered).as_micros() as i64 / 2);
             self.offset = Some(offset.min(high).max(low).max(furthest_back));
@@ -187,7 +175,6 @@ impl Clock {
             || self.first_sample.is_some_and(|first| now.since(first) >= PATIENCE)
         {
             self.offset = Some(low.midpoint(high));
-            self.steady_since = ClusterTime(now.0.wrapping_add_signed(high));
         }
         self.steered = now;
     }
@@ -257,17 +244,6 @@ mod tests {
         assert!(!clock.is_sure());
         clock.follow(0, Mono(410_000)..Mono(412_000), ClusterTime(START + 411_000), false, None);
         assert!(clock.sure_time(Mono(412_000)).is_some_and(|time| time.0.abs_diff(START + 412_000) <= 1000));
-    }
-
-    #[test]
-    fn time_is_steady_since_the_start_or_the_last_step_back() {
-        let mut clock = Clock::default();
-        let mut follow = |now, time| {
-            clock.follow(0, Mono(now)..Mono(now), ClusterTime(START + time), false, None);
-            clock.steady_since().map(|since| since.0 - START)
-        };
-        assert_eq!([follow(0, 0), follow(1_000_000, 999_000)], [Some(0); 2]);
-        assert_eq!(follow(2_000_000, 1_000_000), Some(1_999_000));
     }
 
     #[test]

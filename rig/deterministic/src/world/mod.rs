@@ -379,6 +379,7 @@ impl World {
         for shown in shown.iter().flat_map(|(_, all)| all) {
             let it = stored.get(&(shown.id, shown.window())).copied().unwrap_or_default();
             let exact = (shown.revision, shown.devices) == (it.readings.into(), it.devices.into())
+                && shown.conflicts == u64::from(it.conflicts)
                 && (shown.watt_eighths, shown.frequency_sum_mhz) == (it.watt_eighths, it.frequency_sum_mhz);
             self.oracle
                 .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
