@@ -1,5 +1,6 @@
 """What the cluster says of its health is true, and a node that can't do its work loses it."""
 
+import subprocess
 import time
 from collections import Counter
 from signal import SIGKILL, SIGTERM
@@ -24,10 +25,40 @@ def mute_relay_counts_as_survivor(stage: Stage) -> Wrong | None:
 @case
 def gateway_without_tcp_keeps_feeders(stage: Stage) -> Wrong | None:
     """A firewall drops the TCP of the gateway that has two of four feeders, and lets its UDP pass."""
+    return behind_firewall(stage, "ip saddr {host} meta l4proto tcp", "ip daddr {host} meta l4proto tcp")
+
+
+@case
+def gateway_that_cannot_be_dialled_keeps_feeders(stage: Stage) -> Wrong | None:
+    """The same, but the connections that it makes itself pass, and so do its reports."""
+    return behind_firewall(stage, "ip daddr {host} tcp dport {port}")
+
+
+@case
+def node_without_tcp_counts_as_up(stage: Stage) -> Wrong | None:
+    """A firewall drops the TCP of a relay and an aggregator, and then lets it pass again."""
+    cluster, _ = stage.started([4] * 4)
+    struck = {"relay:1", "aggregator:1"}
+
+    def down() -> set[str]:
+        return {f"{it['role']}:{it['id']}" for it in cluster.get("/v1/status")["nodes"] if it["state"] == "down"}
+
+    stage.drop(*(f"ip {end} {cluster.host(it)} meta l4proto tcp" for it in struck for end in ("saddr", "daddr")))
+    try:
+        wait_for("both to count as down", lambda: down() == struck, 15)
+    except TimeoutError:
+        return Wrong(f"15 s later, {sorted(struck - down())} count as up")
+    subprocess.run(["nft", "delete", "table", "ip", "faults"], check=True)
+    cluster.wait_until_healthy()
+    return None
+
+
+def behind_firewall(stage: Stage, *matches: str) -> Wrong | None:
     cluster, fleet = stage.started([4] * 4)
     owners = Counter(feeder["owner"] for feeder in cluster.get("/v1/placement")["feeders"])
-    host = cluster.host(f"gateway:{owners.most_common(1)[0][0]}")
-    stage.drop(f"ip saddr {host} meta l4proto tcp", f"ip daddr {host} meta l4proto tcp")
+    gateway = f"gateway:{owners.most_common(1)[0][0]}"
+    port = cluster.nodes[gateway]["peer"].rpartition(":")[2]
+    stage.drop(*(it.format(host=cluster.host(gateway), port=port) for it in matches))
     time.sleep(25)
     acked = fleet.acked_within(5)
     return Wrong(f"30 s later, {acked} of 16 devices get acks", 16 - acked) if acked < 16 else None

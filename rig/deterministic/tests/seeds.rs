@@ -1,4 +1,5 @@
 use nordlicht_deterministic::{Plan, play, run};
+use rayon::iter::Either;
 use rayon::prelude::*;
 
 /// Each of these once found a bug, catches a command without a deadline (123, 125), or is a long run (499).
@@ -13,11 +14,14 @@ const KEPT: &[u64] = &[
 #[test]
 fn every_promise_holds_under_a_fixed_set_of_seeds() {
     let play = |seed| {
-        let tally = run(seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        let tally = run(seed).map_err(|failure| format!("seed {seed}: {failure}"))?;
         assert!(tally.acked > 3000 && tally.applied > 1000 && tally.epochs >= 2, "seed {seed}: {tally:?}");
-        tally.history
+        Ok(tally.history)
     };
-    let all: Vec<_> = (0..96).into_par_iter().chain(KEPT.par_iter().copied()).map(play).collect();
+    let outcomes = (0..96).into_par_iter().chain(KEPT.par_iter().copied()).map(play);
+    let (all, failures): (Vec<_>, Vec<String>) =
+        outcomes.partition_map(|outcome| outcome.map_or_else(Either::Right, Either::Left));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
     let reached = all.iter().map(|it| [it.sealed, it.awaited, it.copied, it.archived]);
     assert!((0..4).all(|part| reached.clone().any(|it| it[part])), "{all:?}");
 }
