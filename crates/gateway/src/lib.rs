@@ -9,6 +9,7 @@
 //! | `disk` | The log, and the sealed files of older readings |
 //! | `live` | What the aggregators are told: totals, loads and power |
 
+mod budget;
 pub mod cli;
 mod counters;
 pub mod disk;

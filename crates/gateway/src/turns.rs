@@ -83,8 +83,8 @@ impl Turns {
 
     pub fn take(&mut self, gateway: &mut Gateway, host: &mut impl Host) -> Rest {
         let (start, before) = (host.now(), std::mem::replace(&mut self.thread_time, host.thread_time()));
-        gateway.ran(self.thread_time - before);
-        gateway.rested(self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since)));
+        gateway.budget.ran(self.thread_time - before);
+        gateway.budget.rested(self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since)));
 
         let mut now = start;
         let is_queued = loop {
@@ -97,7 +97,7 @@ impl Turns {
         if !is_queued {
             self.emptied = now;
         }
-        gateway.set_hurried(now.since(self.emptied) > HURRIED_AFTER);
+        gateway.budget.is_hurried = now.since(self.emptied) > HURRIED_AFTER;
         host.tick(gateway, now);
 
         let step = |step, now| (host.step(gateway, step, now), host.now());

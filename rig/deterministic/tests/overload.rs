@@ -27,9 +27,15 @@ fn table() {
         row(3, 70, Trouble::RollingRestart, 40),
         row(6, 70, Trouble::RollingRestart, 40),
     ];
-    let outcomes: Vec<_> = rows.par_iter().map(|row| row.play(1)).collect();
+    let pick = std::env::var("ROWS").unwrap_or_default();
+    let rows = Vec::from_iter(
+        rows.into_iter()
+            .filter(|it| pick.split(',').any(|p| format!("{:?}{}", it.trouble, it.percent).contains(p))),
+    );
+    let seed = std::env::var("SEED").map_or(1, |it| it.parse().unwrap());
+    let outcomes: Vec<_> = rows.par_iter().map(|row| row.play(seed)).collect();
     for (Overload { gateways, percent, trouble, .. }, (recovery, outcome)) in rows.iter().zip(outcomes) {
-        let failure = outcome.err().map(|it| format!("; {it:.60}")).unwrap_or_default();
+        let failure = outcome.err().map(|it| format!("; {it:.200}")).unwrap_or_default();
         println!("{trouble:?}, {gateways} gateways at {percent}%: {recovery}{failure}");
     }
 }

@@ -143,7 +143,8 @@ impl<'a> Holders<'a> {
     pub fn improve(&mut self, order: &[usize], placements: &mut [Placement]) {
         let feeders = &self.conditions.feeders;
         let mut ready = Vec::from_iter(order.iter().copied().filter(|&feeder| feeders[feeder].two_copies));
-        let mut round = self.round(placements, order.len(), order.len() - ready.len());
+        let mut round = self.round(placements, order.len(), if on("F3") { order.iter().filter(|it| !feeders[**it].two_copies && self.condition(placements[**it].copy).pace < Pace::Behind).count() } else { order.len() - ready.len() });
+        if on("F1") { self.redirect_copies(order, placements); }
         let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway, 0.0));
         let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
         if !round.to_shed.is_empty() {
@@ -192,6 +193,29 @@ impl<'a> Holders<'a> {
         }
     }
 
+    /// A copy that was begun a moment ago on a gateway that is behind goes to one with room. Mostly that is the gateway
+    /// whose restart made the copy necessary, and which still has most of the readings.
+    fn redirect_copies(&mut self, order: &[usize], placements: &mut [Placement]) {
+        let mut left = moves_at_once(order.len()) * if on("F4") { 100 } else { 1 };
+        for &feeder in order {
+            let (Placement { owner, copy, .. }, it) = (placements[feeder], self.conditions.feeders[feeder]);
+            if left > 0
+                && it.new_copy
+                && !it.two_copies
+                && self.condition(copy).pace >= Pace::Behind
+                && let Some(new) = self.copy_with_room([owner, copy], |it| self.has_room(it, 0.0))
+            {
+                left -= 1;
+                self.assign(feeder, &mut placements[feeder], [owner, new]);
+            }
+        }
+    }
+
+    fn copy_with_room(&self, [owner, copy]: [u16; 2], fits: impl Fn(u16) -> bool) -> Option<u16> {
+        let keeps_sites = |other| !self.share_a_site(owner, other) || self.share_a_site(owner, copy);
+        self.best_copy(owner, Readiness::Fit, |it| fits(it) && keeps_sites(it) && !self.are_apart(owner, it))
+    }
+
     /// A saturated gateway sheds up to a quarter of its frames in a round. Feeders that are `copying` use up its budget.
     fn round(&self, placements: &[Placement], feeders: usize, copying: usize) -> Round {
         let mut offered = FxHashMap::<u16, u64>::default();
@@ -225,7 +249,7 @@ impl<'a> Holders<'a> {
         let evens_out = self.condition(owner).pace < Pace::Behind
             && heir.pace == Pace::KeepsUp
             && worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight);
-        !feeder.new_owner && feeder.shunned != Some(copy) && fits && (relieves || evens_out)
+        (!feeder.new_owner || on("F2") && relieves && heir.pace == Pace::KeepsUp) && feeder.shunned != Some(copy) && fits && (relieves || evens_out)
     }
 
     /// The copy to which a saturated owner could then hand the feeder, if the present one has no room for it.
@@ -348,3 +372,4 @@ impl<'a> Holders<'a> {
         }
     }
 }
+fn on(name: &str) -> bool { std::env::var("F").is_ok_and(|it| it.contains(name)) }

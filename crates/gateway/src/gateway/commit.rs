@@ -13,14 +13,11 @@ use crate::intake::duplicates::Suspect;
 use crate::intake::pool;
 use crate::replication::PendingAcks;
 
-/// The share of the time for which the gateway's thread has work, and waits for a core.
-const SHORT_OF_CORES: f32 = 0.3;
-
 impl Gateway {
     /// `feeders` are sorted.
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
         let (floor, credit, workers) =
-            (self.feeders.floor(), self.credit.per_reading, self.workers_for(feeders.len()));
+            (self.feeders.floor(), self.budget.credit(), self.workers_for(feeders.len()));
         self.commits += 1;
         let (number, replication) = (self.commits, &self.replication);
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, None)));
@@ -78,7 +75,7 @@ impl Gateway {
         self.batches_due = false;
         self.replication.send_batches(now, self.log.barrier(), out);
         self.log.commit(now);
-        self.reads.extend(self.searches.start(now, self.busy - self.running > SHORT_OF_CORES));
+        self.reads.extend(self.searches.start(now, self.budget.is_short_of_cores()));
     }
 
     /// Finishes every commit that is now on both disks, and gives up those that are overdue.

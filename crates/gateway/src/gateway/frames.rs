@@ -92,8 +92,8 @@ impl Gateway {
     fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>, replies: &mut impl Replies) {
         let workers =
             self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
-        let (Some((_, roster)), credit) = (&self.view, self.credit.per_reading) else { return };
-        let (time_is_sure, hurried) = (self.member.time_is_sure(), self.hurried);
+        let (Some((_, roster)), credit) = (&self.view, self.budget.credit_to_honour()) else { return };
+        let (time_is_sure, hurried) = (self.member.time_is_sure(), self.budget.is_hurried);
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = self.feeders.jobs(by_feeder);
@@ -125,7 +125,7 @@ impl Gateway {
         });
         for worker in &mut self.workers[..workers] {
             worker.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
-            self.credit.spent += std::mem::take(&mut worker.credit_spent);
+            self.budget.spent += std::mem::take(&mut worker.credit_spent);
         }
     }
 
@@ -191,7 +191,7 @@ impl Gateway {
             return;
         };
         if let Some(key) =
-            self.strays.admit((kind, frame), seat, table, &self.master, self.hurried, &mut self.counters)
+            self.strays.admit((kind, frame), seat, table, &self.master, self.budget.is_hurried, &mut self.counters)
         {
             self.route(from, seat, Servers::of(frame), &key, replies);
         }

@@ -21,13 +21,13 @@ use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKey};
 
+use crate::budget::Budget;
 use crate::counters::Counters;
 use crate::disk::health::{DiskHealth, Trouble};
 use crate::disk::log::Log;
 use crate::disk::sealed::{Files, Task};
 use crate::disk::{Done, FoundLog, Read, Write};
 use crate::feeder::Feeders;
-use crate::intake::credit::Credit;
 use crate::intake::pool::{MOST_WORKERS, Worker};
 use crate::intake::searches::Searches;
 use crate::intake::seats::borrowed::Borrowed;
@@ -47,9 +47,6 @@ use crate::replication::{OVERDUE, Replication};
 const TICK: Duration = Duration::from_millis(50);
 /// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
 const COMMIT_PHASES: u64 = 8;
-/// A gateway that works less than this share of the time wakes no other thread. Waiting for a core counts half, since
-/// more threads on a crowded machine mostly add their cost.
-const SHARE_FROM: f32 = 0.5;
 const TICKS_A_SECOND: u64 = 20;
 
 /// Its driver gives it datagrams ([`Self::on_datagrams`]), messages ([`Self::on_message`]), the disk's results
@@ -85,7 +82,7 @@ pub struct Gateway {
     vouching: Vouching,
     strays: Strays,
     borrowed: Borrowed,
-    credit: Credit,
+    pub(crate) budget: Budget,
     counters: Counters,
     /// Work that is done a feeder at a time, between datagrams.
     to_enrol: VecDeque<FeederId>,
@@ -101,12 +98,6 @@ pub struct Gateway {
     reported: Mono,
     /// The readings that it has committed since then, though they were seconds old.
     backlog_saved: u32,
-    idle: Duration,
-    ran: Duration,
-    /// The shares of the time in which its thread had work, and had a core.
-    busy: f32,
-    running: f32,
-    hurried: bool,
 }
 
 impl Gateway {
@@ -146,7 +137,7 @@ impl Gateway {
             vouching: Vouching::default(),
             strays: Strays::default(),
             borrowed: Borrowed::default(),
-            credit: Credit::new(),
+            budget: Budget::new(),
             counters: Counters::default(),
             to_enrol: VecDeque::new(),
             to_commit: VecDeque::new(),
@@ -159,11 +150,6 @@ impl Gateway {
             ticked: Mono(0),
             reported: Mono(0),
             backlog_saved: 0,
-            idle: Duration::ZERO,
-            ran: Duration::ZERO,
-            busy: 0.0,
-            running: 0.0,
-            hurried: false,
         }
     }
 
@@ -282,22 +268,6 @@ impl Gateway {
         true
     }
 
-    /// The driver had nothing to do for this long.
-    pub fn rested(&mut self, idle: Duration) {
-        self.idle += idle;
-    }
-
-    /// The driver's thread has had this much more processor time.
-    pub fn ran(&mut self, time: Duration) {
-        self.ran += time;
-    }
-
-    /// Whether datagrams have been queueing for a while. Until they no longer do, it answers few duplicates and
-    /// few joins for another gateway, so that the kernel has no cause to drop new readings.
-    pub fn set_hurried(&mut self, hurried: bool) {
-        self.hurried = hurried;
-    }
-
     /// Some of its log's files were deleted from outside. It acks nothing more, and has to be started again.
     pub fn has_lost_its_log(&self) -> bool {
         self.log.state.vanished
@@ -338,10 +308,7 @@ impl Gateway {
         self.queue_commits();
         self.batches_due = true;
 
-        let share = |time: &mut Duration| std::mem::take(time).div_duration_f32(elapsed).min(1.0);
-        self.busy += (1.0 - share(&mut self.idle) - self.busy) / 6.0;
-        self.running += (share(&mut self.ran) - self.running) / 6.0;
-        self.credit.adjust(elapsed, self.feeders.all_taking().map(|it| it.intake.seats()).sum(), self.busy);
+        self.budget.beat(elapsed, self.feeders.all_taking().map(|it| it.intake.seats()).sum());
         self.strays.tick();
         self.send_power(time, out);
         if let Some((map, _)) = &self.view {
@@ -391,7 +358,7 @@ impl Gateway {
 
     /// How many threads to use for work that could keep `wanted` busy.
     fn workers_for(&self, wanted: usize) -> usize {
-        if self.busy.midpoint(self.running) < SHARE_FROM { 1 } else { wanted.clamp(1, self.workers.len()) }
+        if self.budget.wants_threads() { wanted.clamp(1, self.workers.len()) } else { 1 }
     }
 
     fn next_unique(&mut self) -> u128 {

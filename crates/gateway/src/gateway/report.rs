@@ -81,7 +81,7 @@ impl Gateway {
             stamp: self.files.stamp,
             copy_boots: self.copy_boots.clone(),
             gathered: self.gathered.clone(),
-            busy: self.busy,
+            busy: self.budget.busy,
             is_behind,
             is_cramped: self.files.is_cramped(&self.log),
             commit_ms: self.log.commit_ms(now),
@@ -101,7 +101,7 @@ impl Gateway {
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_spare_bytes", self.files.spare_bytes(&self.log) as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),
-            ("gateway_credit", self.credit.per_reading.readings()),
+            ("gateway_credit", self.budget.credit().readings()),
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };

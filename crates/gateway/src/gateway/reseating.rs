@@ -23,7 +23,7 @@ impl Gateway {
             return;
         };
         for (stray, verdict) in verdicts {
-            let (head, credit) = (stray.head, self.credit.per_reading);
+            let (head, credit) = (stray.head, self.budget.credit());
             if let Some(owned) = self.feeders.taking(head.seat.feeder) {
                 owned.intake.on_refused(head.seat.index, verdict, &mut self.counters);
             }

@@ -3,7 +3,6 @@
 mod acks;
 pub mod admission;
 mod contacts;
-pub mod credit;
 pub mod duplicates;
 pub mod pool;
 mod readings;

@@ -17,8 +17,8 @@ pub const ACK: u64 = 86;
 pub const ROUTE: u64 = 300;
 /// Comparing a duplicate with the log, on a thread of its own.
 pub const SEARCH: u64 = 1000;
-/// Uniting a reading with those that the log has, on the log's thread. That is for a block which overlaps in part.
-pub const UNITE: u64 = 50;
+/// Uniting a reading with those that the log has, on the log's thread.
+pub const UNITE: u64 = 20;
 
 /// In calm, one ack covers two readings.
 pub const LIVE_READING: u64 = RECEIVE + OPEN + COMMIT + COPY + ACK / 2;

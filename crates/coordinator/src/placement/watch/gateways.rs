@@ -190,6 +190,9 @@ impl Gateways {
         gateway.verdict =
             evidence.judge(&Vec::from_iter(self.fresh(now).filter(|it| !it.report.owned.is_empty())));
 
+        if evidence.report.stamp.boot != gateway.evidence.report.stamp.boot {
+            gateway.saturated = Probation::default();
+        }
         let fault = if let Verdict::Broken(fault) = gateway.verdict { Some(fault) } else { None };
         let is_new = gateway.broken.observe(now, fault.map(Fault::must_last));
         if let Some(fault) =
