@@ -83,8 +83,8 @@ impl Turns {
 
     pub fn take(&mut self, gateway: &mut Gateway, host: &mut impl Host) -> Rest {
         let (start, before) = (host.now(), std::mem::replace(&mut self.thread_time, host.thread_time()));
-        gateway.budget.ran(self.thread_time - before);
-        gateway.budget.rested(self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since)));
+        gateway.budget.ran += self.thread_time - before;
+        gateway.budget.idle += self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since));
 
         let mut now = start;
         let is_queued = loop {

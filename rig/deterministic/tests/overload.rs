@@ -1,41 +1,109 @@
-//! Busy gateways recover from a pause, a loss, floods and a rolling restart.
+//! Busy gateways recover from a pause, a loss, floods and a rolling restart. `--nocapture` prints each row's figures.
 
-use nordlicht_deterministic::{Overload, Trouble};
+use nordlicht_deterministic::{Overload, Recovery, Trouble};
 use rayon::prelude::*;
 
-const fn row(gateways: u16, percent: u64, trouble: Trouble, watched_s: u64) -> Overload {
-    Overload { gateways, percent, trouble, watched_s }
+/// Whatever else it shows, the other oracles must hold unless the backlog is still there at the end.
+fn play(trouble: Trouble, gateways: u16, percent: u64, watched_s: u64) -> Recovery {
+    let seed = std::env::var("OVERLOAD_SEED").map_or(1, |seed| seed.parse().expect("a seed is a number"));
+    let (recovery, outcome) = Overload { gateways, percent, trouble, watched_s }.play(seed);
+    println!("{trouble:?}, {gateways} gateways at {percent}%: {recovery}");
+    let failure = outcome.err().filter(|it| !(it.contains("still unacked") && recovery.backlog_percent > 0));
+    assert_eq!(failure, None, "{trouble:?} at {percent}%");
+    recovery
 }
 
-/// `cargo test -p nordlicht-deterministic --test overload table -- --ignored --nocapture`
+#[track_caller]
+fn recovers(trouble: Trouble, gateways: u16, percent: u64, watched_s: u64) -> Recovery {
+    let recovery = play(trouble, gateways, percent, watched_s);
+    assert!(recovery.is_whole(), "{recovery}");
+    recovery
+}
+
+#[test]
+fn the_model_has_the_capacity_that_its_costs_add_up_to() {
+    assert_eq!(recovers(Trouble::None, 3, 90, 6).first_move_ms, None);
+    assert!(!play(Trouble::None, 3, 115, 6).acks_live_readings());
+}
+
+#[test]
+fn a_pause_of_all_gateways_moves_nothing() {
+    assert_eq!(recovers(Trouble::Pause(10), 3, 30, 15).first_move_ms, None);
+}
+
+#[test]
+fn a_lost_gateways_feeders_move_at_once_and_only_once() {
+    let recovery = recovers(Trouble::Loss(1), 3, 30, 10);
+    assert!(recovery.first_move_ms <= Some(520) && recovery.owners_moved == 10, "{recovery}");
+}
+
+#[test]
+fn so_do_a_lost_sites() {
+    let recovery = recovers(Trouble::Loss(2), 6, 35, 10);
+    assert!(recovery.first_move_ms <= Some(520) && recovery.owners_moved == 20, "{recovery}");
+}
+
+#[test]
+fn floods_move_nothing() {
+    for trouble in [Trouble::Flood, Trouble::TwoFloods] {
+        assert_eq!(recovers(trouble, 3, 70, 6).first_move_ms, None);
+    }
+}
+
+#[test]
+fn a_gateway_with_hot_feeders_is_relieved() {
+    assert!(recovers(Trouble::HotFeeders, 4, 50, 20).owners_moved > 0);
+}
+
+#[test]
+fn a_rolling_restart_passes() {
+    recovers(Trouble::RollingRestart, 3, 30, 25);
+}
+
+/// The loads at which a cluster should recover. Each row has its bound: how soon live readings must be acked even
+/// now, in seconds, or None if they may never be.
+#[test]
+#[ignore = "known issue"]
+fn known_worst_day_collapses() {
+    let rows = [
+        (Trouble::Pause(10), 3, 45, 25, Some(3)),
+        (Trouble::Pause(10), 3, 70, 55, Some(6)),
+        (Trouble::Loss(1), 4, 64, 50, Some(45)),
+        (Trouble::RollingRestart, 3, 45, 30, Some(15)),
+        (Trouble::RollingRestart, 6, 70, 20, None),
+    ];
+    let misses = rows.into_par_iter().filter_map(|(trouble, gateways, percent, watched_s, bound_s)| {
+        let recovery = play(trouble, gateways, percent, watched_s);
+        let row = format!("{trouble:?} at {percent}%: {recovery}");
+        assert!(bound_s.is_none_or(|s| recovery.live_ms <= s * 1000), "it has got worse: {row}");
+        assert!(!matches!(trouble, Trouble::Pause(_)) || recovery.first_move_ms.is_none(), "{row}");
+        (!recovery.is_whole()).then_some(row)
+    });
+    let misses: Vec<String> = misses.collect();
+    assert!(misses.is_empty(), "known issue: {}", misses.join("; "));
+}
+
 #[test]
 #[ignore = "a measurement"]
-fn table() {
-    let rows = [
-        row(3, 90, Trouble::None, 10),
-        row(3, 20, Trouble::Pause(10), 30),
-        row(3, 45, Trouble::Pause(10), 40),
-        row(3, 70, Trouble::Pause(10), 50),
-        row(3, 30, Trouble::Loss(1), 30),
-        row(4, 64, Trouble::Loss(1), 40),
-        row(6, 40, Trouble::Loss(2), 30),
-        row(3, 45, Trouble::Flood, 20),
-        row(3, 70, Trouble::Flood, 30),
-        row(3, 70, Trouble::TwoFloods, 30),
-        row(4, 50, Trouble::HotFeeders, 40),
-        row(3, 45, Trouble::RollingRestart, 40),
-        row(3, 70, Trouble::RollingRestart, 40),
-        row(6, 70, Trouble::RollingRestart, 40),
-    ];
-    let pick = std::env::var("ROWS").unwrap_or_default();
-    let rows = Vec::from_iter(
-        rows.into_iter()
-            .filter(|it| pick.split(',').any(|p| format!("{:?}{}", it.trouble, it.percent).contains(p))),
-    );
-    let seed = std::env::var("SEED").map_or(1, |it| it.parse().unwrap());
-    let outcomes: Vec<_> = rows.par_iter().map(|row| row.play(seed)).collect();
-    for (Overload { gateways, percent, trouble, .. }, (recovery, outcome)) in rows.iter().zip(outcomes) {
-        let failure = outcome.err().map(|it| format!("; {it:.200}")).unwrap_or_default();
-        println!("{trouble:?}, {gateways} gateways at {percent}%: {recovery}{failure}");
+fn a_long_pause() {
+    play(Trouble::Pause(60), 3, 70, 300);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn failovers() {
+    for (gateways, lost) in [(3, 1), (6, 2)] {
+        let row = Overload { gateways, percent: 30, trouble: Trouble::Loss(lost), watched_s: 5 };
+        let all: Vec<_> = (0..12).into_par_iter().map(|seed| row.play(seed).0).collect();
+        let spread = |of: fn(&Recovery) -> u64| {
+            let mut values = Vec::from_iter(all.iter().map(of));
+            values.sort_unstable();
+            [values[0], values[values.len() / 2], values[values.len() - 1]]
+        };
+        let (moved, live, copies) =
+            (spread(|it| it.last_move_ms), spread(|it| it.live_ms), spread(|it| it.copies_made));
+        println!(
+            "{lost} of {gateways} lost: all moved after {moved:?} ms, live after {live:?} ms, {copies:?} new copies"
+        );
     }
 }

@@ -143,8 +143,8 @@ impl<'a> Holders<'a> {
     pub fn improve(&mut self, order: &[usize], placements: &mut [Placement]) {
         let feeders = &self.conditions.feeders;
         let mut ready = Vec::from_iter(order.iter().copied().filter(|&feeder| feeders[feeder].two_copies));
-        let mut round = self.round(placements, order.len(), if on("F3") { order.iter().filter(|it| !feeders[**it].two_copies && self.condition(placements[**it].copy).pace < Pace::Behind).count() } else { order.len() - ready.len() });
-        if on("F1") { self.redirect_copies(order, placements); }
+        let mut round = self.round(order, placements);
+        self.redirect_copies(order, placements);
         let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway, 0.0));
         let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
         if !round.to_shed.is_empty() {
@@ -175,7 +175,10 @@ impl<'a> Holders<'a> {
                 ([copy, owner], Some(copy))
             } else if round.new_copies == 0 {
                 continue;
-            } else if let Some(new) = relieves.then(|| self.next_owner(feeder, [owner, copy], fits)).flatten()
+            } else if relieves
+                && !feeders[feeder].new_copy
+                && !fits(copy)
+                && let Some(new) = self.copy_with_room([owner, copy], fits)
             {
                 round.new_copies -= 1;
                 ([owner, new], Some(new))
@@ -196,7 +199,7 @@ impl<'a> Holders<'a> {
     /// A copy that was begun a moment ago on a gateway that is behind goes to one with room. Mostly that is the gateway
     /// whose restart made the copy necessary, and which still has most of the readings.
     fn redirect_copies(&mut self, order: &[usize], placements: &mut [Placement]) {
-        let mut left = moves_at_once(order.len()) * if on("F4") { 100 } else { 1 };
+        let mut left = moves_at_once(order.len());
         for &feeder in order {
             let (Placement { owner, copy, .. }, it) = (placements[feeder], self.conditions.feeders[feeder]);
             if left > 0
@@ -216,8 +219,14 @@ impl<'a> Holders<'a> {
         self.best_copy(owner, Readiness::Fit, |it| fits(it) && keeps_sites(it) && !self.are_apart(owner, it))
     }
 
-    /// A saturated gateway sheds up to a quarter of its frames in a round. Feeders that are `copying` use up its budget.
-    fn round(&self, placements: &[Placement], feeders: usize, copying: usize) -> Round {
+    /// A saturated gateway sheds up to a quarter of its frames in a round. Copies that are still being made use up the
+    /// budget for new ones, but for those on gateways that are behind, which only relief will speed up.
+    fn round(&self, order: &[usize], placements: &[Placement]) -> Round {
+        let is_copying = |feeder: &&usize| {
+            !self.conditions.feeders[**feeder].two_copies
+                && self.condition(placements[**feeder].copy).pace < Pace::Behind
+        };
+        let (swaps, copying) = (moves_at_once(order.len()), order.iter().filter(is_copying).count());
         let mut offered = FxHashMap::<u16, u64>::default();
         for (placement, feeder) in placements.iter().zip(&self.conditions.feeders) {
             *offered.entry(placement.owner).or_default() += feeder.offered;
@@ -225,7 +234,6 @@ impl<'a> Holders<'a> {
         let saturated =
             offered.iter().filter(|(gateway, _)| self.condition(**gateway).pace == Pace::Saturated);
         let to_shed = saturated.map(|(gateway, frames)| (*gateway, frames / 4)).collect();
-        let swaps = moves_at_once(feeders);
         Round {
             swaps,
             new_copies: swaps.saturating_sub(copying),
@@ -249,14 +257,9 @@ impl<'a> Holders<'a> {
         let evens_out = self.condition(owner).pace < Pace::Behind
             && heir.pace == Pace::KeepsUp
             && worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight);
-        (!feeder.new_owner || on("F2") && relieves && heir.pace == Pace::KeepsUp) && feeder.shunned != Some(copy) && fits && (relieves || evens_out)
-    }
-
-    /// The copy to which a saturated owner could then hand the feeder, if the present one has no room for it.
-    fn next_owner(&self, feeder: usize, [owner, copy]: [u16; 2], fits: impl Fn(u16) -> bool) -> Option<u16> {
-        let keeps_sites = |other| !self.share_a_site(owner, other) || self.share_a_site(owner, copy);
-        (!self.conditions.feeders[feeder].new_copy && !fits(copy)).then_some(())?;
-        self.best_copy(owner, Readiness::Fit, |it| fits(it) && keeps_sites(it) && !self.are_apart(owner, it))
+        // The rest keeps a feeder from going back and forth, so relief needs none with an heir that has kept up.
+        let has_rested = !feeder.new_owner || relieves && heir.pace == Pace::KeepsUp;
+        has_rested && feeder.shunned != Some(copy) && fits && (relieves || evens_out)
     }
 
     fn better_copy(&self, feeder: usize, [owner, copy]: [u16; 2]) -> Option<u16> {
@@ -372,4 +375,3 @@ impl<'a> Holders<'a> {
         }
     }
 }
-fn on(name: &str) -> bool { std::env::var("F").is_ok_and(|it| it.contains(name)) }

@@ -357,6 +357,21 @@ fn nothing_moves_by_choice_while_backlogs_drain() {
 }
 
 #[test]
+fn a_gateway_that_returns_takes_the_copies_that_busy_ones_have_only_begun() {
+    let mut world = World::start(founding(3, 2, 120, 3));
+    world.ailment = Box::new(|index, _, report| {
+        report.is_behind = index != 1;
+        report.owned.iter_mut().for_each(|feeder| feeder.agreed = false);
+    });
+    world.kill(gateway(1));
+    world.run(1000);
+    world.boot(gateway(1));
+    world.run(2000);
+    let copies = world.map().placements.iter().filter(|it| it.copy == 1).count();
+    assert!((6..=12).contains(&copies) && !owned(&world).contains_key(&1), "{copies}");
+}
+
+#[test]
 fn a_partner_that_is_behind_is_not_taken_for_cut_off_and_a_saturated_one_not_for_a_slow_disk() {
     for is_saturated in [false, true] {
         let mut world = World::start(founding(4, 2, 120, 3));

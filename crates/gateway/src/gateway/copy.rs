@@ -230,7 +230,7 @@ impl Gateway {
     }
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
-        if self.log.has_room_for_repairs() && self.budget.take_repair() {
+        if self.log.has_room_for_repairs() {
             self.fetcher.ask(now, out);
         }
     }

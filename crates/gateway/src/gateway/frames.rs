@@ -92,7 +92,7 @@ impl Gateway {
     fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>, replies: &mut impl Replies) {
         let workers =
             self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
-        let (Some((_, roster)), credit) = (&self.view, self.budget.credit_to_honour()) else { return };
+        let (Some((_, roster)), credit) = (&self.view, self.budget.credit()) else { return };
         let (time_is_sure, hurried) = (self.member.time_is_sure(), self.budget.is_hurried);
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
@@ -190,9 +190,14 @@ impl Gateway {
             self.counters.shed_strays += 1;
             return;
         };
-        if let Some(key) =
-            self.strays.admit((kind, frame), seat, table, &self.master, self.budget.is_hurried, &mut self.counters)
-        {
+        if let Some(key) = self.strays.admit(
+            (kind, frame),
+            seat,
+            table,
+            &self.master,
+            self.budget.is_hurried,
+            &mut self.counters,
+        ) {
             self.route(from, seat, Servers::of(frame), &key, replies);
         }
     }

@@ -81,7 +81,7 @@ impl Gateway {
             stamp: self.files.stamp,
             copy_boots: self.copy_boots.clone(),
             gathered: self.gathered.clone(),
-            busy: self.budget.busy,
+            busy: self.budget.busy(),
             is_behind,
             is_cramped: self.files.is_cramped(&self.log),
             commit_ms: self.log.commit_ms(now),

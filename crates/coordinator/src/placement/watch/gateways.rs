@@ -190,6 +190,7 @@ impl Gateways {
         gateway.verdict =
             evidence.judge(&Vec::from_iter(self.fresh(now).filter(|it| !it.report.owned.is_empty())));
 
+        // What saturated it before a restart has gone to others.
         if evidence.report.stamp.boot != gateway.evidence.report.stamp.boot {
             gateway.saturated = Probation::default();
         }
