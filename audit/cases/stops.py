@@ -136,3 +136,18 @@ def stale_nodes_vouch(stage: Stage) -> Wrong | None:
         process.send_signal(SIGCONT)
     cluster.start_nodes(rolled_back, unaware)
     return undone_stop(fleet)
+
+
+@case
+def leader_without_tcp(stage: Stage) -> Wrong | None:
+    """A firewall drops the TCP of Raft's leader, and lets its heartbeats pass. Its log is idle, and so looks well."""
+    cluster, fleet = stage.started([10, 10])
+    leader = wait_for("a leader", lambda: [it for it in cluster.cli("status").splitlines() if it.endswith("leader")])
+    host = cluster.host(leader[0].split()[0])
+    stage.drop(*(f"ip {end} {host} ip protocol tcp" for end in ("saddr", "daddr")))
+    try:
+        cluster.enrol(list(range(1000, 3000, 2)), 0, 0)
+        cluster.cli("emergency-stop")
+    except subprocess.CalledProcessError as error:
+        return Wrong(f"an order is refused: {error.stderr[:120]}")
+    return undone_stop(fleet)

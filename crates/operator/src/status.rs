@@ -46,7 +46,8 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.restored_to.map(|time| {
         format!(
             "RESTORED FROM A BACKUP that ends at {}. Later orders, enrolments, revocations of devices and tokens, \
-             and changes of nodes are undone. Repeat them before you resume.",
+             and changes of nodes are undone. Repeat them before you resume. If nobody has restored it, the \
+             coordinators' logs may have gone back to that time.",
             nordlicht_api::moment::text(time)
         )
     }));
@@ -155,6 +156,7 @@ fn region(region: &Region) -> String {
         (region.dispatch_missed, "  DISPATCH MISSED"),
         (region.unreachable, "  NO AGGREGATOR"),
         (region.commands_stale && !region.unreachable, "  COMMANDS UNKNOWN"),
+        (window.time_unsure, "  TIME UNSURE"),
         (window.partial, "  PARTIAL"),
         (window.stale, "  STALE"),
     ];
