@@ -520,3 +520,13 @@ fn a_step_is_followed_in_a_quarter_of_a_second_with_nearly_half_of_the_meters_sl
         assert!(ms.is_some_and(|ms| ms <= 250), "seed {seed}: {ms:?}");
     }
 }
+
+#[test]
+fn a_quarter_of_liars_moves_nothing_even_just_outside_the_deadband() {
+    for (seed, devices) in (0..60).zip([50, 100, 300].into_iter().cycle()) {
+        let liars =
+            Bad { share: 0.25, who: Who::Scattered, deviation_mhz: 30, is_frozen: true, from_ms: 2500 };
+        let world = World { meters: &[(1.0, COARSE)], bad: Some(liars), ..World::new(seed, devices) };
+        assert!(world.commands(3200, |_| 10.0).iter().all(|activation| *activation == 0), "{world:?}");
+    }
+}

@@ -16,6 +16,7 @@ fn known_minority_moves_region() {
         world.commands(3200, |_| 10.0).iter().any(|activation| *activation != 0)
     };
     let moved = (0..40).filter(is_moved).count();
+    assert!(moved <= 16, "it has got worse: {moved} runs of 40");
     assert!(moved == 0, "known issue: liars with 40% activate a region of 100 meters in {moved} runs of 40");
 }
 
@@ -27,5 +28,6 @@ fn known_slow_meters_late() {
     // The way down to the devices takes the other 40 ms.
     let is_late = |ms: &Option<u64>| ms.is_none_or(|ms| ms > 60);
     let late = Vec::from_iter((0..10).map(|seed| World { seed, ..world }.step_ms(-250)).filter(is_late));
+    assert!(late.iter().all(|ms| ms.is_some_and(|ms| ms <= 130)), "it has got worse: {late:?}");
     assert!(late.is_empty(), "known issue: with 45% of slow meters, steps are commanded after {late:?} ms");
 }

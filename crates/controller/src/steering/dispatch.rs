@@ -18,8 +18,8 @@ use super::turnout::WHOLE;
 const SLOWEST: Duration = Duration::from_secs(20);
 /// The most lead, as a share of the change. It bounds the overshoot of devices that are not as slow as their class.
 const MOST_LEAD: f32 = 0.25;
-/// Outside these, something other than the devices' strength is amiss.
-const GAINS: [f32; 2] = [0.55, 1.6];
+/// Outside these, something other than the devices' strength is amiss, such as meters with a reversed sign.
+const GAINS: [f32; 2] = [0.65, 1.6];
 /// The looks of the time for which devices may wait before they act, and of a second.
 const LOOKS: usize = 27;
 const SECOND: usize = 10;

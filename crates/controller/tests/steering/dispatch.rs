@@ -232,3 +232,9 @@ fn a_standby_keeps_the_orders_that_it_knows_when_the_holder_first_shares_its_own
         assert!(low > 0.9 && high < 1.1, "at {second} s: {low} to {high}");
     }
 }
+
+#[test]
+fn a_fifth_of_meters_with_a_reversed_sign_do_not_raise_it() {
+    let makes = [Make { count: 200, sign: -1.0, ..BATTERIES }, Make { count: 800, ..BATTERIES }];
+    assert_holds(&region(&makes), 3.0..40.0, 0.02);
+}

@@ -208,7 +208,7 @@ impl Group {
             && !self.has(&[Mishap::Elsewhere], second)
         {
             let is_alike = |it: &&Reading| it.report == last.report && it.is_outdated == last.is_outdated;
-            let alike = window.iter().filter(is_alike).map(|it| it.power_w);
+            let alike = window.iter().filter(is_alike).map(|it| self.make.sign * it.power_w);
             let power_w = alike.clone().sum::<f64>() / alike.count() as f64 + noise_w * self.count / 1000.0;
             let report = last.report.filter(|_| has_reports);
             self.newest = Some(Reading { second: last.second - 0.1, power_w, report, ..*last });

@@ -34,6 +34,8 @@ pub struct Make {
     pub says: Option<f64>,
     /// Its firmware can apply commands.
     pub obeys: bool,
+    /// -1 if its meter is wired the wrong way round.
+    pub sign: f64,
 }
 
 pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
@@ -49,6 +51,7 @@ pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
         offline_s: f64::MAX,
         says: Some(1.0),
         obeys: true,
+        sign: 1.0,
     }
 }
 
