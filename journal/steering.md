@@ -1,6 +1,6 @@
 # Steering: one account for the dispatch and the limits
 
-It replaces the loops of [feeder-limits.md](feeder-limits.md) and [megawatts.md](megawatts.md).
+It was replaced by [feed-forward.md](feed-forward.md). It replaced the loops of [feeder-limits.md](feeder-limits.md) and [megawatts.md](megawatts.md).
 
 ## The problem
 

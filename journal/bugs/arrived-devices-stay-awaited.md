@@ -9,3 +9,5 @@
 **Not reached.** It was found after the last fixes, and no remedy was tried. Lowering it for each device that is newly heard would let new running devices hide late moved ones.
 
 **Test:** `arrived_devices_stay_awaited` in `audit/known/clusters.py`.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). Nobody is awaited: a device takes room from its hello on. The test is `devices_that_never_run_take_no_room`.

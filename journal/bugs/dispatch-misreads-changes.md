@@ -18,3 +18,5 @@
 
 **Left:** a first move of the baselines, as a dispatch starts or changes, moves it until devices report that, within 5 s. Till then their readings are just those of stronger or weaker devices.
 Headroom that returns acts on the order that made up for it, for a second. That is the full order if just over a tenth of the dispatch was left. Any threshold has such an edge.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). Returning devices are counted before they push, and outdated baselines are left out of the gain. The tests are `devices_that_return_do_not_add_to_a_dispatch` and `stale_baselines_do_not_move_a_dispatch`. Devices that return while their tickets are still good give too much for about half a second.

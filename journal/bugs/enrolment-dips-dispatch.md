@@ -9,3 +9,5 @@
 **Not reached.** It was found after the last fixes, and no remedy was tried. Without that room, devices that run as they are enrolled overload the feeder.
 
 **Test:** `enrolment_dips_dispatch` in `audit/known/clusters.py`.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). An enrolment changes no count. The test is `devices_that_never_run_take_no_room`.

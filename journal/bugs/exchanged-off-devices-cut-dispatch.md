@@ -9,3 +9,5 @@
 **Not reached.** It was found after the last fixes, and no remedy was tried. Without that room, moved devices that obey and are not heard overload the feeder.
 
 **Test:** `exchanged_off_devices_cut_dispatch` in `audit/known/clusters.py`.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). A device that never greets is not counted, and takes no room. The test is `devices_that_never_run_take_no_room`.

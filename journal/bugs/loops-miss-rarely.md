@@ -23,3 +23,6 @@ demand, or for their strength. With most devices unheard, such a demand takes 80
 **Failed:** fitting no lags at all under a limit while baselines move made quick heat pumps ring. The plain median trailed slow devices, and missed by up to 7% more often. Small differences from it now count.
 
 **Test:** `known_loops_miss_rarely`.
+
+**Measured again** after [the loops were replaced](../feed-forward.md). The four seeds pass. It is now a published [tolerance](../../docs/control.md#tolerances), on which the first 1,000 seeds gate.
+@MISS@

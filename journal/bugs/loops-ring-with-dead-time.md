@@ -25,3 +25,5 @@ A delay of 250 ms is enough for a milder form: in the model, a first overload's 
 
 **Failed:** one range of 2.2 s for all feeders made narrow limits unsteady and quick feeders sluggish. Sharing every feeder's modelled response with a new standby made 1% of random dispatches overshoot by over 40%.
 The stop at 15% for devices without a report kept weak ones over the limit for 7 s. A stop at 35% or 50% was too late for slow batteries.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). Every device claims its headroom, and relief never exceeds what takes the feeder to its other limit. The tests are in `steering/slowness.rs`, and `relief_without_baselines_does_not_reach_the_other_limit_behind_a_dead_time`.

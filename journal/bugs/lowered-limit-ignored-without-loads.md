@@ -14,3 +14,5 @@
 `known_lowered_limit_ignored_without_loads` shows it.
 
 **Not tried:** having the holder share the demand too, with the counts of devices that it goes with. Bounds alone don't give the demand once they reach the full order.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). A holder shares the demand and not the bounds, and the census has the baselines in any case. The test is `a_lowered_limit_holds_under_a_holder_that_never_had_the_load`.

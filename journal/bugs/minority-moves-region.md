@@ -36,3 +36,7 @@ and those may all be liars. Each device's own check ends a response that is over
 
 Liars that stay near the honest meters need no luck, and pass that check. With 49% of them, the median of all votes is the highest honest vote. A fleet of honest meters with wider errors gives the same votes, so no rule can refuse them.
 In the model, among 50 to 300 meters with a bias of up to 10 mHz, they started at most a fifth of the activation: `liars_that_move_a_small_region_for_long_start_at_most_a_fifth_of_the_activation`.
+
+**The proof was checked** against the model, by share and size. It holds, and it reaches further than "a small region": liars 20 mHz above honest meters with a bias of 10 mHz moved a region of 2,500 in 20 runs of 20 at 45%, and in none
+at 40%. More meters sharpen that edge and don't move it, since the cause is the median and not chance. A quarter moved no region of 50 or more, and liars that are far off moved none at 45%. [control.md](../../docs/control.md#limits) states those two shares as the
+assumption, and `a_quarter_of_liars_moves_nothing_even_just_outside_the_deadband` gates on the first.

@@ -16,3 +16,5 @@ It works with existing firmware.
 
 **Left:** a controller doesn't know of a move from before its start, or of over 10 minutes ago. Firmware that [takes its new seat after 10 s](restore-strands-moved-devices.md) is then counted by its votes.
 Until moved devices are heard, their own demand counts as the mean of the others'. With four times that, a feeder was at 150% for 3 to 4 s.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). The census has a moved device with its own baseline, whenever the controller started. The test is `devices_that_arrive_unheard_bring_their_own_demand`.

@@ -16,3 +16,5 @@ Counting every enrolled device instead is the bug [reserve-shrinks-with-devices-
 **Not tried:** having controllers send the bounds of every feeder, and saving them with the windows.
 
 **Test** of what is open: `reserve_counts_room_kept_for_others` in `audit/known/clusters.py`, for devices that are switched off.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). The controller publishes the reserve that its own bounds allow. The test is `the_reserve_is_what_full_activation_gives`.

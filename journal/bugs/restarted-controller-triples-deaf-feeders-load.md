@@ -22,3 +22,5 @@ A tester saw 235 to 300% on a real cluster, and over 120% for 2.8 s. 0.3.0 reach
 **Why no rule tells those apart:** devices that get every command, never say that they follow, and have nothing to give send the same loads, reports and votes as deaf ones. Neither's load moves, so
 room that waits for the load to confirm a step never comes. The first kind must get the full order, since only the guess of 5 kW a battery holds it back: `nordlicht/tests/concentrator.rs` demands
 that. Doubting both for good failed that test. So both get the full order, as in d6a1ee5.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). Every device says whether it follows, and one that holds no command makes no room. The test is `nor_for_deaf_devices_without_baselines`.

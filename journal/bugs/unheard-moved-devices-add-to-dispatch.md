@@ -9,3 +9,5 @@
 **Tried:** only [the fix for the dip](move-dips-dispatch-beside-off-devices.md), which ended the former region's shortfall. Counting the awaited devices in a dispatch was not tried.
 
 **Test:** `unheard_moved_devices_add_to_dispatch` in `audit/known/clusters.py`.
+
+**Ended** by [steering by the census and the baselines](../feed-forward.md). A moved device pushes only once its new feeder has counted it, and the dispatch is then sized for it. The test is `devices_that_start_or_arrive_push_only_once_there_is_room_for_them`.

@@ -175,10 +175,10 @@ impl Feeder {
         [holding, unheard.min(self.turnout.counted() - holding)]
     }
 
-    /// Settles who obeys. While `is_ignored`, no commands get through to the region, and all will obey when they do.
-    pub fn take_stock(&mut self, now: Mono, is_ignored: bool) {
+    /// Settles who obeys. While `is_excused`, the region has no commands, and all will obey when it does.
+    pub fn take_stock(&mut self, now: Mono, is_excused: bool) {
         let counted = self.turnout.counted();
-        let seen = if is_ignored { counted } else { self.seen_obeying(now).into_iter().sum() };
+        let seen = if is_excused { counted } else { self.seen_obeying(now).into_iter().sum() };
         self.obeying = counted - self.missing.note(now, counted - seen);
         self.set_bounds(now);
     }

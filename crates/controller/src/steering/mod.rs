@@ -30,6 +30,8 @@ const HOLD: Duration = Duration::from_millis(MAX_HOLD_MS as u64);
 const STOCKTAKING: Duration = Duration::from_millis(100);
 /// How often the holder passes on what it has learned.
 const SHARING: Duration = Duration::from_millis(300);
+/// From the end of a stop until the loads show it.
+const RESUMING: Duration = Duration::from_secs(1);
 /// A sender's clock may be this far ahead.
 const CLOCK_LEAD_US: u64 = 200_000;
 /// If less of the headroom obeys, commands are not getting through. Their return must not find the full order.
@@ -76,6 +78,8 @@ pub struct Steering {
     obeying: Swing,
     /// Hardly any of the devices heard hold a command.
     is_ignored: bool,
+    /// Until then, loads may be of a time in which there was none to hold.
+    excused_until: Mono,
     orders: Orders,
     /// When the last known order was given, and what it wanted.
     told: Option<(Mono, [i16; 2])>,
@@ -160,6 +164,7 @@ impl Steering {
         self.stocktaken = now;
         if let Some((at, _)) = self.told.filter(|(at, _)| now >= *at + HOLD) {
             self.orders.note(at + HOLD, [0; 2], &[]);
+            self.excused_until = now + RESUMING;
         }
         self.census.settle(now);
         self.feeders.iter_mut().for_each(|feeder| feeder.on_claims(now, self.census.of(feeder.id)));
@@ -199,8 +204,8 @@ impl Steering {
             let limited = self.feeders.iter().filter(|feeder| wanted.map(|it| feeder.bounded(it)) != wanted);
             limits.extend(limited.map(Feeder::limit));
         }
-        let told =
-            Told { region: self.region, time, wanted, boost, limits, dispatching: self.dispatcher.state };
+        let (is_armed, dispatching) = (asked.is_some(), self.dispatcher.state);
+        let told = Told { region: self.region, time, wanted, is_armed, boost, limits, dispatching };
         self.note(now, &told);
         told
     }
@@ -235,6 +240,9 @@ impl Steering {
 
     fn note(&mut self, at: Mono, told: &Told) {
         self.told = Some((at, told.wanted));
+        if !told.is_armed {
+            self.excused_until = at + RESUMING;
+        }
         self.orders.note(at, told.wanted, &told.limits);
     }
 
@@ -245,7 +253,8 @@ impl Steering {
             (holding, heard) = (holding + theirs.size(), heard + (feeder.turnout.counted() - unheard).size());
         }
         self.is_ignored = holding < NONE_OBEYING * heard;
-        self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, self.is_ignored));
+        let is_excused = self.is_ignored || now < self.excused_until;
+        self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, is_excused));
         self.all_counted = self.feeders.iter().map(|feeder| feeder.turnout.counted()).sum();
         self.obeying = self.feeders.iter().map(|feeder| feeder.obeying).sum();
         self.narrowest = self.feeders.iter().fold(UNBOUNDED, narrower);

@@ -144,6 +144,13 @@ fn it_does_so_beside_a_feeder_of_which_hardly_any_are_heard() {
 }
 
 #[test]
+fn and_does_not_leap_after_a_stop_in_which_devices_went_unheard() {
+    for seed in [1701, 2321, 4144, 9296] {
+        dispatch(seed, &mut SmallRng::seed_from_u64(seed)).unwrap();
+    }
+}
+
+#[test]
 fn and_on_the_seeds_that_a_model_of_lags_once_missed() {
     for seed in [1317, 3805, 4404, 4784] {
         dispatch(seed, &mut SmallRng::seed_from_u64(seed)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));

@@ -96,6 +96,8 @@ pub struct Told {
     pub time: ClusterTime,
     /// Before limits: the order of the devices that follow, and of those that overrule.
     pub wanted: [i16; 2],
+    /// False if the commands name no class.
+    pub is_armed: bool,
     /// It is part of the first.
     pub boost: i16,
     /// Sorted by feeder.

@@ -1,0 +1,74 @@
+# Steering by the census and the baselines
+
+It replaces the loops of [steering.md](steering.md). [census.md](census.md) is its other half.
+
+## The problem
+
+Steering had 2,775 lines, 102 constants and nine known issues, and each fix added a guess. Seven cases on real processes showed what the guesses cost:
+
+| Case | True power |
+|---|---|
+| Readings 450 ms late | A feeder at 200% of its limit, for good |
+| Gateways return 5 s after a blackout | 300% for 5 s |
+| 40 of 60 batteries are switched on | 270% for 0.9 s |
+| Inverters sleep | A feeder at 80% is curtailed to 54% |
+| Devices act a second late | A feeder that can't overload is throttled |
+| Batteries ramp | A dispatch rings by 20% |
+| Devices are enrolled or moved | A dispatch is cut by half, for up to 10 minutes |
+
+They had two causes. Who obeys was guessed from rosters, votes and loads. And demand was the load plus a *modelled* response, so every error of the model passed for demand, and had to be
+learned, doubted or waited out.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Baselines alone: (demand - target) / headroom | On paper. A baseline is outdated for up to 5 s and an overload must end in 2. A device that is a fifth weaker than it says leaves its feeder overloaded |
+| Baselines, clamped anew for each load into what the recent orders allow | On paper. Without memory, weak devices give u' = c - g u, which rings at a gain of 1 |
+| A lead from the measured shortfall of slow classes, both ways | On paper. Its loop gain is slow over quick headroom, so heat pumps that are in fact quick make it unstable |
+| Hold new tickets back until the others have let go | Not built. Rolls span feeders, so one slow feeder would delay every start in its region |
+| **A demand that moves only when it is outside a floor and a ceiling** | It needs no lags, since any device gives something between the least and the most of its recent orders. With current baselines it is pure feed-forward |
+
+Steering now has about 1,100 lines and 36 constants. `arrivals`, `voters`, `peak`, `gauge`, `makeup`, `speeds`, `trust`, `reach`, `doubts` and the model of lags are gone, and controllers no longer get windows of power.
+
+## What the model showed
+
+The old tests stayed, on a model that now has tickets, reports and each seat's newest reading. The first draft failed 26 of 73. The figures are failures in 1,000 random regions, each after the change above it.
+
+| Change | Limits | Dispatch |
+|---|---|---|
+| First draft | 119 | 191 |
+| Unheard devices act like the heard. The gain is measured on all classes, and not on the quick ones alone | 150 | 38 |
+| Count the devices that have stopped, and not the share that runs, which is stale just as devices fall silent. The census' demand gets the lacking relief too | 77 | |
+| The state is the whole feeder's demand, and not that of the heard. A hello says that acks are lacking, and the census sums those devices' baselines | 43 | |
+| Double the excess for outdated baselines. Weigh each feeder's delivery by all that obey on it, and let the gain return to 1 at any time | 17 | 6 |
+| Cap the lead's loop gain at 1, and miss a device only after 0.6 to 1.2 s | 17 | 0 |
+
+The 17 are of two kinds, and the test now allows each its own time. A demand that rises against a push, with outdated baselines, is followed one round trip at a time: up to 3.3 s. One that rises as
+readings are lost waits for the hellos: up to 4.1 s. The old loop was quicker at the second because it scaled the heard up to the enrolled, which is what curtailed sleeping inverters.
+
+## Wrong guesses
+
+- I believed a device only up to 1.5 times its recent orders, so that a wrong baseline could not curtail a feeder. With a dead time of 4 s, that hid real relief, made room that wasn't there, and a
+  reversal reached 291%. Now the doubt only holds relief back, and never widens a push.
+- I took the census' sum of baselines for the demand of unheard devices. Those that are heard greet only every 20 s, and their stale part hid a rise: 120% for 15 s. Hence the flag in the hello.
+- "Sized for the counted" is not enough while devices join, since newcomers can be quicker than the others are to let go. A cap on the push that followed the free room both ways dipped twice, to 67% after 1.8 s.
+  It now only rises. The peak is under 105% with dead times of 2 s, ramps and chargers, and the cost is a dip of about a second on a limited feeder.
+- I let the loads say that a stop was on. Devices that fell silent as it began still looked obedient, so the others were missed, and the dispatch resumed at up to 328% in 9 of 10,000 regions. The holder knows of a stop, and now says so.
+- Correcting gains down to 0.55 turned a fifth of reversed meters into 167%. At 0.65 they are left alone, and the dispatch is marked.
+
+## Cost
+
+| What | Before | Now |
+|---|---|---|
+| An overload among devices of which 95% are unheard is relieved after | 2 s | 4.5 s |
+| A dispatch by devices that are 40% off is within 5% after | 5 s | 7 s |
+| Its peak when batteries return beside heat pumps that stood in for them | 125% | 141% |
+| Devices that were never heard and are offline | Count with the mean demand | Count for nothing |
+
+A feeder far from its limit costs a few dozen multiplications for each load, and no history of its own. CPU was not measured.
+
+## On real processes
+
+Each of the seven cases was right in a run on four idle cores, and so were the 14 older cases of dispatches and limits. One failed at first: when two feeders exchanged running devices, their claims stayed on the old feeders until the tickets ended,
+and 26 kW fell to 17.6 for 5.4 s. The model had assumed otherwise. A relay now ends the old claim when it welcomes a device to its new seat.
