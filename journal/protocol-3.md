@@ -24,6 +24,9 @@ And the whole hold must lie within the ticket's life, or a device would push for
 My first draft made "not counted" an urgent cause to greet. But every device is uncounted for some 400 ms after its first welcome, so after a blackout each would have
 greeted two or three times more, just when relays shed hellos. It is now an unhurried cause, as a changed claim is. The price is up to 3.2 s until grown headroom is used.
 
+I also left an uncounted device to back off like any other behind a concentrator, up to 3.2 s. Under version 2 it had not needed its relays at all. With two of three relays gone
+(`drills/field/two-relays-gone.toml`), 950 of 30,000 devices were still searching after 6 s, and 427 after 10. An uncounted device is now active, as a voter is.
+
 The ticket's life also sets the routine period, at a third of it. That gives rarer hellos, and short leases on limited feeders, with no further field.
 
 ## Outdated reports

@@ -34,7 +34,7 @@ pub(crate) struct Situation {
     pub need: Need,
     /// `None` until the first welcome.
     pub seat: Option<Seat>,
-    /// It votes or is direct. Any other device is served as long as one neighbour greets each relay.
+    /// It votes, is direct or needs a ticket. Any other device is served as long as one neighbour greets each relay.
     pub is_active: bool,
     pub has_concentrator: bool,
     pub lacks_acks: bool,

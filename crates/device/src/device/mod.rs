@@ -296,10 +296,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.rank < self.orders.quota(now)
     }
 
-    /// Whether it needs to know both of its relays.
+    /// Whether it needs its own relays, and not only a concentrator that its neighbours keep subscribed.
     #[inline]
     fn is_active(&self, now: DeviceTime) -> bool {
-        !self.bundled || self.votes(now)
+        !self.bundled || self.votes(now) || self.orders.is_uncounted()
     }
 
     fn next_counter(&mut self) -> u32 {

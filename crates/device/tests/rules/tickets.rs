@@ -17,7 +17,23 @@ fn each_command_must_count_it_anew() {
         assert_eq!(bench.obeys_next(), activation.is_some());
         assert_eq!((bench.activation(), mode(&mut bench)), (activation, expected));
     }
-    assert!(bench.hellos(16, [true; 2]).contains(&1), "it asks for another ticket");
+    assert!(bench.hellos(16, [true; 2]).contains(&2), "it asks for another ticket");
+}
+
+#[test]
+fn without_a_count_it_soon_finds_the_relay_that_is_left_however_long_it_has_searched() {
+    for windows in 40..60 {
+        let mut bench = Bench::served(SEAT, u8::MAX);
+        (bench.counted, bench.dead) = (0, vec![1, 2, 3]);
+        bench.hellos(windows, [true; 2]);
+        (bench.relays, bench.dead) = ([3, 1], vec![1, 2]);
+        bench.hellos(45, [true; 2]);
+        let is_found = |(to, _, frame): &(std::net::SocketAddr, bool, Vec<u8>)| {
+            to.port() == 3 && Hello::peek(frame).is_ok()
+        };
+        bench.next_hello();
+        assert!(bench.wires.sent.iter().any(is_found), "after {windows} windows");
+    }
 }
 
 #[test]
