@@ -15,6 +15,7 @@ use nordlicht_core::lock;
 
 use super::Failure;
 use super::clients::{ClientId, Clients, MAX_CONNECTIONS, Room, SMALL_BYTES};
+use super::connection::Connection;
 
 pub const READS: Room = Room { most: 256, what: "requests for the present state" };
 pub const QUERIES: Room = Room { most: 64, what: "queries by time range" };
@@ -92,13 +93,14 @@ impl Admission {
         )))
     }
 
-    /// Hands a reply over in pieces, so that it is known who is reading.
-    pub fn deliver(self: &Arc<Self>, mut response: Response) -> Response {
-        let reply = Reply { admission: self.clone(), client: CLIENT.get() };
+    /// Hands a reply over in pieces, so that it is known who is reading. A stream is asked for its next event only
+    /// once the last has left, so that none grows old in a buffer here.
+    pub fn deliver(self: &Arc<Self>, connection: &Connection, mut response: Response) -> Response {
+        let reply = Reply { admission: self.clone(), client: CLIENT.get(), connection: connection.clone() };
         let length = response.body().size_hint().exact().map(|length| length as usize);
         if length.is_some_and(|length| !reply.hold(length, None)) {
             let cause = "this aggregator's memory for replies is taken; try again, or ask for a smaller page";
-            return self.deliver(Failure::unavailable(cause).into_response());
+            return self.deliver(connection, Failure::unavailable(cause).into_response());
         }
         if response.status() == StatusCode::SERVICE_UNAVAILABLE {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -114,6 +116,9 @@ impl Admission {
                 start,
                 move |(reply, mut frames, mut rest)| async move {
                     if rest.is_empty() {
+                        if length.is_none() {
+                            reply.connection.sent().await.ok()?;
+                        }
                         reply.hold(0, None);
                         rest = frames.next().await?.ok()?;
                         let deadline = length.is_none().then(|| Instant::now() + EVENT_PATIENCE);
@@ -133,6 +138,7 @@ impl Admission {
 struct Reply {
     admission: Arc<Admission>,
     client: ClientId,
+    connection: Connection,
 }
 
 impl Reply {

@@ -1,10 +1,12 @@
-//! Whether a request's client is still waiting for the reply.
+//! Whether a request's client is still waiting for the reply, and whether it has made room for it.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 /// Every request carries its own, as an extension.
 #[derive(Clone)]
@@ -19,5 +21,13 @@ impl Connection {
     pub fn is_open(&self) -> bool {
         let mut socket = [PollFd::new(&*self.0, PollFlags::RDHUP)];
         rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) == Ok(0)
+    }
+
+    /// Waits until the kernel has sent all that it was given, which it does once the client has room for it.
+    pub async fn sent(&self) -> io::Result<()> {
+        socket2::SockRef::from(&*self.0).set_tcp_notsent_lowat(1)?;
+        // The server writes out what it has buffered whenever the body has nothing for it.
+        tokio::task::yield_now().await;
+        AsyncFd::with_interest(self.0.clone(), Interest::WRITABLE)?.writable().await.map(drop)
     }
 }

@@ -139,7 +139,7 @@ impl Service {
         let router = TowerToHyperService::new(self.router);
         let answer = service_fn(|mut request| {
             request.extensions_mut().insert(self.connection.clone());
-            router.call(request).map_ok(|response| self.admission.deliver(response))
+            router.call(request).map_ok(|response| self.admission.deliver(&self.connection, response))
         });
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(BUFFER_BYTES);

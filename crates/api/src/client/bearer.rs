@@ -73,7 +73,7 @@ fn least_role(method: &Method, path: &str) -> TokenRole {
     match (method.is_safe(), &parts[..]) {
         (false, ["enrolment" | "nodes" | "tokens", ..]) => TokenRole::Admin,
         (false, _) => TokenRole::Operator,
-        (true, ["regions" | "feeders", ..] | [.., "readings" | "blocks"]) => TokenRole::Analyst,
+        (true, ["regions" | "feeders" | "devices" | "placement", ..] | [.., "blocks"]) => TokenRole::Analyst,
         (true, _) => TokenRole::Viewer,
     }
 }

@@ -30,7 +30,10 @@ pub fn unlisted(id: FileId, catalogue: &Catalogue) -> Option<File> {
 
 /// Narrows the loss of such a file to the blocks that are not in its `remains`.
 pub fn narrow(at: ClusterTime, id: FileId, remains: &Remains) -> Change {
-    let loss = loss(at, remains.lost_feeders.clone(), remains.lost_windows.clone());
+    let loss = Loss {
+        sound: remains.sound.clone(),
+        ..loss(at, remains.lost_feeders.clone(), remains.lost_windows.clone())
+    };
     let lost = (!loss.is_withdrawn()).then(|| (rest_name(id), loss)).into_iter().collect();
     Change::Lists(ListNews { lost, whole: vec![name(id)] })
 }

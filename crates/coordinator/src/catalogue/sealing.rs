@@ -262,7 +262,10 @@ pub fn close(Cluster { map, catalogue, .. }: &Cluster, changes: &mut Vec<Change>
     let unseen = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.disks.contains_key(&it.index));
     let may_have_past = catalogue.inherited.is_none() && unseen.count() > 1;
     let from = if may_have_past { catalogue.founded.window() } else { Window(0) };
-    changes.extend((catalogue.closable(from) != catalogue.closed).then_some(Change::Close { from }));
+    // It goes with the change that makes it due, so that it costs no entry of its own.
+    let is_due = changes.iter().any(|it| matches!(it, Change::Sealed { .. } | Change::Supplemented { .. }));
+    changes
+        .extend((is_due || catalogue.closable(from) != catalogue.closed).then_some(Change::Close { from }));
 }
 
 /// Takes over such files of the time that it has sealed: supplements, and those of a gateway that it didn't know.

@@ -121,7 +121,16 @@ impl Disk {
             let listed = job.known.iter().find(|it| it.1.fingerprint == spans).map(|it| it.0);
             let is_new = listed.is_none() && self.files.insert(id);
             self.stamp.damaged += u64::from(is_new && job.damaged.seal == Seal::default());
-            (id, Some(Remains { id: listed.unwrap_or(id), seal, lost_feeders: vec![0], lost_windows }))
+            (
+                id,
+                Some(Remains {
+                    id: listed.unwrap_or(id),
+                    seal,
+                    lost_feeders: vec![0],
+                    lost_windows,
+                    sound: Vec::new(),
+                }),
+            )
         });
         let (unmended, copies): (Vec<&CopyJob>, Vec<_>) =
             jobs.copies.iter().partition(|job| self.damaged.contains(&job.file) && !self.can_mend);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::logs::common;
 use super::{ARCHIVE, Catalogue, File, FileId, Remains, Seal};
+use crate::ranges::{merged, without};
 
 /// Of the files that may make up for a lost one, so many of the oldest are also tried without.
 const OPTIONAL_PARTS: usize = 10;
@@ -50,7 +51,7 @@ impl Catalogue {
     pub fn has_salvaged(&self, damaged: FileId, remains: &Remains) -> bool {
         let is_as_narrow = |known: &Remains| {
             known.lost_feeders.iter().all(|feeder| remains.lost_feeders.binary_search(feeder).is_ok())
-                && common(&known.lost_windows, &remains.lost_windows) == known.lost_windows
+                && without(&known.lost_ranges(), &remains.lost_ranges()).is_empty()
         };
         self.file(remains.id).is_some() && self.damage.salvaged.get(&damaged).is_some_and(is_as_narrow)
     }
@@ -65,6 +66,7 @@ impl Catalogue {
         if let Some(earlier) = self.damage.salvaged.get(&damaged) {
             remains.lost_feeders.retain(|feeder| earlier.lost_feeders.binary_search(feeder).is_ok());
             remains.lost_windows = common(&remains.lost_windows, &earlier.lost_windows);
+            remains.sound = merged(remains.sound.iter().chain(&earlier.sound).copied());
         }
         self.damage.salvaged.insert(damaged, remains);
         self.review_losses();
@@ -78,7 +80,7 @@ impl Catalogue {
             };
             let File { id, seal, .. } =
                 *last_of_sum(&Vec::from_iter(self.files_in(period).filter(is_part)), lost.seal)?;
-            Some((lost.id, Remains { id, seal, lost_feeders: Vec::new(), lost_windows: Range::default() }))
+            Some((lost.id, Remains { id, seal, ..Remains::default() }))
         };
         let found =
             Vec::from_iter(self.files_in(period).filter(|it| it.holders.is_empty()).filter_map(made_up));
@@ -96,14 +98,12 @@ impl Catalogue {
             let (ranges, mut lost) = (loss.ranges(), Vec::new());
             for file in self.files_in(&loss.windows).filter(|file| file.holders.is_empty()) {
                 let (gone, during) = match self.damage.salvaged.get(&file.id) {
-                    Some(remains) => (&remains.lost_feeders[..], remains.lost_windows.clone()),
-                    None => (&file.feeders[..], file.id.windows()),
+                    Some(remains) => (&remains.lost_feeders[..], remains.lost_ranges()),
+                    None => (&file.feeders[..], vec![(file.id.from, file.id.until)]),
                 };
-                let times =
-                    ranges.iter().map(|it| common(&(it.0..it.1), &during)).filter(|it| !it.is_empty());
-                for windows in times {
+                for (from, until) in without(&ranges, &without(&ranges, &during)) {
                     let named = gone.iter().filter(|feeder| loss.feeders.binary_search(feeder).is_ok());
-                    lost.extend(named.map(|feeder| (*feeder, windows.clone())));
+                    lost.extend(named.map(|feeder| (*feeder, from..until)));
                 }
             }
             loss.name(lost);

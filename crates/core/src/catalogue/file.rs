@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Loss;
 use crate::ClusterTime;
+use crate::ranges::without;
 
 /// The archive, as a holder. No gateway has this number. It stands for two copies, and outlives any site.
 pub const ARCHIVE: u16 = u16::MAX;
@@ -100,13 +101,23 @@ pub struct Seal {
 }
 
 /// The file that has the sound blocks of one that can't be mended, and where the other blocks were.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remains {
     pub id: FileId,
     pub seal: Seal,
     /// In rising order.
     pub lost_feeders: Vec<FeederId>,
     pub lost_windows: Range<Window>,
+    /// The times within those that have no lost block, as in [`Loss::sound`].
+    #[serde(default)]
+    pub sound: Vec<(Window, Window)>,
+}
+
+impl Remains {
+    /// The times of the lost blocks, in rising order.
+    pub fn lost_ranges(&self) -> Vec<(Window, Window)> {
+        without(&[(self.lost_windows.start, self.lost_windows.end)], &self.sound)
+    }
 }
 
 /// An entry of the catalogue.

@@ -20,7 +20,8 @@ fn a_device_says_whether_it_is_reporting_silent_refused_or_revoked() {
         std::fs::write(cluster.dir().join("rows.csv"), format!("device,feeder,action\n{rows}")).unwrap();
         cluster.run("enrol rows.csv");
     };
-    assert_eq!(cluster.http(&format!("GET /v1/devices/{NEW}"), &cluster.token("viewer")).0, 404);
+    let status = |role| cluster.http(&format!("GET /v1/devices/{NEW}"), &cluster.token(role)).0;
+    assert_eq!(["viewer", "operator"].map(status), [403, 404]);
     assert_eq!(once(0, "reporting")["feeder"], 0);
 
     enrol(&format!("{NEW},5,enrol\n1,0,revoke\n"));

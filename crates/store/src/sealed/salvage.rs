@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
-use nordlicht_core::catalogue::{File, FileId, Remains, Seal};
+use nordlicht_core::catalogue::{File, FileId, Loss, Remains, Seal};
 use nordlicht_core::disk::is_bad_sector;
-use nordlicht_core::ranges::hull;
 
 use super::draft::Draft;
 use super::index::{Entry, Index, Key};
@@ -55,8 +54,9 @@ impl Sealed {
             self.note_change();
             return Ok(None);
         }
-        let spans = salvage.lost.iter().map(|(span, _)| span.windows());
-        let lost_windows = spans.reduce(|a, b| hull(&a, &b)).unwrap_or_default();
+        let lost = salvage.lost.iter().map(|(span, feeder)| (*feeder, span.windows()));
+        let Loss { feeders: lost_feeders, windows: lost_windows, sound, .. } =
+            Loss::new(Default::default(), lost);
         if salvage.index.entries.is_empty() || is_listed && lost_windows.is_empty() {
             return Ok(None);
         }
@@ -64,8 +64,6 @@ impl Sealed {
             let found = BTreeSet::from_iter(salvage.index.entries.iter().map(|entry| entry.key.1));
             salvage.index.feeders = Vec::from_iter(found);
         }
-        let lost_feeders =
-            Vec::from_iter(BTreeSet::from_iter(salvage.lost.iter().map(|(_, feeder)| *feeder)));
         salvage.index.id = new;
         let (id, seal) = match known.iter().find(|(_, seal)| seal.fingerprint == salvage.index.fingerprint) {
             Some(same) => *same,
@@ -75,7 +73,7 @@ impl Sealed {
             // The catalogue learns of it from the next inventory.
             self.note_change();
         }
-        Ok(Some(Remains { id, seal, lost_feeders, lost_windows }))
+        Ok(Some(Remains { id, seal, lost_feeders, lost_windows, sound }))
     }
 }
 
