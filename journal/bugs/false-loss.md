@@ -56,3 +56,5 @@ If the second disk goes before the new copy has caught up, the loss is named, ev
 | Holding the length of the damaged stretch against the blocks that only the other log has | It could prove that nothing is lost, but needs a new exchange between gateways |
 
 **Test:** `false_loss` in `audit/known/clusters.py`.
+
+**Ended** by saying only what is known. Such a loss is still named, since it may be one, but as `possible`. Only the loss of a sealed file is proven.

@@ -1,6 +1,6 @@
 # final-median-differs
 
-**Open. Found by** a tester of windows and pages.
+**Found by** a tester of windows and pages.
 
 **Shows:** with widely spread meters and wiped aggregators, `median_hz` of `final` windows differed between two reads, once by 46 mHz. Counts and sums were the same.
 
@@ -11,3 +11,5 @@ Both results lie among the meters that agree.
 16 times the ledger's bits, or a second decoding of every reading before its window is `final`. Aggregators would also have to take other totals for the same revision. Neither was built.
 
 **Test:** `known_final_median_differs` in `gateway/src/recount.rs`.
+
+**Ended** by [closed periods](../closed-periods.md). A final window is counted only from sealed files, which is the second decoding that was shunned above, and it replaces any other count. The test is `the_totals_of_a_file_depend_neither_on_the_commits_nor_on_what_the_log_and_other_files_have`.

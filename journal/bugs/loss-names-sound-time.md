@@ -1,6 +1,6 @@
 # loss-names-sound-time
 
-**Open. Found by** reviews of the fixes of [one-bit-in-each-copy](one-bit-in-each-copy.md), [made-up-loss-stays](made-up-loss-stays.md) and [one-damage-fills-list-of-losses](one-damage-fills-list-of-losses.md).
+**Found by** reviews of the fixes of [one-bit-in-each-copy](one-bit-in-each-copy.md), [made-up-loss-stays](made-up-loss-stays.md) and [one-damage-fills-list-of-losses](one-damage-fills-list-of-losses.md).
 
 **Shows:** the same two blocks, 15 s apart, are damaged in both logs. The loss also names the 80 readings of each device between them, which are there. Their pages are `stale`, and their export needs `--allow-missing`.
 
@@ -16,3 +16,5 @@ That change would need three more. `Catalogue::has_named` must compare the stret
 And a mark is looked up for each feeder and window, so the tenures need an index. Two bad blocks of a sealed file would still be one range, since `Remains` stores only one.
 
 **Test:** `loss_names_sound_time` in `audit/known/clusters.py`, for the two blocks only.
+
+**Ended** in format 4: a loss, and the remains of a salvaged file, have the sound times within their range ([how](../closed-periods.md#losses)). A loss has up to 64 ranges, and names each of its feeders for all of them. The tests are `a_loss_names_no_sound_time_between_its_ranges_even_once_it_is_merged` and the one after it in `core/tests/catalogue.rs`.

@@ -1,6 +1,6 @@
 # readded-gateway-supplements-final-windows
 
-**Open. Found by** a tester of the core.
+**Found by** a tester of the core.
 
 **Shows:** a power cut leaves a last commit on the owner's disk alone. That gateway stays away and is removed with `--force`, so its windows become `final`. It is later added again with its disk.
 The pages then have 117 readings and the `final` windows 102, and neither is `stale`. Aggregators with new disks count 117. The added readings were never acked.
@@ -21,3 +21,5 @@ So the returning readings are kept in both or in neither. Keeping them changes t
 **To avoid it,** empty the gateway's folder before it is added again, unless a loss is named.
 
 **Test:** `readded_gateway_supplements_final_windows` in `audit/known/clusters.py`.
+
+**Ended** by [closed periods](../closed-periods.md). The proof above weighs only dropping those readings and counting them. They are now kept, and shown apart as late. The tests are `what_turns_up_for_closed_time_changes_no_final_window_even_if_that_is_counted_anew` and the case of this name.

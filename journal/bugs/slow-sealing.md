@@ -14,3 +14,5 @@ beyond the horizon, where only sealing gives it a second copy. Periods are seale
 **Left:** seed 21107065, which is `known_slow_sealing`. A returning gateway's seven supplements go first, at 0.9 s each, and the copy is back 9.3 s after the last fault, where 7 s are allowed.
 That time is rounds of the leader and entries of its log, one after another. Real periods are 10 minutes long, so the same backlog is two or three of them.
 Sealing before supplementing would make that gateway miss further periods, and was not built.
+
+[Closed periods](../closed-periods.md) change nothing here. Closing goes into the entry that seals a period, and supplements still go first.

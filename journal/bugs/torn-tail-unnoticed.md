@@ -55,3 +55,5 @@ Acking no backlog without a majority would end saving. Marking ten minutes `stal
 
 **Whose blocks were torn off.** A loss names all feeders of the two gateways. The drills' judge demanded the very feeders, and now allows that for two gateways that were damaged together.
 An honest power cut that tears the unfinished commits of both leaves the same bytes as two disks that drop acked ones, so it is named too.
+
+**The proof was checked again for 0.5, and holds.** Its two runs leave the same bytes on every server's disk, and devices keep no record of their acks. So the promises state the assumption that a disk keeps what it has fsynced. The marks stay, except on windows that have every reading. If an aggregator had saved a higher count than the sealed files give, `history_unsealed_readings` now shows that.

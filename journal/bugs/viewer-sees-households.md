@@ -16,3 +16,5 @@ against the old code.
 
 **Left:** the token that `status --dir` makes has the viewer's role and sees `/v1/status` exactly, for minutes. A viewer still sees whether
 a device is reporting.
+
+**Ended** for whether a device is on too. `/v1/devices/{id}` refuses a viewer, and the rates of feeders in `/v1/placement` are rounded down to 500 a second, since a feeder may have one device. A region's count of devices stays exact, as every aggregate must state its coverage.

@@ -1,0 +1,65 @@
+# `final` means sealed and closed
+
+## The problem
+
+`final` was a forecast. An aggregator called a window final when it was 10 min 20 s old and the gateways that it could hear had nothing left to compare. Each time a
+fault proved the forecast wrong, it got another condition, until it took `finality.rs`, a second path in the recount that compared the fingerprints of logs, a rule on
+commits that had waited for 10 s, and a set of "unproven" feeders in every stored row. Five known issues were left, and two of them had proofs that no condition could end them:
+a disk that returns after its gateway was removed can't be foreseen.
+
+Those proofs weighed only two outcomes for the returning readings: dropping them, or counting them. There is a third, which is to keep them and count them nowhere.
+
+## The design
+
+- The catalogue has `closed`, a set of times that only grows. Sealed time joins it once no gateway is awaited, no log is unvouched and no restore has left anything to look at.
+- A file that is added to closed time goes into `late`. That is decided as the entry is applied, so no race between the leader's plans can count one.
+- Final totals are counted from the files that aren't late, which the question names. `store::count` depends only on the set of readings.
+- A final row replaces any other, and is itself never replaced.
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| One mark, or a set | A set of ranges | With one `closed_until`, a dead gateway that is awaited for its last 20 minutes would keep every later window from becoming final until somebody removed it. 0.4 didn't do that |
+| Where a file is marked late | In the catalogue, and from there in memos and manifests | In the file's name it would survive any restore by itself. But the name is chosen before the file is written, and the period can close in between. Files that are taken over after a restore have their names already |
+| When closing happens | In a change of its own, which is worked out as it is applied | Closing after every edit is simpler, but coordinators replay format 3 from different snapshots, and would end with different sets |
+| Who counts | Each owner asks a holder, as the recount always did | The sealer could write totals into the file, which would save the decoding below. That is a new section of the file and of the archive's objects, and old files would still need this path |
+| A loss in a closed period | Its feeders are not final for that whole period | What turns up for a loss must count, and it comes as a file of the whole period. Had only the lost seconds stayed open, that file could have changed the others |
+| A final count below an earlier one | It stands, and a counter shows the difference | Keeping the higher one needs to know whether it was acked, which is what `unproven` was for |
+
+When pairs seal by themselves, `closed` becomes a set for each pair. Readers already ask `is_final(feeder, windows)` and `counted_files(feeder, windows)`.
+
+## What it costs
+
+MEASURED
+
+## One function for `stale`
+
+`Completeness` had five fields, was built in about ten places, and joined its ranges into their hull, so two doubts marked all the time between them. Now each feeder has a list of
+ranges with their causes, and `window/certainty.rs` alone turns those, the stored grade and the roster's age into `stale`, `final` or neither.
+
+After a blackout from which a site stayed away, 532 of 2,460 windows stayed stale though they had every device. `devices == enrolled` looked like the evidence, but is none: a device
+that reports every 100 ms counts with its first reading. The totals now have the time that their readings cover, and a window that is covered whole is not doubted for an absent disk. The rule is not
+applied to a gateway that is merely silent. That ends within seconds anyway, and a second device with one id can still add to a window that looks whole.
+
+The review's further step, one claim from the owner in place of the aggregator's gaps and partings, is not built.
+
+## What went wrong on the way
+
+- The first version stored an old chunk as whole if nothing marked it, and never counted it before its period closed. A test then showed a short window without a mark: its owner had not compared when
+  it left the gateway's memory. Before, such a chunk was counted only because it wasn't final. It is now stored as in doubt while any owner has yet to compare.
+- A final row first replaced all cells of another. After a restore that has taken a feeder from the roster, that would have erased its counts. It now speaks only for the feeders that it knew.
+- Closing first took a log entry of its own after each sealing, which is a round more for a leader that is catching up. It now goes with the sealing.
+- Three tests failed for what looked like a chunk that was never counted. The scripted coordinator's periods began 10 s early, which had never mattered while age made windows final.
+
+## Losses
+
+A loss keeps its outer range and gains the `sound` times within it. A list of lost ranges would be plainer, but every loss in a log, a memo or a manifest would have needed converting, and the code that
+moves a loss's end after a restore would have had to change. An old loss has no sound times, which is what it meant. A loss still names each of its feeders for each of its ranges.
+
+Only a lost sealed file is proven, since the catalogue has its count. Calling the loss of two whole logs proven too was weighed. But the catalogue doesn't know what they held, and a new copy may have had it all.
+
+## A slow reader of live events
+
+The server made the next event whenever its HTTP library had room: 16 events, and 32 KiB more in the kernel. It now waits until the kernel has sent the last. The client's own receive buffer can't be seen from the server,
+so the promise that a client skips at 10 s could never hold, and the manual no longer makes it.
