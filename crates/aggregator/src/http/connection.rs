@@ -5,8 +5,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use tokio::net::TcpStream;
 
 /// Every request carries its own, as an extension.
 #[derive(Clone)]
@@ -28,6 +27,6 @@ impl Connection {
         socket2::SockRef::from(&*self.0).set_tcp_notsent_lowat(1)?;
         // The server writes out what it has buffered whenever the body has nothing for it.
         tokio::task::yield_now().await;
-        AsyncFd::with_interest(self.0.clone(), Interest::WRITABLE)?.writable().await.map(drop)
+        TcpStream::from_std(self.0.try_clone()?.into())?.writable().await
     }
 }
