@@ -57,3 +57,9 @@ A reading that was refused for a taken slot may still count, if an earlier owner
 
 `store/tests/conflicts.rs` and `legacy.rs`, `a_ledger_counts_what_its_log_holds_while_uniting_lags_and_after_a_restart`, and `rig/deterministic/tests/twins.rs`.
 The oracle now demands every acked reading on two disks and in the totals, no `stale` window after recovery, and no loss at all.
+
+Of 1,500 seeds with twins, one failed, on the new oracle's own fault: it didn't know that a second interval is refused. 190 of them kept two readings for a slot.
+
+Of 1,200 seeds in a row, seed 20935 left an unacked reading on one disk. A paused owner woke, answered its successor's comparison of all windows, and only then committed its intake, still without the new map.
+The code for rivals had committed the intake at that moment, and had been deleted as if that were all that it was for. It would not have covered readings taken a moment later.
+Now an owner that has heard a successor names all its further windows to it, as one that hands over does.

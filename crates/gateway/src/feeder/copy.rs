@@ -88,6 +88,10 @@ impl Unshared {
         self.owner.is_some_and(|(_, owner)| owner == sender)
     }
 
+    pub fn has_heard_after(&self, epoch: u64) -> bool {
+        self.owner.is_some_and(|(newest, _)| newest > epoch)
+    }
+
     pub fn on_readings(&mut self, sender: u16, windows: impl Iterator<Item = Window>) {
         if self.owner.is_some_and(|(_, owner)| owner != sender) {
             self.windows.extend(windows);

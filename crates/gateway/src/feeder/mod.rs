@@ -139,11 +139,17 @@ impl Feeder {
     }
 
     /// Readings have come from a gateway that may not be its partner, and have to reach both holders.
-    pub fn on_readings(&mut self, sender: u16, windows: impl Iterator<Item = Window>) {
-        match self.role.as_owner() {
-            Some(owned) => owned.agreement.unsettle(windows),
-            None => self.unshared.on_readings(sender, windows),
+    pub fn on_readings(&mut self, sender: u16, windows: impl Iterator<Item = Window> + Clone) {
+        if !self.is_newest_owner() {
+            self.unshared.on_readings(sender, windows.clone());
         }
+        self.role.as_owner().into_iter().for_each(|owned| owned.agreement.unsettle(windows.clone()));
+    }
+
+    /// False as soon as a successor's commit has come, which may be before the map. That one has then compared all
+    /// windows with this gateway, and learns of later readings only through [`Unshared`].
+    pub fn is_newest_owner(&self) -> bool {
+        matches!(&self.role, Role::Owner(owned) if !self.unshared.has_heard_after(owned.placement.epoch))
     }
 }
 
@@ -274,6 +280,9 @@ impl Feeders {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_core::Mono;
+    use nordlicht_core::message::copy::Batch;
+
     use super::*;
 
     #[test]
@@ -290,6 +299,19 @@ mod tests {
         assert_eq!(place(3, 1, 0), (true, Some((2, 1)), Some(3)));
         assert_eq!(place(4, 1, 2), (false, Some((2, 1)), Some(3)));
         assert_eq!(place(5, 0, 2), (true, Some((2, 2)), None));
+    }
+
+    #[test]
+    fn an_owner_that_has_heard_its_successor_names_the_readings_that_it_gets_afterwards() {
+        let (mut feeder, placement) =
+            (Feeder::default(), Placement { epoch: 1, owner: 0, copy: 1, relays: [0; 2] });
+        feeder.role.place(0, placement, 0, || Owned::new(7, placement, Window(0), 0));
+        feeder.on_readings(2, [Window(1)].into_iter());
+        let (ended, blocks, marks) = Default::default();
+        let batch = Batch { feeder: 7, epoch: 2, ended, blocks, marks, complete_from: Some(Window(0)) };
+        feeder.unshared.on_batch(Mono(0), 1, &batch);
+        feeder.on_readings(2, [Window(2)].into_iter());
+        assert!(!feeder.is_newest_owner() && feeder.unshared.windows == [Window(2)].into());
     }
 
     #[test]

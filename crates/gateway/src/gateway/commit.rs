@@ -41,7 +41,7 @@ impl Gateway {
         });
         for (((batch, pending), blocks), copy, seats, suspects) in Vec::from_iter(committed) {
             let feeder = self.feeders.of(batch.feeder);
-            if feeder.role.handing_over_since().is_some() {
+            if !feeder.is_newest_owner() {
                 feeder.unshared.windows.extend(&pending.fresh);
             }
             self.searches.add(batch.feeder, seats, suspects);

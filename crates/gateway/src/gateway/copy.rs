@@ -130,12 +130,13 @@ impl Gateway {
                 return None;
             }
             saved.push((block.feeder(), block.readings()));
-            let (feeder, windows) = (block.feeder(), block.planes().map(|plane| plane.window));
+            let (feeder, windows) =
+                (block.feeder(), Vec::from_iter(block.planes().map(|plane| plane.window)));
             if block.span().windows().start < self.feeders.floor() {
                 self.log.unite(block.clone());
                 continue;
             }
-            self.pass_on(sender, feeder, windows);
+            self.pass_on(sender, feeder, windows.into_iter());
             let Merged { new, overlaps } = self.feeders.of(feeder).ledger.merge(&block);
             new.into_iter().for_each(|new| self.log.append(new));
             if overlaps {
@@ -155,7 +156,7 @@ impl Gateway {
         }
     }
 
-    fn pass_on(&mut self, sender: u16, feeder: FeederId, windows: impl Iterator<Item = Window>) {
+    fn pass_on(&mut self, sender: u16, feeder: FeederId, windows: impl Iterator<Item = Window> + Clone) {
         self.feeders.of(feeder).on_readings(sender, windows);
         if self.map().and_then(|map| map.placement(feeder)).is_some_and(|it| it.owner != sender) {
             self.offer_to_owner(feeder);
