@@ -389,8 +389,7 @@ class Device:
             return max(period for period in (1, 2, 4) if period == 1 or period <= self.troubled_windows // 2)
         self.troubled_windows = 0
         has_news = has_changed(self.told, self.claim()) or self.told_stop != self.held_by
-        is_uncounted = self.is_asked() and not self.is_counted
-        is_amiss = now - self.acked > 3 * SECOND or self.is_turned_away or is_uncounted or has_news or any(lacking)
+        is_amiss = now - self.acked > 3 * SECOND or self.is_turned_away or has_news or any(lacking)
         return 16 if is_amiss else self.routine
 
     def claim(self) -> tuple[int, int]:
@@ -653,9 +652,9 @@ class Device:
             return "stale"
         self.clocks.on_applied(now, command, age)
         hold = max(0, min(command.hold_ms, 2000) * MS - age)
-        was_acting = self.order is not None
+        was_acting, was_uncounted = self.order is not None, self.is_asked() and not self.is_counted
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
-        self.applied, self.undated = now, False
+        self.undated = False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)
         if command.switch != ARMED and command.stamp > self.stop_stamp:
             self.save_stop(command.stamp, command.region if command.switch == DISARMED else None)
@@ -665,7 +664,10 @@ class Device:
         self.held_by = self.stop_stamp if is_held else 0
         counted = [t for t in (*self.tickets, self.ticket) if t and t.is_counted(command, self.hold_until)]
         self.ticket, self.is_counted = next(iter(counted), self.ticket), bool(counted)
-        if self.is_asked() and not self.is_counted:
+        is_uncounted = self.is_asked() and not self.is_counted
+        if not (was_uncounted and is_uncounted):
+            self.applied = now
+        if is_uncounted:
             if was_acting:
                 self.report("reverted")
             return "uncounted"

@@ -21,11 +21,16 @@ No firmware was in the field, so the protocol could change once, with no allowan
 Two details make the bound exact. A relay keeps only the last claim, and a device can't know which hello has arrived, so *sending* a lower claim lowers every ticket that it holds.
 And the whole hold must lie within the ticket's life, or a device would push for 2 s after its claim was dropped.
 
-My first draft made "not counted" an urgent cause to greet. But every device is uncounted for some 400 ms after its first welcome, so after a blackout each would have
-greeted two or three times more, just when relays shed hellos. It is now an unhurried cause, as a changed claim is. The price is up to 3.2 s until grown headroom is used.
+When should a device that is not counted greet? Every device is so for some 400 ms after its first welcome, and after a blackout needless hellos come just when relays shed them.
+But under version 2 a device behind a concentrator had not needed its relays at all, and now it does. `drills/field/two-relays-gone.toml` has 30,000 devices, and a step 6 s after the second of three relays has died:
 
-I also left an uncounted device to back off like any other behind a concentrator, up to 3.2 s. Under version 2 it had not needed its relays at all. With two of three relays gone
-(`drills/field/two-relays-gone.toml`), 950 of 30,000 devices were still searching after 6 s, and 427 after 10. An uncounted device is now active, as a voter is.
+| An uncounted device | At that step |
+|---|---|
+| Greets every 3.2 s, and backs off like its neighbours | 950 are missed, and 427 still are 4 s later |
+| The same, but backs off only as far as a voter | A p99 of 1,136 ms |
+| **Is starved after 900 ms, as if no commands came** | RESULT |
+
+A changed claim stays an unhurried cause, so grown headroom waits up to 3.2 s.
 
 The ticket's life also sets the routine period, at a third of it. That gives rarer hellos, and short leases on limited feeders, with no further field.
 
@@ -80,7 +85,7 @@ The aim was fewer rules than version 2 had, and **it was missed**. I counted eac
 |---|---|---|
 | Old firmware | Hellos of version 1; no key list; no headroom | |
 | Not enrolled | Ask the other relay; both say so; a second answer in a row | Drop the tickets if the gateway agrees |
-| Greetings | Urgent if both relays' clocks are lacking | Unhurried if uncounted, or with news; the period goes by the ticket; the three bits |
+| Greetings | Urgent if both relays' clocks are lacking | Starved if uncounted; unhurried with news; the period goes by the ticket; the three bits |
 | Seats | The second timer for a stranded seat; resending a moved reading after a welcome | |
 | Retries | An eighth for direct devices; gaps halve the credit; probes when sampling has stopped | Batches; the fingerprint |
 | Fences | The first reading of each relay's clock; the last signer's key | Younger than the last start-over |

@@ -61,7 +61,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         } else if now.ms_since(self.last_ack) >= LOST_MS
             || is_active && self.orders.unnamed_relays != 0
             || direct_answers > 0
-            || self.orders.is_uncounted()
             || self.has_news()
         {
             Need::Unhurried

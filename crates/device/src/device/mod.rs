@@ -274,15 +274,17 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         // A microcontroller may have spent longer on the signature than the issuer's lease had left.
         let now = host.now();
-        let (stop, held_by) = (self.orders.stop, self.orders.held_by());
+        let (stop, held_by, was_uncounted) =
+            (self.orders.stop, self.orders.held_by(), self.orders.is_uncounted());
         let outcome = self.orders.apply(now, command, feeder, &self.contacts.borrow().tickets);
         if outcome == Err(Ignored::Expired) {
             self.on_expired(now);
-        } else {
+        } else if outcome.is_ok() || !was_uncounted {
+            // A new ticket takes some 400 ms to be counted, so the first command without it is no cause to greet.
             self.last_command = now;
         }
         let lacks_relay = self.orders.unnamed_relays != 0 && self.is_active(now);
-        if lacks_relay || self.orders.is_uncounted() || self.orders.held_by() != held_by {
+        if lacks_relay || self.orders.held_by() != held_by {
             self.greet_at = now;
         }
         host.note(outcome.map_or_else(Event::Ignored, Event::Applied));

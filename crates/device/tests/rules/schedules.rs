@@ -22,10 +22,10 @@ fn windows(mut step: impl FnMut(&mut Bench) -> bool) -> String {
 
 #[test]
 fn the_documented_schedules_are_current() {
-    let greets = |life_s, counted| {
+    let greets = |life_s, acks_come| {
         windows(|bench| {
-            (bench.life_s, bench.counted) = (life_s, counted);
-            bench.hellos(1, [true; 2]) != [0]
+            bench.life_s = life_s;
+            bench.hellos(1, [acks_come, true]) != [0]
         })
     };
     let resends = windows(|bench| {
@@ -40,9 +40,9 @@ fn the_documented_schedules_are_current() {
     });
     let page = include_str!("../../../../docs/protocol.md");
     let rows = [
-        ("`life` of 60", greets(60, u32::MAX)),
-        ("`life` of 8", greets(8, u32::MAX)),
-        ("amiss", greets(60, 0)),
+        ("`life` of 60", greets(60, true)),
+        ("`life` of 8", greets(8, true)),
+        ("amiss", greets(60, false)),
         ("`credit` of 64", resends),
     ];
     let wrong =

@@ -21,19 +21,12 @@ fn each_command_must_count_it_anew() {
 }
 
 #[test]
-fn without_a_count_it_soon_finds_the_relay_that_is_left_however_long_it_has_searched() {
-    for windows in 40..60 {
-        let mut bench = Bench::served(SEAT, u8::MAX);
-        (bench.counted, bench.dead) = (0, vec![1, 2, 3]);
-        bench.hellos(windows, [true; 2]);
-        (bench.relays, bench.dead) = ([3, 1], vec![1, 2]);
-        bench.hellos(45, [true; 2]);
-        let is_found = |(to, _, frame): &(std::net::SocketAddr, bool, Vec<u8>)| {
-            to.port() == 3 && Hello::peek(frame).is_ok()
-        };
-        bench.next_hello();
-        assert!(bench.wires.sent.iter().any(is_found), "after {windows} windows");
-    }
+fn without_a_count_it_waits_900_ms_and_then_seeks_a_relay_as_eagerly_as_a_voter() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.next_hello();
+    (bench.counted, bench.answers) = (0, [false; 2]);
+    let hellos = bench.hellos(60, [true; 2]);
+    assert!(hellos[..4] == [0; 4] && hellos[5..].windows(4).all(|some| some.contains(&2)), "{hellos:?}");
 }
 
 #[test]
