@@ -1,4 +1,4 @@
-//! Known issues of the estimator. `audit/known/run` plays these, and expects them to fail.
+//! Known issues of the estimator. `audit/cases/run` plays these, and expects them to fail.
 
 #[expect(dead_code, reason = "estimator.rs uses the rest")]
 mod model;

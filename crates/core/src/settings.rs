@@ -133,7 +133,7 @@ pub struct Dispatch {
     pub until: ClusterTime,
     /// It rises this long from `from`, and falls this long from `until`.
     pub ramp_s: u32,
-    /// The reserve when it was ordered. A controller goes by it until it has heard of the headroom.
+    /// The reserve when it was ordered. It is only a record.
     pub reserve_w: u64,
 }
 
