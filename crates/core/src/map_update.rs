@@ -32,8 +32,8 @@ pub struct MapUpdate {
     /// None for a node that has been removed.
     nodes: Vec<(NodeId, Option<NodeInfo>)>,
     placements: Vec<(FeederId, Placement)>,
-    /// Without their tables, and each with its [`Roll::moved`].
-    rolls: Vec<(FeederId, Roll, u32)>,
+    /// Without their tables.
+    rolls: Vec<(FeederId, Roll)>,
     owners: Option<Vec<Owners>>,
     settings: Option<Settings>,
 }
@@ -57,9 +57,7 @@ impl MapUpdate {
                 .chain(removed.map(|node| (*node, None)))
                 .collect(),
             placements: moved.map(|(feeder, placement)| (feeder, *placement)).collect(),
-            rolls: recounted
-                .map(|(feeder, roll)| (feeder, roll.counts(with_headcounts), roll.moved()))
-                .collect(),
+            rolls: recounted.map(|(feeder, roll)| (feeder, roll.counts(with_headcounts))).collect(),
             owners: old_map.is_none_or(|it| it.owners != *owners).then(|| owners.clone()),
             settings: old_map.is_none_or(|it| it.settings != *settings).then(|| settings.clone()),
         }
@@ -90,10 +88,8 @@ impl MapUpdate {
             Some(base) => base.roster.clone(),
             None => {
                 let table = |feeder| held?.roster.table(feeder).cloned();
-                let rolls = self.rolls.into_iter().map(|(feeder, mut roll, moved)| {
-                    roll.moved = moved;
-                    (feeder, roll.with_table(table(feeder)))
-                });
+                let rolls =
+                    self.rolls.into_iter().map(|(feeder, roll)| (feeder, roll.with_table(table(feeder))));
                 let rolls = patched(base.map_or(&[], |base| base.roster.feeders()), rolls)?;
                 Arc::new(Roster::new(self.roster_version, rolls))
             }

@@ -26,15 +26,12 @@ pub struct Roll {
     /// The windows at which the number of enrolled devices changes, and the number from then on.
     headcounts: Arc<[(Window, u32)]>,
     table: Option<Arc<SeatTable>>,
-    /// Stands in for the table in [`Self::moved`]. It is not stored, and travels beside the roll.
-    #[serde(skip)]
-    pub(crate) moved: u32,
 }
 
 impl Roll {
     pub fn new(region: RegionId, table: SeatTable) -> Self {
         let (seats, open, headcounts) = (table.seats(), table.open(), table.headcounts().into());
-        Self { region, seats, open, headcounts, table: Some(Arc::new(table)), moved: 0 }
+        Self { region, seats, open, headcounts, table: Some(Arc::new(table)) }
     }
 
     /// Taken or not. Seats are only ever added, so a stored reading's seat names its device for good.
@@ -50,13 +47,6 @@ impl Roll {
     /// How many seats have an end. It only rises.
     pub fn ended(&self) -> u32 {
         self.seats.saturating_sub(self.open)
-    }
-
-    /// How many of those were left for another feeder. It goes by the table, if there is one.
-    pub fn moved(&self) -> u32 {
-        self.table.as_ref().map_or(self.moved, |table| {
-            table.terms().filter(|(_, term)| term.moved).map(|(seats, _)| seats.len() as u32).sum()
-        })
     }
 
     /// The [`SeatTable::revision`] that goes with these counts.
@@ -99,7 +89,7 @@ impl Roll {
     /// Without the table, and without [`Self::enrolled`] unless `with_headcounts`.
     pub fn counts(&self, with_headcounts: bool) -> Self {
         let headcounts = if with_headcounts { self.headcounts.clone() } else { Arc::default() };
-        Self { headcounts, table: None, moved: self.moved(), ..*self }
+        Self { headcounts, table: None, ..*self }
     }
 
     pub fn with_table(self, table: Option<Arc<SeatTable>>) -> Self {
