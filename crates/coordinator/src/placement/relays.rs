@@ -86,16 +86,22 @@ impl<'a> Relays<'a> {
         let mut movable: FxHashMap<_, _> =
             rested().map(|feeder| (group(feeder, placements[feeder].relays), feeder)).collect();
         movable.retain(|(_, pair), lightest| change(self, *lightest, *pair).is_some());
-        for feeder in rested().collect::<Vec<_>>() {
-            let pair = placements[feeder].relays;
-            if movable.contains_key(&group(feeder, pair))
-                && let Some((side, new)) = change(self, feeder, pair)
-            {
-                self.assign(feeder, &mut placements[feeder].relays[side], new);
-                moves -= 1;
-                if moves == 0 {
-                    return;
+        // A region's feeders move in one map. Each map begins new rolls in its census, and a command names only a few.
+        let region = |feeder: &usize| roster.feeders()[*feeder].region;
+        let mut feeders = Vec::from_iter(rested());
+        feeders.sort_by_key(region);
+        for feeders in feeders.chunk_by(|a, b| region(a) == region(b)) {
+            for &feeder in feeders {
+                let pair = placements[feeder].relays;
+                if movable.contains_key(&group(feeder, pair))
+                    && let Some((side, new)) = change(self, feeder, pair)
+                {
+                    self.assign(feeder, &mut placements[feeder].relays[side], new);
+                    moves = moves.saturating_sub(1);
                 }
+            }
+            if moves == 0 {
+                return;
             }
         }
     }
