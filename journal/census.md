@@ -39,6 +39,9 @@ Firmware got the fewest rules this way: it never knows which relay counts it.
 - **Returns can go by TCP, since they are large.** That gave control a dependence which it had never had: a holder behind a firewall or a wrong MTU would have kept its lease while every ticket ran out.
   A feeder's return stands alone, so they are cut into datagrams.
 - **Of too many rolls, drop the oldest.** Draining a relay takes some 20 maps in a few seconds, and each begins a roll on two relays. The oldest rolls are then those that nearly every device depends on.
+- **That is enough.** With 12,000 devices on real processes, a drain still sent 2.2% of a region to its default, since all its brief rolls were alike. Once placement moved a region's feeders in one map, no
+  window lacked a device, through a pause, two kills and the drain (one run each).
+- **A silent relay's return is never needed.** When one relay stopped 100 ms after the other had restarted, 1,578 of 8,000 devices reverted. It is now added if the other lacks one of its rolls altogether.
 - **A moved device's old claim can just run out.** Two limited feeders that exchanged 10 running devices each counted 30 for 20, and a dispatch of 26 kW fell to 17.6 for 5.4 s. The relay that tells a device of
   its new seat now ends the old claim.
 

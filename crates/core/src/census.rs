@@ -28,11 +28,13 @@ const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
 /// One region's. Give it the relays' returns as they come. What it says changes only with [`Self::settle`].
 #[derive(Default)]
 pub struct Census {
-    /// The last of each feeder and relay, and when it came.
-    returns: BTreeMap<(FeederId, u16), (Mono, Return)>,
+    /// The last of each feeder, relay and register, and when it came.
+    returns: BTreeMap<(FeederId, u16, u32), (Mono, Return)>,
     /// How far each roll had got at the last two marks, the older first.
     marks: [BTreeMap<u32, u32>; 2],
     next_mark: Mono,
+    /// When each roll was first heard of.
+    known_since: BTreeMap<u32, Mono>,
     claims: BTreeMap<FeederId, Claims>,
     counted: Vec<Counted>,
 }
@@ -48,7 +50,10 @@ impl Census {
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: Vec<Return>) {
-        self.returns.extend(returns.into_iter().map(|it| ((it.feeder, relay), (now, it))));
+        for cover in returns.iter().flat_map(|it| &it.covers) {
+            self.known_since.entry(cover.roll).or_insert(now);
+        }
+        self.returns.extend(returns.into_iter().map(|it| ((it.feeder, relay, it.register), (now, it))));
     }
 
     /// Call it about ten times a second.
@@ -61,7 +66,7 @@ impl Census {
         let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
         self.claims.clear();
         for returns in all.chunk_by(|a, b| a.1.feeder == b.1.feeder) {
-            let Return { feeder, claims, covers } = self.unite(returns);
+            let Return { feeder, claims, covers, .. } = self.unite(now, returns);
             self.claims.insert(feeder, claims);
             for cover in covers {
                 let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
@@ -88,11 +93,13 @@ impl Census {
             let up_to = furthest.entry(cover.roll).or_insert(0);
             *up_to = cover.up_to.max(*up_to);
         }
+        self.known_since.retain(|roll, _| furthest.contains_key(roll));
         self.marks = [std::mem::take(&mut self.marks[1]), furthest];
     }
 
-    /// The best of a feeder's returns. While its relays don't hear each other, only their sum is sure to have all.
-    fn unite(&self, returns: &[&(Mono, Return)]) -> Return {
+    /// The best of a feeder's returns. While its relays don't hear each other, or if one fell silent before the other had
+    /// copied from it, only their sum is sure to have all.
+    fn unite(&self, now: Mono, returns: &[&(Mono, Return)]) -> Return {
         let newest = returns.iter().map(|(came, _)| *came).max().expect("a chunk is not empty");
         let is_silent = |came: Mono| newest.since(came) >= SILENCE;
         let heard = || returns.iter().filter(|(came, _)| !is_silent(*came)).map(|(_, it)| it);
@@ -106,8 +113,20 @@ impl Census {
             (is_silent(*came), heard().any(|other| is_behind(it, other)), Reverse(it.covers.len()))
         };
         let mut united = returns.iter().min_by_key(rank).expect("a chunk is not empty").1.clone();
-        for other in heard() {
-            if is_behind(&united, other) {
+        // The last tickets of a relay that died were never copied, and are not worth counting all others twice.
+        let lacks_roll = |it: &Return, came: Mono, other: &Return| {
+            other.covers.iter().any(|cover| {
+                let was_due = self.known_since.get(&cover.roll).is_some_and(|since| *since + SILENCE < came);
+                let is_good = now + COPYING < came + Duration::from_millis(cover.life_ms.into());
+                was_due && is_good && it.covers.iter().all(|mine| mine.roll != cover.roll)
+            })
+        };
+        let mut others = returns.to_vec();
+        others.sort_by_key(|(came, _)| Reverse(*came));
+        for (came, other) in others {
+            let is_needed =
+                if is_silent(*came) { lacks_roll(&united, *came, other) } else { is_behind(&united, other) };
+            if is_needed {
                 united.claims += other.claims;
                 united.covers.extend(&other.covers);
                 united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));

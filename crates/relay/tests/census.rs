@@ -211,6 +211,20 @@ fn nothing_dips_or_counts_twice_through_restarts_a_death_a_replacement_and_lost_
 }
 
 #[test]
+fn no_device_stops_pushing_if_a_relay_goes_before_the_other_has_copied_from_it() {
+    let mut world = World::new(9, &SIZES);
+    let all_push =
+        |world: &mut World, steps| (0..steps).all(|_| world.step().iter().all(|it| it.0 == 12_000));
+    world.run(25_000);
+    world.start(0);
+    world.relays[1] = None;
+    assert!(all_push(&mut world, 50));
+    world.start(1);
+    assert!(all_push(&mut world, 3100));
+    world.holds(1000);
+}
+
+#[test]
 fn a_controller_that_starts_counts_all_by_one_round_of_returns_though_a_relay_is_dead() {
     let mut world = World::new(2, &SIZES);
     world.run(25_000);
@@ -361,7 +375,9 @@ fn no_device_can_push_uncounted_whatever_fails_and_all_count_once_afterwards() {
             (world.devices[index].is_on, world.devices[index].hello.claim.up_w) = (true, 1000);
             world.greet(index);
         }
-        world.run(3000);
+        assert!(world.run(3000).iter().all(|(pushes, _)| *pushes == 12_000));
+        // Registers that were lost count on until their tickets have ended.
+        world.run(57_000);
         world.holds(1000);
     }
 }

@@ -177,7 +177,11 @@ fn command_for(bench: &mut Bench, seats: u32, up_to: u32) -> Bytes {
     let mut claims = Claims { seats, ..Claims::default() };
     claims.headroom[0] = Headroom { up_w: 0, down_w: 5000 * i64::from(seats) };
     let covers = vec![Cover { roll: 7, feeders: 1, up_to, life_ms: 9000 }];
-    bench.region.steering.on_returns(Mono(bench.ms * 1000), 0, vec![Return { feeder: 0, claims, covers }]);
+    bench.region.steering.on_returns(
+        Mono(bench.ms * 1000),
+        0,
+        vec![Return { register: 1, feeder: 0, claims, covers }],
+    );
     bench.run(160, Some(300)).pop().unwrap().1
 }
 

@@ -88,6 +88,8 @@ pub struct Entry {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Return {
     pub feeder: FeederId,
+    /// The id of the register that it is from. A relay that restarts has another.
+    pub register: u32,
     pub claims: Claims,
     /// The tickets whose claims are in `claims`.
     pub covers: Vec<Cover>,
@@ -165,7 +167,12 @@ mod tests {
             energy_down_wh: most,
         };
         let cover = Cover { roll: u32::MAX, feeders: u16::MAX, up_to: u32::MAX, life_ms: 300_000 };
-        let one = Return { feeder: FeederId::MAX, claims, covers: vec![cover; Return::MOST_COVERS] };
+        let one = Return {
+            feeder: FeederId::MAX,
+            register: u32::MAX,
+            claims,
+            covers: vec![cover; Return::MOST_COVERS],
+        };
         let messages = CensusMessage::returns(RegionId::MAX, std::iter::repeat_n(one, 2));
         let sizes = messages.into_iter().map(|it| postcard::to_stdvec(&Message::Census(it)).unwrap().len());
         assert_eq!(sizes.filter(|size| *size <= Lane::URGENT_BYTES).count(), 2);

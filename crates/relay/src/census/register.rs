@@ -135,7 +135,7 @@ impl Register {
     }
 
     pub fn to_return(&self, now: Mono) -> Return {
-        Return { feeder: self.feeder, claims: self.sums, covers: self.covers(now) }
+        Return { feeder: self.feeder, register: self.id, claims: self.sums, covers: self.covers(now) }
     }
 
     pub fn ask(&self) -> Ask {
