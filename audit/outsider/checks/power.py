@@ -4,6 +4,8 @@ from .promise import Promise
 
 DELIVERED = """from deliveries d where t > done + if(region = 2, 10, 5) * 1000000
     and coalesce(t > limit_done + 3000000, true) and settled(d.region, d.t, 1500000)"""
+UNLIMITED = """from deliveries d
+    where limit_done is null and not exists (from upsets u where d.t between u.t0 - 400000 and u.t1)"""
 UNDER_LIMIT = """from loads d where t > limit_done + if(region = 2, 12, 3) * 1000000
     and exists (from limits l where l.feeder = d.feeder and d.t between l.done and l.lift_asked - 400000)"""
 LIMITED = f"{UNDER_LIMIT} and settled(d.region, d.t, 2000000)"
@@ -19,11 +21,10 @@ POWER = [
     Promise(
         "overshoot",
         "At no time are devices told over twice their dispatch, or the opposite of it",
-        """select t, region, told_w, dispatch_w, response_w from deliveries d
-           where limit_done is null and not exists (from upsets u where d.t between u.t0 - 400000 and u.t1)
+        f"""select t, region, told_w, dispatch_w, response_w {UNLIMITED}
                and (told_w - response_w) / dispatch_w not between -0.25 and 2""",
         ["update loads set told_w = 2 * response_w - told_w"],
-        "from dispatches",
+        UNLIMITED,
     ),
     Promise(
         "limits",
@@ -32,7 +33,7 @@ POWER = [
             and (abs(load_w) > 1.02 * limit_w or load_w < 0.8 * limit_w and baseline_w - response_w > limit_w
                 and not exists (from dispatches x where x.region = d.region and d.t between x.asked
                     and x.lift_asked))""",
-        ["update loads set load_w = load_w * 1.15"],
+        ["update loads set load_w = 1.03 * limit_w"],
         LIMITED,
     ),
     Promise(
