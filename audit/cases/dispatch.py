@@ -97,8 +97,7 @@ def exchanged_running_devices_cut_dispatch(stage: Stage) -> Wrong | None:
     fleet.collect(30)
     dispatch(cluster, 26_000)
     fleet.collect(40)
-    if not 24_000 < (before_w := fleet.given_w()) < 28_000:
-        raise NoVerdict(f"the dispatch got {before_w:.0f} W before")
+    wait_for("the dispatch", lambda: 24_000 < fleet.given_w() < 28_000, 20)
     cluster.enrol_rows(f"{it},{1 - it // 20},,move" for it in range(10, 30))
     return dip(fleet, 26_000, 25)
 
@@ -118,6 +117,21 @@ def unheard_moved_devices_add_to_dispatch(stage: Stage) -> Wrong | None:
     over_s = given.seconds_with(lambda watts: watts > 36_000)
     evidence = f"their new region gave up to {max(given.values):.0f} W for {over_s:.1f} s"
     return Wrong(evidence, over_s) if over_s > 2 else None
+
+
+@case
+def short_dispatch_has_no_mark(stage: Stage) -> Wrong | None:
+    """Half of the batteries run empty under a dispatch of 80% of the reserve."""
+    cluster, fleet = stage.started([20])
+    dispatch(cluster, 48_000)
+    fleet.collect(25)
+    for id in range(10):
+        fleet.appliances[id].up_w = fleet.appliances[id].charge = 0
+    try:
+        wait_for("the mark", lambda: cluster.get("/v1/regions/0")["dispatch_missed"], 30)
+    except TimeoutError:
+        return Wrong(f"a dispatch of 48 kW has got {fleet.given_w():.0f} W for 30 s, and nothing says so")
+    return None
 
 
 class RampingBattery(Appliance):

@@ -4,8 +4,9 @@ import random
 import statistics
 import threading
 import time
+from signal import SIGKILL
 
-from harness import Appliance, Fleet, Trace
+from harness import Appliance, Deployment, Fleet, Trace, wait_for
 
 from .case import NoVerdict, Stage, Wrong, case, timed_case
 
@@ -20,20 +21,10 @@ def overload(fleet: Fleet, seconds: float) -> Wrong | None:
     return Wrong(evidence, over_s) if peak > 1.1 else None
 
 
-def expect_load_at_limit(fleet: Fleet, most: float) -> None:
-    if not 0.8 * LIMIT_W < (before_w := fleet.load_w()) <= most * LIMIT_W:
-        raise NoVerdict(f"the feeder drew {before_w:.0f} W before")
-
-
 @case
 def blackout_overloads_feeder(stage: Stage) -> Wrong | None:
     """A setpoint holds a feeder at its limit. All servers lose power, and the gateways return 5 s after the rest."""
-    cluster, fleet = stage.started([20])
-    cluster.order("feeder-limit", "0", "--watts", str(LIMIT_W), "--force")
-    fleet.collect(25)
-    cluster.order("setpoint", "all", "--activation=-1", "--for-s", "600")
-    fleet.collect(40)
-    expect_load_at_limit(fleet, 1.02)
+    cluster, fleet = pushed_to_limit(stage, [20], [Appliance() for _ in range(20)])
     cluster.stop()
     time.sleep(4)
     gateways = cluster.named("gateway")
@@ -50,9 +41,64 @@ def starting_devices_overload_feeder(stage: Stage) -> Wrong | None:
     fleet.collect(25)
     cluster.order("dispatch", "0", "--mw", "-0.018", "--for-s", "600")
     fleet.collect(50)
-    expect_load_at_limit(fleet, 1)
+    wait_for("the limit", lambda: 0.8 * LIMIT_W < fleet.load_w() <= LIMIT_W)
     fleet.switch_on(range(20, 60))
     return overload(fleet, 12)
+
+
+def pushed_to_limit(stage: Stage, sizes: list[int], appliances: list[Appliance]) -> tuple[Deployment, Fleet]:
+    """A setpoint asks all to draw what they can, and only feeder 0 has a limit."""
+    cluster, fleet = stage.started(sizes, appliances=appliances)
+    cluster.order("feeder-limit", "0", "--watts", str(LIMIT_W), "--force")
+    fleet.collect(25)
+    cluster.order("setpoint", "all", "--activation=-1", "--for-s", "600")
+    fleet.collect(25)
+    wait_for("the limit", lambda: 0.8 * LIMIT_W < fleet.load_w() <= 1.02 * LIMIT_W)
+    return cluster, fleet
+
+
+@case
+def returning_headroom_overloads_feeder(stage: Stage) -> Wrong | None:
+    """Two thirds of a pushed feeder's batteries are full. All at once they can draw again."""
+    full = [Appliance(down_w=0) for _ in range(20)]
+    _, fleet = pushed_to_limit(stage, [30], [Appliance() for _ in range(10)] + full)
+    for appliance in full:
+        appliance.down_w = 3_000
+    return overload(fleet, 12)
+
+
+@case
+def moved_devices_overload_new_feeder(stage: Stage) -> Wrong | None:
+    """20 batteries that draw in full are moved to a pushed feeder, and both controllers restart."""
+    cluster, fleet = pushed_to_limit(stage, [10, 20], [Appliance() for _ in range(30)])
+    cluster.enrol_rows(f"{it},0,,move" for it in range(10, 30))
+    cluster.end_nodes(SIGKILL, *cluster.named("controller"))
+    cluster.start_nodes(*cluster.named("controller"))
+    return overload(fleet, 15)
+
+
+@case
+def forgotten_devices_overload_feeder(stage: Stage) -> Wrong | None:
+    """Both relays restart, and forget who has a ticket. Half of the devices are slow to greet them, and more start."""
+    cluster, fleet = pushed_to_limit(stage, [40], [Appliance() for _ in range(20)])
+    relays = cluster.named("relay")
+    ports = set(map(cluster.port, relays))
+    fleet.delay_s = lambda device, port: 3 if device < 10 and port in ports else 0
+    cluster.end_nodes(SIGKILL, *relays)
+    cluster.start_nodes(*relays)
+    fleet.switch_on(range(20, 40))
+    return overload(fleet, 15)
+
+
+@case
+def parted_relays_overload_feeder(stage: Stage) -> Wrong | None:
+    """The relays don't hear each other, and new devices reach only one or the other."""
+    cluster, fleet = pushed_to_limit(stage, [50], [Appliance() for _ in range(10)])
+    hosts, ports = ([find(name) for name in cluster.named("relay")] for find in (cluster.host, cluster.port))
+    stage.drop(*(f"ip saddr {a} ip daddr {b}" for a, b in (hosts, hosts[::-1])))
+    fleet.delay_s = lambda device, port: None if device >= 10 and port == ports[device % 2] else 0
+    fleet.switch_on(range(10, 50))
+    return overload(fleet, 15)
 
 
 def overload_behind_slow_readings(stage: Stage, slow: range) -> Wrong | None:

@@ -16,3 +16,5 @@ That time is rounds of the leader and entries of its log, one after another. Rea
 Sealing before supplementing would make that gateway miss further periods, and was not built.
 
 [Closed periods](../closed-periods.md) change nothing here. Closing goes into the entry that seals a period, and supplements still go first.
+
+**In 0.5** seed 21107065 passes, and is an ordinary test. The order is as it was, so the issue stays listed, with no seed that shows it.

@@ -416,6 +416,7 @@ fn known_direct_devices_lag_swings() {
         }
         longest_ms = served_ms.iter().map(|served_ms| ms - served_ms).fold(longest_ms, u64::max);
     }
+    assert!(longest_ms <= 100, "it got worse: {longest_ms} ms");
     assert!(longest_ms <= 60, "known issue: in a ramp, a relay sent one region nothing for {longest_ms} ms");
 }
 

@@ -53,9 +53,6 @@ fn no_empty_window_stays_stale() {
 
 /// A returning gateway's seven supplements go before the sealing that restores a copy.
 #[test]
-#[ignore = "known issue"]
-fn known_slow_sealing() {
-    let failure = run(21107065).err();
-    assert!(failure.iter().all(|it| it.contains("a copy")), "another fault: {failure:?}");
-    assert!(failure.is_none(), "known issue: {failure:?}");
+fn a_copy_is_back_in_time_behind_seven_supplements() {
+    run(21107065).unwrap();
 }
