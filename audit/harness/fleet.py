@@ -112,6 +112,7 @@ class Fleet:
                     datagram, (_, port) = key.fileobj.recvfrom(1500)
                     if port not in self.muted and (device := self.devices.get(key.data.id)) and device is key.data:
                         device.receive(clock(), datagram)
+                        self.appliances[device.id].follow(device.order or 0)
                 if (waited_s := time.monotonic() - ticked) >= 0.004:
                     Fleet.longest_stall_s, ticked = max(Fleet.longest_stall_s, waited_s), ticked + waited_s
                     for id, device in self.devices.items():
