@@ -37,6 +37,8 @@ const REPLACES_ONE_IN: u64 = 4;
 const ALL_DARK_ONE_IN: u64 = 16;
 /// One seed in this many has disks that can't be read, and segments that go missing.
 const AILING_ONE_IN: u64 = 5;
+/// One seed in this many has a node without TCP.
+const FIREWALL_ONE_IN: u64 = 29;
 
 pub struct Plan {
     pub nodes: Vec<NodeId>,
@@ -118,6 +120,9 @@ impl Plan {
         }
         if seed % AILING_ONE_IN == 2 {
             plan.add_ailing_disks(&mut SmallRng::seed_from_u64(seed ^ 0xd15c));
+        }
+        if seed % FIREWALL_ONE_IN == 0 {
+            plan.add_firewall(&mut SmallRng::seed_from_u64(seed ^ 0xf12e));
         }
         if seed % ALL_DARK_ONE_IN == 9 {
             plan.add_all_dark(rng);
@@ -305,6 +310,15 @@ impl Plan {
                     .push((from..from + rng.random_range(50 * MS..SECOND), Fault::PowerCut(gateway, damage)));
             }
         }
+    }
+
+    /// The model of Raft knows no lanes, so coordinators are spared.
+    fn add_firewall(&mut self, rng: &mut SmallRng) {
+        let node =
+            self.nodes.iter().filter(|it| it.role != Role::Coordinator).choose(rng).expect("not empty");
+        let from = self.healed - FAULTY_FOR + rng.random_range(0..4 * SECOND);
+        let fault = Fault::NoStreams(*node, Ways::ALL[rng.random_range(0..3)]);
+        self.faults.push((from..rng.random_range(from + SECOND..=self.healed), fault));
     }
 
     /// One or two aggregators more, and drains and long absences of the first ones.
