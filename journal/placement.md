@@ -92,3 +92,5 @@ shared machine. Times are from the first part. In neither did a lease lapse or R
 
 A change sends the whole roster again. That is nothing for the first kind, and 3 s for the second, where sending only
 the changed feeders would be the next step.
+
+The symptoms described here have since become [one judgement](calm-placement.md).

@@ -52,3 +52,7 @@ That fits the collapse whose gateways got an eighth of the CPU time, but doesn't
 **A second way to that verdict** showed in `site-split` with a quarter of the fleet, on a host that withheld CPU time, with the simulator 1.8 s late. It had one `false_activations`:
 a command that the simulator read 2.4 s after its event had ended. The judge allows a command 500 ms to be read (`LONGEST_TRANSIT`), so a later simulator can raise this falsely.
 The command's time of signing was not kept, so that is likely and not proved. Three more such collapses were safe. The judge was left as strict as it is.
+
+**It is the servers too.** With cores of their own and the simulator on time, gateways at 45% never recovered from a common pause. The [simulation](../simulated-overload.md) now shows that, and
+[calm placement](../calm-placement.md) with cheaper retries has ended it. What is left is `known_worst_day_collapses`: backlogs drain too slowly from 45% on, live readings stay late for half a minute when a
+lost gateway leaves the others at 85%, and a rolling restart at 70% does not recover in the 20 s watched.
