@@ -121,7 +121,7 @@ impl Plan {
         if seed % AILING_ONE_IN == 2 {
             plan.add_ailing_disks(&mut SmallRng::seed_from_u64(seed ^ 0xd15c));
         }
-        if seed % FIREWALL_ONE_IN == 0 {
+        if seed.is_multiple_of(FIREWALL_ONE_IN) {
             plan.add_firewall(&mut SmallRng::seed_from_u64(seed ^ 0xf12e));
         }
         if seed % ALL_DARK_ONE_IN == 9 {
