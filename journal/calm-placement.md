@@ -67,3 +67,12 @@ Live readings were acked again after 1.2 to 1.4 s in all. The five copies fewer 
 and every relay and aggregator kept its work. Three cases in `audit/cases/health.py` do it on real processes with nftables.
 
 **Not covered:** controllers, whose leases already end when they can't work. An aggregator whose writes fail at once, and don't hang, keeps its regions.
+
+## On real processes
+
+One run each of a common pause of 10 s, with 30,000 devices and three gateways on a slowed core. Both were void by the simulator's lag, and the new build was not
+fully optimised, so its gateways were at about 35% where those of 0.4 were at 13%. They show only whether feeders move.
+
+With 0.4 the map went on changing after the gateways woke, and they fetched about 1,000 blocks. Now it changed only to call them down and up, none was fetched, and every reading was acked.
+But the backlog took 19 s against 9, with the gateways saturated in spells about 5 s apart, so the credit may swing when gateways share a core. That run also ended with 447 windows
+still stale, for a cause that was not found. Both need a run of an optimised build.
