@@ -73,3 +73,9 @@ The script's first run found one late edge, at 126 ms. A drained controller let 
 75 ms expired before it reached mobile links. The controller now renews after all if a change falls there.
 It first waited 300 ms before it tried again, and with an edge every 500 ms each attempt then
 ended on the next edge. Just after an edge is the best time, so it waits 50 ms.
+
+## Stale for a moment at the end of each handover
+
+The outside check's `marks` found five windows `stale` for one poll, 2 s after a move by choice. The former owner had acked readings of them, and its totals had differed from its successor's, which had more.
+So it named them as withheld, long after the successor had published them. It is usually the new copy, and now forgets such a window once the owner's mark equals its own.
+The plan `twins` broke `marks` in one run before, and held it in one run after. A former owner that isn't the copy still names them.

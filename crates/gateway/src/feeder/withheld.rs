@@ -9,7 +9,7 @@ use nordlicht_wire::Window;
 
 /// Usually the next commit or the one after publishes it, as while two gateways own a feeder.
 const NAMED_AFTER: Duration = Duration::from_secs(1);
-/// A former owner never learns that a window is published. It names it in so many beats, and the aggregators remember.
+/// A former owner that isn't the copy never learns that a window is published. It names it in so many beats, and the aggregators remember.
 const LAST_BEATS: u8 = 20;
 
 struct Wait {

@@ -89,7 +89,7 @@ impl Gateway {
             let newest_owner = unshared.on_batch(now, owner, &batch);
             let Batch { feeder, blocks, marks, complete_from, .. } = batch;
             self.save_blocks(now, owner, blocks, false)?;
-            let (Feeder { ledger, unshared, .. }, uniting) =
+            let (Feeder { ledger, unshared, withheld, .. }, uniting) =
                 (self.feeders.of(feeder), self.log.uniting(feeder));
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
@@ -100,6 +100,8 @@ impl Gateway {
                     }
                 } else if newest_owner && !uniting.contains(&ours.window) {
                     unshared.windows.remove(&ours.window);
+                    // The owner publishes it with this commit, also what this gateway has acked before it.
+                    withheld.on_published(ours.window);
                 }
             }
             let held =
