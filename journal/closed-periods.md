@@ -31,7 +31,15 @@ When pairs seal by themselves, `closed` becomes a set for each pair. Readers alr
 
 ## What it costs
 
-MEASURED
+One run of `nordlicht up --devices 10000`, with a debug build (the store and the gateway optimised) on a crowded machine. The period had 5 minutes of readings, 15.1 million.
+
+| | Before | Now |
+|---|---|---|
+| From a window to `final` | 10 min 30 s | Its period's windows became final from 643 to 652 s after the period's end. So 10 min 43 s for the newest, and about 21 minutes for the oldest of a whole period |
+| Gateways' time for the count | None | 1.31 CPU-seconds, or 87 ns a reading, for both owners together. Sealing the period took 1.33 |
+
+Each reading is decoded and encoded again once for each owner. That is a large share of the 307 ns that a release build's gateways took for a reading at full size, and it has not been measured there.
+Totals that the sealer writes into the file would end nearly all of it, and are the next step.
 
 ## One function for `stale`
 
@@ -61,5 +69,13 @@ Only a lost sealed file is proven, since the catalogue has its count. Calling th
 
 ## A slow reader of live events
 
-The server made the next event whenever its HTTP library had room: 16 events, and 32 KiB more in the kernel. It now waits until the kernel has sent the last. The client's own receive buffer can't be seen from the server,
+The server made the next event whenever its HTTP library had room: 16 events, and 32 KiB more in the kernel. It now waits until the kernel has sent the last.
+One run for each, reading an event every 0.5 s for 40 s, gave these largest lags:
+
+| The client's receive buffer | Before, regions and feeders | Now |
+|---|---|---|
+| 16 KiB | 12.1 and 11.2 s | 3.3 and 2.3 s |
+| The kernel's default, which grows | 19.0 s, and 13.5 s until the stream ended | 13.3 and 18.8 s |
+
+The client's own receive buffer can't be seen from the server,
 so the promise that a client skips at 10 s could never hold, and the manual no longer makes it.

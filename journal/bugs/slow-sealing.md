@@ -15,6 +15,7 @@ beyond the horizon, where only sealing gives it a second copy. Periods are seale
 That time is rounds of the leader and entries of its log, one after another. Real periods are 10 minutes long, so the same backlog is two or three of them.
 Sealing before supplementing would make that gateway miss further periods, and was not built.
 
-[Closed periods](../closed-periods.md) change nothing here. Closing goes into the entry that seals a period, and supplements still go first.
-
-**In 0.5** seed 21107065 passes, and is an ordinary test. The order is as it was, so the issue stays listed, with no seed that shows it.
+**In 0.5** seed 7100857 failed again, when a period came to take 1.03 s. Half of that passed between one period's entry and the next attempt, in two surveys of the gateways: one to learn that
+a period is due, and one of its feeders. The leader now names the next period as it accepts the last, if all of it is waiting, and [closes](../closed-periods.md) a period in the same entry.
+That mended one seed and tipped 21107065 over, which had passed by a hair. Each step is a poll of the gateways, so the leader now polls twice as often while it has a period or a supplement in hand.
+Both seeds are ordinary tests. Supplements still go first, so the issue stays listed, with no seed that shows it.

@@ -37,6 +37,8 @@ use crate::state::{Cluster, State};
 /// Of one gateway's unlisted files at a time.
 const MOST_DESCRIBED: usize = 500;
 const ROUND: Duration = Duration::from_millis(100);
+/// Each step of sealing waits for a round, and a backlog of periods is sealed one after another.
+const ROUND_WHILE_SEALING: Duration = Duration::from_millis(50);
 
 /// What tests shrink, and of which operators may set all but the period.
 #[derive(Clone, Copy, Debug)]
@@ -177,10 +179,13 @@ impl History {
         sealing::adopt_unlisted(catalogue, &states, &mut changes);
         // The catalogue has one attempt at a time. Supplements go first, or their gateways would miss this period too.
         let period_windows = self.thresholds.period_windows;
-        if self.sealing.is_busy()
-            || !self.supplements.plan(at, period_windows, catalogue, &states, &mut changes)
-        {
+        let is_supplementing = !self.sealing.is_busy()
+            && self.supplements.plan(at, period_windows, catalogue, &states, &mut changes);
+        if !is_supplementing {
             self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
+        }
+        if is_supplementing || self.sealing.is_busy() || self.sealing.due() > catalogue.sealed_until {
+            self.next_round = now + ROUND_WHILE_SEALING;
         }
         missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
         sealing::close(cluster, &mut changes);

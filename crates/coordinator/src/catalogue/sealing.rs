@@ -98,6 +98,12 @@ impl Sealing {
                 let sources =
                     attempt.sources.keys().copied().filter(|it| !attempt.keepers.contains(it)).collect();
                 changes.push(Change::Sealed { until: attempt.windows.end, files, sources });
+                // If a whole period is waiting, the gateways' next survey can be of that one already.
+                let from = attempt.windows.end;
+                let until = from.minus(from.0 % period_windows).plus(period_windows);
+                if until <= settled_before(at.window()) {
+                    self.due = from..until;
+                }
             }
             Outcome::Differs(file) => {
                 tracing::warn!(%file, "two gateways sealed different readings; trying again");
