@@ -275,8 +275,7 @@ class Device:
         self.control_key = bytes.fromhex(keys["control_key"])
         self.root_key = bytes.fromhex(keys["root_public_key"])
         self.key_list = bytes.fromhex(keys["key_list"])
-        stamp, _, region = keys.get("stop", "0").partition(" ")
-        self.stop_stamp, self.stop_region = int(stamp), int(region) if region else None
+        self.stopped, self.disarmed, self.disarmed_region = map(int, keys.get("stop", "0 0 0").split())
         self.send, self.battery, self.report, self.clock = send, battery, report, clock
 
         listed = [relay.rpartition(":") for relay in keys["relays"]]
@@ -615,12 +614,12 @@ class Device:
         before, self.key_list = self.command_keys(), key_list
         self.report("key_list", key_list=key_list.hex())
         if not before <= self.command_keys():
-            self.save_stop(0, None)
+            self.save_stop(0, 0, 0)
             self.start_over(now)
 
-    def save_stop(self, stamp: int, region: int | None) -> None:
-        self.stop_stamp, self.stop_region = stamp, region
-        self.report("stop", stop=f"{stamp}" if region is None else f"{stamp} {region}")
+    def save_stop(self, stopped: int, disarmed: int, region: int) -> None:
+        self.stopped, self.disarmed, self.disarmed_region = stopped, disarmed, region
+        self.report("stop", stop=f"{stopped} {disarmed} {region}")
 
     def drop_tickets(self) -> None:
         if self.order is not None:
@@ -656,12 +655,12 @@ class Device:
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
         self.undated = False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)
-        if command.switch != ARMED and command.stamp > self.stop_stamp:
-            self.save_stop(command.stamp, command.region if command.switch == DISARMED else None)
-        is_held = (
-            command.switch == ARMED and command.stamp <= self.stop_stamp and self.stop_region in (None, self.region)
-        )
-        self.held_by = self.stop_stamp if is_held else 0
+        saved = max(self.stopped, self.disarmed if self.disarmed_region == command.region else 0)
+        if command.switch == STOPPED and command.stamp > self.stopped:
+            self.save_stop(command.stamp, self.disarmed, self.disarmed_region)
+        elif command.switch == DISARMED and command.stamp > saved:
+            self.save_stop(self.stopped, command.stamp, command.region)
+        self.held_by = saved if command.switch == ARMED and command.stamp <= saved else 0
         counted = [t for t in (*self.tickets, self.ticket) if t and t.is_counted(command, self.hold_until)]
         self.ticket, self.is_counted = next(iter(counted), self.ticket), bool(counted)
         is_uncounted = self.is_asked() and not self.is_counted

@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from device import (
     ACK,
+    DISARMED,
     FOLLOWING,
     HELLO,
     MS,
@@ -260,6 +261,14 @@ class Vectors(unittest.TestCase):
         self.boot()
         self.assertEqual((self.obeys(2, stamp=20), self.device.held_by, self.device.claim()), (None, 20, (0, 0)))
         self.assertEqual(self.obeys(3, stamp=21), -200)
+
+    def test_a_disarming_does_not_replace_a_stop_of_the_fleet(self) -> None:
+        self.keys["stop"] = "20 30 65535"
+        self.boot()
+        self.assertEqual((self.obeys(1, stamp=10), self.device.held_by), (None, 20))
+        self.assertEqual(self.obeys(2, stamp=21), -200)
+        self.assertIsNone(self.obeys(3, switch=DISARMED, stamp=25))
+        self.assertEqual((self.device.stopped, self.device.disarmed), (20, 25))
 
     def test_a_reading_names_no_report_that_is_outdated(self) -> None:
         self.device.tick(SECOND + 48 * MS)

@@ -91,7 +91,7 @@ def lost_stop_is_shown_and_lifted(stage: Stage) -> Wrong | None:
     """Half of the devices hold a stop that the cluster has lost, from before its clocks were set back by a year."""
     cluster, fleet = stage.started([10, 10])
     for id in range(10):
-        fleet.flash[id]["stop"] = str(int((time.time() + 365 * 86_400) * 1e6))
+        fleet.flash[id]["stop"] = f"{int((time.time() + 365 * 86_400) * 1e6)} 0 0"
     fleet.switch_on(range(10))
     fleet.collect(50)
     following, status = sum(order is not None for order in fleet.orders()), cluster.cli("status")

@@ -63,7 +63,7 @@ class Unit:
         self.physical: bool = keys["appliance"]
         self.home_region: int = keys["region"]
         self.appliance: Appliance | None = None
-        self.stop: tuple[int, int | None] = (0, None)  # In flash: the stamp, and the region of a disarming.
+        self.stop = 0, 0, 0  # In flash: the stamps of a stop and of a disarming, and the latter's region.
         self.pending: dict[int, Reading] = {}  # By 8 * window + slot.
         self.prints: dict[int, int] = {}  # The same, of all readings.
 
@@ -380,10 +380,13 @@ class Unit:
         return self.in_use is not None
 
     def is_held(self, c: wire.Command) -> bool:
-        if c.switch and c.stamp > self.stop[0]:
-            self.stop = c.stamp, c.region if c.switch == 1 else None
-        stamp, region = self.stop
-        self.held_by = stamp if not c.switch and c.stamp <= stamp and region in (None, c.region) else 0
+        stopped, disarmed, region = self.stop
+        bar = max(stopped, disarmed if region == c.region else 0)
+        if c.switch == 2 and c.stamp > stopped:
+            self.stop = c.stamp, disarmed, region
+        elif c.switch == 1 and c.stamp > bar:
+            self.stop = stopped, c.stamp, c.region
+        self.held_by = bar if not c.switch and c.stamp <= bar else 0
         return bool(c.switch or self.held_by)
 
     def stand_down(self, t: int) -> None:

@@ -118,7 +118,7 @@ impl Orders {
 
     /// The stamp that hellos state.
     pub fn held_by(&self) -> u64 {
-        self.stop.stamp * u64::from(self.is_held)
+        self.group.filter(|_| self.is_held).map_or(0, |(region, _)| self.stop.stamp_in(region))
     }
 
     #[inline]
@@ -227,7 +227,7 @@ impl Orders {
         let left_us = hold_us.checked_sub(age_us).ok_or(Ignored::Expired)?;
         self.clocks.learn(now, command, age_us);
         let hold_until = DeviceTime(now.0 + drift::at_least(left_us));
-        self.stop = self.stop.successor(head).unwrap_or(self.stop);
+        self.stop = self.stop.after(head);
         self.is_held = self.stop.outranks(head);
         let is_counted = self.count(command, hold_until, tickets);
         let mut order = Order {

@@ -30,7 +30,7 @@ fn flash_is_written_once_for_each_later_stop() {
     let mut bench = Bench::attached();
     for (switched, written) in [(0, 0), (20, 20), (20, 0), (15, 0), (30, 30)] {
         assert!(!acts_under(&mut bench, Switch::Stopped, switched));
-        assert_eq!(std::mem::take(&mut bench.wires.stop).stamp, written);
+        assert_eq!(std::mem::take(&mut bench.wires.stop).stopped, written);
     }
 }
 
@@ -43,6 +43,25 @@ fn a_stop_of_the_fleet_follows_a_device_to_another_region_and_a_disarming_does_n
         bench.next_hello();
         assert_eq!(acts_under(&mut bench, Switch::Armed, 10), acts);
     }
+}
+
+#[test]
+fn a_disarming_does_not_replace_a_stop_of_the_fleet() {
+    let mut bench = Bench::attached();
+    assert!(!acts_under(&mut bench, Switch::Stopped, 20) && !acts_under(&mut bench, Switch::Disarmed, 30));
+    (bench.region, bench.moved_to) = (1, Some(9));
+    bench.next_hello();
+    assert!(!acts_under(&mut bench, Switch::Armed, 10));
+    assert_eq!(bench.next_hello().held_by, 20);
+}
+
+#[test]
+fn a_moved_device_saves_its_new_regions_disarming_even_if_that_is_older() {
+    let mut bench = Bench::attached();
+    assert!(!acts_under(&mut bench, Switch::Disarmed, 30));
+    (bench.region, bench.moved_to) = (1, Some(9));
+    bench.next_hello();
+    assert!(!acts_under(&mut bench, Switch::Disarmed, 20) && !acts_under(&mut bench, Switch::Armed, 10));
 }
 
 #[test]
