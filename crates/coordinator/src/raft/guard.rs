@@ -23,6 +23,9 @@ use crate::state::Restore;
 
 /// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// How long to wait for the rest before a start that needs a `resume`, since coordinators that were stopped one after
+/// the other mostly return so too. Nothing is commanded meanwhile, and an order waits for longer than this.
+const STRAGGLERS: Duration = Duration::from_secs(10);
 /// A coordinator that falls silent no longer sets the bar, since its last entries may never have been committed.
 const ANSWER_LIFE: Duration = Duration::from_millis(500);
 
@@ -138,11 +141,19 @@ pub enum Wait {
         "a node has had a newer map than these logs show, so a coordinator that is away has later entries"
     )]
     Behind,
+    #[error(
+        "a disk stopped earlier than the others, and may be a snapshot; unless a further coordinator answers within \
+         {} s, the cluster starts with the emergency stop on",
+        STRAGGLERS.as_secs()
+    )]
+    Stragglers,
 }
 
 pub struct Guard {
     me: Index,
     started: Mono,
+    /// When a coordinator last answered for the first time.
+    joined: Mono,
     /// The coordinators of the config. They are the voters while no log names any.
     configured: BTreeMap<Index, SocketAddr>,
     answers: BTreeMap<Index, (Mono, LogStatus)>,
@@ -150,12 +161,14 @@ pub struct Guard {
 
 impl Guard {
     pub fn new(me: Index, now: Mono, configured: BTreeMap<Index, SocketAddr>) -> Self {
-        Self { me, started: now, configured, answers: BTreeMap::new() }
+        Self { me, started: now, joined: now, configured, answers: BTreeMap::new() }
     }
 
     /// `log_status` must answer a question asked since this coordinator started.
     pub fn on_answer(&mut self, now: Mono, from: Index, log_status: LogStatus) {
-        self.answers.insert(from, (now, log_status));
+        if self.answers.insert(from, (now, log_status)).is_none() {
+            self.joined = now;
+        }
     }
 
     pub fn to_ask(&self, own: &LogStatus) -> BTreeSet<Index> {
@@ -197,6 +210,7 @@ impl Guard {
             sets.iter().try_fold(Proof::Whole, |proof, voters| Ok(proof.min(poll.prove(voters, newest)?)));
         let restore = match proof {
             Ok(Proof::Whole) => None,
+            Ok(Proof::Lacking) if now.since(self.joined) < STRAGGLERS => return Err(Wait::Stragglers),
             Ok(Proof::Lacking) => {
                 let last_index = newest.last_log.map_or(0, |id| id.index);
                 Some(Restore { ends: newest.in_majority, last_index, coordinators: None })
@@ -235,7 +249,7 @@ impl Guard {
 /// Of the claim that a log has every entry that was committed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Proof {
-    /// Waiting would keep a majority from confirming a stop, so it goes on with the stop on.
+    /// Waiting for good would keep a majority from confirming a stop, so it goes on with the stop on.
     Lacking,
     Whole,
 }

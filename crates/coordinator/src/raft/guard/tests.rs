@@ -36,10 +36,17 @@ fn damaged() -> LogStatus {
 }
 
 fn bar(logs: &[LogStatus], seen: Seen) -> Result<Bar, Wait> {
+    bar_after(logs, seen, &[STARTED + PATIENCE])
+}
+
+/// The others answer at each of those times.
+fn bar_after(logs: &[LogStatus], seen: Seen, times: &[Mono]) -> Result<Bar, Wait> {
     let configured = (0..3).map(|index| (index, ([127, 0, 0, 1], 7000).into())).collect();
-    let (mut guard, now) = (Guard::new(0, STARTED, configured), STARTED + PATIENCE);
-    (1..).zip(&logs[1..]).for_each(|(from, log)| guard.on_answer(now, from, log.clone()));
-    guard.bar(now, &logs[0], seen)
+    let mut guard = Guard::new(0, STARTED, configured);
+    for &now in times {
+        (1..).zip(&logs[1..]).for_each(|(from, log)| guard.on_answer(now, from, log.clone()));
+    }
+    guard.bar(times[times.len() - 1], &logs[0], seen)
 }
 
 fn is_restore(logs: &[LogStatus]) -> Result<bool, Wait> {
@@ -76,7 +83,7 @@ fn no_node_vouches_for_a_disk_that_has_lost_entries() {
 fn a_disk_that_stopped_early_counts_only_if_the_others_saw_it_go() {
     let seen = Seen { in_use: 9, ever: 9 };
     let early = LogStatus { in_majority: ClusterTime(NOW_US - 5_000_000), last_log: None, ..original() };
-    let witness = LogStatus { down: [0].into(), ..trusted() };
+    let witness = LogStatus { down: [0].into(), has_watched: true, ..trusted() };
     assert_eq!(bar(&[early.clone(), trusted()], seen), Err(Wait::TooFew));
     assert_eq!(bar(&[early.clone(), witness.clone()], Seen::default()), Err(Wait::TooFew));
     assert!(bar(&[early, witness], seen).is_ok());
@@ -88,12 +95,24 @@ fn a_disk_that_may_have_been_back_unseen_starts_the_cluster_stopped() {
     let is_stopped = |phase, has_watched, third: &[LogStatus]| {
         let witness = LogStatus { down: [0].into(), phase, has_watched, ..original() };
         let logs = [&[early.clone(), witness], third].concat();
-        bar(&logs, Seen { in_use: 9, ever: 9 }).unwrap().restore.is_some()
+        let times = [STARTED, STARTED + STRAGGLERS];
+        bar_after(&logs, Seen { in_use: 9, ever: 9 }, &times).unwrap().restore.is_some()
     };
     assert!(is_stopped(Phase::Waiting, false, &[]), "both have just started");
     assert!(is_stopped(Phase::Trusted, false, &[]), "the other was paused or cut off");
     assert!(!is_stopped(Phase::Trusted, true, &[]));
     assert!(!is_stopped(Phase::Waiting, false, &[original()]));
+}
+
+#[test]
+fn coordinators_that_return_one_after_the_other_need_no_resume() {
+    let early = LogStatus { in_majority: ClusterTime(NOW_US - 5_000_000), ..original() };
+    let later = LogStatus { down: [0].into(), ..original() };
+    let (logs, seen) = ([early, later.clone(), later], Seen { in_use: 9, ever: 9 });
+    let second_returns = STARTED + 6 * STRAGGLERS;
+    let times = [second_returns, second_returns + STRAGGLERS / 2];
+    assert_eq!(bar_after(&logs[..2], seen, &times), Err(Wait::Stragglers));
+    assert_eq!(bar_after(&logs, seen, &times).unwrap().restore, None);
 }
 
 #[test]
