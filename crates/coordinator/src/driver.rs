@@ -11,7 +11,7 @@ use nordlicht_runtime::{Initial, Node, NodeConfig};
 use nordlicht_wire::Epoch;
 use serde::Serialize;
 
-use crate::raft::{End, Leadership, Options, Provenance, Replica};
+use crate::raft::{DISK_FAILED, End, Leadership, Options, Provenance, Replica};
 use crate::state::{Cluster, Founding, strays};
 use crate::threads::Threads;
 use crate::time::MARK_EVERY;
@@ -21,9 +21,6 @@ use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
 const BATCH: usize = 64;
 /// A tick may come this much early, so that most need no wake-up of their own.
 const TICK_SLACK: Duration = Duration::from_millis(10);
-
-/// A disk that takes no write for this long counts as failed.
-const DISK_FAILED: Duration = Duration::from_secs(5);
 
 /// A line of a drill's record.
 #[derive(Serialize)]

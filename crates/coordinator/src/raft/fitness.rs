@@ -12,8 +12,13 @@ use nordlicht_core::Mono;
 use super::Index;
 use super::rpc::WRITE_TIMEOUT;
 
+/// A disk that takes no write for this long counts as failed.
+pub const DISK_FAILED: Duration = Duration::from_secs(5);
+/// An entry waits for the write that is under way, and then for its own. A leader must not give way to slow disks, since
+/// an election takes several writes more.
+const COMMIT_PATIENCE: Duration = DISK_FAILED.saturating_mul(2);
 /// No healthy call takes longer.
-const PATIENCE: Duration = WRITE_TIMEOUT;
+const PROBE_PATIENCE: Duration = WRITE_TIMEOUT;
 
 /// Of one term's leader. Tell it of all progress, and ask [`Self::trouble`] at each round of chores.
 pub struct Fitness {
@@ -52,12 +57,13 @@ impl Fitness {
     }
 
     pub fn trouble(&self, now: Mono, me: Index, voters: &[BTreeSet<Index>]) -> Option<Trouble> {
-        let is_reached =
-            |it: &&Index| **it == me || now.since(*self.reached.get(it).unwrap_or(&self.elected)) < PATIENCE;
+        let is_reached = |it: &&Index| {
+            **it == me || now.since(*self.reached.get(it).unwrap_or(&self.elected)) < PROBE_PATIENCE
+        };
         if voters.iter().any(|voters| 2 * voters.iter().filter(is_reached).count() <= voters.len()) {
             return Some(Trouble::NoStreams);
         }
-        (now.since(self.advanced) >= PATIENCE).then_some(Trouble::Stuck)
+        (now.since(self.advanced) >= COMMIT_PATIENCE).then_some(Trouble::Stuck)
     }
 }
 
@@ -65,20 +71,21 @@ impl Fitness {
 mod tests {
     use super::*;
 
-    /// The trouble of leader 0 of three after each of four seconds.
-    fn troubles(mut second: impl FnMut(&mut Fitness, Mono, u64)) -> [Option<Trouble>; 4] {
+    /// The trouble of leader 0 of three after each of four steps.
+    fn troubles(step_s: u64, mut step: impl FnMut(&mut Fitness, Mono, u64)) -> [Option<Trouble>; 4] {
         let mut fitness = Fitness::new(1, Mono(0));
         fitness.on_log(Mono(0), Some(7), Some(7), 0);
         [1, 2, 3, 4].map(|s| {
-            second(&mut fitness, Mono(s * 1_000_000), s);
-            fitness.trouble(Mono(s * 1_000_000), 0, &[[0, 1, 2].into()])
+            let now = Mono(s * step_s * 1_000_000);
+            step(&mut fitness, now, s);
+            fitness.trouble(now, 0, &[[0, 1, 2].into()])
         })
     }
 
     #[test]
     fn a_leader_gives_way_only_while_nothing_of_its_log_gets_further() {
         let with_log = |log: fn(u64) -> (u64, u64, u64)| {
-            troubles(|fitness, now, s| {
+            troubles(4, |fitness, now, s| {
                 let (last, committed, pieces) = log(s);
                 fitness.on_reached(now, 1);
                 fitness.on_log(now, Some(last), Some(committed), pieces);
@@ -94,7 +101,7 @@ mod tests {
 
     #[test]
     fn a_leader_without_streams_gives_way_though_its_log_is_idle() {
-        let seen = troubles(|fitness, now, s| {
+        let seen = troubles(1, |fitness, now, s| {
             fitness.on_log(now, Some(7), Some(7), 0);
             fitness.on_reached(now, if s == 4 { 2 } else { 5 });
         });

@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use file::Contents as LogContents;
+pub use fitness::DISK_FAILED;
 use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 pub use origin::Provenance;
