@@ -30,7 +30,7 @@ But under version 2 a device behind a concentrator had not needed its relays at 
 | The same, but backs off only as far as a voter | A p99 of 1,136 ms |
 | **Is starved after 900 ms, as if no commands came** | 7 are missed, and the p99 is 906 ms |
 
-That is one run each, and all three fail. No search is as good as staying counted, which is for the census to see to.
+That is one run each, and all three fail. No search is as good as staying counted: once the census kept the rolls of a silent relay, the drill passed at 67 ms.
 
 A changed claim stays an unhurried cause, so grown headroom waits up to 3.2 s.
 
