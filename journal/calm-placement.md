@@ -50,6 +50,8 @@ restart then put all 30 feeders on one gateway. Seconds until live readings are 
 
 Redirecting all such copies at once, and not 5% a round, nearly doubled the copies made and did not recover. That was one run, with the model's small pages.
 
+The gating test of the pause later found one needless swap after the backlog had gone: a draining feeder had been weighed as a hot one. A feeder's measured rate no longer rises while its owner is behind.
+
 ## A failover is no slower
 
 Twelve seeds at 30% load: the least, median and most ms from the death until every feeder has moved.

@@ -79,3 +79,5 @@ The commit "Try strict classes in a gateway's budget, and three aids to a restar
 - A reading in a batch is charged a whole decryption, so the model drains somewhat too slowly. That is part of the gap at 70%.
 - The gateway still has its rests between searches, and its fixed ceiling of 2.5 million old readings a second.
 - Logs have seconds of history, where real new copies fetch ten minutes. Relays, sealing and links have no costs.
+- The figures move with any change of timing. After later changes elsewhere, the lost gateway at 64% took 47 s, and the restart at 30% drained after 2.6 to 5.6 s in three seeds, against 3.3.
+  Of the rows that gate on seed 1, the pause missed its time to drain by 0.3 s on seed 3, and the hot feeders came to rest 1.4 s late on seed 2.

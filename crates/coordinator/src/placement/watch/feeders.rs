@@ -75,7 +75,9 @@ impl Feeders {
                 .is_some_and(|now| (now.owner, now.epoch) == (gateway, entry.epoch));
             if let Some(feeder) = self.all.get_mut(usize::from(entry.feeder)).filter(|_| current) {
                 feeder.two_copies = entry.agreed.then_some(now);
-                feeder.accepted = (7 * feeder.accepted + u64::from(entry.accepted_per_s)) / 8;
+                // A backlog passes, so it must not make a feeder look hot.
+                let most = if report.is_behind { feeder.accepted } else { u64::MAX };
+                feeder.accepted = (7 * feeder.accepted + u64::from(entry.accepted_per_s).min(most)) / 8;
                 feeder.offered = (7 * feeder.offered + u64::from(entry.offered_per_s)) / 8;
             }
         }
