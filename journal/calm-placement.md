@@ -75,6 +75,10 @@ and every relay and aggregator kept its work. Three cases in `audit/cases/health
 One run each of a common pause of 10 s, with 30,000 devices and three gateways on a slowed core. Both were void by the simulator's lag, and the new build was not
 fully optimised, so its gateways were at about 35% where those of 0.4 were at 13%. They show only whether feeders move.
 
-With 0.4 the map went on changing after the gateways woke, and they fetched about 1,000 blocks. Now it changed only to call them down and up, none was fetched, and every reading was acked.
-But the backlog took 19 s against 9, with the gateways saturated in spells about 5 s apart, so the credit may swing when gateways share a core. That run also ended with 447 windows
-still stale, for a cause that was not found. Both need a run of an optimised build.
+With 0.4 the map went on changing after the gateways woke, and they fetched about 1,000 blocks. Now, for as long as devices sampled, it changed only to call them down and up, and none was fetched. Every reading was acked.
+But the backlog took 19 s against 9, with the gateways saturated in spells about 5 s apart, so the credit may swing when gateways share a core. 
+
+**After sampling had ended, feeders did move, again and again.** The gateways missed 500 ms of heartbeats in turn, probably starved by the drill's reading back on their core. Each was up again within 300 ms, but
+single plans moved all 60 owners, and the run ended with 447 windows stale. So faltering protects against a common silence, and not against gateways that stall one after another. That is open.
+
+All of this needs a run of an optimised build.
