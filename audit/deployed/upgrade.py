@@ -1,4 +1,4 @@
-"""Runs the last release until it has a history, and upgrades it by the changelog's steps while its devices go on."""
+"""Runs the last release until it has a history, and upgrades it by the changelog's steps."""
 
 import csv
 import json
@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from harness import Deployment, DeviceProcess, Json, wait_for
@@ -147,10 +148,10 @@ class Upgrade:
             if wrong := sorted(t for t in acked if stored[t, sampled[t]] != 1):
                 yield f"device {device.id}: {len(wrong)} acked readings are not stored once, from {wrong[0]}"
 
-    def obeys(self, firmware: str, since: int, last_epoch: int) -> Iterator[str]:
-        applied = wait_for(f"{firmware} firmware's command", lambda: self.devices[0].events("applied", since=since))[0]
+    def obeys(self, since: int, last_epoch: int) -> Iterator[str]:
+        applied = wait_for("a command", lambda: self.devices[0].events("applied", since=since))[0]
         if applied["order"] != SETPOINT or applied["epoch"] <= last_epoch:
-            yield f"after the epoch {last_epoch} and the setpoint {SETPOINT}, the {firmware} firmware applied {applied}"
+            yield f"after the epoch {last_epoch} and the setpoint {SETPOINT}, the new firmware applied {applied}"
 
     def token_is_refused(self) -> bool:
         token, self.cluster.token = self.cluster.token, self.revoked
@@ -189,25 +190,24 @@ def upgrade(old: Path, old_firmware: Path, new: Path, out: Path, minutes: float)
         cluster.end_nodes(signal.SIGTERM, *cluster.running)
         time.sleep(5)
         last_epoch, stopped = witness.events("applied")[-1]["epoch"], len(witness.events())
-        waiting = {device: {e["time"] for e in device.events("sampled")} for device in run.devices}
-        cluster.binary = new
+        *flashed, unflashed = run.devices
+        for device in flashed:
+            device.stop()
+            device.firmware = None
+            device.start()
+        cluster.binary, left_behind = new, len(unflashed.events())
+        cluster.cli("init", str(cluster.dir / "cluster.toml"))
         cluster.start()
         yield from (f"at the first start: {finding}" for finding in run.differences(before, start, end))
         cluster.wait_until_healthy()
-        cluster.cli("init", str(cluster.dir / "cluster.toml"))
 
-        for device, times in waiting.items():
-            wait_for("the backlog", lambda d=device, t=times: t <= {e["time"] for e in d.events("acked")})  # type: ignore[misc]
+        yield from run.obeys(stopped, last_epoch)
+        for device in flashed:
+            wait_for("an ack", partial(device.events, "acked", len(device.events())))
             if refused := [e for e in device.events("acked") if e["verdict"] != "saved"]:
                 yield f"device {device.id}: {len(refused)} readings were refused, such as {refused[0]}"
-        yield from run.obeys("old", stopped, last_epoch)
-        for device in run.devices:
-            device.stop()
-        flashed = len(witness.events())
-        for device in run.devices:
-            device.firmware = None
-            device.start()
-        yield from run.obeys("new", flashed, last_epoch)
+        if served := unflashed.events("acked", left_behind) + unflashed.events("applied", left_behind):
+            yield f"the old firmware was served: {served[0]}"
         if not run.token_is_refused():
             yield "a revoked token is not refused"
 
