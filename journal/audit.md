@@ -225,3 +225,45 @@ while it had sentinels. `audit/check` passes the record. The record [now has](ho
 
 **122105** is not fixed. After a blackout, two of a region's three feeders were unheard, and the third, 16 of its 60 meters, spoke for it. Then all 16 froze at a false frequency, and 228 ms later the
 region activated. Frozen meters are known by others that scatter, and there were none. Following nobody unless a majority is heard would end it, and would also make every region with a large outage revert.
+
+## For 0.5
+
+### Checks that could not fail
+
+A review of 0.4.0 found four ways in which a wrong product passed.
+
+| What passed | How it was shown | Now |
+|---|---|---|
+| Any number of `stale` answers | All 9,943 live answers of a passing drill were marked in its record, and both judges passed it | No answer may be `stale` 3 s after a server's fault |
+| An overloaded feeder, if readings were late | A delay of 430 ms to every gateway counted as a cut, which left "too little" to control with | Delays of up to 1 s on the gateways' links are left out when that is worked out |
+| A fixed bug that came back, or a known issue that grew | The runner passed on every outcome but a crash of the case | Each case has an expectation, and a known issue a bound |
+| A false activation, or a false alarm of one | A starved drill had three, and nothing said when the commands were signed | Controllers note each command in a drill |
+
+**Old windows had to be asked for.** A mark can come over the last ten minutes at once, and no stream carries that. Asking for the whole run every second would cost the servers
+about 10,000 rows a second for each aggregator in a drill of a minute, and distort the figures. So each poll takes two earlier windows, scattered over the run.
+
+**A node that is halted for good** first had its fault last to the end, which would have excused every mark in such drills. It now ends when it starts. Of twelve drills played on
+a build with the old marks, ten passed the bound. One was starved. In `long-dark-gone` the two judges disagreed, and both were wrong: windows that cluster time had leapt over
+got a start an hour after the drill in one, and before it in the other. They now lie at the leap.
+
+**The time of signing** had three possible sources. The command log is in cluster time and needs an aggregator, which a collapse may not leave. A kernel's time of arrival is
+independent of the product, but a starved relay would still blur it. A controller's note is on the host's own clock, like a coordinator's grant, and costs one write after each
+command. It cuts both ways: an event that begins after the signing no longer excuses the command. The starved drill has not been played again, so its three activations are still unexplained.
+
+### Cases
+
+Twelve bugs had scripts on three harnesses. On one harness, 32 cases showed their bugs on 0.4.0, at the sizes that had been reported, and took about 3 minutes on 16 jobs.
+
+- **A wrong verdict is never replayed,** but a case that measures a duration is void if its own devices stood still for over 250 ms. At a load of 200 on 24 cores, a dispatch
+  seemed to fall from 60 kW to 0.1 kW. The devices had stood still for 0.48 s, and on four idle cores the case was right. Cases that demand "never over the limit" get no such excuse, and held at that load.
+- **Preconditions wait.** `rollback-unnoticed` demanded that files were put back within 1.8 s, and a busy machine missed that. The product must be right either way, so the demand went.
+- **The harness raised one false alarm.** A moved device counted on its new feeder with its old power until the next tick, 4 ms later, which showed as 112% of the limit.
+- **A seed is a weak test of a known issue.** That of `slow-sealing` began to pass without its cause having changed. The runner fails on that, so that the page and the tests can't drift apart.
+
+### The outside check on protocol 3
+
+Its devices were rewritten from the protocol's page, and matched every vector at the first try. The page left open when a hello counts as missed, whether to take the ticket of an
+outdated welcome, how four tickets outlast a slow count, and that a refused reading may be saved all the same. It also showed that one saved stamp lets a disarming replace a stop of the fleet.
+
+Two alarms were not the product's. A restore's own stop has no stamp, which only the page on backups said. And three feeders stayed on one copy for 105 s, because the machine's
+disk had under a twentieth free, which is the reserve below which a gateway takes no repairs.
