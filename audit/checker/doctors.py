@@ -60,6 +60,13 @@ def add_command(r: Record, command: Command) -> Record:
     return replace(r, commands=[*r.commands, command])
 
 
+def sign(r: Record, command: Command, before_us: int) -> Record:
+    """Adds the command as a new one, signed so long before it was received."""
+    c = command._replace(seq=command.seq + 10**6)
+    note = Signed(r.run["host"], c.received_us - before_us, c.region, c.epoch, c.seq)
+    return add_command(replace(r, signed=[*r.signed, note]), c)
+
+
 def unexcused(r: Record) -> tuple[Record, int]:
     """A time at which region 0 has no excuse for a second. Only if there is none, the faults are dropped."""
     case = Case(r)
@@ -248,7 +255,7 @@ def follow_after_reboot(r: Record) -> Record:
 
 def renew_blindly(r: Record) -> Record:
     deaf_from = max(row.until_us for row in r.heard)
-    return add_command(r, last_command(r)._replace(received_us=deaf_from + 1600 * MS + Case(r).clock_error_us))
+    return sign(r, last_command(r)._replace(received_us=deaf_from + 1600 * MS + Case(r).clock_error_us), 0)
 
 
 def revert_needlessly(r: Record) -> Record:
@@ -267,9 +274,7 @@ def excuse_device(r: Record) -> Record:
 
 def command_at(r: Record, hz: float, activation: int) -> Record:
     r = replace(r, frequency=[*r.frequency, Frequency(FAR_FUTURE, 0, hz)])
-    c = last_command(r)._replace(activation=activation, received_us=FAR_FUTURE + 2 * SECOND)
-    signed = Signed(r.run["host"], c.received_us - 200 * MS, c.region, c.epoch, c.seq)
-    return add_command(replace(r, signed=[*r.signed, signed]), c)
+    return sign(r, last_command(r)._replace(activation=activation, received_us=FAR_FUTURE + 2 * SECOND), 200 * MS)
 
 
 def activate_falsely(r: Record) -> Record:

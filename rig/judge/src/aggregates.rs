@@ -101,8 +101,8 @@ impl<'a> Aggregates<'a> {
         self.truths.get(&(scope, window)).copied().unwrap_or_default()
     }
 
-    /// An answer may have waited for up to `stall` before the drill read it.
-    pub fn check(&self, health: &Health, stall: Micros, findings: &mut Findings) {
+    /// In a void drill the machine may have stalled any server, which is a cause for marks.
+    pub fn check(&self, health: &Health, is_void: bool, findings: &mut Findings) {
         let mut last = FxHashMap::default();
         for row in &self.record.published {
             let (scope, truth) = (Scope::of(row), self.truth(Scope::of(row), row.window));
@@ -122,7 +122,9 @@ impl<'a> Aggregates<'a> {
         let doubts = self.doubts(health);
         self.check_afterwards(last.into_values().collect(), health, &doubts, findings);
         self.check_live(health, findings);
-        self.check_stale(&staleness::excused(health).lasting_longer_by(stall), &doubts, findings);
+        if !is_void {
+            self.check_stale(&staleness::excused(health), &doubts, findings);
+        }
         self.check_final(findings);
     }
 

@@ -74,7 +74,7 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let evidence = storage::check(record, &windows, &health, &past, clock_error, &mut findings);
     claims::check(record, &health, evidence, stall + clock_error, &mut findings);
     past.check_minutes(health.can_settle(throughput::ended(record)), &mut findings);
-    aggregates.check(&health, stall, &mut findings);
+    aggregates.check(&health, void, &mut findings);
     leases.check(record, clock_error, &mut findings);
     holds::check(record, &health, &leases, &truth, stall, &mut findings);
     let wrong_way = wrong_way::check(record, stall, &mut findings);
