@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import struct
+import sys
 import tempfile
 import time
 import unittest
@@ -32,7 +33,10 @@ from device import (
     Reading,
     Seat,
 )
-from testbed import Cluster, DeviceProcess, Json, wait_for
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "audit"))
+
+from harness import Demo, DeviceProcess, Json, wait_for  # noqa: E402
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
 NAMES = "reading vote ack join headroom route hello waiting held welcome public_key command root list batch slow rekey"
@@ -314,14 +318,14 @@ class Vectors(unittest.TestCase):
 
 
 class RealCluster(unittest.TestCase):
-    cluster: Cluster
+    cluster: Demo
 
     @classmethod
     def setUpClass(cls) -> None:
         if "NORDLICHT" not in os.environ:
             raise RuntimeError("set NORDLICHT to the path of a built nordlicht binary")
         folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        cls.cluster = Cluster(Path(os.environ["NORDLICHT"]).resolve(), folder, devices=600)
+        cls.cluster = Demo(Path(os.environ["NORDLICHT"]).resolve(), folder, devices=600)
         cls.addClassCleanup(cls.cluster.stop)
         cls.cluster.restart_with_grid(LOW_REGION)
 
