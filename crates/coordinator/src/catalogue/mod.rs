@@ -7,7 +7,7 @@ mod gateways;
 mod inventories;
 mod memos;
 mod mending;
-mod missing;
+pub(crate) mod missing;
 mod repair;
 mod retention;
 mod sealing;

@@ -45,10 +45,11 @@ pub fn obey(
         Order::RemoveNode { node } => {
             let votes = state.epochs.voters.members().chain(state.raft_voters.iter().copied());
             let is_checked = node.role == Role::Gateway && (!force || state.format >= Format::V3);
-            let keeps_copies = match is_checked.then(|| redundancy::check_removal(&cluster, node)) {
-                Some(Err(Refusal::NeedsForce(_))) if force => Ok(()),
-                checked => checked.unwrap_or(Ok(())),
-            };
+            let keeps_copies =
+                match is_checked.then(|| redundancy::check_removal(&cluster, node, state.format)) {
+                    Some(Err(Refusal::NeedsForce(_))) if force => Ok(()),
+                    checked => checked.unwrap_or(Ok(())),
+                };
             let checks_sites = always_keeps_sites || !force && cluster.catalogue.recalled.is_kept;
             let keeps_sites = match node.role == Role::Gateway && checks_sites {
                 true => redundancy::check_sites_of_copies(&cluster, node),

@@ -7,7 +7,8 @@ use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::{ClusterMap, NodeId, NodeState, Role};
 use nordlicht_wire::Window;
 
-use super::Cluster;
+use super::{Cluster, Format};
+use crate::catalogue::missing;
 
 /// Refuses to go from nodes of a role that outlast any one site to nodes that don't.
 pub fn check_drain(cluster: &Cluster, node: NodeId) -> Result<(), Refusal> {
@@ -121,7 +122,7 @@ pub fn runs(cluster: &Cluster, gateway: NodeId) -> bool {
 }
 
 /// A gateway that runs may go once everything has two other copies, and one that is down if everything has one.
-pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
+pub fn check_removal(cluster: &Cluster, gateway: NodeId, format: Format) -> Result<(), Refusal> {
     let runs = |node| runs(cluster, node);
     let holdings = Holdings::new(&cluster.catalogue, &(Window(0)..Window::NEVER));
     let with_others_under = |least: usize| {
@@ -130,6 +131,9 @@ pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> 
             holders.contains(&gateway.index) && !has_archive(holders) && others.count() < least
         }
     };
+    let mut damaged = cluster.catalogue.damage.copies.get(&gateway.index).into_iter().flatten();
+    let has_unlisted =
+        format >= Format::V4 && damaged.any(|id| missing::unlisted(*id, &cluster.catalogue).is_some());
     let [last, needed] = [1, 2].map(|least| holdings.feeders(with_others_under(least)).len());
     if runs(gateway) && needed > 0 {
         let megabytes = holdings.sealed_bytes(with_others_under(2)).div_ceil(1_000_000);
@@ -147,7 +151,7 @@ pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> 
             "another gateway's log was torn, and only {gateway} may have its last readings, so removing it may lose \
              them for good; bring it back"
         )))
-    } else if cluster.catalogue.last_blocks_on(gateway.index).next().is_some() {
+    } else if has_unlisted || cluster.catalogue.last_blocks_on(gateway.index).next().is_some() {
         Err(Refusal::NeedsForce(format!(
             "{gateway} has a damaged copy of a file of which no copy is sound, so removing it may lose the file's \
              other blocks; keep it running until the file is mended"

@@ -13,7 +13,7 @@ use nordlicht_wire::Window;
 use crate::disk::Disk;
 use crate::placement::gateway;
 use crate::restores::Backup;
-use crate::sealing::{archiving, catalogue, world};
+use crate::sealing::{archiving, catalogue, is_removed, world};
 use crate::world::{Devices, WALL_US, World, founding};
 
 fn lost(world: &World) -> Vec<Range<Window>> {
@@ -192,4 +192,23 @@ fn damaged_files_that_the_backup_lacks_lose_only_their_bad_blocks() {
     assert_eq!(lost(&world), [from..from.plus(50), from..from.plus(50)]);
     let salvaged = catalogue(&world).files_in(&windows).filter(|it| it.id.number() == SALVAGED);
     assert_eq!(Vec::from_iter(salvaged.map(|it| it.holders.len())), [2, 2]);
+}
+
+#[test]
+fn a_gateway_with_the_last_blocks_of_a_file_that_the_backup_lacks_is_removed_only_by_force() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    world.run(20 * 60_000);
+    let file = catalogue(&world).files().filter(|it| it.holders.contains(&1)).last().unwrap().clone();
+    for holder in &file.holders {
+        let disk = world.disks.get_mut(holder).unwrap();
+        disk.set_aside(file.id);
+        // So the salvage never ends.
+        disk.has_no_sound_block = true;
+    }
+    backup.restore(&mut world, &[]);
+    world.run(60_000);
+    world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+    world.run(20 * 60_000);
+    assert!(!is_removed(&mut world, false) && is_removed(&mut world, true));
 }
