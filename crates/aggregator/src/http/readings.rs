@@ -306,13 +306,14 @@ async fn fetch_archived(
     .await
 }
 
-/// Sets apart the blocks of final windows that are from a late file, or from a log that has yet to be trimmed.
+/// Sets apart the blocks of late files, and those of final windows that are from a log that has yet to be trimmed.
 fn late_last(RawPage { blocks, origins, next }: RawPage, catalogue: Option<&Catalogue>) -> BlockPage {
     let is_late = |&Origin { feeder, span, file }: &Origin| {
         let windows = Span(span).windows();
         catalogue.is_some_and(|catalogue| {
-            catalogue.is_final(feeder, &windows)
-                && catalogue.counted_files(feeder, &windows).all(|it| Some(it.id) != file)
+            file.is_some_and(|id| catalogue.late.contains(&id))
+                || catalogue.is_final(feeder, &windows)
+                    && catalogue.counted_files(feeder, &windows).all(|it| Some(it.id) != file)
         })
     };
     let (late, counted): (Vec<_>, Vec<_>) = blocks.into_iter().zip(origins).partition(|(_, it)| is_late(it));
@@ -354,7 +355,7 @@ fn reading(feeder: FeederId, row: &Row) -> Reading {
 #[cfg(test)]
 mod tests {
     use nordlicht_core::ClusterTime;
-    use nordlicht_core::catalogue::{FileId, Inheritance, Seal};
+    use nordlicht_core::catalogue::{FileId, Inheritance, Loss, Seal};
 
     use super::*;
 
@@ -371,9 +372,16 @@ mod tests {
         assert_eq!(late_last(page.clone(), Some(&catalogue)).late, 0);
 
         (catalogue.closed, catalogue.late) = (catalogue.closable(Window(0)), [late].into());
-        let sorted =
-            late_last(page, Some(&catalogue)).into_blocks().map(|(block, is_late)| (block[0], is_late));
-        assert_eq!(Vec::from_iter(sorted), [(2, false), (3, false), (0, true), (1, true)]);
+        let sorted = |catalogue: &Catalogue| {
+            let blocks = late_last(page.clone(), Some(catalogue)).into_blocks();
+            Vec::from_iter(blocks.map(|(block, is_late)| (block[0], is_late)))
+        };
+        assert_eq!(sorted(&catalogue), [(2, false), (3, false), (0, true), (1, true)]);
+
+        // The log may make up for a loss elsewhere in the period, but no window will ever count the late file.
+        let windows = Window(8000)..Window(8050);
+        catalogue.losses.push(Loss { feeders: vec![4], windows, ..Loss::default() });
+        assert_eq!(sorted(&catalogue), [(0, false), (2, false), (3, false), (1, true)]);
     }
 
     #[test]
