@@ -17,6 +17,9 @@ use super::gateways::States;
 use super::repair::FILES_IN_A_ROUND;
 use super::uploads::Uploads;
 
+/// A period is sealed 10 min 40 s after its end. Its windows become final only if its files then stay to be counted.
+const LEAST_AGE: Duration = Duration::from_secs(15 * 60);
+
 /// None sets no limit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Limits {
@@ -126,7 +129,7 @@ impl Retention {
         }
         let Sweep { recorded, overflow, met_archived, .. } = std::mem::take(&mut self.sweep);
         let older = |age| self.ageing.older_than(age, recorded.iter().cloned());
-        let aged = self.limits.age.map_or(Window(0), older);
+        let aged = self.limits.age.map_or(Window(0), |age| older(age.max(LEAST_AGE)));
         // With an archive, a lack of room gives up nothing: the files wait for it, however long it is down.
         // The catalogue has the last word on whether there is one, since this leader's config may have left it out.
         (self.expired, self.leaving) = match self.limits.archive_after {

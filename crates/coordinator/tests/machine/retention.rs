@@ -54,6 +54,15 @@ fn readings_go_at_their_age_and_no_sooner_for_a_leap_of_the_clocks() {
 }
 
 #[test]
+fn the_shortest_age_leaves_minutes_to_count_a_closed_period() {
+    let mut world = world(Limits { age: minutes(10), ..Limits::default() });
+    world.run(18 * MINUTE_MS);
+    let catalogue = catalogue(&world);
+    assert!((4..=5).contains(&kept_minutes(&world)), "{}", kept_minutes(&world));
+    assert!(catalogue.files().all(|file| catalogue.is_closed(&file.id.windows())));
+}
+
+#[test]
 fn the_fullest_gateway_decides_what_a_size_limit_keeps() {
     // Each holds four of the six feeders: 2,400 bytes a minute.
     let mut world = world(Limits { bytes: Some(10_000), ..Limits::default() });
