@@ -19,6 +19,15 @@ fn at(world: &World, second: u64) -> Aggregate {
     world.read(0, Step::Window, World::span(second, second + 1)).unwrap()[0]
 }
 
+/// The same, a little after the first period of ten minutes has been sealed.
+fn once_sealed(world: &mut World, second: u64) -> Aggregate {
+    while world.catalogue.sealed_until < World::span(0, 600).end {
+        world.run_s(1.0);
+    }
+    world.run_s(5.0);
+    at(world, second)
+}
+
 /// A supplement to the first period, with which feeder 0's first window of second 42 has a further reading.
 fn supplement(world: &mut World) {
     let (window, period) = (World::span(42, 42).start, World::span(0, 60));
@@ -92,6 +101,7 @@ fn a_window_with_acked_readings_that_are_not_published_is_stale_until_it_is_coun
         assert!(shown.revision == 5 || shown.stale && !shown.is_final, "after {second} s: {shown:?}");
     }
     assert!(!at(&world, 42).stale && !at(&world, 150).stale);
+    assert!(once_sealed(&mut world, 42).is_final && at(&world, 42).revision == 5 && at(&world, 150).is_final);
 }
 
 #[test]
@@ -104,6 +114,29 @@ fn a_cut_off_aggregator_does_not_vouch_for_windows_that_a_backlog_may_have_added
     world.cuts.clear();
     world.run_s(2.0);
     assert!(!at(&world, 10).stale);
+}
+
+#[test]
+fn a_window_that_was_final_stays_so_whichever_gateway_falls_silent() {
+    let mut world = World::with_short_periods(705.0);
+    world.kill(1);
+    let is_final = |world: &World| {
+        let read = world.read(0, Step::Window, World::span(1, 120)).unwrap();
+        Vec::from_iter(read.iter().map(|window| window.is_final && !window.stale))
+    };
+    let mut shown = is_final(&world);
+    assert!(shown.contains(&true) && shown.contains(&false));
+    for gateway in [1, 0] {
+        world.cuts.push((gateway, 0));
+        for _ in 0..100 {
+            world.run_s(0.5);
+            let before = std::mem::replace(&mut shown, is_final(&world));
+            assert!(before.iter().zip(&shown).all(|(before, now)| before <= now), "at {:?}", world.now);
+        }
+    }
+    world.cuts.clear();
+    world.run_s(5.0);
+    assert!(!is_final(&world).contains(&false));
 }
 
 #[test]
@@ -226,7 +259,7 @@ fn no_restart_takes_final_back_even_with_every_other_node_away() {
             Vec::from_iter(read.into_iter().filter(|window| window.is_final))
         };
         let shown = finals(&world);
-        assert!(!shown.is_empty());
+        assert!(shown.len() >= if seconds < 705.0 { 1 } else { 4 * 5 * 59 }, "final within 5 s of the sealing");
         (0..2).for_each(|index| world.kill(index));
         world.cuts = vec![(0, 0), (1, 0)];
         world.start(0);
@@ -255,6 +288,7 @@ fn a_gateway_that_was_cut_off_together_with_the_aggregator_vouches_for_nothing()
     world.withholds_counts = false;
     world.run_s(20.0);
     assert!(!at(&world, 10).stale && at(&world, 10).revision == 5);
+    assert!(once_sealed(&mut world, 10).is_final && at(&world, 10).revision == 5);
 }
 
 #[test]
@@ -275,6 +309,7 @@ fn a_backlog_that_was_missed_and_has_left_the_ledgers_is_stale_until_it_is_count
     world.withholds_counts = false;
     world.run_s(10.0);
     assert!(!at(&world, 25).stale && at(&world, 25).revision == 5);
+    assert!(once_sealed(&mut world, 25).is_final && at(&world, 25).revision == 5);
 }
 
 /// From `from_s` until a few seconds ago.

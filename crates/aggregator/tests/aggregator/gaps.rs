@@ -157,6 +157,8 @@ fn windows_that_memory_leaves_in_doubt_are_counted_again_as_soon_as_they_are_set
     world.cuts.clear();
     world.run_s(35.0);
     assert!(world.assert_exact(0, Step::Window, World::span(1, 40)).iter().all(|it| !it.stale));
+    world.run_s(600.0);
+    assert_final(&world, 0, Step::Window, 1, 40);
 }
 
 #[test]

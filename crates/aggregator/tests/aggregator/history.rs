@@ -199,11 +199,11 @@ fn windows_that_every_aggregator_missed_are_counted_from_the_logs() {
 fn coarse_windows_outlive_fine_ones() {
     let age = [600, 1200, 100_000, 100_000].map(|seconds| Some(Duration::from_secs(seconds)));
     let mut world = World::new(Retention { age, bytes: None });
-    world.period_windows = 300;
     world.run_s(5000.0);
     assert!(world.read(0, Step::Window, World::span(0, 4200)).unwrap().is_empty());
     assert!(world.read(0, Step::Second, World::span(0, 3600)).unwrap().is_empty());
-    assert_final(&world, 0, Step::Second, 3900, 4300);
+    assert_final(&world, 0, Step::Second, 3840, 4200);
+    assert!(world.assert_exact(0, Step::Second, World::span(4200, 4300)).iter().all(|it| !it.stale));
     assert_final(&world, 0, Step::Minute, 60, 4200);
     assert!(world.disks[0].files().len() < 2 * 100);
 }
@@ -213,11 +213,12 @@ fn a_size_limit_removes_the_oldest_fine_windows_first() {
     let bytes = |world: &World| world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>();
     let limit = bytes(&World::after(1800.0)) * 2 / 3;
     let mut world = World::new(Retention { bytes: Some(limit), ..Retention::default() });
-    world.period_windows = 300;
     world.run_s(1800.0);
     assert!(bytes(&world) <= limit);
     assert!(world.read(0, Step::Window, Window(0)..World::span(0, 300).end).unwrap().is_empty());
-    assert_final(&world, 0, Step::Second, 60, 1100);
+    world.run_s(50.0);
+    assert!(bytes(&world) <= limit);
+    assert_final(&world, 0, Step::Second, 60, 1200);
     assert_eq!(world.replica(0).store.counters.repaired.load(Relaxed), 0);
 }
 
@@ -244,7 +245,7 @@ fn a_size_limit_that_has_been_reached_gives_up_old_seconds_for_new_ones() {
     let bytes = |world: &World| world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>();
     let limit = bytes(&crate::commands::commanded_for(1200.0));
     let mut world = World::new(Retention { bytes: Some(limit), ..Retention::default() });
-    (world.holder, world.period_windows) = (Some(0), 300);
+    world.holder = Some(0);
     world.run_s(1760.0);
     // Memory has only what is newer than the second 1,080.
     let read = world.read_of(0, (Scope::Regions, &[1]), Step::Second, World::span(0, 1080)).unwrap();
@@ -253,7 +254,8 @@ fn a_size_limit_that_has_been_reached_gives_up_old_seconds_for_new_ones() {
     assert_eq!(kept.clone().map(|kept| kept.end), Some(1080), "only the seconds {kept:?} are kept");
     world.run_s(2800.0);
     assert!(world.read_of(0, (Scope::Regions, &[1]), Step::Second, World::span(0, 600)).unwrap().is_empty());
-    assert_final(&world, 0, Step::Second, 3600, 3840);
+    world.run_s(300.0);
+    assert_final(&world, 0, Step::Second, 3600, 4200);
 }
 
 #[test]
