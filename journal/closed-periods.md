@@ -79,3 +79,13 @@ One run for each, reading an event every 0.5 s for 40 s, gave these largest lags
 
 The client's own receive buffer can't be seen from the server,
 so the promise that a client skips at 10 s could never hold, and the manual no longer makes it.
+
+## What a second reading found
+
+- Pages asked `is_final` before they set a late file's readings apart. A loss anywhere in the period ends that, so those readings then showed among the counted ones, though no window had them. The list of late files now decides by itself.
+- `readings_age_s` may be 600, and a period is sealed 640 s after its end. Its files then expired before anyone had counted them, and no window ever became final. Retention now leaves a period for 15 minutes.
+  Half an hour would leave more time for the count, but `drills/soak.toml` would then end before its first deletion. Refusing such an age would have stopped clusters of 0.4 from starting. A size limit still goes first, since a full disk stops acks.
+- On real processes, 16 unacked readings came back on a removed gateway after their 60 windows were final with 170. Pages and the export had 170 and 16 late, and the windows stayed equal to the median.
+  That held after both aggregators had lost their disks, and after a restore from a backup older than the sealing.
+- A drill that paused all gateways for 10 s had left 447 windows stale. Its record shows that none was stale from 1 s after the pause until after the scenario's end. Then, on a crowded machine, the gateways were named for slow disks and went down in turn for 20 s
+  while the windows were read back. With 12,000 devices in place of 30,000, the same drill left none.
