@@ -259,7 +259,10 @@ fn no_restart_takes_final_back_even_with_every_other_node_away() {
             Vec::from_iter(read.into_iter().filter(|window| window.is_final))
         };
         let shown = finals(&world);
-        assert!(shown.len() >= if seconds < 705.0 { 1 } else { 4 * 5 * 59 }, "final within 5 s of the sealing");
+        assert!(
+            shown.len() >= if seconds < 705.0 { 1 } else { 4 * 5 * 59 },
+            "final within 5 s of the sealing"
+        );
         (0..2).for_each(|index| world.kill(index));
         world.cuts = vec![(0, 0), (1, 0)];
         world.start(0);
