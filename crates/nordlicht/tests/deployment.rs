@@ -4,8 +4,9 @@
 mod mistakes;
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command, Output};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
@@ -189,4 +190,15 @@ fn a_closed_pipe_changes_no_exit_code() {
         let status = nordlicht(folder.path(), arguments).stdout(closed()).stderr(closed()).status().unwrap();
         assert_eq!(status.code(), Some(code), "{arguments}");
     }
+}
+
+#[test]
+fn a_nodes_log_is_plain_text() {
+    let (folder, _) = init();
+    let mut relay = nordlicht(folder.path(), "relay --config dir/nodes/relay-0/node.toml");
+    let mut relay = relay.env("NORDLICHT_LOG", "info").stderr(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(relay.stderr.take().unwrap()).lines().next();
+    relay.kill().and_then(|()| relay.wait()).unwrap();
+    let line = line.unwrap().unwrap();
+    assert!(line.contains("started node=relay:0"), "{line:?}");
 }

@@ -52,7 +52,11 @@ pub fn start_logging() {
         let targets =
             parsed.as_ref().map_or_else(|_| Targets::new().with_default(tracing::Level::INFO), Clone::clone);
         std::thread::Builder::new().name("log".into()).spawn(write_lines).expect("a thread can start");
-        let lines = tracing_subscriber::fmt::layer().with_writer(|| Lines).log_internal_errors(false);
+        // Any dependency may turn on the feature that makes colours the default.
+        let lines = tracing_subscriber::fmt::layer()
+            .with_writer(|| Lines)
+            .with_ansi(false)
+            .log_internal_errors(false);
         // It fails when the process has a subscriber already.
         let _ = tracing_subscriber::registry().with(lines.with_filter(targets)).try_init();
         if let Err(error) = parsed {
