@@ -37,6 +37,8 @@ pub struct Tally {
     /// Totals that were published when their windows were old enough to be final, and those that no word had foretold.
     pub late_totals: u64,
     pub unforetold_totals: u64,
+    /// Windows that a gateway named as withheld, once for each time.
+    pub withheld: u64,
     /// From a lone fault to the first applied command of the last region to change hands, or 0.
     pub takeover_us: u64,
     /// The longest that a device with an honest meter acted the wrong way.

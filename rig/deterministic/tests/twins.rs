@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use nordlicht_core::Role;
 use nordlicht_deterministic::{Damage, Fault, Party, Plan, TwinPlan, play, run};
+use nordlicht_wire::Interval;
 use rayon::prelude::*;
 
 fn twins(step: usize, lag: u64) -> Vec<TwinPlan> {
@@ -175,10 +176,18 @@ fn seeds_that_once_dropped_a_reading_for_another() {
 }
 
 /// The wall clocks are set back, and no gateway's log can disprove them as time resumes.
+const MISDATING_SEEDS: [u64; 5] = [40242, 11304762, 11504207, 21207602, 23003037];
+
+#[test]
+fn time_that_resumes_too_soon_costs_no_acked_reading() {
+    let played = |seed| conflicts(Plan { misdates: true, ..Plan::draw(seed) }, seed);
+    assert!(MISDATING_SEEDS.into_par_iter().map(played).sum::<u64>() > 0);
+}
+
 #[test]
 #[ignore = "known issue"]
 fn known_time_wrong_after_blackout() {
-    let found = [11304762, 11504207, 21207602, 23003037].map(|seed| run(seed).err());
+    let found = MISDATING_SEEDS.map(|seed| run(seed).err());
     assert!(
         found.iter().flatten().all(|it| it.contains("a slot was used twice")),
         "another fault: {found:?}"
@@ -192,5 +201,19 @@ fn a_twin_waits_for_no_gateway_that_stays_away() {
         let faults = vec![(3_000_000..3_100_000, Fault::PowerCut(Role::Gateway.node(0), Damage::Ahead))];
         let (thresholds, lone) = Default::default();
         conflicts(Plan { faults, twins: twins(3, 0), thresholds, lone, ..Plan::draw(seed) }, seed);
+    });
+}
+
+/// With twins or fast devices, both owners take readings of the same windows during a handover.
+#[test]
+fn a_drain_names_no_window_as_withheld() {
+    (0..12).into_par_iter().for_each(|seed| {
+        let drain = (3_000_000..9_000_000, Fault::Drain(Role::Gateway.node(0)));
+        let fast = (0..6).map(|feeder| (1_000_000..9_000_000, Fault::Rate(feeder, Interval::Ms50)));
+        for (more, twins) in [(Vec::new(), twins(3, 0)), (fast.collect(), Vec::new())] {
+            let faults = [vec![drain.clone()], more].concat();
+            let plan = Plan { faults, twins, thresholds: None, lone: None, ..Plan::draw(seed * 1000) };
+            assert_eq!(play(plan, seed).map(|it| it.withheld), Ok(0), "seed {seed}");
+        }
     });
 }

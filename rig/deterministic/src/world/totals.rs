@@ -56,6 +56,7 @@ impl Told {
             let most = self.published.entry((new.feeder, new.window)).or_default();
             *most = new.totals.readings.max(*most);
         }
+        tally.withheld += sent.withheld.iter().map(|(_, it)| it.end.0 - it.start.0).sum::<u64>();
         let Some(word) = self.words.insert(between, sent.clone()) else { return };
         for new in regions.iter().flat_map(|it| &it.windows) {
             let most = self.most.entry((new.feeder, new.window)).or_default();
