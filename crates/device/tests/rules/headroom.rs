@@ -31,6 +31,8 @@ fn a_steady_device_reports_at_once_and_then_every_twenty_seconds() {
         sent[0].0 <= 6 && sent.iter().all(|it| (it.2.seat, it.2.edition) == (SEAT, sent[0].2.edition)),
         "{sent:?}"
     );
+    let baseline_w = Headroom::from(sent[0].2.headroom).baseline_w;
+    assert!([500, 540].contains(&baseline_w) && sent[0].2.headroom == battery(baseline_w).into(), "{sent:?}");
     assert!(sent.len() >= 5 && sent[1..].windows(2).all(|pair| pair[1].0 - pair[0].0 == 100), "{sent:?}");
     assert!(sent.is_sorted_by(|a, b| a.2.number < b.2.number));
 }
