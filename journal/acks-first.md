@@ -18,6 +18,10 @@ and `shed_duplicates` now has the duplicates that a search of the log gave up.
 
 The test is `no_commit_begins_while_acks_wait_and_none_counts_as_sent_before_it_is`.
 
+One run of the result showed 1.5 million acks a second counted, and 1.8 million received. Those were rates between two scrapes, and counted an ack that is sent twice as two. So totals were compared instead:
+with three gateways on one core and up to 6 million readings a second offered for 12 s, the devices got acks for 48,331,350 distinct readings, and the gateways' counters added up to 48.33 million.
+The counter is right. The gap of that one run was not reproduced.
+
 ## A saved reading that was refused as too old
 
 A device forgets a reading after 10 minutes, and a gateway refused it from the same moment, before looking at its ledger. So a last retry that was on its way just then was refused, although the reading counted.

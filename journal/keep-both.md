@@ -63,3 +63,19 @@ Of 1,500 seeds with twins, one failed, on the new oracle's own fault: it didn't 
 Of 1,200 seeds in a row, seed 20935 left an unacked reading on one disk. A paused owner woke, answered its successor's comparison of all windows, and only then committed its intake, still without the new map.
 The code for rivals had committed the intake at that moment, and had been deleted as if that were all that it was for. It would not have covered readings taken a moment later.
 Now an owner that has heard a successor names all its further windows to it, as one that hands over does.
+
+## On real processes
+
+A second reading of the change played 24 Python devices at 25, 50, 100 and 200 ms, a third of them changing their interval between windows. Their batches were shuffled, repeated readings, and overspent the credit.
+A twentieth of their datagrams and a tenth of the acks were lost. Each device's pages, every window's count, devices, conflicts and power, and the export's count were compared with what was sampled. Each is one run.
+
+| Run | Acked | Missing, doubled or invented | Windows that differ |
+|---|---|---|---|
+| Backlogs of 4 to 12 s across a move to another feeder, a killed owner, a paused one, reboots, and a crash of all gateways | 24,365 | 0 | 0 of 906 |
+| Twins of 12 devices, a killed pair and a paused owner | 16,599 | 0 | 0 of 818, with 67 conflicts |
+
+No ack had a wrong fingerprint, and no nonce came with two plaintexts. Thirteen kinds of bad batch got a refusal or no answer. A cluster of 0.4.0 with 600 devices gave the same 24,000 rows and windows after its upgrade, and its gateways fetched no block.
+
+**Refused and counted.** Of 7,449 refused readings in the run with twins, 97 counted in the end. That is to be expected where a pair saves a reading and dies before its ack arrives, and the successor gives the slot to the twin.
+To end it, an owner would have to hold its refusals until every former holder is back, which is the wait that this design deleted, or take any second reading meanwhile, which doubles a twin's power for as long as a gateway is away.
+The device forgets the reading either way, and the window is marked. So it stays, as a stated limit.

@@ -31,3 +31,6 @@ In seed 23101817 time resumes 9 s behind. The backlog of a feeder that kept its 
 **In 0.5** the proof was checked again, and holds. Take a power cut of T seconds with right wall clocks, and one of T + d seconds with all wall clocks set back by d. No monotonic clock has run in either,
 and every disk, wall clock and device shows the same. So no rule can date both rightly, and the promises assume right wall clocks after such a cut. Where the clocks *are* disproved, the coordinators know
 that the time is only a lower bound. They now enter that in the map, and windows are marked `time_unsure` until cluster time agrees with the wall clocks again.
+
+Seed 40242 has the same way in: one gateway can't read its disk, and the other has lost its segment. `time_that_resumes_too_soon_costs_no_acked_reading` plays all five seeds with misdated readings allowed.
+Each keeps every acked reading on two disks and in the totals. They refuse 4 to 1,221 readings, and two of them end with conflicts.

@@ -4,7 +4,8 @@ use crate::bytes::Reader;
 use crate::frame::{draft, open, seal_draft};
 use crate::{HEADER, Key, Kind, ReadingHead, Rejected, Seat, TAG, Window};
 
-/// Why a reading will never be counted.
+/// Why a gateway will never take a reading. One that is too old, or whose slot is taken, may count all the same: a former
+/// owner that is out of reach may have saved it without its ack arriving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Refusal {
     TooOld,
