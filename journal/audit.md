@@ -267,3 +267,6 @@ outdated welcome, how four tickets outlast a slow count, and that a refused read
 
 Two alarms were not the product's. A restore's own stop has no stamp, which only the page on backups said. And three feeders stayed on one copy for 105 s, because the machine's
 disk had under a twentieth free, which is the reserve below which a gateway takes no repairs.
+
+A drill was judged not safe for `wrong_way`, by up to 1.68 s. Its simulator had stood still for 1.22 s at that edge and skipped four windows, so those devices had no sample to check by. On idle
+cores the drill passed. The upgrade first kept the simulator of 0.4 running, against the changelog's steps. Its devices can't read the new acks, so each gateway in turn seemed mute, and feeders kept moving.

@@ -190,6 +190,7 @@ def upgrade(old: Path, old_firmware: Path, new: Path, out: Path, minutes: float)
         cluster.end_nodes(signal.SIGTERM, *cluster.running)
         time.sleep(5)
         last_epoch, stopped = witness.events("applied")[-1]["epoch"], len(witness.events())
+        cluster.stop_fleet()
         *flashed, unflashed = run.devices
         for device in flashed:
             device.stop()
@@ -198,6 +199,7 @@ def upgrade(old: Path, old_firmware: Path, new: Path, out: Path, minutes: float)
         cluster.binary, left_behind = new, len(unflashed.events())
         cluster.cli("init", str(cluster.dir / "cluster.toml"))
         cluster.start()
+        cluster.start_fleet()
         yield from (f"at the first start: {finding}" for finding in run.differences(before, start, end))
         cluster.wait_until_healthy()
 

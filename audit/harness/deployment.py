@@ -129,8 +129,11 @@ class Deployment(Cluster):
 
         return wait_for("a healthy cluster", probe)
 
-    def stop(self) -> None:
+    def stop_fleet(self) -> None:
         if self.simulator:
             self.simulator.kill()
             self.simulator.wait()
+
+    def stop(self) -> None:
+        self.stop_fleet()
         self.end_nodes(signal.SIGKILL, *self.running)
