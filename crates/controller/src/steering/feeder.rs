@@ -222,6 +222,13 @@ impl Feeder {
         Limit { feeder: self.id, low: self.bounds[0], high: self.bounds[1] }
     }
 
+    /// The shares of its headroom that full activation adds each way. Relief is given anyway, and is no part of them.
+    pub fn free(&self) -> Swing {
+        let [low, rest, high] =
+            [self.bounds[0], self.bounded(0), self.bounds[1]].map(|it| f32::from(it) / FULL);
+        Swing { up: high - rest, down: rest - low }
+    }
+
     /// What it gives for an order, beyond any relief that it needs anyway.
     pub fn gives_w(&self, order: i16) -> f32 {
         let at = |order| self.obeying.at(f32::from(self.bounded(order)) / FULL);

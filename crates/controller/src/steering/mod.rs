@@ -216,16 +216,15 @@ impl Steering {
     }
 
     /// How an armed region stands with a dispatch of these watts. Its reserve is what the devices that obey would give
-    /// at full activation, within their feeders' bounds.
+    /// at full activation, within their feeders' bounds and beyond any relief that they give anyway.
     pub fn standing(&self, now: Mono, dispatch_w: i64) -> Standing {
         let mut classes = [Swing::default(); 4];
         for feeder in &self.feeders {
             let obeying =
                 if self.is_ignored { feeder.seen_obeying(now).into_iter().sum() } else { feeder.obeying };
-            let ([low, high], counted) =
-                (feeder.bounds.map(|it| f32::from(it) / FULL), feeder.turnout.counted());
-            let up = high.max(0.0) * obeying.up / counted.up.max(1.0);
-            let down = (-low).max(0.0) * obeying.down / counted.down.max(1.0);
+            let (free, counted) = (feeder.free(), feeder.turnout.counted());
+            let up = free.up * obeying.up / counted.up.max(1.0);
+            let down = free.down * obeying.down / counted.down.max(1.0);
             for (sum, class) in classes.iter_mut().zip(feeder.turnout.claims.headroom.map(Swing::from)) {
                 *sum = *sum + Swing { up: up * class.up, down: down * class.down };
             }

@@ -212,3 +212,17 @@ fn a_dispatch_that_cannot_be_given_says_by_how_much() {
     assert!([3.0..10.0, 11.0..20.0, 21.0..30.0].into_iter().all(|it| trace.span(it, unexplained).1 < 0.02));
     assert_eq!(trace.span(11.0..20.0, |it| it.standing.shortfall_w as f64), (8e5, 8e5));
 }
+
+#[test]
+fn relief_is_no_reserve() {
+    for (share, response) in [1.4, -1.4, 1.9].into_iter().flat_map(|it| [(it, 1000), (it, -1000)]) {
+        let trace = Region { response: vec![(10.0, response)], ..overloaded(&[BATTERIES], share) }.run(12.0);
+        let before = trace.within(9.9..10.0).next().unwrap();
+        let promised_w = reserve(before).at(f64::from(response) / 1000.0);
+        let added_w = trace.0.last().unwrap().given_w - before.given_w;
+        assert!(
+            (added_w - promised_w).abs() < 2e4,
+            "{added_w:.0} W for a reserve of {promised_w:.0} at {share}"
+        );
+    }
+}

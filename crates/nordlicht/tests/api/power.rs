@@ -157,11 +157,19 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
     let read = |name| std::fs::read_to_string(cluster.dir().join(name)).unwrap();
     assert!(read("report.html").contains("<caption>Events: ") && !read("report.html").contains(" src="));
     let table = read("report.csv");
-    let last: Vec<_> = table.lines().rfind(|line| line.starts_with("0,all,")).unwrap().split(',').collect();
-    let figure = |name| {
-        last[table.lines().next().unwrap().split(',').position(|it| it == name).unwrap()].parse::<f64>()
-    };
-    assert!(figure("event").unwrap() >= 3.0 && figure("response_50_s").is_ok(), "{last:?}");
+    let column = |name| table.lines().next().unwrap().split(',').position(|it| it == name).unwrap();
+    let [event, response, incomplete] = ["event", "response_50_s", "event_incomplete"].map(column);
+    let rows = table.lines().filter(|line| line.starts_with("0,all,"));
+    let rows =
+        Vec::from_iter(rows.map(|line| Vec::from_iter(line.split(','))).filter(|row| row[event] != "0"));
+    let is_timed = |row: &Vec<&str>| row[response].parse::<f64>().is_ok();
+    // A gap in the commands, as on a crowded machine, splits an event. Its rest has no start, and must say so.
+    let last = rows.last().unwrap();
+    assert!(
+        last[event].parse::<u32>().unwrap() >= 3 && (is_timed(last) || last[incomplete] == "true"),
+        "{last:?}"
+    );
+    assert!(rows.iter().any(is_timed), "{table}");
 
     // Under this limit a feeder can only be held at no load.
     cluster.run("clear-setpoint 0");
