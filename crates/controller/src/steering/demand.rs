@@ -15,6 +15,8 @@ use super::turnout::Obeying;
 const MOST_GAIN: f32 = 1.5;
 /// Quick devices stand in for slow ones with at most so many times an excess on top.
 const MOST_STAND_IN: f32 = 1.0;
+/// An excess within this share of the headroom may be noise, and one round of feedback ends it.
+const NOISE: f32 = 0.025;
 /// A device that is heard stands for at most so many that are not.
 const MOST_ALIKE: f32 = 20.0;
 /// Devices that have given this share of their relief have begun to act. They are weak or slow, and no longer waiting.
@@ -64,17 +66,25 @@ impl Evidence {
         let excess_w = load_w - LIMIT_TARGET * limit_w;
 
         // Relief that is due and has not come counts as demand, but only while the feeder needs it.
-        let mut floor_w = if excess_w > 0.0 { word_w.max(least_w) } else { word_w };
+        let mut given_w = if excess_w > 0.0 { word_w.max(least_w) } else { word_w };
+        let mut floor_w = power_w + self.relief_w(unsure, prompt)[0] + unheard_w;
         if load_w > limit_w {
-            let unseen = unsure.towards(self.sign) / (unsure + current).towards(self.sign).max(1.0);
-            let stand_in = (self.slow / (1.0 - self.slow).max(1e-3) + unseen).min(MOST_STAND_IN);
-            floor_w = floor_w.max(due_w.min(word_w + word_w.abs() / BEGUN)) + stand_in * excess_w;
+            given_w = given_w.max(due_w.min(word_w + (word_w - least_w.min(0.0)).abs() / BEGUN));
+            let stand_in_w = (self.slow / (1.0 - self.slow).max(1e-3)).min(MOST_STAND_IN) * excess_w;
+            floor_w += stand_in_w.max(self.hidden_w(excess_w, floor_w + given_w, current));
         }
-        let ceiling_w = word_w.max(if load_w < AMPLE * limit_w { lately_w } else { most_w });
+        let most_given_w = word_w.max(if load_w < AMPLE * limit_w { lately_w } else { most_w });
+        let ceiling_w = power_w + most_given_w + self.relief_w(unsure, patient)[1] + unheard_w;
+        before.unwrap_or(power_w + word_w + unheard_w).min(ceiling_w).max(floor_w + given_w)
+    }
 
-        let floor_w = power_w + floor_w + self.relief_w(unsure, prompt)[0];
-        let ceiling_w = power_w + ceiling_w + self.relief_w(unsure, patient)[1];
-        before.unwrap_or(power_w + word_w + unheard_w).min(ceiling_w + unheard_w).max(floor_w + unheard_w)
+    /// What outdated baselines may hide of a demand that is rising. If a push explains the excess, it is just enough to
+    /// end the push. Otherwise their part of the excess counts twice.
+    fn hidden_w(&self, excess_w: f32, floor_w: f32, current: Swing) -> f32 {
+        let unsure_w = self.obeying.unsure.towards(self.sign);
+        let unsure = unsure_w / (unsure_w + current.towards(self.sign)).max(1.0);
+        let (surge_w, room_w) = (unsure * excess_w - NOISE * unsure_w, LIMIT_TARGET * self.limit_w - floor_w);
+        if surge_w > 0.0 && room_w > 0.0 { unsure * room_w } else { surge_w }
     }
 
     /// The least and the most relief that these orders ask of these devices.

@@ -18,7 +18,9 @@ use super::turnout::WHOLE;
 const SLOWEST: Duration = Duration::from_secs(20);
 /// The most lead, as a share of the change. It bounds the overshoot of devices that are not as slow as their class.
 const MOST_LEAD: f32 = 0.25;
-/// Outside these, something other than the devices' strength is amiss, such as meters with a reversed sign.
+/// Slow devices get the lead too, so it feeds back. Well under 1, that dies away however they lag or wait.
+const MOST_FEEDBACK: f32 = 0.5;
+/// Outside these, something other than the devices' strength is amiss.
 const GAINS: [f32; 2] = [0.65, 1.6];
 /// The looks of the time for which devices may wait before they act, and of a second.
 const LOOKS: usize = 27;
@@ -42,6 +44,7 @@ const ROUNDING: Duration = Duration::from_millis(500);
 struct Tally {
     swing: Swing,
     delivered_w: f32,
+    moved: Swing,
     aim_w: f32,
 }
 
@@ -70,6 +73,7 @@ impl Delivery {
         {
             tally.swing = tally.swing + swing * weight;
             tally.delivered_w += weight * holding.delivered_w as f32;
+            tally.moved = tally.moved + Swing::from(holding.moved) * weight;
             tally.aim_w += weight * swing.at(aim);
         }
     }
@@ -98,7 +102,14 @@ pub struct Dispatcher {
 impl Default for Dispatcher {
     fn default() -> Self {
         let (order, looks, exact, rounded, owed) = Default::default();
-        Self { state: Dispatching { gain: 1.0, lead: 0.0, settled: 0.0 }, order, looks, exact, rounded, owed }
+        Self {
+            state: Dispatching { gain: 1.0, lead: 0.0, reach: [0.0; 2] },
+            order,
+            looks,
+            exact,
+            rounded,
+            owed,
+        }
     }
 }
 
@@ -126,11 +137,13 @@ impl Dispatcher {
         self.owed = owed.clamp(-0.5, 0.5);
         let (order, closed) =
             (self.order.unwrap_or(0.0).clamp(-1.0, 1.0), elapsed.div_duration_f32(SLOWEST).min(1.0));
-        self.state.settled += closed * (if is_ignored { 0.0 } else { order } - self.state.settled);
-        let new = order - self.state.settled;
+        let held = if is_ignored { 0.0 } else { order };
+        let [least, most] = self.state.reach.map(|it| it + closed * (held - it));
+        self.state.reach = [least.min(order), most.max(order)];
+        let [risen, fallen] = self.state.reach.map(|it| order - it);
 
         if let Some(gain) = self.measured_gain(delivery) {
-            let (old, is_new) = (self.state.gain, new.abs() >= NEW * order.abs());
+            let (old, is_new) = (self.state.gain, risen.max(-fallen) >= NEW * order.abs());
             self.state.gain = if is_new { gain } else { gain.clamp(old.min(1.0), old.max(1.0)) };
         }
 
@@ -140,19 +153,23 @@ impl Dispatcher {
             0.0 => lead * (1.0 - closed),
             heard_w => {
                 let lacking = (slow.aim_w - slow.delivered_w / gain) / heard_w;
-                lacking * (all_slow.towards(order) / all_quick.towards(order).max(1.0)).min(1.0)
+                lacking * (all_slow.towards(order) / all_quick.towards(order).max(1.0)).min(MOST_FEEDBACK)
             }
         };
-        // It only ever adds to the change, so slow devices that overshoot are not pulled back, and can't ring.
-        let most = MOST_LEAD * new / gain;
-        self.state.lead = lead.clamp(most.min(0.0), most.max(0.0));
+        // It only ever adds to a change, and fades with it, so errors of the baselines leave no lasting lead.
+        self.state.lead = lead.clamp(MOST_LEAD * fallen / gain, MOST_LEAD * risen / gain);
     }
 
     /// The nearest gain that explains what devices give by some order of late, if they have settled.
     fn measured_gain(&mut self, Delivery { quick, slow, obeying, .. }: &Delivery) -> Option<f32> {
         let aim_w = quick.aim_w + slow.aim_w;
         let heard_w = (quick.swing + slow.swing).towards(aim_w).max(1.0);
-        let look = Look { aim: aim_w / heard_w, delivered: (quick.delivered_w + slow.delivered_w) / heard_w };
+        // Devices that seem to move against the order may have meters with a reversed sign, so they cause no shortfall.
+        let (net_w, against_w) =
+            (quick.delivered_w + slow.delivered_w, (quick.moved + slow.moved).towards(-aim_w));
+        let short_w = (aim_w.signum() * (aim_w - net_w)).max(0.0);
+        let delivered_w = net_w + short_w.min(2.0 * against_w).copysign(aim_w);
+        let look = Look { aim: aim_w / heard_w, delivered: delivered_w / heard_w };
         self.looks.rotate_right(1);
         self.looks[0] = look;
 

@@ -234,7 +234,9 @@ fn a_standby_keeps_the_orders_that_it_knows_when_the_holder_first_shares_its_own
 }
 
 #[test]
-fn a_fifth_of_meters_with_a_reversed_sign_do_not_raise_it() {
-    let makes = [Make { count: 200, sign: -1.0, ..BATTERIES }, Make { count: 800, ..BATTERIES }];
-    assert_holds(&region(&makes), 3.0..40.0, 0.02);
+fn meters_with_a_reversed_sign_do_not_raise_it() {
+    for count in [20, 50, 100, 150, 200, 500, 900] {
+        let makes = [Make { count, sign: -1.0, ..BATTERIES }, Make { count: 1000 - count, ..BATTERIES }];
+        assert_holds(&region(&makes), 3.0..40.0, 0.02);
+    }
 }

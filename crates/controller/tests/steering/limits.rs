@@ -55,7 +55,7 @@ fn a_steady_demand_gets_a_steady_order_under_any_limit() {
                             .run(20.0);
                     // An order may creep one way for long, but what it takes back must be little.
                     let most = |sign: i16| trace.fall(10.0..20.0, |it| f64::from(sign * it.orders[0]));
-                    if most(1).min(most(-1)) > (if says.is_some() { 30.0 } else { 40.0 }) {
+                    if most(1).min(most(-1)) > 30.0 {
                         unsteady.push((limit_w, watts, says, sign * excess_w, response, most(1), most(-1)));
                     }
                 }
@@ -260,6 +260,16 @@ fn an_overload_among_unheard_devices_is_seen_once_they_miss_their_acks() {
 }
 
 #[test]
+#[ignore = "known issue"]
+fn known_unheard_overload_seen_late() {
+    let mut region = overloaded(&USUAL, 1.12);
+    region.feeders[0].unheard = (1.5..999.0, 0.95);
+    let over_s = region.run(30.0).over_limit_s();
+    assert!(over_s < 3.0, "it got worse: {over_s:.1} s");
+    assert!(over_s < 2.0, "known issue: an overload among unheard devices lasts {over_s:.1} s");
+}
+
+#[test]
 fn a_feeder_that_falls_silent_far_from_its_limit_is_not_limited() {
     for share in [0.5, 0.8, 0.9, 0.98, 1.0] {
         let feeder = Feeder { unheard: (3.0..99.0, share), ..Feeder::of(&batteries(6000.0, Some(1.0))) };
@@ -346,4 +356,34 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
         let trace = Region { response: vec![(4.0, response)], ..region.clone() }.run(6.0);
         assert_eq!(trace.0.last().unwrap().orders, [1000, others, others, others]);
     }
+}
+
+/// Batteries fill a feeder up to its limit. From 10 s on its own demand rises from a fifth of that to `share`.
+fn rising_against_a_push(make: Make, share: f64, rise_s: f64) -> Trace {
+    let feeder = Feeder { demand_w: vec![(0.0, 2e5), (10.0, share * 1e6)], rise_s, ..Feeder::of(&[make]) };
+    Region { limit_w: 1e6, response: vec![(3.0, -1000)], ..Region::of(vec![feeder]) }.run(30.0)
+}
+
+#[test]
+fn a_push_that_a_rising_demand_takes_past_the_limit_ends_at_once_and_turns_into_no_relief() {
+    for (says, rise_s) in [Some(1.0), None].into_iter().flat_map(|it| [(it, 0.01), (it, 1.0), (it, 3.0)]) {
+        for share in [0.5, 0.8] {
+            let trace = rising_against_a_push(Make { says, ..BATTERIES }, share, rise_s);
+            let (over_s, most) = (trace.over_limit_s(), trace.span(3.0..30.0, |it| it.orders[0].into()).1);
+            let least = trace.span(17.0..30.0, |it| it.loads[0]).0;
+            assert!(
+                over_s < 1.0 && most <= 0.0 && least > 0.95,
+                "to {share} in {rise_s} s: over for {over_s:.1} s, told {most}, and then at {least:.2}"
+            );
+        }
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_waiting_devices_overshoot_relief() {
+    let trace = rising_against_a_push(Make { dead_s: 1.0, ..BATTERIES }, 0.8, 0.01);
+    let least = trace.span(10.0..30.0, |it| it.loads[0]).0;
+    assert!(least > 0.3 && trace.span(16.0..30.0, |it| it.loads[0]).0 > 0.9, "it got worse: {least:.2}");
+    assert!(least > 0.78, "known issue: a feeder whose demand is 0.8 limits is taken down to {least:.2}");
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use nordlicht_wire::Class;
 
 use crate::limits::{assert_held, overloaded};
-use crate::model::{DEVICES, Feeder, Make, Mishap, Region, make};
+use crate::model::{DEVICES, Feeder, Make, Mishap, Region, TICK_S, make};
 
 /// So many devices, and the rest of a feeder.
 fn split(class: Class, first: u32, watts: f64) -> Vec<Make> {
@@ -207,4 +207,15 @@ fn nor_do_they_while_the_frequency_nearly_cancels_it() {
         let (low, high) = trace.span(4.0..45.0, |it| (it.given_w - 12e3 * f64::from(response)) / 1.5e6);
         assert!(low > 0.95 && high < 1.05 && trace.miss(46.0..80.0, 1.5e6) < 0.05, "{low} to {high}");
     }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_returning_devices_overshoot_relief() {
+    let region = with(overloaded(&split(Class::Battery, 930, 24e3), 1.25), Mishap::Deaf, Some(10.0..30.0));
+    let trace = region.run(40.0);
+    let least = trace.span(30.0..40.0, |it| it.loads[0]).0;
+    let beyond_s = trace.within(30.0..40.0).filter(|it| it.loads[0] < -1.0).count() as f64 * TICK_S;
+    assert!(least > -3.0 && beyond_s < 0.5, "it got worse: {least:.2} for {beyond_s:.2} s");
+    assert!(least > -1.0, "known issue: relief takes a feeder to {least:.2} limits, for {beyond_s:.2} s");
 }

@@ -130,9 +130,7 @@ fn a_dispatch_is_met_afterwards() {
         let trace = region.run(back_s + 20.0);
         let most = trace.span(back_s + 2.0..back_s + 20.0, |it| it.given_w / region.dispatch_w).1;
         let miss = trace.miss(back_s + 17.0..back_s + 20.0, region.dispatch_w);
-        // Heat pumps that have stood in for the others take as long to let go.
-        let is_slow = region.feeders[0].makes.iter().any(|make| make.class == Class::HeatPump);
-        (most < if is_slow { 1.45 } else { 1.25 } && miss < 0.05)
+        (most < 1.25 && miss < 0.05)
             .then_some(())
             .ok_or(format!("up to {most:.2}, and then off by {miss:.2}"))
     });

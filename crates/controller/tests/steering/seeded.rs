@@ -62,24 +62,17 @@ fn a_feeder_that_can_be_held_is_held_without_oscillating() {
         feeder.rise_s = rng.random_range(0.1..4.0);
         feeder.unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..0.9));
         feeder.overrules = rng.random_range(0.0..2.0 * END_S)..END_S;
-        // Unheard devices tell their demand once they miss their acks. And a push hides how fast a demand rises.
+        // Unheard devices tell their demand once they miss their acks. And ending a push takes a round of its own.
         let is_unseen = feeder.unheard.0.start < 3.0 + feeder.rise_s + 5.0;
         let is_pushed = region.response[0].0 < 3.0 + feeder.rise_s;
-        let most_s = region.late_s[0]
-            + if is_unseen {
-                5.0
-            } else if is_pushed {
-                3.0
-            } else {
-                2.0
-            };
+        let most_s = region.late_s[0] + if is_unseen { 5.0 } else { 2.0 + 0.4 * f64::from(is_pushed) };
         let trace = region.run(END_S);
         let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
         let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
         let is_right = over_s < most_s && high < 1.0 && fall < 0.05 && low > 0.8;
-        is_right
-            .then_some(())
-            .ok_or(format!("over for {over_s:.2} s, and then at {low:.3} to {high:.3}, falling by {fall:.3}"))
+        is_right.then_some(()).ok_or(format!(
+            "over for {over_s:.2} s of {most_s:.2}, and then at {low:.3} to {high:.3}, falling by {fall:.3}"
+        ))
     });
 }
 

@@ -89,3 +89,33 @@ fn nor_do_inverters_that_trip_hide_an_overload() {
     region.feeders[0].mishaps = vec![(1, Mishap::Off, 10.0..99.0)];
     assert_held(&region, 12.7..80.0, 0.95, 1.0);
 }
+
+#[test]
+fn batteries_that_lag_are_steered_like_slow_classes() {
+    for (lag_s, count) in [2.0, 5.0, 20.0].into_iter().flat_map(|it| [(it, 300), (it, 700), (it, 999)]) {
+        let makes = [Make { count, lag_s, ..BATTERIES }, Make { count: DEVICES - count, ..BATTERIES }];
+        let over_s = assert_held(&overloaded(&makes, 1.2), 60.0..90.0, 0.9, 1.0).over_limit_s();
+        let trace =
+            Region { limit_w: 4e7, dispatch_w: 1e6, ..Region::of(vec![Feeder::of(&makes)]) }.run(90.0);
+        let (most, miss) =
+            (trace.span(0.0..90.0, |it| it.given_w / 1e6).1, trace.miss(5.0 + 3.0 * lag_s..90.0, 1e6));
+        assert!(
+            over_s < 2.5 && most < 1.15 && miss < 0.05,
+            "{count} with {lag_s} s: over for {over_s:.1} s, up to {most:.2}, and then off by {miss:.3}"
+        );
+    }
+}
+
+#[test]
+fn chargers_that_wait_do_not_make_the_lead_ring() {
+    for (dead_s, count) in [(1.0, 700), (2.0, 700), (2.0, 999)] {
+        let chargers = Make { class: Class::Charger, count, dead_s, ..BATTERIES };
+        let feeder = Feeder::of(&[chargers, Make { count: DEVICES - count, ..BATTERIES }]);
+        let trace = Region { limit_w: 4e7, dispatch_w: 1e6, ..Region::of(vec![feeder]) }.run(60.0);
+        let (most, miss) = (trace.span(0.0..60.0, |it| it.given_w / 1e6).1, trace.miss(18.0..60.0, 1e6));
+        assert!(
+            most < 1.25 && miss < 0.05,
+            "{count} after {dead_s} s: up to {most:.2}, and then off by {miss:.3}"
+        );
+    }
+}

@@ -123,9 +123,22 @@ pub struct Holding {
     pub outdated: Headroom,
     /// Baseline less power, of the others.
     pub delivered_w: i64,
+    /// The parts of that each way, from devices which are further from their baseline than it may be off.
+    pub moved: Headroom,
 }
 
-/// Devices that are no longer heard, and were in the last two minutes.
+impl Holding {
+    /// Adds so many equal devices with current reports, by their sums.
+    pub fn deliver(&mut self, devices: u32, baseline_w: i64, power_w: i64) {
+        let watts = baseline_w - power_w;
+        self.delivered_w += watts;
+        if watts.abs() > (50 * i64::from(devices)).max(baseline_w.abs() / 20) {
+            self.moved += Headroom { up_w: watts.max(0), down_w: (-watts).max(0) };
+        }
+    }
+}
+
+/// Devices that are no longer heard, and were in the last ten minutes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Silent {
     pub devices: u32,

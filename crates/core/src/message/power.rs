@@ -119,6 +119,6 @@ pub struct Dispatching {
     pub gain: f32,
     /// The share of their headroom by which quick devices stand in for slow ones.
     pub lead: f32,
-    /// The order that even the slowest devices have had time to give.
-    pub settled: f32,
+    /// The least and the most order that devices may still be giving. Both near the order as the slowest devices do.
+    pub reach: [f32; 2],
 }

@@ -84,7 +84,7 @@ impl Seat {
                 let holding = if is_slow { &mut load.slow } else { &mut load.quick };
                 holding.headroom += offered(report, self.state);
                 match self.report_for(self.named) {
-                    Some(report) => holding.delivered_w += i64::from(report.baseline_w) - power_w,
+                    Some(report) => holding.deliver(1, report.baseline_w.into(), power_w),
                     None => {
                         holding.outdated += offered(report, self.state);
                         load.unsure += 1;
@@ -373,6 +373,17 @@ mod tests {
         let Load { devices, silent, .. } = load(&headrooms, &[]);
         assert_eq!((devices, silent.devices, silent.draw_w, silent.feed_w), (0, 3, 11_500, 20));
         assert_eq!(load(&headrooms, &[(2, true)]).silent.draw_w, 500);
+    }
+
+    #[test]
+    fn devices_that_clearly_move_are_summed_each_way() {
+        let mut headrooms = Headrooms::default();
+        for (seat, power_w) in [(0, -1000), (1, 1500), (2, 540)] {
+            report(&mut headrooms, seat, (1, 1), 3000);
+            read(&mut headrooms, seat, (100, 1), Mode::Following, power_w);
+        }
+        let Load { quick, .. } = load(&headrooms, &[]);
+        assert_eq!((quick.delivered_w, quick.moved.up_w, quick.moved.down_w), (460, 1500, 1000));
     }
 
     #[test]

@@ -238,7 +238,7 @@ impl Group {
             (true, Some(_), current) => {
                 holding.headroom += headroom;
                 match current {
-                    Some(report) => holding.delivered_w += (report.baseline_w - reading.power_w) as i64,
+                    Some(report) => holding.deliver(count, report.baseline_w as i64, reading.power_w as i64),
                     None => {
                         (holding.outdated, load.unsure) =
                             ([holding.outdated, headroom].into_iter().sum(), load.unsure + count)
