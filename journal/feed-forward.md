@@ -63,7 +63,6 @@ readings are lost waits for the hellos: up to 4.1 s. The old loop was quicker at
 |---|---|---|
 | An overload among devices of which 95% are unheard is relieved after | 2 s | 4.5 s |
 | A dispatch by devices that are 40% off is within 5% after | 5 s | 7 s |
-| Its peak when batteries return beside heat pumps that stood in for them | 125% | 141% |
 | Devices that were never heard and are offline | Count with the mean demand | Count for nothing |
 
 A feeder far from its limit costs a few dozen multiplications for each load, and no history of its own. CPU was not measured.
@@ -72,3 +71,25 @@ A feeder far from its limit costs a few dozen multiplications for each load, and
 
 Each of the seven cases was right in a run on four idle cores, and so were the 14 older cases of dispatches and limits. One failed at first: when two feeders exchanged running devices, their claims stayed on the old feeders until the tickets ended,
 and 26 kW fell to 17.6 for 5.4 s. The model had assumed otherwise. A relay now ends the old claim when it welcomes a device to its new seat.
+
+## A second reading
+
+It tried to win back the [bounds that had been loosened](changed-tests/steering.md). Failures are of 1,000 regions, against the old 2 s for a demand that rises against a push.
+
+| Attempt | Failures | Outcome |
+|---|---|---|
+| None | 11, up to 3.2 s | The demand was followed one round at a time, and the push went on for up to 2.2 s of the overload |
+| Over the limit, start the push again from nothing, as for newcomers | 2 | Noise near a limit set it off, and the order swung by 17%. So an excess now counts only beyond 2.5% of the headroom |
+| That, and three times the excess as relief | 0 | It deepens every overshoot by half |
+| Over the limit, take an outdated device's power for its demand | 0 | A feeder whose demand was 50% was curtailed to 5% |
+| **If a push explains the excess, raise the demand just enough to end the push** | 3, up to 2.5 s | Quick devices get no relief on a feeder whose demand is within its limit. That counts for more than the last 0.3 s |
+
+| Other change | Gain |
+|---|---|
+| The lead's bound goes by the least and the most recent order, in place of one lagging mean | Returning batteries peak under 125%, from 141%. Only widening the old bound gave 134%, since a mean forgets a short rise that chargers have followed. Letting a stop reset the span at once gave 143% in one seed |
+| The lead feeds back half of what is lacking, and not all | Chargers that wait 2 s are within 5% after 15 s, from 31. A loop gain of 1 behind a dead time only just decays. Chargers alone settle a second later |
+| Loads sum the devices that clearly move each way, and those against the order cause no shortfall | With a tenth of the signs reversed a dispatch gives 100% and is marked. It gave 125% and showed 100%. A plain sum of magnitudes would have added idle inverters' errors, and hidden weak devices |
+| The reserve leaves relief out | A feeder held at no load showed its relief as reserve, so a dispatch would be accepted that could add nothing |
+
+The hello's delay is still not used. Batteries that lag by 2 to 20 s were played under their own class and as chargers. As batteries, an overload lasted up to 2.3 s for 1.2, with less overshoot. A dispatch
+peaked alike, at up to 113%. Behind a dead time they did better as batteries: 100% for 124%. And the census' flag is set above 100 ms, so it would make inverters slow.

@@ -27,3 +27,5 @@ demand, or for their strength. With most devices unheard, such a demand takes 80
 **Measured again** after [the loops were replaced](../feed-forward.md). The four seeds pass. It is now a published [tolerance](../../docs/control.md#tolerances), on which the first 1,000 seeds gate.
 Of 10,000 regions, 11 miss a dispatch by 5 to 7%, or once by 11%, which is about as often as before. Only the worst was traced: a whole feeder went unheard before its gain was known.
 In 12 an overload outlasts its allowance, by up to 0.6 s. That allowance is now longer for a demand that rises against a push or while readings are lost, so this is worse than the 1 in 5,000 before. No feeder gets too much relief or swings.
+
+After the [second reading](../feed-forward.md#a-second-reading), 4 of 10,000 miss a dispatch, by up to 6%. The allowance against a push is 2.4 s in place of 3, and 20 overloads outlast theirs, by up to 0.8 s.
