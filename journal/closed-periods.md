@@ -89,3 +89,6 @@ so the promise that a client skips at 10 s could never hold, and the manual no l
   That held after both aggregators had lost their disks, and after a restore from a backup older than the sealing.
 - A drill that paused all gateways for 10 s had left 447 windows stale. Its record shows that none was stale from 1 s after the pause until after the scenario's end. Then, on a crowded machine, the gateways were named for slow disks and went down in turn for 20 s
   while the windows were read back. With 12,000 devices in place of 30,000, the same drill left none.
+- A cluster of 0.4 ran for 12 minutes with faults, and was upgraded by the changelog's steps. Each of five aggregators had about 19,000 final windows, and no field of one changed, nor after a power cut with two lost disks. No revision changed,
+  and the old time went on becoming final. In a short `up` folder of 0.4, all 1,200 windows became final with the same sums, and 31 medians moved, as they may until then.
+  While the old simulator ran on, recent windows flickered `stale`: its devices can't read the new acks, so their joins had each gateway in turn taken for mute.
