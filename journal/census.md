@@ -45,6 +45,24 @@ Firmware got the fewest rules this way: it never knows which relay counts it.
 - **A moved device's old claim can just run out.** Two limited feeders that exchanged 10 running devices each counted 30 for 20, and a dispatch of 26 kW fell to 17.6 for 5.4 s. The relay that tells a device of
   its new seat now ends the old claim.
 
+## A count that went back
+
+Deterministic seed 60000552 delayed one relay by 544 ms, and a device reverted 0.7 s after the delay had *ended*. The first guess was that a ticket of 9 s leaves too little slack. A trace showed tickets of 60 s,
+and a roll counted up to 600, then 554. Returns that were still on the slow way had overwritten newer ones. The device was greeting in every window, had taken ticket 600 into use, and had none older left.
+
+Overtaking was one of two ways back. The controller named all that its chosen return covered, and a relay always has some tickets of its own that the other has not yet copied. So every change from one
+return to the other, as after any death, took back up to 100 ms of tickets. That passed unseen, since a device at rest has three older ones. The tests' devices kept every ticket, which is the worst case for
+the invariant and the best for reverting.
+
+| Option | |
+|---|---|
+| Devices keep more tickets, or the one before that in use | Another rule in firmware, and any number is too few for some delay |
+| Keep a silent relay's return while it has a ticket that was named | Every death would count a feeder twice for a minute |
+| **Number the returns, name a ticket once both relays have it, and keep a return only for what was named** | Built. A relay's own tickets wait one round more, as the other's always did |
+
+The new test greets often, strikes one relay in eight ways over 240 seeds, and demands that no count falls. It also found that a relay which resumed after a pause made feeders count twice for up to 260 ms:
+its last tickets were held to be overdue at its partner, first because the marks took in silent returns, then because they were kept for a roll, whose other feeders have another partner.
+
 ## The life of a ticket
 
 Silence proves nothing, so a device that is off keeps its room until its ticket ends. A life of 9 s everywhere would be 1.3 million hellos a second for 4 million devices, against 200,000 at 60 s.

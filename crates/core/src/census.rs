@@ -7,9 +7,12 @@
 //! **Invariant:** [`Census::of`] has the claim of every good ticket that [`Census::counted`] names. It holds whatever
 //! was lost or is old, since each return says which tickets it covers, and a roll is named only as far as the returns
 //! of all its feeders cover it. A feeder's two relays copy each other's claims, so one return is enough for a feeder.
+//!
+//! **A count never goes back,** since a device gives up its older tickets for one that is counted. So a ticket is named
+//! only once both relays have its claim, and a return stays in use for as long as no other has all that was named.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
@@ -30,13 +33,19 @@ const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
 pub struct Census {
     /// The last of each feeder, relay and register, and when it came.
     returns: BTreeMap<(FeederId, u16, u32), (Mono, Return)>,
-    /// How far each roll had got at the last two marks, the older first.
-    marks: [BTreeMap<u32, u32>; 2],
+    /// How far each roll had got on each feeder at the last two marks, the older first.
+    marks: [BTreeMap<(FeederId, u32), u32>; 2],
     next_mark: Mono,
-    /// When each roll was first heard of.
-    known_since: BTreeMap<u32, Mono>,
+    rolls: BTreeMap<u32, Roll>,
     claims: BTreeMap<FeederId, Claims>,
     counted: Vec<Counted>,
+}
+
+struct Roll {
+    /// When it was first heard of.
+    since: Mono,
+    /// The furthest that it has been counted.
+    named: u32,
 }
 
 impl Census {
@@ -50,10 +59,15 @@ impl Census {
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: Vec<Return>) {
-        for cover in returns.iter().flat_map(|it| &it.covers) {
-            self.known_since.entry(cover.roll).or_insert(now);
+        for it in returns {
+            let key = (it.feeder, relay, it.register);
+            if self.returns.get(&key).is_none_or(|(_, known)| known.round <= it.round) {
+                for cover in &it.covers {
+                    self.rolls.entry(cover.roll).or_insert(Roll { since: now, named: 0 });
+                }
+                self.returns.insert(key, (now, it));
+            }
         }
-        self.returns.extend(returns.into_iter().map(|it| ((it.feeder, relay, it.register), (now, it))));
     }
 
     /// Call it about ten times a second.
@@ -74,6 +88,9 @@ impl Census {
             }
         }
         let mut whole = Vec::from_iter(rolls.into_values().filter(|(it, feeders)| *feeders == it.feeders));
+        for (cover, _) in &whole {
+            self.rolls.entry(cover.roll).and_modify(|it| it.named = it.named.max(cover.up_to));
+        }
         whole.sort_by_key(|(cover, _)| Reverse(cover.life_ms));
         if let Some(older) = whole.get_mut(NEWEST_ROLLS..) {
             older.sort_by_key(|(cover, _)| Reverse(cover.up_to));
@@ -88,49 +105,64 @@ impl Census {
             let outlives = |cover: &Cover| now.since(*came) < Duration::from_millis(cover.life_ms.into());
             now.since(*came) < SILENCE || it.covers.iter().any(outlives)
         });
+        let known =
+            BTreeSet::from_iter(self.returns.values().flat_map(|(_, it)| &it.covers).map(|it| it.roll));
+        self.rolls.retain(|roll, _| known.contains(roll));
+        // What only a silent relay has is not due, or the other would be behind as soon as that one spoke again.
         let mut furthest = BTreeMap::new();
-        for cover in self.returns.values().flat_map(|(_, it)| &it.covers) {
-            let up_to = furthest.entry(cover.roll).or_insert(0);
-            *up_to = cover.up_to.max(*up_to);
+        for (_, it) in self.returns.values().filter(|(came, _)| now.since(*came) < SILENCE) {
+            for cover in &it.covers {
+                let up_to = furthest.entry((it.feeder, cover.roll)).or_insert(0);
+                *up_to = cover.up_to.max(*up_to);
+            }
         }
-        self.known_since.retain(|roll, _| furthest.contains_key(roll));
+        self.marks[1].iter_mut().for_each(|(key, due)| *due = furthest.get(key).map_or(0, |it| *it.min(due)));
         self.marks = [std::mem::take(&mut self.marks[1]), furthest];
     }
 
-    /// The best of a feeder's returns. While its relays don't hear each other, or if one fell silent before the other had
-    /// copied from it, only their sum is sure to have all.
+    /// The best of a feeder's returns, with the tickets that may be named by it. While its relays don't hear each other,
+    /// or if one fell silent before the other had copied from it, only their sum is sure to have all.
     fn unite(&self, now: Mono, returns: &[&(Mono, Return)]) -> Return {
         let newest = returns.iter().map(|(came, _)| *came).max().expect("a chunk is not empty");
         let is_silent = |came: Mono| newest.since(came) >= SILENCE;
         let heard = || returns.iter().filter(|(came, _)| !is_silent(*came)).map(|(_, it)| it);
-        let is_behind = |it: &Return, other: &Return| {
+        let lacks =
+            |it: &Return, cover: &Cover, due: u32| it.up_to(cover.roll).unwrap_or(0) < cover.up_to.min(due);
+        let lacks_due = |it: &Return, other: &Return| {
             other.covers.iter().any(|cover| {
-                let due = self.marks[0].get(&cover.roll).map_or(0, |due| cover.up_to.min(*due));
-                it.covers.iter().find(|mine| mine.roll == cover.roll).map_or(0, |mine| mine.up_to) < due
+                self.marks[0].get(&(it.feeder, cover.roll)).is_some_and(|due| lacks(it, cover, *due))
+            })
+        };
+        let is_behind = |it: &Return| heard().any(|other| lacks_due(it, other));
+        let lacks_named = |it: &Return, (came, other): &(Mono, Return)| {
+            other.covers.iter().any(|cover| {
+                let Roll { since, named } = self.rolls[&cover.roll];
+                // The first tickets of a roll whose relay died at once are not worth counting all others twice.
+                let has_lasted = since + SILENCE < *came || !is_silent(*came);
+                let is_good = now + COPYING < *came + Duration::from_millis(cover.life_ms.into());
+                has_lasted && is_good && lacks(it, cover, named)
             })
         };
         let rank = |(came, it): &&&(Mono, Return)| {
-            (is_silent(*came), heard().any(|other| is_behind(it, other)), Reverse(it.covers.len()))
+            let goes_back = returns.iter().any(|other| lacks_named(it, other));
+            (is_silent(*came), goes_back, is_behind(it), Reverse(it.covers.len()))
         };
         let mut united = returns.iter().min_by_key(rank).expect("a chunk is not empty").1.clone();
-        // The last tickets of a relay that died were never copied, and are not worth counting all others twice.
-        let lacks_roll = |it: &Return, came: Mono, other: &Return| {
-            other.covers.iter().any(|cover| {
-                let was_due = self.known_since.get(&cover.roll).is_some_and(|since| *since + SILENCE < came);
-                let is_good = now + COPYING < came + Duration::from_millis(cover.life_ms.into());
-                was_due && is_good && it.covers.iter().all(|mine| mine.roll != cover.roll)
-            })
-        };
         let mut others = returns.to_vec();
         others.sort_by_key(|(came, _)| Reverse(*came));
-        for (came, other) in others {
-            let is_needed =
-                if is_silent(*came) { lacks_roll(&united, *came, other) } else { is_behind(&united, other) };
-            if is_needed {
+        for dated @ (came, other) in others {
+            if lacks_named(&united, dated) || !is_silent(*came) && lacks_due(&united, other) {
                 united.claims += other.claims;
                 united.covers.extend(&other.covers);
                 united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
                 united.covers.dedup_by_key(|cover| cover.roll);
+            }
+        }
+        // Either relay may die next, so a new ticket waits for both. One that is behind holds nothing up.
+        for it in heard().filter(|it| !is_behind(it)) {
+            for cover in &mut united.covers {
+                let copied = it.up_to(cover.roll).unwrap_or(u32::MAX);
+                cover.up_to = cover.up_to.min(copied.max(self.rolls[&cover.roll].named));
             }
         }
         united

@@ -10,7 +10,7 @@ use nordlicht_core::{
     census,
 };
 use nordlicht_relay::census::Census;
-use nordlicht_wire::{Claim, Hello, MAX_COUNTED, Seat, Ticket, Window};
+use nordlicht_wire::{Claim, Counted, Hello, MAX_COUNTED, Seat, Ticket, Window};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -42,6 +42,8 @@ struct World {
     relays_are_apart: bool,
     /// Its welcomes reach nobody.
     mute: Option<u16>,
+    /// What it sends to the controller, and to other relays, takes so many milliseconds longer.
+    slow: (u16, [u64; 2]),
 }
 
 impl World {
@@ -87,6 +89,7 @@ impl World {
             delay_ms: 0,
             relays_are_apart: false,
             mute: None,
+            slow: (0, [0; 2]),
         };
         (0..3).for_each(|relay| world.start(relay));
         world
@@ -128,7 +131,9 @@ impl World {
             );
             let Message::Census(message) = message else { panic!("{message:?}") };
             if !(self.rng.random_bool(self.loss) || self.relays_are_apart && to.role == Role::Relay) {
-                let delay = Duration::from_millis(self.rng.random_range(0..=self.delay_ms));
+                let slow_ms =
+                    u64::from(from.index == self.slow.0) * self.slow.1[usize::from(to.role == Role::Relay)];
+                let delay = Duration::from_millis(slow_ms + self.rng.random_range(0..=self.delay_ms));
                 self.mail.entry(self.now + delay).or_default().push((from, to, message));
             }
         }
@@ -207,6 +212,45 @@ fn nothing_dips_or_counts_twice_through_restarts_a_death_a_replacement_and_lost_
         world.holds(80_000);
         world.loss = 0.05;
         world.holds(30_000);
+    }
+}
+
+/// A device that greets in every window keeps no ticket older than the newest that was counted.
+#[test]
+fn no_count_goes_back_whatever_befalls_one_relay() {
+    for seed in 0..240 {
+        let mut world = World::new(seed, &SIZES);
+        world.delay_ms = [0, 30, 150][seed as usize / 8 % 3];
+        let (relay, fault) = (world.rng.random_range(0..3), seed % 8);
+        let (from, steps) = (world.rng.random_range(150..200), world.rng.random_range(5..200));
+        let (mut paused, mut named) = (None, Vec::<Counted>::new());
+        for step in 0..from + steps + 150 {
+            let (it, ms) = (&mut world.relays[usize::from(relay)], world.rng.random_range(20..2500));
+            match fault {
+                0..=2 if step == from => paused = it.take(),
+                0 if step == from + steps => *it = paused.take(),
+                1 if step == from + steps => world.start(relay),
+                3..=5 if step == from => {
+                    world.slow = (relay, [[ms, 0], [0, ms], [ms; 2]][fault as usize - 3])
+                }
+                6 if step == from => world.relays_are_apart = true,
+                7 if step == from => world.start(relay),
+                3..=6 if step == from + steps => (world.slow.1, world.relays_are_apart) = ([0; 2], false),
+                _ => {}
+            }
+            (step % 9..36).step_by(9).for_each(|index| world.greet(index));
+            let watts = world.step();
+            let counted = world.controller.counted();
+            let stays = |old: &Counted| counted.iter().any(|it| it.roll == old.roll && it.up_to >= old.up_to);
+            assert!(named.iter().all(stays), "seed {seed}, step {step}: {named:?} became {counted:?}");
+            named = counted.to_vec();
+            // Only a slow or cut link between the relays is a cause to count anybody twice.
+            let is_exact = watts == [(12_000, 12_000); 3];
+            assert!(
+                is_exact || step < from || (4..=6).contains(&fault),
+                "seed {seed}, step {step}: {watts:?}"
+            );
+        }
     }
 }
 

@@ -90,6 +90,8 @@ pub struct Return {
     pub feeder: FeederId,
     /// The id of the register that it is from. A relay that restarts has another.
     pub register: u32,
+    /// It rises with each, since datagrams can overtake each other.
+    pub round: u32,
     pub claims: Claims,
     /// The tickets whose claims are in `claims`.
     pub covers: Vec<Cover>,
@@ -116,6 +118,11 @@ pub struct Claims {
 impl Return {
     /// With so many covers it still fits a datagram.
     pub const MOST_COVERS: usize = 72;
+
+    /// How far it covers a roll.
+    pub fn up_to(&self, roll: u32) -> Option<u32> {
+        self.covers.iter().find(|cover| cover.roll == roll).map(|cover| cover.up_to)
+    }
 }
 
 impl Claims {
@@ -170,6 +177,7 @@ mod tests {
         let one = Return {
             feeder: FeederId::MAX,
             register: u32::MAX,
+            round: u32::MAX,
             claims,
             covers: vec![cover; Return::MOST_COVERS],
         };

@@ -21,7 +21,7 @@ use self::register::Register;
 /// How often it sends returns, and asks the other relays. A new ticket counts after one or two of these.
 const ROUND: Duration = Duration::from_millis(100);
 /// Each feeder is swept in one of so many rounds.
-const SWEEP_ROUNDS: u64 = 10;
+const SWEEP_ROUNDS: u32 = 10;
 /// Votes wait while an answer is made or taken, so it has at most so many entries.
 const ENTRIES_PER_ANSWER: usize = 8192;
 /// A device greets three times in a ticket's life.
@@ -75,7 +75,8 @@ pub struct Census {
     /// When each of the other relays is asked next.
     asks: BTreeMap<u16, Mono>,
     short_life_s: u32,
-    rounds: u64,
+    /// They last 13 years.
+    rounds: u32,
     next_round: Mono,
 }
 
@@ -204,7 +205,7 @@ impl Census {
         self.choose_life();
         self.cover_own();
         for (&region, roll) in &mut self.rolls {
-            let feeders = roll.feeders.iter().map(|id| self.feeders[id].register.to_return(now));
+            let feeders = roll.feeders.iter().map(|id| self.feeders[id].register.to_return(now, self.rounds));
             for message in CensusMessage::returns(region, feeders) {
                 roll.controllers.iter().for_each(|to| out.send(*to, Message::Census(message.clone())));
             }

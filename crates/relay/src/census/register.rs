@@ -134,8 +134,8 @@ impl Register {
         good.map(|&(cover, until)| Cover { life_ms: life_ms(now, until), ..cover }).collect()
     }
 
-    pub fn to_return(&self, now: Mono) -> Return {
-        Return { feeder: self.feeder, register: self.id, claims: self.sums, covers: self.covers(now) }
+    pub fn to_return(&self, now: Mono, round: u32) -> Return {
+        Return { feeder: self.feeder, register: self.id, round, claims: self.sums, covers: self.covers(now) }
     }
 
     pub fn ask(&self) -> Ask {
