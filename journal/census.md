@@ -63,6 +63,9 @@ the invariant and the best for reverting.
 The new test greets often, strikes one relay in eight ways over 240 seeds, and demands that no count falls. It also found that a relay which resumed after a pause made feeders count twice for up to 260 ms:
 its last tickets were held to be overdue at its partner, first because the marks took in silent returns, then because they were kept for a roll, whose other feeders have another partner.
 
+After both relays had restarted, a feeder of 60 devices whose claims fit its limit once but not twice gave less for 60 s. Dropping the lost return once the new registers have as many seats failed:
+a roll spans feeders, so dropping one feeder's return stopped the stragglers of all others, and a whole region never has all its seats back. It now goes after half of a ticket's life.
+
 ## The life of a ticket
 
 Silence proves nothing, so a device that is off keeps its room until its ticket ends. A life of 9 s everywhere would be 1.3 million hellos a second for 4 million devices, against 200,000 at 60 s.

@@ -139,8 +139,9 @@ impl Census {
                 let Roll { since, named } = self.rolls[&cover.roll];
                 // The first tickets of a roll whose relay died at once are not worth counting all others twice.
                 let has_lasted = since + SILENCE < *came || !is_silent(*came);
-                let is_good = now + COPYING < *came + Duration::from_millis(cover.life_ms.into());
-                has_lasted && is_good && lacks(it, cover, named)
+                // A device greets after a third of a ticket's life, so after half of it a later ticket is counted.
+                let is_in_use = now < *came + Duration::from_millis((cover.life_ms / 2).into());
+                has_lasted && is_in_use && lacks(it, cover, named)
             })
         };
         let rank = |(came, it): &&&(Mono, Return)| {

@@ -269,6 +269,19 @@ fn no_device_stops_pushing_if_a_relay_goes_before_the_other_has_copied_from_it()
 }
 
 #[test]
+fn lost_registers_count_for_half_of_a_tickets_life() {
+    for (is_tight, ms) in [(false, 30_200), (true, 4700)] {
+        let mut world = World::new(10, &SIZES);
+        world.map.settings.feeder_limits_w.extend((0..3).filter(|_| is_tight).map(|feeder| (feeder, 5000)));
+        world.configure();
+        world.run(60_300);
+        (0..3).for_each(|relay| world.start(relay));
+        assert!((0..ms / STEP_MS).all(|_| world.step().iter().all(|it| it.0 == 12_000)));
+        world.holds(60_000);
+    }
+}
+
+#[test]
 fn a_controller_that_starts_counts_all_by_one_round_of_returns_though_a_relay_is_dead() {
     let mut world = World::new(2, &SIZES);
     world.run(25_000);
@@ -420,8 +433,8 @@ fn no_device_can_push_uncounted_whatever_fails_and_all_count_once_afterwards() {
             world.greet(index);
         }
         assert!(world.run(3000).iter().all(|(pushes, _)| *pushes == 12_000));
-        // Registers that were lost count on until their tickets have ended.
-        world.run(57_000);
+        // Registers that were lost count on for half of a ticket's life.
+        world.run(27_000);
         world.holds(1000);
     }
 }
