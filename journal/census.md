@@ -79,6 +79,9 @@ failures it demands the exact sum at every step.
 By arithmetic, a relay keeps 80 bytes for each seat, each hello crosses once to the other relay as about 30 bytes, and a feeder's return is about 60 bytes, ten times a second to three controllers.
 A new device pushes up to 550 ms after its welcome.
 
+With 12,000 devices, a debug build and four cores for everything, `steady.toml` had a loop p99 of 59.7 ms and `pause.toml` of 60.5 ms, with a takeover of 209 ms (one run each). A relay took 0.14 cores
+and a controller 0.10, all their other work included. Runs with 20,000 were void, since the simulator fell behind. The census's own cost at scale is still not measured.
+
 ## Loads
 
 Gateways tallied only readings under 400 ms old, so a link of 430 ms left a feeder at 200% with every reading acked. I first proposed to tally by sample time for 4 s and send each span again as it grew. The
