@@ -2,11 +2,16 @@
 
 import subprocess
 import time
+from functools import partial
+from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from harness import Appliance, Fleet, wait_for
 
-from .case import Stage, Wrong, case
+from .case import NoVerdict, Stage, Wrong, case
+
+WRITTEN = 9
+"""The tag of `Record::Written`, in `crates/coordinator/src/raft/record.rs`."""
 
 
 def undone_stop(fleet: Fleet) -> Wrong | None:
@@ -59,26 +64,65 @@ def black_hole_leader(stage: Stage) -> Wrong | None:
     return Wrong(evidence) if following or acked < 120 else None
 
 
+def crc32c(data: bytes) -> bytes:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return (crc ^ 0xFFFFFFFF).to_bytes(4, "little")
+
+
+def put_back_as_original(log: Path, content: bytes) -> bool:
+    """Puts a coordinator's log back so that it looks as it would in a snapshot of a whole disk. Says whether it does.
+
+    A log is taken for a copy if its ctime is over 2 s after its last `Record::Written`. A snapshot keeps the ctime,
+    which we can't, so we move that record's time along with it.
+    """
+    now_us = time.time_ns() // 1000
+    varint = bytes(now_us >> shift & 0x7F | (0x80 if shift < 49 else 0) for shift in range(0, 56, 7))
+    body = bytes([WRITTEN]) + varint
+    length = len(body).to_bytes(4, "little")
+    log.write_bytes(content + length + crc32c(length) + crc32c(body) + body)
+    return log.stat().st_ctime_ns // 1000 < now_us + 1_800_000
+
+
 @case
 def rollback_unnoticed(stage: Stage) -> Wrong | None:
     """The disks of all servers go back to before a stop, while half of the devices reboot.
 
-    A file that is put back within 2 s looks like an original, as one in a snapshot of a whole disk does. On a
-    slow machine it takes longer, and then the servers notice by themselves.
+    It is right only once the servers have come back armed, and every device has held its stop against them.
     """
     cluster, fleet = stage.started([10, 10])
     folders = [cluster.home(name) / "data" for name in cluster.nodes]
     cluster.order("setpoint", "all", "--activation", "0.5", "--for-s", "600")
-    time.sleep(0.3)
-    snapshot = {file: file.read_bytes() for data in folders for file in data.rglob("*") if file.is_file()}
+    wait_for("the devices to follow", lambda: all(fleet.orders()))
+    cluster.wait_until_healthy()
+    # The logs are read last, since a node that knows of a later map than theirs would give the rollback away.
+    files = sorted((file for data in folders for file in data.rglob("*")), key=lambda file: file.name == "raft.log")
+    snapshot = {file: file.read_bytes() for file in files if file.is_file()}
+    saved = {id: flash.get("stop") for id, flash in fleet.flash.items()}
     cluster.order("emergency-stop")
-    wait_for("the devices to stop", lambda: not any(fleet.orders()))
+    wait_for("the devices to save the stop", lambda: all(fleet.flash[id].get("stop") != saved[id] for id in saved))
     cluster.stop()
     for file, content in snapshot.items():
-        file.write_bytes(content)
+        if file.name == "raft.log":
+            wait_for("a log that looks like an original", partial(put_back_as_original, file, content))
+        else:
+            file.write_bytes(content)
     fleet.switch_on(range(0, 20, 2))
     time.sleep(3)
     cluster.start()
+
+    def have_all_heard() -> bool:
+        if any(fleet.orders()):
+            return True
+        status = cluster.cli("status")
+        if "EMERGENCY STOP is set" in status:
+            raise NoVerdict("the servers noticed the rollback, so no device had to hold its stop")
+        return "20 DEVICES HOLD A LATER STOP" in status
+
+    wait_for("every device to hear the old setpoint", have_all_heard)
     if wrong := undone_stop(fleet):
         return wrong
     cluster.order("resume")
