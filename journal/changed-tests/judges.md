@@ -2,14 +2,20 @@
 
 Each was compared with its form at 1d9787c, or with the script that it ports, by a reader who had not changed it. They were read as of f710c8ed, and not played.
 
-## Looser, and no changed promise justifies it
+## Mended since
+
+| Test | What was looser | What it does now, and what is left |
+|---|---|---|
+| `rollback-unnoticed` | It no longer checked that the files were back within 1.8 s, so a slow machine could pass it without reaching the bug | It moves each log's last time of writing along with its ctime, so the logs look like originals however slow the machine is. It is right only once `status` shows armed servers and all 20 devices holding a later stop. If the servers notice the rollback, it has no verdict |
+| `planted/device-forgets-fence` | It planted a second bug, which switched tickets off | It plants only the first. With that alone the `replay` drill passed, since old commands count no ticket of the new boot. So `planted/run` now demands that the device's own test fails, and this patch no longer tests the judge. `device-has-no-fence` is left to plant `out_of_order_applied`. The other two ported patches of the device were not played here |
+| `slow-gateway-ends-limit` | It has 3,000 devices in place of 30,000, and demands `safe` and no overload in place of exit 0 | The original is `drills/slow-gateway-ends-limit.toml`, unchanged. Played once on four idle cores, it exited 0, with 0.8 s over the limit and an ack p99 of 926 ms. CI judges no speed, so its gate stays the small one |
+| The outsider's `marks` | Two allowances were stated nowhere | `audit/outsider/promises.md` states them. The check is as loose as before |
+
+## Still looser, and no changed promise justifies it
 
 | Test | What changed |
 |---|---|
-| `slow-gateway-ends-limit` | It has 3,000 devices in place of 30,000, and demands `safe` and no overload in place of exit 0. That suits two cores, but the original should stay as a case that runs when named |
-| `rollback-unnoticed` | It no longer checks that the files were back within 1.8 s, so a slow machine can pass it without reaching the bug. It is stricter in that half the devices reboot, and a resume must work |
-| The cases' second try | A case that is void or whose wait ran out is played once more. Some waits are the demand itself, and a stall during the setup also makes a timed case void. So a fault that shows only at times can pass. Against that, a wrong case now fails CI at all |
-| `planted/device-forgets-fence` | It now plants a second bug, which switches tickets off, so it shows less of the judge. The three ported patches of the device apply, and had not been played |
+| The cases' second try | A case that is void or whose wait ran out is played once more. Some waits are the demand itself, and a stall during the setup also makes a timed case void. So a fault that shows only at times can pass. Against that, a wrong case now fails CI at all. It stays, as `audit/cases/README.md` documents it |
 
 ## Looser, and justified
 
@@ -30,7 +36,7 @@ Each was compared with its form at 1d9787c, or with the script that it ports, by
 | Check | What is left |
 |---|---|
 | `stale` ends within 3 s of a fault, in both judges | A fault of any server excuses every window, and the Rust judge skips a void drill. CI doesn't hold the product to it: its drill need only be `safe`, and `stale-outlasts-fault` allows 20 s more |
-| The outsider's `marks` | It has two allowances that are stated nowhere. Any standing order excuses every mark, and a node that is dead for good excuses the rest of the run |
+| The outsider's `marks` | Any standing order excuses every mark, and a node that is dead for good excuses the rest of the run |
 | Slow telemetry excuses no overload, in both judges | A delay of over 1 s still does, as `docs/judging.md` says |
 | A known issue may not get worse | `dark-late-half` and `dark-waiters-back` always have the size 1, which is their bound, and need not be `safe`. So they can't fail |
 
