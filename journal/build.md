@@ -34,6 +34,7 @@ Alternately on an idle machine of 32 cores, three times each, from an empty `tar
 | 1d9787c, `cargo build --release` | 1,570, 1,612, 1,851 | 302 to 344 s |
 | facb8eb6, `cargo build` | 758, 795, 1,042 | 58 to 74 s |
 
+Sixteen codegen units in place of 256 came after this. In a noisy trial they saved a seventh of two optimised crates' time.
 The host withheld 448 CPU-seconds during the worst run. A rebuild after a small change takes 7 to 9 s for the coordinator, 5 s for the aggregator, and 2 to 4 s for the other roles.
 
 ## What it costs, and what went wrong

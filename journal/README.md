@@ -1,0 +1,112 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, what failed, and the wrong guesses. An entry tells how things stood when it was written.
+The [manual](../README.md#documents) describes the product as it is. [bugs/](bugs) has an entry for each bug, and [changed-tests/](changed-tests) a second reader's verdict on each test that 0.5 has changed.
+
+## The job and its speed
+
+- [The job and its two numbers](the-job.md)
+- [The baseline](baseline.md)
+- [Making the gateway cheap](gateway-speed.md)
+- [The cipher, and what a frame costs to open](cipher.md)
+- [Transport](transport.md)
+- [Priority separation](priority-separation.md)
+- [A relay's fan-out](fan-out.md)
+- [A quicker build](build.md)
+
+## Devices
+
+- [Protocol 3](protocol-3.md)
+- [Taking turns to greet](greetings.md)
+- [Retries on a full link](full-link.md)
+- [Attachment without events](attachment.md)
+- [One new device among four million](roster.md)
+- [Taking back a token or a key](keys-and-tokens.md)
+
+## Saving readings
+
+- [Two copies, counted once](replicated-log.md)
+- [Keeping both readings of a slot](keep-both.md)
+- [The log on disk](segments.md)
+- [How readings are encoded](column-encoding.md)
+- [Sealed files, and whether to encode readings twice](sealed-files.md)
+- [The catalogue, and history that stays where it was written](catalogue.md)
+- [Sealing without a holder](supplements.md)
+- [Retention that a clock can't hurry](retention.md)
+- [The archive](archive.md)
+
+## Windows and the API
+
+- [Windows, their history, and the API](windows.md)
+- [When is a published total complete?](completeness.md)
+- [`final` means sealed and closed](closed-periods.md)
+- [A frequency that a minority can't move, and the other new sums](median-frequency.md)
+- [Regions and their owners](region-owners.md)
+- [A command log that knows when it is whole](command-log.md)
+- [Megawatts](megawatts.md)
+- [One reserve](reserve.md)
+- [Sharing the API](api-crowds.md)
+- [Export](export.md)
+- [The console](console.md)
+- [The IEC 104 station](iec104.md)
+
+## Control
+
+- [The lease and the fence](lease-and-fence.md)
+- [How long a lease lasts](lease-length.md)
+- [A holder that is slow, not dead](delayed-holder.md)
+- [Home sites](homes.md)
+- [The frequency estimator and the digest interval](estimator.md)
+- [An estimator over known meters](known-meters.md)
+- [The panel, and votes with wrong dates](panel.md)
+- [Any minority, and alarms](minorities.md)
+- [The census](census.md)
+- [Steering by the census and the baselines](feed-forward.md)
+- [Steering: one account for the dispatch and the limits](steering.md)
+- [Feeder limits](feeder-limits.md)
+
+## Orders, time and restores
+
+- [Orders that hold](orders.md)
+- [A confirmed stop holds, and can always be given](stops.md)
+- [A voter that returns with a bad disk](disk-guard.md)
+- [Whose disk is this, and is it a backup?](data-folders.md)
+- [Gateways keep memos for a restore](restore-memos.md)
+- [Cluster time](cluster-time.md)
+- [A clock that NTP can't bend, and a time that follows NTP](steady-clock.md)
+
+## Placement and overload
+
+- [Placement](placement.md)
+- [Calm placement, and judging nodes by their work](calm-placement.md)
+- [Moves that cost nothing, and the tail of the drain](moves.md)
+- [Overload, slow disks, and how many copies](overload.md)
+- [Acks go first](acks-first.md)
+- [Overload in the deterministic simulation](simulated-overload.md)
+- [Waiting for the dead, and for the log](dead-neighbours.md)
+
+## Scale
+
+- [100 million devices, as cells](cells.md)
+- [Drills on separate machines](machines.md)
+- [Separate machines, at full size](machines-at-full-size.md)
+- [Losing a site, on separate machines](sites-on-machines.md)
+- [Figures of release 0.2 on separate machines](scale-0.2.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Simulating real meters, and timing the loop with them](meters.md)
+- [Playing scenarios on real processes](drills.md)
+- [Drills that can't hide a failure](honest-drills.md)
+- [The judge and its record](judge.md)
+- [Judging the wrong way](wrong-way.md)
+- [Auditing from outside](audit.md)
+- [A review by reading](review.md)
+- [Tests that fail by chance](flaky-tests.md)
+- [Fault tests and judges that changed since 0.3.0](changed-tests.md)
+
+## Bugs
+
+- [What became of each bug](outcomes.md)
+- [Leads that nobody has followed](leads.md)
