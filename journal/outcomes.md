@@ -1,7 +1,7 @@
 # What became of each bug
 
 These are the bugs that were known in 0.3.0, and those found on the way to 0.4.0, some of them caused by a fix. Each of the 373 entries `bugs/NAME.md` is listed once.
-Those that are tried and failed, or not reached, are the README's [known issues](../README.md#known-issues).
+Those that are tried and failed, or not reached, are the README's [known issues](../docs/known-issues.md).
 
 ## Not reached (7)
 
