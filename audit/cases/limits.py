@@ -93,11 +93,11 @@ def forgotten_devices_overload_feeder(stage: Stage) -> Wrong | None:
 @case
 def parted_relays_overload_feeder(stage: Stage) -> Wrong | None:
     """The relays don't hear each other, and new devices reach only one or the other."""
-    cluster, fleet = pushed_to_limit(stage, [50], [Appliance() for _ in range(10)])
+    cluster, fleet = pushed_to_limit(stage, [60], [Appliance() for _ in range(20)])
     hosts, ports = ([find(name) for name in cluster.named("relay")] for find in (cluster.host, cluster.port))
     stage.drop(*(f"ip saddr {a} ip daddr {b}" for a, b in (hosts, hosts[::-1])))
-    fleet.delay_s = lambda device, port: None if device >= 10 and port == ports[device % 2] else 0
-    fleet.switch_on(range(10, 50))
+    fleet.delay_s = lambda device, port: None if device >= 20 and port == ports[device % 2] else 0
+    fleet.switch_on(range(20, 60))
     return overload(fleet, 15)
 
 
