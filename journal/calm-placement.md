@@ -81,4 +81,4 @@ But the backlog took 19 s against 9, with the gateways saturated in spells about
 **After sampling had ended, feeders did move, again and again.** The gateways missed 500 ms of heartbeats in turn, probably starved by the drill's reading back on their core. Each was up again within 300 ms, but
 single plans moved all 60 owners, and the run ended with 447 windows stale. So faltering protects against a common silence, and not against gateways that stall one after another. That is open.
 
-All of this needs a run of an optimised build.
+[Runs of an optimised build](0.5-against-0.4.md) acked everything after the pause, and found that `storm` drains more slowly than in 0.4.
