@@ -35,3 +35,5 @@ A drill is void only by the 99th percentile of the whole run's lag, so it can hi
 | Replacing relays a few feeders at a time | Not built. It would leave feeders on one relay for a minute |
 
 **Tests:** `known_site_loss_late` has the 107 ms. `steps_are_on_time_while_a_site_is_lost_or_cut_off` gates CI. `audit/known/drills/site-split-quarter.toml` needs 30 idle cores, and passes in most runs.
+
+**With protocol 3** the test's eight moments all came in under 100 ms, which looked like a fix. A sweep of 48 found three that took 104 to 118 ms, and the test has those too.

@@ -60,7 +60,7 @@ fn steps_are_on_time_while_a_site_is_lost_or_cut_off() {
 #[test]
 #[ignore = "known issue"]
 fn known_site_loss_late() {
-    let cases = [333, 124, 289, 400, 350, 100, 91, 300].map(|late_ms| (2, false, late_ms));
+    let cases = [333, 124, 289, 400, 350, 100, 91, 300, 306, 323, 340].map(|late_ms| (2, false, late_ms));
     let edges: Vec<_> = cases.par_iter().map(edge_ms).collect();
     assert!(edges.iter().all(|ms| *ms <= 140), "it got worse: {edges:?} ms");
     assert!(edges.iter().all(|ms| *ms <= 100), "known issue: after a site's loss, steps took {edges:?} ms");
