@@ -7,12 +7,12 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 - [The job and its two numbers](the-job.md)
 - [The baseline](baseline.md)
-- [0.5 against 0.4](0.5-against-0.4.md)
 - [Making the gateway cheap](gateway-speed.md)
 - [The cipher, and what a frame costs to open](cipher.md)
 - [Transport](transport.md)
 - [Priority separation](priority-separation.md)
 - [A relay's fan-out](fan-out.md)
+- [0.5 against 0.4](0.5-against-0.4.md)
 - [A quicker build](build.md)
 
 ## Devices
