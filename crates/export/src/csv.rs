@@ -21,6 +21,7 @@ pub fn encode<T>(table: Table<T>, records: &[T]) -> Result<Vec<u8>> {
                 Getter::Long(get) => out.extend_from_slice(digits.format(get(record)).as_bytes()),
                 Getter::Real(get) => get(record).map_or(Ok(()), |value| write!(out, "{value:?}"))?,
                 Getter::Flag(get) => out.extend_from_slice(if get(record) { b"true" } else { b"false" }),
+                Getter::WordOrNull(get) => out.extend_from_slice(get(record).unwrap_or_default().as_bytes()),
                 Getter::Word(get) => out.extend_from_slice(get(record).as_bytes()),
             }
             out.push(b',');

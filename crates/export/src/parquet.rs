@@ -39,9 +39,12 @@ impl Layout {
                 Getter::Real(_) => format!("optional double {name};"),
                 Getter::Flag(_) => format!("required boolean {name};"),
                 Getter::Word(_) => format!("required binary {name} (STRING);"),
+                Getter::WordOrNull(_) => format!("optional binary {name} (STRING);"),
             };
             properties = match getter {
-                Getter::Word(_) => properties.set_column_dictionary_enabled(name.into(), true),
+                Getter::Word(_) | Getter::WordOrNull(_) => {
+                    properties.set_column_dictionary_enabled(name.into(), true)
+                }
                 Getter::Time(_) | Getter::Long(_) => {
                     properties.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED)
                 }
@@ -70,7 +73,10 @@ impl Layout {
                 Getter::Word(get) => required::<ByteArrayType, T>(writer, records, |record| {
                     Bytes::from_static(get(record).as_bytes()).into()
                 }),
-                Getter::Real(get) => optional(writer, records, *get),
+                Getter::WordOrNull(get) => optional::<ByteArrayType, T>(writer, records, |record| {
+                    get(record).map(|word| Bytes::from_static(word.as_bytes()).into())
+                }),
+                Getter::Real(get) => optional::<DoubleType, T>(writer, records, get),
             }?;
             columns.push((bytes.into_inner()?.into(), closed));
         }
@@ -103,10 +109,14 @@ fn required<D: DataType, T>(
     Ok(writer.close()?)
 }
 
-fn optional<T>(writer: ColumnWriter, records: &[T], get: fn(&T) -> Option<f64>) -> Result<ColumnCloseResult> {
-    let values: Vec<f64> = records.iter().filter_map(get).collect();
+fn optional<D: DataType, T>(
+    writer: ColumnWriter,
+    records: &[T],
+    get: impl Fn(&T) -> Option<D::T>,
+) -> Result<ColumnCloseResult> {
+    let values: Vec<D::T> = records.iter().filter_map(&get).collect();
     let present: Vec<i16> = records.iter().map(|record| get(record).is_some().into()).collect();
-    let mut writer = get_typed_column_writer::<DoubleType>(writer);
+    let mut writer = get_typed_column_writer::<D>(writer);
     writer.write_batch(&values, Some(&present), None)?;
     Ok(writer.close()?)
 }

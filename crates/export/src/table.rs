@@ -18,9 +18,10 @@ pub enum Getter<T> {
     Flag(fn(&T) -> bool),
     /// One of a few words, which need no quoting.
     Word(fn(&T) -> &'static str),
+    WordOrNull(fn(&T) -> Option<&'static str>),
 }
 
-use Getter::{Flag, Int, Long, Real, Time, Word};
+use Getter::{Flag, Int, Long, Real, Time, Word, WordOrNull};
 
 pub type Column<T> = (&'static str, Getter<T>);
 pub type Table<T> = &'static [Column<T>];
@@ -96,7 +97,7 @@ const MEGAWATTS: Table<Window> = &[
 
 /// Columns that are new go last, so that the others keep their places.
 const MARKS: Table<Window> = &[
-    ("stale_cause", Word(|window| window.aggregate.stale_cause.map_or("", StaleCause::name))),
+    ("stale_cause", WordOrNull(|window| window.aggregate.stale_cause.map(StaleCause::name))),
     ("conflicts", Long(|window| window.aggregate.conflicts as i64)),
     ("time_unsure", Flag(|window| window.aggregate.time_unsure)),
 ];
