@@ -31,7 +31,8 @@ Address = tuple[str, int]
 MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
 READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x54, 0x60
 COMMAND, KEY_LIST, HEADROOM, VOTE, BATCH = 0x80, 0x90, 0xB0, 0xC0, 0xE0
-LENGTHS = {ACK: 42, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
+STRETCH = 25
+LENGTHS = {ACK: 58, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
 BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
 ARMED, DISARMED, STOPPED = range(3)
@@ -299,6 +300,7 @@ class Device:
         self.joined = self.greeted = now - 60 * SECOND
 
         self.unacked: dict[int, Reading] = {}
+        self.known: dict[int, int] = {}  # By stretch, the fingerprint of the readings that are known to be saved.
         self.sampled_window = self.next_window = self.answered_sent = 0
         self.credit, self.acked, self.is_refused = 256, now, False
         self.frequency_mhz = self.voted_mhz = 50_000
@@ -538,13 +540,14 @@ class Device:
 
     def retry(self, now: int, seat: Seat) -> None:
         self.unacked = {w: r for w, r in self.unacked.items() if self.window - w < 600 * SECOND // WINDOW}
-        due = [r for r in self.unacked.values() if now - r.sent > 1200 * MS]
+        oldest = min(self.unacked) // STRETCH
+        self.known = {stretch: it for stretch, it in self.known.items() if stretch >= oldest}
+        turn = self.window + seat.index
         if now - self.acked < SECOND:
-            turn = self.window + seat.index
             most = (turn + 1) * self.credit // 256 - turn * self.credit // 256
-            due = [r for r in due if r.sent <= self.answered_sent][: min(most, 120)]
+            due = [r for r in self.unacked.values() if r.sent <= self.answered_sent][: min(most, 120)]
         else:
-            due = due[:1] if now - self.acked < 2 * SECOND or self.window % 5 == 0 else []
+            due = list(self.unacked.values())[:1] if now - self.acked >= 5 * SECOND and turn % 5 == 0 else []
         due = [r for r in due if r.time_ms - due[0].time_ms < 2**16]
         if len(due) == 1:
             self.transmit(now, seat, due[0])
@@ -585,13 +588,29 @@ class Device:
             return
         verdict, first, slots = VERDICTS[header[0] & 7], number(header[6:11]), number(body[:4])
         windows = [first + w for w, bit in enumerate(range(0, 32, 1 if header[0] & 8 else 8)) if slots >> bit & 1]
-        covered = {window: self.unacked[window] for window in windows if window in self.unacked}
-        if sum(reading.print() for reading in covered.values()) % 2**32 != number(body[4:8]):
-            return
-        for window, reading in covered.items():
+        named, credit = [window for window in windows if window in self.unacked], number(body[8:10])
+        if self.fingerprint(named) == number(body[4:8]):
+            self.settle(now, named, verdict, credit)
+        for bits, fingerprint in struct.iter_unpack("<II", body[10:]):
+            stretch = first // STRETCH - 1 + (bits >> 28)
+            windows = [stretch * STRETCH + w for w in range(STRETCH) if bits >> w & 1]
+            covered = [window for window in windows if window in self.unacked]
+            if windows and (not covered or self.fingerprint(covered, self.known.get(stretch, 0)) == fingerprint):
+                self.settle(now, covered, "saved", credit)
+                self.known[stretch] = fingerprint
+        self.change_seat(now)
+
+    def fingerprint(self, windows: list[int], start: int = 0) -> int:
+        return sum((self.unacked[window].print() for window in windows), start) % 2**32
+
+    def settle(self, now: int, windows: list[int], verdict: str, credit: int) -> None:
+        for window in windows:
+            reading = self.unacked[window]
+            if verdict == "saved":
+                self.known[window // STRETCH] = self.fingerprint([window], self.known.get(window // STRETCH, 0))
             if now - self.acked > SECOND:
                 self.must_report = True
-            self.acked, self.credit = now, number(body[8:])
+            self.acked, self.credit = now, credit
             self.is_refused = verdict == "not_enrolled" or (self.is_refused and verdict != "saved")
             self.answered_sent = max(self.answered_sent, reading.sent)
             if verdict == "moved":
@@ -601,7 +620,6 @@ class Device:
                 self.report("acked", time=reading.time_ms, verdict=verdict)
             if verdict in ("moved", "future_dated", "not_enrolled"):
                 self.must_greet |= now - self.greeted > (16 if self.is_turned_away else 2) * WINDOW
-        self.change_seat(now)
 
     # Commands
 

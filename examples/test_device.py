@@ -107,6 +107,14 @@ class Vectors(unittest.TestCase):
             self.give(2 * SECOND, 0, 0, twin)
             self.assertEqual(len(self.device.unacked), twin)
 
+    def test_a_summary_settles_the_readings_of_lost_acks_unless_they_are_a_twins(self) -> None:
+        for power_w, left in (700, [8_999_999_997, 8_999_999_998, 8_999_999_999]), (-2_500, [8_999_999_998]):
+            values = struct.pack("<HBi", 49_987, 0x4C, power_w)[:6]
+            windows = range(8_999_999_997, 9_000_000_000)
+            self.device.unacked = {window: Reading(200 * window + 48, values, 0, 0) for window in windows}
+            self.device.receive(SECOND, self.vectors["ack"])
+            self.assertEqual(list(self.device.unacked), left)
+
     def test_batch(self) -> None:
         values = [struct.pack("<HBi", 49_987, 0x4C, power_w)[:6] for power_w in (-2_500, 700)]
         self.device.counter = 3

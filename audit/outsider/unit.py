@@ -87,6 +87,7 @@ class Unit:
         self.is_uncounted = False
         self.held_by = self.told_held_by = self.renounced = 0
         # Readings.
+        self.known: collections.Counter[int] = collections.Counter()  # Each stretch's fingerprint so far.
         self.recent: collections.deque[bytes] = collections.deque(maxlen=22)
         self.next_ms = self.silent_until = self.joined = self.retried = self.answered = 0
         self.last_ack, self.credit, self.refused, self.voted = t, 256, False, 50_000
@@ -284,7 +285,8 @@ class Unit:
         keys, stated = wire.acked_slots(frame, plain), wire.number(plain[4:8])
         verdict = frame[0] & 7 if sum(self.prints.get(key, 1) for key in keys) % 2**32 == stated else MISPRINTED
         # A repeat, or an ack that is "lost", is recorded all the same: it was promised.
-        heard = verdict != MISPRINTED and all(key in self.pending for key in keys) and self.loss.random() > 0.01
+        arrives = self.loss.random() > 0.01
+        heard = arrives and bool(keys) and verdict != MISPRINTED and all(key in self.pending for key in keys)
         if heard:
             self.last_ack, self.credit = t, wire.number(plain[8:10])
         for key in keys:
@@ -296,8 +298,17 @@ class Unit:
                     r.moved = True
                 else:
                     del self.pending[key]
+                    self.known[key // 200] += self.prints[key] * (verdict == 0)
         if heard and verdict in (2, 4, 5):
             self.greet(t, 3 * SECOND if self.disowned else 400 * MS)
+        for stretch, slots, stated in wire.summaries(frame, plain) if arrives else []:
+            covered = self.pending.keys() & slots
+            if not covered or (self.known[stretch] + sum(self.prints[key] for key in covered)) % 2**32 == stated:
+                self.known[stretch] = stated
+                for key in covered:
+                    self.logs.ack(f"{t},{self.unit},{self.feeder},{key // 8},{key % 8},0\n")
+                    self.answered = max(self.answered, self.pending.pop(key).sent)
+                    self.last_ack, self.credit, self.refused = t, wire.number(plain[8:10]), False
         self.change_seat()
 
     def change_seat(self) -> None:

@@ -15,7 +15,7 @@ Address = tuple[str, int]
 ACK, ROUTE, WELCOME, COMMAND, KEY_LIST = 2, 4, 6, 8, 9
 EDITION, K = 1, 0x9E3779B97F4A7C15
 Values = tuple[int, int, int, int, int]  # The last arguments of `reading`.
-LENGTH = {ACK: 42, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
+LENGTH = {ACK: 58, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 
 
 class Command(NamedTuple):
@@ -51,6 +51,21 @@ def number(data: bytes) -> int:
 
 def fast(t: int) -> int:
     return t + t // 499
+
+
+def summaries(frame: bytes, plain: bytes) -> list[tuple[int, list[int], int]]:
+    """Each with its stretch, the slots that it covers, and its fingerprint."""
+    found = []
+    for bits, stated in struct.iter_unpack("<II", plain[10:]):
+        stretch = number(frame[6:11]) // 25 - 1 + (bits >> 28)
+        found += [(stretch, covered_slots(stretch, bits), stated)] if bits % 2**25 else []
+    return found
+
+
+@functools.lru_cache(maxsize=256)
+def covered_slots(stretch: int, bits: int) -> list[int]:
+    slots = [200 * stretch + slot for slot in range(200) if bits >> slot // 8 & 1]
+    return slots[: len(slots) - 7 + (bits >> 25 & 7)]
 
 
 @functools.lru_cache(maxsize=256)
@@ -148,5 +163,10 @@ def check_vectors() -> None:
         .hex()
         .endswith("2b7114c48461e21dfffac084")
     )
-    ack = bytes.fromhex("281100d20400ff197118020100000000d1f819cd3408dc8f6bcf70c20cd29b2bbb0e4ba8215d25cc8ac0")
+    ack = bytes.fromhex(
+        "281100d20400ff197118020100000000d1f819cd3408dc8f6bcf7545a113cf0e4ac0713bec159fe99aa23e2139776a70"
+        "a4cbb5a8806587635008"
+    )
     assert acked_slots(ack, unseal(telemetry, ack) or b"") == [ms // 200 * 8] and unseal(control, ack) is None
+    covered = [slots[::8] for _, slots, _ in summaries(ack, unseal(telemetry, ack) or b"")]
+    assert covered == [[(ms // 200 - 3) * 8, (ms // 200 - 1) * 8], [ms // 200 * 8]]

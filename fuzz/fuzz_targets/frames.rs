@@ -39,6 +39,10 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
             let windows = (ack.first.0..=ack.end().0).map(Window);
             let covered = windows.flat_map(|window| (0..8).filter(move |&slot| ack.covers(window, slot)));
             assert_eq!(covered.count(), ack.slots.count_ones() as usize);
+            for summary in ack.summaries {
+                let covered = summary.stretch(ack.first).each_window().filter(|it| summary.covers(*it, 0));
+                assert_eq!(covered.count(), summary.windows.count_ones() as usize);
+            }
         }
         if let Ok(reading) = Reading::open(&sealed, &KEY) {
             assert_eq!(Reading::head_of(&Reading::run(&sealed)[0]), reading.head);

@@ -1,6 +1,6 @@
 //! The readings that a device still holds.
 
-use nordlicht_wire::{Interval, State, Values};
+use nordlicht_wire::{Interval, State, Values, WINDOW_MS, Window};
 
 use crate::DeviceTime;
 
@@ -14,8 +14,9 @@ pub(crate) enum Status {
     Unacked,
     /// It belongs to another seat. Each retry makes the gateway tell the relays which.
     Moved,
-    /// Acked or refused. It leaves the backlog once everything older has.
-    Settled,
+    /// These two are settled. Such a reading leaves the backlog once everything older has.
+    Saved,
+    Refused,
 }
 
 /// One reading in a [`Backlog`], in 16 bytes.
@@ -49,6 +50,21 @@ impl Held {
         self.times >> 16
     }
 
+    #[inline]
+    pub(crate) fn window(&self) -> Window {
+        Window::of_ms(self.time_ms())
+    }
+
+    #[inline]
+    pub(crate) fn slot(&self) -> u8 {
+        self.interval().slot((self.time_ms() % WINDOW_MS) as u8)
+    }
+
+    #[inline]
+    pub(crate) fn print(&self) -> u32 {
+        self.values().print(self.time_ms(), self.interval())
+    }
+
     pub(crate) fn set_time_ms(&mut self, time_ms: u64) {
         self.times = time_ms << 16 | self.times & 0xFFFF;
     }
@@ -75,6 +91,11 @@ impl Held {
     }
 
     #[inline]
+    pub(crate) fn is_settled(&self) -> bool {
+        self.rest >> STATUS_SHIFT >= Status::Saved as u64
+    }
+
+    #[inline]
     pub(crate) fn mark(&mut self, status: Status) {
         self.rest = self.rest & !(u64::MAX << STATUS_SHIFT) | (status as u64) << STATUS_SHIFT;
     }
@@ -86,12 +107,6 @@ impl Held {
 
     pub(crate) fn set_sent(&mut self, now: DeviceTime) {
         self.times = self.times & !0xFFFF | u64::from(sent_steps(now));
-    }
-
-    /// Makes it count as sent `ms` earlier than it was.
-    pub(crate) fn age(&mut self, ms: u32) {
-        let steps = (self.times as u16).wrapping_sub(ms.div_ceil(SENT_STEP_MS) as u16);
-        self.times = self.times & !0xFFFF | u64::from(steps);
     }
 }
 

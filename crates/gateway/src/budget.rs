@@ -26,8 +26,6 @@ const MOST_CREDIT_FOR_FEW: usize = 40;
 /// A gateway that works less than this share of the time wakes no other thread. Waiting for a core counts half, since
 /// more threads on a crowded machine mostly add their cost.
 const SHARE_FROM: f32 = 0.5;
-/// The share of the time for which the thread has work, and waits for a core.
-const SHORT_OF_CORES: f32 = 0.3;
 
 pub struct Budget {
     /// Since the last beat: for how long the thread had nothing to do, and had a core.
@@ -78,10 +76,6 @@ impl Budget {
 
     pub fn credit(&self) -> Credit {
         Credit((self.credit * f32::from(Credit::whole(1).0)) as u16)
-    }
-
-    pub fn is_short_of_cores(&self) -> bool {
-        self.busy - self.running > SHORT_OF_CORES
     }
 
     pub fn wants_threads(&self) -> bool {

@@ -25,6 +25,8 @@ counters! {
     /// Those of them whose acks have been sent.
     readings_acked,
     duplicates_accepted,
+    /// Read from the log, by a new owner or for a device that can't match its acks.
+    readings_recalled,
     headroom_reports,
     routes_sent,
     refused_too_old,

@@ -225,12 +225,12 @@ fn newest(queue: Receiver<Read>, most: usize) -> impl Iterator<Item = Read> {
 struct DiskThreads {
     /// Bounded by the state machine, which stops taking readings when too many bytes wait.
     writes: Sender<Vec<Write>>,
-    /// Repairs, offers, exports and the vetting of duplicates don't queue behind each other.
+    /// Repairs, offers, exports and recalls don't queue behind each other.
     repairs: SyncSender<Read>,
     listings: SyncSender<Read>,
     queries: SyncSender<Read>,
     looks: SyncSender<Read>,
-    vets: SyncSender<Read>,
+    recalls: SyncSender<Read>,
     /// Bounded by the state machine too.
     tasks: Sender<Task>,
     uploads: Sender<ArchiveJob>,
@@ -269,7 +269,7 @@ impl DiskThreads {
         };
         let (repairs, queries) =
             (start_reader("repairs", QUEUED_READS)?, start_reader("queries", QUEUED_READS)?);
-        let vets = start_reader("vetting", 1)?;
+        let recalls = start_reader("recalls", 1)?;
         let listings = start_reader("listings", QUEUED_READS)?;
         let looks = start_reader("looks", 1)?;
         let (uploads, queue) = mpsc::channel();
@@ -303,7 +303,7 @@ impl DiskThreads {
             listings,
             queries,
             looks,
-            vets,
+            recalls,
             tasks,
             uploads,
             done,
@@ -335,7 +335,7 @@ impl DiskThreads {
             Read::Look(_) => self.looks.try_send(read).is_err(),
             Read::Recount { .. } => self.queries.try_send(read).is_err(),
             Read::Offer { .. } | Read::Compare { .. } => self.listings.try_send(read).is_err(),
-            Read::Vet(_) => self.vets.try_send(read).is_err(),
+            Read::Recall(_) => self.recalls.try_send(read).is_err(),
             _ => self.repairs.try_send(read).is_err(),
         });
         Ok(dropped.map(u64::from).sum())

@@ -3,7 +3,7 @@
 //! | Folder | Job |
 //! |---|---|
 //! | `gateway` | The state machine, which joins the rest. Start at [`Gateway`] |
-//! | `intake` | Checks frames, and turns readings into rows and sealed acks |
+//! | `intake` | Checks frames, and turns readings into rows and acks |
 //! | `feeder` | Which readings of each feeder it holds, and whether it is the owner or the copy |
 //! | `replication` | Holds acks back until a commit is on two disks, and restores a missing copy |
 //! | `disk` | The log, and the sealed files of older readings |

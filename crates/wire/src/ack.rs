@@ -1,8 +1,8 @@
 //! A gateway's verdicts on readings.
 
-use crate::bytes::Reader;
+use crate::bytes::{Reader, Writer};
 use crate::frame::{draft, open, seal_draft};
-use crate::{HEADER, Key, Kind, ReadingHead, Rejected, Seat, TAG, Window};
+use crate::{HEADER, Key, Kind, ReadingHead, Rejected, Seat, Stretch, Summary, TAG, Window};
 
 /// Why a gateway will never take a reading. One that is too old, or whose slot is taken, may count all the same: a former
 /// owner that is out of reach may have saved it without its ack arriving.
@@ -58,7 +58,7 @@ impl Credit {
     }
 }
 
-/// Gateway to device: one verdict on some of its readings.
+/// Gateway to device: one verdict on the readings that it names, and two summaries that make up for lost acks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
     pub seat: Seat,
@@ -71,15 +71,18 @@ pub struct Ack {
     /// The wrapping sum of [`crate::Reading::print`] over the readings that it covers.
     pub fingerprint: u32,
     pub credit: Credit,
+    /// Whatever the verdict, their readings are saved.
+    pub summaries: [Summary; 2],
 }
 
 impl Ack {
-    pub const LEN: usize = HEADER + 10 + TAG;
+    pub const LEN: usize = Self::SUMMARIES_AT + 16 + TAG;
     /// How many consecutive windows an ack can cover,
     pub const WINDOWS: u64 = 4;
     /// and a dense one.
     pub const DENSE_WINDOWS: u64 = 32;
     const DENSE: u8 = 8;
+    const SUMMARIES_AT: usize = HEADER + 10;
 
     /// For one reading, with its [`crate::Reading::print`].
     pub fn of(head: &ReadingHead, fingerprint: u32, verdict: Verdict, credit: Credit) -> Self {
@@ -91,6 +94,7 @@ impl Ack {
             dense: false,
             fingerprint,
             credit,
+            summaries: Default::default(),
         }
     }
 
@@ -124,7 +128,25 @@ impl Ack {
         draft(Kind::Ack as u8 | self.verdict.code() | (Self::DENSE * u8::from(self.dense)), |writer| {
             writer.seat(self.seat).uint::<5>(self.first.0).uint::<5>(unique);
             writer.uint::<4>(self.slots).uint::<4>(self.fingerprint).uint::<2>(self.credit.0);
+            for summary in &self.summaries {
+                writer.uint::<4>(summary.bits()).uint::<4>(summary.fingerprint);
+            }
         })
+    }
+
+    /// Empties a draft's summaries of the `chosen` stretches.
+    pub fn withhold(draft: &mut [u8; Self::LEN], chosen: impl Fn(Stretch) -> bool) {
+        let first = Self::first_of(draft);
+        for bytes in draft[Self::SUMMARIES_AT..Self::LEN - TAG].as_chunks_mut::<8>().0 {
+            if chosen(Summary::from_bits(Reader(bytes).u32(), 0).stretch(first)) {
+                Writer(bytes).uint::<8>(0u8);
+            }
+        }
+    }
+
+    /// Whether a draft names any reading, apart from its summaries.
+    pub fn names_any(draft: &[u8; Self::LEN]) -> bool {
+        Reader(&draft[HEADER..]).u32() != 0
     }
 
     #[inline]
@@ -157,6 +179,7 @@ impl Ack {
             slots: body.u32(),
             fingerprint: body.u32(),
             credit: Credit(body.u16()),
+            summaries: [(); 2].map(|()| Summary::from_bits(body.u32(), body.u32())),
         })
     }
 }

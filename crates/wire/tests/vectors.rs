@@ -31,6 +31,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         window: head.window(),
         frequency_mhz: 49_987,
     };
+    let earlier = |windows: u64| values.print(time_ms - windows * WINDOW_MS, head.interval);
     let ack = Ack {
         seat: SEAT,
         verdict: Verdict::Saved,
@@ -39,6 +40,15 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         dense: true,
         fingerprint: reading.print(),
         credit: Credit::whole(4),
+        summaries: [
+            Summary {
+                place: 1,
+                windows: 0b101 << 22,
+                last_slot: 0,
+                fingerprint: earlier(1).wrapping_add(earlier(3)),
+            },
+            Summary { place: 2, windows: 1, last_slot: 0, fingerprint: reading.print() },
+        ],
     };
     let next = Reading {
         head: ReadingHead { time_ms: time_ms + WINDOW_MS, ..head },
@@ -150,7 +160,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     vec![
         (format!("reading: phase {phase}, time {time_ms}, 49987 mHz, state 0x4c, -2500 W, edition 1; its print is {}", reading.print()), reading.seal(&telemetry).into()),
         ("vote for it: counter 2, no news".into(), vote.seal(&control).into()),
-        ("ack for it: saved, dense, first 8999999999, slots 2, credit 1024, unique 1".into(), ack.seal(&telemetry, 1).into()),
+        ("ack for it: saved, dense, first 8999999999, slots 2, credit 1024, unique 1; its summaries have places 1 and 2,\n# and also cover readings with the same values 200 and 600 ms earlier".into(), ack.seal(&telemetry, 1).into()),
         ("join: counter 1".into(), join.seal(&telemetry).into()),
         ("headroom: counter 3, edition 1, scale 0, baseline -400 W, up 3000 W, down 4500 W".into(), report.seal(&telemetry).into()),
         ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),

@@ -5,10 +5,10 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::{Servers, WINDOW_MS, Window};
+use nordlicht_wire::{Ack, Servers, WINDOW_MS, Window};
 
 use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
-use crate::backlog::Status;
+use crate::backlog::{Status, first_from};
 use crate::{Backlog, DeviceTime, Host, Path};
 
 /// A shorter silence may be a gateway's failover, which needs no trials.
@@ -84,17 +84,22 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         );
     }
 
-    /// An ack has settled readings from the first of these sample times to the second, while the way was doubted.
+    /// An ack has settled readings while the way was doubted. That of a trial names no other, but its summaries may
+    /// cover many.
     #[cold]
-    pub(super) fn on_doubted_ack(&mut self, times_ms: [u64; 2]) {
-        let trials = &mut self.contacts_mut().trials;
-        if times_ms != [trials.reading_ms; 2] {
+    pub(super) fn on_doubted_ack(&mut self, ack: &Ack) {
+        let Trials { reading_ms, .. } = self.contacts().trials;
+        let place = first_from(&self.backlog, reading_ms);
+        let trial = (place < self.backlog.count()).then(|| self.backlog.at(place));
+        let is_acked = trial.is_none_or(|it| it.time_ms() != reading_ms || !it.is(Status::Unacked));
+        let names_it = (0..8).any(|slot| ack.covers(Window::of_ms(reading_ms), slot));
+        if !is_acked || ack.slots.count_ones() > names_it.into() {
             return self.end_trials(Way::Usual);
         }
+        let trials = &mut self.contacts_mut().trials;
         trials.acked += 1;
         if trials.acked == PROOF {
             self.end_trials(Way::Bypass);
-            self.resend_all();
         }
     }
 

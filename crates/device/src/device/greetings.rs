@@ -238,7 +238,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         self.contacts_mut().route_version = version;
         if servers == Servers::Gateways {
-            return self.use_gateways(now, addresses);
+            return self.use_gateways(addresses);
         }
         let known = core::mem::replace(&mut self.contacts_mut().relays, addresses);
         for relay in (0..2).filter(|&relay| known[relay] != addresses[relay]) {

@@ -1,5 +1,6 @@
 //! One device: it samples, sends, resends, finds its gateway and obeys.
 
+mod acks;
 mod bypass;
 mod greetings;
 mod headroom;
@@ -18,7 +19,6 @@ use nordlicht_wire::{
 
 use self::bypass::Way;
 pub use self::retries::LONGEST_FRAME;
-use crate::backlog::Status;
 use crate::greeter::Greeter;
 use crate::orders::Orders;
 use crate::schedule::Schedule;
@@ -80,7 +80,7 @@ pub struct Device<B, C = Contacts> {
     greet_at: DeviceTime,
     rank: u8,
     bundled: bool,
-    /// The oldest reading or its ack was lost: a newer one has been acked, or the gateway has changed.
+    /// The oldest reading was lost: a newer one has been acked.
     overtaken: bool,
     /// That of the last headroom report, or 0 while it is outdated.
     edition: u8,
@@ -94,6 +94,7 @@ pub struct Device<B, C = Contacts> {
     /// The windows until it reports its headroom.
     report_in: u8,
     way: Way,
+    gone: acks::Gone,
     last_ack: DeviceTime,
     contacts: C,
     backlog: B,
@@ -158,6 +159,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             report_in: 0,
             way: Way::Usual,
             last_ack: now,
+            gone: acks::Gone::default(),
             contacts: keep(contacts),
             backlog,
         };
@@ -195,7 +197,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     pub fn unacked(&self) -> impl DoubleEndedIterator<Item = Reading> + '_ {
         let count = if self.schedule.synced { self.backlog.count() } else { 0 };
         let held = (0..count).map(|index| self.backlog.at(index));
-        held.filter(|held| !held.is(Status::Settled)).map(|held| self.reading(held))
+        held.filter(|held| !held.is_settled()).map(|held| self.reading(held))
     }
 
     /// Samples if a slot is due, and does what else is due with it.

@@ -1,12 +1,11 @@
-//! A device's readings: sampled, sent and settled.
+//! A device's readings: sampled, sent and kept.
 
 use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
-use nordlicht_wire::{Ack, HORIZON_WINDOWS, Mode, Refusal, Route, Servers, Verdict, Vote, WINDOW_MS, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, Mode, Route, Servers, Vote, WINDOW_MS, Window};
 
-use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS, Way};
-use crate::backlog::{Status, first_from};
+use super::{Contacts, Device};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
 
@@ -63,13 +62,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.drop_settled();
     }
 
-    #[inline(always)]
-    fn drop_settled(&mut self) {
-        while self.backlog.count() > 0 && self.backlog.at(0).is(Status::Settled) {
-            self.backlog.drop_oldest();
-        }
-    }
-
     /// Forgets what is beyond the horizon, and resends. It walks the backlog, so it is done only once a window.
     #[inline(never)]
     pub(super) fn tend_backlog(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
@@ -82,62 +74,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    #[inline(always)]
-    pub(super) fn on_ack(&mut self, now: DeviceTime, ack: &Ack, host: &mut impl Host) {
-        if ack.seat != self.seat || !self.schedule.synced {
-            return;
-        }
-        let start = first_from(&self.backlog, ack.first.start_ms());
-        let (mut end, mut fingerprint) = (start, 0u32);
-        while end < self.backlog.count() && self.backlog.at(end).time_ms() < ack.end().start_ms() {
-            let reading = self.reading(self.backlog.at(end));
-            if ack.covers(reading.head.window(), reading.head.slot()) {
-                fingerprint = fingerprint.wrapping_add(reading.print());
-            }
-            end += 1;
-        }
-        // It is a repeat, or it is about the readings of another device with this id.
-        if fingerprint != ack.fingerprint {
-            return;
-        }
-        let (mut oldest_ms, mut newest_ms) = (u64::MAX, None);
-        for index in start..end {
-            let held = *self.backlog.at(index);
-            let reading = self.reading(&held);
-            if held.is(Status::Settled) || !ack.covers(reading.head.window(), reading.head.slot()) {
-                continue;
-            }
-            // Only news counts as a sign of life, so a replayed ack changes nothing.
-            (self.last_ack, self.credit, newest_ms) = (now, ack.credit, Some(held.time_ms()));
-            oldest_ms = oldest_ms.min(held.time_ms());
-            self.backlog.at_mut(index).mark(Status::Settled);
-            match ack.verdict {
-                Verdict::Saved => {
-                    self.unseated = false;
-                    host.note(Event::Acked(reading));
-                }
-                Verdict::Refused(refusal) => {
-                    host.note(Event::Refused(reading, refusal));
-                    self.unseated |= refusal == Refusal::NotEnrolled;
-                    if matches!(refusal, Refusal::FutureDated | Refusal::NotEnrolled) {
-                        self.ask_again(now, LOST_MS);
-                    }
-                }
-                Verdict::Moved => {
-                    self.backlog.at_mut(index).mark(Status::Moved);
-                    self.ask_again(now, 0);
-                }
-            }
-        }
-        self.drop_settled();
-        if let Some(newest_ms) = newest_ms {
-            self.overtaken = self.backlog.count() > 0 && self.backlog.at(0).time_ms() < newest_ms;
-            if self.way == Way::Doubted {
-                self.on_doubted_ack([oldest_ms, newest_ms]);
-            }
-        }
-    }
-
     pub(super) fn on_route(&mut self, now: DeviceTime, route: &Route, host: &mut impl Host) {
         if route.seat == self.seat && self.schedule.synced {
             self.follow(now, route.version, route.servers, route.addresses, host);
@@ -147,23 +83,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    pub(super) fn use_gateways(&mut self, now: DeviceTime, gateways: [SocketAddr; 2]) {
-        // A gateway that still acks is handing over, and will ack what it has been sent.
-        if gateways[0] != self.contacts().owner && now.ms_since(self.last_ack) >= ACK_SILENCE_MS {
-            self.resend_all();
-            self.overtaken = true;
-        }
+    pub(super) fn use_gateways(&mut self, gateways: [SocketAddr; 2]) {
         if gateways[0] != self.contacts().owner {
             self.report_soon();
         }
         let contacts = self.contacts_mut();
         [contacts.owner, contacts.fallback] = gateways;
-    }
-
-    /// Makes every held reading due again. The credit still paces them.
-    pub(super) fn resend_all(&mut self) {
-        for index in 0..self.backlog.count() {
-            self.backlog.at_mut(index).age(RESEND_MS);
-        }
     }
 }

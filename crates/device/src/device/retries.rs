@@ -13,7 +13,9 @@ use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Held, Host};
 
-/// While no acks come, a device tries one old reading in this many windows.
+/// After this long without an ack, a device that samples sends its oldest reading too. Until then, any ack for a new
+/// reading would repeat the missing ones.
+const PROBE_MS: u64 = 5000;
 const WINDOWS_BETWEEN_PROBES: u64 = 5;
 /// As many as one ack can cover. A longer batch would gain little, and its loss would cost more.
 const BATCH: usize = Ack::DENSE_WINDOWS as usize;
@@ -26,32 +28,33 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // After the clock was set back, readings wait until their time has come again.
         let count = first_from(&self.backlog, slot.time_ms + MAX_AHEAD_MS);
         let Some(newest) = count.checked_sub(1) else { return };
-        let silence_ms = now.ms_since(self.last_ack);
-        // Without new readings, nothing would ever show the old ones to be lost.
+        // Without new readings, nothing would ever show the old ones to be lost. An old one then goes in the place of each.
         let samples = self.schedule.is_unused(slot)
             && slot.time_ms < self.backlog.at(newest).time_ms() + u64::from(RESEND_MS);
-        if silence_ms >= ACK_SILENCE_MS {
-            let probes = Window::of_ms(slot.time_ms).0.is_multiple_of(WINDOWS_BETWEEN_PROBES);
-            // A short silence is most often two lost acks.
-            if probes || silence_ms < 2 * ACK_SILENCE_MS {
-                self.resend_due(count, RESEND_MS, 1, now, host);
-            }
-            return;
-        }
-        let credit = self.readings_due(slot);
+        let silence_ms = now.ms_since(self.last_ack);
+        let credit = (silence_ms < ACK_SILENCE_MS).then(|| self.readings_due(slot));
         if !samples {
-            return self.resend_due(count, RESEND_MS, credit, now, host);
+            return self.resend_due(count, RESEND_MS, credit.unwrap_or(0) + 1, now, host);
         }
+        let Some(credit) = credit else {
+            let probes = silence_ms >= PROBE_MS && self.turn(slot).is_multiple_of(WINDOWS_BETWEEN_PROBES);
+            return self.resend_due(count, 0, probes.into(), now, host);
+        };
         let Some(answered) = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked)) else {
             return;
         };
         self.resend_due(answered, self.backlog.at(answered).ms_since_sent(now), credit, now, host);
     }
 
+    /// Counts windows, from a start that differs from seat to seat.
+    fn turn(&self, slot: &Slot) -> u64 {
+        Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index)
+    }
+
     /// This window's part of the credit. Seats take turns at its fraction.
     fn readings_due(&self, slot: &Slot) -> usize {
         let per_window = usize::from(self.credit.0) << slot.interval as u8;
-        let turn = usize::from((Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index)) as u8);
+        let turn = usize::from(self.turn(slot) as u8);
         (turn + 1) * per_window / 256 - turn * per_window / 256
     }
 
@@ -64,7 +67,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         now: DeviceTime,
         host: &mut impl Host,
     ) {
-        let is_due = |held: &Held| !held.is(Status::Settled) && held.ms_since_sent(now) >= ms;
+        let is_due = |held: &Held| !held.is_settled() && held.ms_since_sent(now) >= ms;
         let mut from = 0;
         while credit > 0 {
             let mut due = [0; BATCH];

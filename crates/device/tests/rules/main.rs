@@ -1,5 +1,6 @@
 //! One device against scripted servers.
 
+mod acks;
 mod bench;
 mod bypass;
 mod greetings;

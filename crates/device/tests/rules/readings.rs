@@ -42,6 +42,7 @@ fn resends_the_same_bytes_to_the_gateway_that_a_route_names() {
             .seal(&TELEMETRY, version.into()),
         );
     }
+    bench.give(Verdict::Saved, &bench.sampled()[1]);
     bench.run_ms(200);
     assert!(bench.wires.sent.contains(&(address(11), false, oldest.seal(&TELEMETRY).to_vec())));
     bench.give(Verdict::Saved, &oldest);
@@ -65,7 +66,7 @@ fn a_route_from_a_gateway_that_still_acks_costs_no_retry() {
 }
 
 #[test]
-fn both_readings_of_a_lost_ack_are_resent_once_a_newer_one_is_acked() {
+fn lost_readings_are_resent_once_a_newer_one_is_acked() {
     let mut bench = Bench::attached();
     bench.run_ms(600);
     let held = bench.sampled();

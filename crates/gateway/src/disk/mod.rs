@@ -2,9 +2,11 @@
 
 pub(crate) mod health;
 pub(crate) mod log;
+pub mod recall;
 mod recount;
 pub mod sealed;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -17,9 +19,9 @@ use nordlicht_core::{Message, Mono, NodeId, Role};
 use nordlicht_store::{Block, Gain, RawPage, Reader, Sealed, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
+use crate::disk::recall::{Recall, recall};
 use crate::disk::recount::recount;
 use crate::disk::sealed::Outcome;
-use crate::intake::duplicates::{Suspect, vet};
 
 const QUERY_PAGE_BYTES: usize = 2 << 20;
 const REPAIR_PAGE_BYTES: usize = 256 << 10;
@@ -87,8 +89,8 @@ pub enum Read {
         purpose: Purpose,
         spans: Vec<SpanMark>,
     },
-    /// Which of these readings the log has, and which have another in their slot.
-    Vet(Vec<(FeederId, Vec<Suspect>)>),
+    /// What the summaries of these feeders lack.
+    Recall(BTreeMap<FeederId, Recall>),
     /// The totals of a span.
     Recount {
         to: NodeId,
@@ -111,7 +113,7 @@ pub enum Done {
         purpose: Purpose,
         differing: Vec<SpanMark>,
     },
-    Vetted(Vec<(FeederId, Vec<(Suspect, bool)>)>),
+    Recalled(BTreeMap<FeederId, Recall>),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -294,7 +296,10 @@ impl Read {
             Self::Compare { from, purpose, spans } => {
                 differing(reader, spans).map(|differing| Done::Compared { from, purpose, differing })
             }
-            Self::Vet(suspects) => Ok(Done::Vetted(vet(reader, suspects))),
+            Self::Recall(mut all) => {
+                recall(reader, &mut all);
+                Ok(Done::Recalled(all))
+            }
             Self::Recount { to, question } => recount(stored, question)
                 .map(|counted| Done::Send(to, Message::History(HistoryMessage::Recounted(counted)))),
         };

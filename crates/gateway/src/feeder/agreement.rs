@@ -49,6 +49,11 @@ impl Agreement {
         self.full == FullComparison::Done && self.unsettled.is_empty()
     }
 
+    /// Whether the copy may lack readings of this window that an earlier commit has found on two disks.
+    pub fn doubts(&self, window: Window) -> bool {
+        self.full != FullComparison::Done || self.unsettled.contains(&window)
+    }
+
     pub fn unsettle(&mut self, windows: impl IntoIterator<Item = Window>) {
         self.unsettled.extend(windows);
     }

@@ -268,8 +268,9 @@ impl Ledger {
         Mark { window, readings: planes.sums().readings, fingerprint: *fingerprint }
     }
 
-    pub fn has_conflict(&self, window: Window, seat: SeatId) -> bool {
-        self.get(window).is_some_and(|entry| entry.conflicts.contains(&seat))
+    /// Seats beyond them have no reading. If a slot has none, neither have the later ones.
+    pub fn bits(&self, window: Window, slot: u8) -> &[u64] {
+        self.get(window).map_or(&[], |entry| entry.bits(slot))
     }
 
     /// The windows from `first` on that hold readings.

@@ -10,9 +10,7 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::Ledger;
 use super::agreement::{Agreement, Bulk};
-use crate::counters::Counters;
 use crate::intake::Intake;
-use crate::intake::duplicates::{Findings, Suspect};
 use crate::intake::seats::vouching::Vouched;
 use crate::replication::PendingAcks;
 use crate::replication::receipts::Receipts;
@@ -69,24 +67,6 @@ impl Owned {
         self.agreement.is_settled()
     }
 
-    /// Settles the intake's suspects whose slots are in the newest blocks. The others are left for the log.
-    pub fn vet_recent(&mut self, ledger: &Ledger, counters: &mut Counters) {
-        if self.intake.suspects.is_empty() {
-            return;
-        }
-        let mut findings = Findings::new(std::mem::take(&mut self.intake.suspects));
-        self.recent.iter().flatten().for_each(|block| findings.search(block));
-        let (found, mut others) = findings.split();
-        for (suspect @ Suspect { row, .. }, same) in found {
-            // The slot's other reading has come from another gateway, and so is only in the log.
-            match !same && ledger.has_conflict(row.window, row.seat) {
-                true => others.push(suspect),
-                false => self.intake.on_vetted(suspect, same, counters),
-            }
-        }
-        self.intake.suspects = others;
-    }
-
     /// Turns the intake's readings into blocks, one for each span.
     pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
         let (mut rows, mut blocks) = (&mut self.intake.rows[..], Vec::new());
@@ -95,7 +75,6 @@ impl Owned {
             blocks.push(encoder.encode(self.feeder, &rows[others..]));
             rows = &mut rows[..others];
         }
-        self.intake.rows.clear();
         blocks
     }
 
@@ -115,6 +94,11 @@ impl Owned {
         windows.dedup();
         let fresh = windows.clone();
         windows.extend(receipts.repeated_windows());
+        // A summary may cover only what is on two disks, so the copy is asked about whatever is not known to be.
+        windows.extend(receipts.stretches.iter().flat_map(|it| it.each_window()).filter(|&window| {
+            let known = ledger.get(window).filter(|_| !self.agreement.doubts(window));
+            ledger.mark(window).readings != known.map_or(0, |entry| entry.published.readings)
+        }));
         let bulk = self.agreement.on_packed(number, floor, owed, &mut windows);
         let compares_all = bulk == Bulk::All;
         if compares_all {

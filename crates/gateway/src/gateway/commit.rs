@@ -9,7 +9,6 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
 use crate::feeder::Feeder;
-use crate::intake::duplicates::Suspect;
 use crate::intake::pool;
 use crate::replication::PendingAcks;
 
@@ -23,28 +22,24 @@ impl Gateway {
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
-                owned.vet_recent(ledger, &mut worker.counters);
-                let receipts = owned.intake.close(time.window(), credit, &mut worker.unique);
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
+                let receipts = owned.intake.close((floor, time.window()), ledger, credit, &mut worker.unique);
                 let owed = replication.owed_marks(owned.placement.copy);
                 *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks));
             }
         });
         let committed = jobs.into_iter().filter_map(|(owned, _, packed)| {
-            Some((
-                packed?,
-                owned.placement.copy,
-                owned.intake.seats(),
-                std::mem::take(&mut owned.intake.suspects),
-            ))
+            Some((packed?, owned.placement.copy, owned.intake.summaries.wants_recall()))
         });
-        for (((batch, pending), blocks), copy, seats, suspects) in Vec::from_iter(committed) {
+        for (((batch, pending), blocks), copy, wants_recall) in Vec::from_iter(committed) {
             let feeder = self.feeders.of(batch.feeder);
             if !feeder.is_newest_owner() {
                 feeder.unshared.windows.extend(&pending.fresh);
             }
-            self.searches.add(batch.feeder, seats, suspects);
+            if wants_recall {
+                self.recalls.want(batch.feeder);
+            }
             let old = blocks.iter().flat_map(Block::planes).filter(|it| it.window.plus(10) < time.window());
             self.backlog_saved += old.map(|plane| plane.totals.readings).sum::<u32>();
             blocks.into_iter().for_each(|block| self.log.append(block));
@@ -53,21 +48,10 @@ impl Gateway {
         }
     }
 
-    /// Out of turn. A reading in the intake has its bit in the ledger, but no mark, offer or search of the log shows it.
+    /// Out of turn. A reading in the intake has its bit in the ledger, but no mark, offer or read of the log shows it.
     pub(super) fn commit_intake(&mut self, feeder: FeederId, time: ClusterTime) {
         if self.feeders.taking(feeder).is_some_and(|owned| !owned.intake.rows.is_empty()) {
             self.commit(&[feeder], time);
-        }
-    }
-
-    pub(super) fn on_vetted(&mut self, now: Mono, all: Vec<(FeederId, Vec<(Suspect, bool)>)>) {
-        let found = all.iter().map(|(_, findings)| findings.len()).sum();
-        self.counters.shed_duplicates += self.searches.on_ended(now, found) as u64;
-        for (feeder, findings) in all {
-            let Some(owned) = self.feeders.taking(feeder) else { continue };
-            for (suspect, same) in findings {
-                owned.intake.on_vetted(suspect, same, &mut self.counters);
-            }
         }
     }
 
@@ -75,7 +59,6 @@ impl Gateway {
         self.batches_due = false;
         self.replication.send_batches(now, self.log.barrier(), out);
         self.log.commit(now);
-        self.reads.extend(self.searches.start(now, self.budget.is_short_of_cores()));
     }
 
     /// Finishes every commit that is now on both disks, and gives up those that are overdue.
@@ -85,7 +68,8 @@ impl Gateway {
             let mut answer = sent.comparison.unwrap_or_default();
             let (boot, compared_from, mut differing) =
                 (answer.boot, answer.from, std::mem::take(&mut answer.differing));
-            if self.copy_boots.insert(sent.peer, boot).is_some_and(|known| known != boot) {
+            let has_restarted = self.copy_boots.insert(sent.peer, boot).is_some_and(|known| known != boot);
+            if has_restarted {
                 self.compare_again(|copy| copy == sent.peer);
             }
             // After a long pause, a commit may have come too late to be sealed.
@@ -98,6 +82,8 @@ impl Gateway {
                     continue;
                 }
                 self.on_vouched(pending.feeder, &answer);
+                // It may have come back without what it had confirmed.
+                pending.receipts.withhold(|_| has_restarted);
                 if pending.fresh.first().is_some_and(|oldest| *oldest < settled) {
                     self.counters.shed_acks += std::mem::take(&mut pending.receipts).count() as u64;
                 }
@@ -171,12 +157,12 @@ impl Gateway {
             }
             owned.agreement.on_saved(pending.number);
         }
-        let sealed = pending.receipts.count();
+        let drafted = pending.receipts.count();
         pending.receipts.confirm(|window| window < floor || differs(window));
-        self.counters.shed_acks += (sealed - pending.receipts.count()) as u64;
+        self.counters.shed_acks += (drafted - pending.receipts.count()) as u64;
         if let Some(time) = self.member.time(now) {
             let oldest = pending.fresh.first().copied();
-            self.backlogs.on_saved((now, time.window()), peer, oldest, &mut pending.receipts);
+            self.backlogs.on_saved((now, time.window()), (peer, feeder), oldest, &mut pending.receipts);
         }
         self.ack_queue.push(pending.receipts);
     }

@@ -5,6 +5,7 @@ mod copy;
 mod enrolment;
 mod frames;
 mod placement;
+mod recalls;
 mod report;
 mod reseating;
 mod sealed;
@@ -29,7 +30,6 @@ use crate::disk::sealed::{Files, Task};
 use crate::disk::{Done, FoundLog, Read, Write};
 use crate::feeder::Feeders;
 use crate::intake::pool::{MOST_WORKERS, Worker};
-use crate::intake::searches::Searches;
 use crate::intake::seats::borrowed::Borrowed;
 use crate::intake::seats::misseated::Misseated;
 use crate::intake::seats::strays::Strays;
@@ -66,7 +66,7 @@ pub struct Gateway {
     log: Log,
     disk: DiskHealth,
     reads: Vec<Read>,
-    searches: Searches,
+    recalls: recalls::Recalls,
     replication: Replication,
     ack_queue: AckQueue,
     backlogs: Backlogs,
@@ -123,7 +123,7 @@ impl Gateway {
             log,
             disk: DiskHealth::default(),
             reads: Vec::new(),
-            searches: Searches::default(),
+            recalls: recalls::Recalls::default(),
             replication: Replication::new(boot),
             ack_queue: AckQueue::default(),
             backlogs: Backlogs::default(),
@@ -220,7 +220,7 @@ impl Gateway {
             Done::Compared { from, purpose, differing } => {
                 self.on_compared(now, from, purpose, &differing, out)
             }
-            Done::Vetted(findings) => self.on_vetted(now, findings),
+            Done::Recalled(all) => self.on_recalled(all),
         }
     }
 
@@ -307,6 +307,7 @@ impl Gateway {
         self.end_handovers(time);
         self.queue_commits();
         self.batches_due = true;
+        self.recall();
 
         self.budget.beat(elapsed, self.feeders.all_taking().map(|it| it.intake.seats()).sum());
         self.strays.tick();
@@ -373,7 +374,7 @@ mod tests {
 
     use nordlicht_core::message::lease::Stamp;
     use nordlicht_core::message::member::Echo;
-    use nordlicht_wire::Ack;
+    use nordlicht_wire::{Ack, Key};
 
     use super::*;
     use crate::replication::receipts::{Receipt, Receipts};
@@ -402,7 +403,9 @@ mod tests {
         for _ in 0..3 {
             let sources = vec![([127, 0, 0, 1], 1).into()];
             let mut receipts = Receipts { sources, readings: 5000, ..Receipts::default() };
-            (0..5000).for_each(|_| receipts.fresh.push(Receipt { source: 0, frame: [0; Ack::LEN] }));
+            (0..5000).for_each(|_| {
+                receipts.acks.push(Receipt { source: 0, draft: [0; Ack::LEN], key: Key([0; 16]) })
+            });
             gateway.ack_queue.push(receipts);
         }
         gateway.to_commit.push_back(0);

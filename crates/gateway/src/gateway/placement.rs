@@ -107,6 +107,8 @@ impl Gateway {
         feeder.role.place(self.me.index, placement, tick, || Owned::new(id, placement, time.window(), tick));
         if feeder.role.handing_over_since().is_some() {
             self.commit_intake(id, time);
+        } else if placement.owner == self.me.index {
+            self.recalls.want(id);
         }
         self.offer_to_owner(id);
     }

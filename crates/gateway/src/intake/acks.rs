@@ -1,23 +1,22 @@
-//! Turns what an intake has taken since its last commit into sealed acks.
+//! Turns what an intake has taken since its last commit into drafts of acks.
 
-use std::cell::Cell;
+use std::net::SocketAddr;
 
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_at;
 use nordlicht_store::Row;
-use nordlicht_wire::{Ack, Credit, Kind, Refusal, Seat, SeatId, Verdict, Window};
+use nordlicht_wire::{Ack, Credit, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window};
 
+use super::summaries::{Ask, Table, print};
 use super::{Intake, LOOK_AHEAD, SeatState};
+use crate::feeder::Ledger;
 use crate::intake::admission::Quota;
-use crate::replication::receipts::{Acks, Receipt, Receipts};
+use crate::replication::receipts::{Receipt, Receipts};
 
-/// An ack is sealed once this many more have been drafted.
-const DRAFTS: usize = 4;
-
-/// An ack for readings outside the windows of `SeatState::slots`.
-#[derive(Clone, Copy)]
+/// The readings that one ack names.
+#[derive(Clone, Copy, Default)]
 pub struct Note {
-    pub seat: SeatId,
+    seat: SeatId,
     source: u32,
     first: Window,
     slots: u32,
@@ -26,65 +25,94 @@ pub struct Note {
 }
 
 impl Intake {
-    /// Seals the acks for everything taken since the last commit, and starts the next. The caller then takes the rows.
+    /// Drafts the acks for everything taken since the last commit, and starts the next. `ledger` must have counted the rows.
     #[inline(never)]
-    pub fn close(&mut self, now: Window, credit: Credit, unique: &mut u64) -> Receipts {
-        let (feeder, unique) = (self.feeder, Cell::from_mut(unique));
-        let answer = |Note { seat, source, first, slots, dense, fingerprint }, verdict| {
-            let ack =
-                Ack { seat: Seat { feeder, index: seat }, verdict, first, slots, dense, fingerprint, credit };
-            Receipt { source, frame: ack.draft(unique.replace(unique.get().wrapping_add(1))) }
+    pub fn close(
+        &mut self,
+        (floor, now): (Window, Window),
+        ledger: &Ledger,
+        credit: Credit,
+        unique: &mut u64,
+    ) -> Receipts {
+        let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::WINDOWS)));
+        let live = [newest.previous(), newest];
+        self.summaries.add(&self.rows, self.seat_states.len(), floor);
+        let fingerprints = self.fingerprints();
+        for ask in self.summaries.take_asks(live, ledger) {
+            self.answer(ask, live);
+        }
+
+        let mut receipts = Receipts { readings: self.rows.len() as u64, ..Receipts::default() };
+        receipts.acks.reserve(self.rows.len().min(self.seat_states.len()) + self.late.len());
+        let feeder = self.feeder;
+        let mut draft = |note: Note, verdict, summaries: [Summary; 2], key| {
+            let Note { seat: index, source, first, slots, dense, fingerprint } = note;
+            let seat = Seat { feeder, index };
+            let ack = Ack { seat, verdict, first, slots, dense, fingerprint, credit, summaries };
+            *unique = unique.wrapping_add(1);
+            Receipt { source, draft: ack.draft(*unique), key }
         };
-        let draft = |note| answer(note, Verdict::Saved);
-        let seal = |seat_states: &[SeatState], frame: &mut [u8; Ack::LEN]| {
-            let seat = Kind::Ack.seat(frame).expect("an ack names its seat");
-            Ack::seal_draft(frame, &seat_states[seat.index as usize].key);
-        };
-        let (mut fresh, mut sealed) = (Acks::default(), 0);
-        let stragglers = 2 * (self.late.len() + self.repeats.len());
-        fresh.frames.reserve(self.rows.len().min(self.seat_states.len()) + stragglers);
         self.contacts.on_commit(now, self.seat_states.len());
-        for (seat, fingerprint) in self.fingerprints().into_iter().enumerate() {
-            prefetch_at(&self.seat_states, seat + LOOK_AHEAD);
-            let seat_state = &mut self.seat_states[seat];
-            let SeatState { source, slots, .. } = *seat_state;
+        let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
+        receipts.stretches.extend(live.into_iter().filter(|_| !self.rows.is_empty()));
+        for (seat, fingerprint) in (0..).zip(fingerprints) {
+            prefetch_at(&self.seat_states, seat as usize + LOOK_AHEAD);
+            let seat_state = &mut self.seat_states[seat as usize];
+            let SeatState { source, slots, key, .. } = *seat_state;
             (seat_state.slots, seat_state.quota) = (0, Quota::default());
-            if slots == 0 {
-                continue;
-            }
-            self.contacts.on_heard(seat as SeatId);
-            prefetch_at(&fresh.frames, sealed + DRAFTS + LOOK_AHEAD);
-            fresh.push(draft(Note {
-                seat: seat as SeatId,
-                source,
-                first: self.first,
-                slots,
-                dense: false,
-                fingerprint,
-            }));
-            if fresh.frames.len() > DRAFTS {
-                seal(&self.seat_states, &mut fresh.frames[sealed]);
-                sealed += 1;
+            if slots != 0 {
+                self.contacts.on_heard(seat);
+                let note = Note { seat, source, first: self.first, slots, dense: false, fingerprint };
+                receipts.acks.push(draft(note, Verdict::Saved, summaries(&mut tables, &note), key));
             }
         }
-        self.late.iter().for_each(|note| self.contacts.on_heard(note.seat));
-        self.rivals.iter().for_each(|note| self.contacts.on_refused(note.seat, Cause::SlotTaken));
-        // A retry's ack goes out twice while there are few, so that a second loss seldom costs another commit.
-        for notes in [&mut self.late, &mut self.repeats] {
-            if notes.len() <= 8 + self.seat_states.len() / 8 {
-                notes.extend_from_within(..);
+
+        self.late.sort_unstable_by_key(|note| (Stretch::of(note.first), note.seat));
+        for notes in self.late.chunk_by(|a, b| Stretch::of(a.first) == Stretch::of(b.first)) {
+            let stretches = [Stretch::of(notes[0].first), Stretch::of(notes[0].first).next()];
+            let mut tables = stretches.map(|stretch| self.summaries.of(stretch, ledger));
+            receipts.stretches.extend(stretches);
+            for note in notes {
+                self.contacts.on_heard(note.seat);
+                let key = self.seat_states[note.seat as usize].key;
+                receipts.acks.push(draft(*note, Verdict::Saved, summaries(&mut tables, note), key));
             }
         }
-        self.late.drain(..).for_each(|note| fresh.push(draft(note)));
-        self.rivals.drain(..).for_each(|note| fresh.push(answer(note, Verdict::Refused(Refusal::Invalid))));
-        let mut repeats: Vec<_> =
-            self.repeats.drain(..).map(|note| (draft(note), note.first, note.slots)).collect();
-        let unsealed =
-            fresh.frames[sealed..].iter_mut().chain(repeats.iter_mut().map(|(it, ..)| &mut it.frame));
-        unsealed.for_each(|frame| seal(&self.seat_states, frame));
-        let readings = self.rows.len() as u64;
+        for note in self.rivals.drain(..) {
+            self.contacts.on_refused(note.seat, Cause::SlotTaken);
+            let key = self.seat_states[note.seat as usize].key;
+            receipts.acks.push(draft(note, Verdict::Refused(Refusal::Invalid), Default::default(), key));
+        }
+        for note in self.repeats.drain(..) {
+            let key = self.seat_states[note.seat as usize].key;
+            receipts.repeats.push((
+                draft(note, Verdict::Saved, Default::default(), key),
+                note.first,
+                note.slots,
+            ));
+        }
+
+        self.summaries.on_committed();
+        self.late.clear();
+        self.rows.clear();
         (self.first, self.joins) = (now.minus(1), 0);
-        Receipts { sources: std::mem::take(&mut self.sources), fresh, repeats, readings }
+        receipts.sources = std::mem::take(&mut self.sources);
+        receipts
+    }
+
+    /// Notes an ack that has only summaries, unless the seat's live ack will have the one that it asks for.
+    fn answer(&mut self, Ask { stretch, seat, from }: Ask, live: [Stretch; 2]) {
+        let live_source = self.live_source(seat, from);
+        if live_source.is_none() || !live.contains(&stretch) {
+            let source = live_source.unwrap_or_else(|| self.source(from, true));
+            self.late.push(Note { seat, source, first: stretch.windows().start, ..Note::default() });
+        }
+    }
+
+    /// The source of the seat's next live ack, if it has one that goes to `from`.
+    pub(super) fn live_source(&self, seat: SeatId, from: SocketAddr) -> Option<u32> {
+        let SeatState { source, slots, .. } = self.seat_states[seat as usize];
+        (slots != 0 && self.sources[source as usize] == from).then_some(source)
     }
 
     /// By seat, that of its new rows which no note covers.
@@ -98,14 +126,14 @@ impl Intake {
     }
 }
 
-#[inline]
-pub const fn bit(step: u64, slot: u8) -> u32 {
-    1 << (8 * step as u8 + slot)
+#[inline(always)]
+fn summaries([older, newer]: &mut [Table<'_>; 2], note: &Note) -> [Summary; 2] {
+    [older.summary(note.seat, note.first), newer.summary(note.seat, note.first)]
 }
 
 #[inline]
-fn print(row: &Row) -> u32 {
-    row.values.print(row.window.start_ms() + u64::from(row.offset_ms), row.interval)
+pub const fn bit(step: u64, slot: u8) -> u32 {
+    1 << (8 * step as u8 + slot)
 }
 
 /// Adds a reading to the last note if it fits there. A device resends its oldest readings first. Only a reading in its

@@ -34,7 +34,6 @@ pub enum Repeats {
     None,
     /// Only those whose devices must have missed the ack. In a flood, most others repeat what was just acked.
     Overdue,
-    /// All that are no longer live.
     All,
 }
 
@@ -82,7 +81,7 @@ impl<'a> Admission<'a> {
             repeats_end_ms: match repeats {
                 Repeats::None => 0,
                 Repeats::Overdue => (time.ms() + 1).saturating_sub(OVERDUE_MS),
-                Repeats::All => (time.ms() + 1).saturating_sub(LIVE_MS),
+                Repeats::All => u64::MAX,
             },
             table,
             vouched,

@@ -3,12 +3,11 @@
 mod acks;
 pub mod admission;
 mod contacts;
-pub mod duplicates;
 pub mod pool;
 mod readings;
 mod rejects;
-pub mod searches;
 pub mod seats;
+pub mod summaries;
 #[cfg(test)]
 mod tests;
 
@@ -25,10 +24,10 @@ use nordlicht_wire::{
 
 use self::acks::Note;
 use self::contacts::Contacts;
+use self::summaries::Summaries;
 use crate::counters::Counters;
 use crate::feeder::Ledger;
 use crate::intake::admission::{Quota, shed};
-use crate::intake::duplicates::Suspect;
 use crate::intake::pool::Worker;
 use crate::intake::seats::vouching::Vouched;
 use crate::live::headroom::Headrooms;
@@ -104,10 +103,9 @@ pub struct Intake {
     pub accepted: u32,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
+    pub summaries: Summaries,
+    /// Disputed duplicates that the log has, and those whose slot has another reading.
     repeats: Vec<Note>,
-    /// Duplicates, or so it seems, that have yet to be compared with what is saved.
-    pub suspects: Vec<Suspect>,
-    /// Those that turned out to be other readings.
     rivals: Vec<Note>,
     joins: usize,
     pub headrooms: Headrooms,
@@ -116,8 +114,7 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(feeder: FeederId, now: Window) -> Self {
-        let (seat_states, rows, accepted, sources, late, repeats, suspects, rivals, joins) =
-            Default::default();
+        let (seat_states, rows, accepted, sources, late, repeats, rivals, joins) = Default::default();
         Self {
             feeder,
             seat_states,
@@ -128,7 +125,7 @@ impl Intake {
             sources,
             late,
             repeats,
-            suspects,
+            summaries: Summaries::new(now),
             rivals,
             joins,
             headrooms: Headrooms::default(),

@@ -6,18 +6,21 @@ use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, SeatId, Values, Verdict
 use super::acks::note;
 use super::{Context, Intake, row};
 use crate::counters::Counters;
+use crate::disk::recall::{Dispute, Recall};
 use crate::intake::admission::{MOST_REFUSALS, Repeats, Sort};
-use crate::intake::duplicates::Suspect;
 use crate::intake::seats::misseated::Stray;
+
+/// No device resends a younger reading, since its ack is not yet due.
+const ACK_DUE_MS: u64 = 400;
 
 impl Intake {
     /// The few duplicates that lost acks cause are answered even in a hurry, so that a quiet feeder doesn't pay for a
     /// flood by others.
     pub(super) fn repeats_wanted(&self, context: &Context<'_>) -> Repeats {
-        let few = self.repeats.len() + self.suspects.len() < 8 + self.seat_states.len() / 16;
+        let few = self.summaries.waiting() < 8 + self.seat_states.len() / 16;
         match (context.hurried, few) {
-            (false, true) => Repeats::All,
-            (false, false) | (true, true) => Repeats::Overdue,
+            (false, _) => Repeats::All,
+            (true, true) => Repeats::Overdue,
             (true, false) => Repeats::None,
         }
     }
@@ -43,21 +46,28 @@ impl Intake {
         let quota = &mut self.seat_states[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.worker.credit_spent += 1;
-        self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
+        context.worker.counters.duplicates_accepted += 1;
+        let (row, from) = (row(head, values), self.sources[source as usize]);
+        if head.time_ms + ACK_DUE_MS <= context.time.ms() {
+            self.summaries.on_duplicate(row, from, self.seat_states.len());
+        } else if self.live_source(row.seat, from).is_none() {
+            // It is no retry, and no link has doubled it. A device that loses every slot would hear nothing otherwise.
+            self.summaries.dispute(row, from);
+        }
     }
 
-    /// A suspect's slot was found. If it has the `same` reading, that is acked, and otherwise refused.
-    pub fn on_vetted(&mut self, Suspect { row, from }: Suspect, same: bool, counters: &mut Counters) {
-        let source = self.source(from, true);
-        let (notes, counter) = if same {
-            (&mut self.repeats, &mut counters.duplicates_accepted)
-        } else {
-            (&mut self.rivals, &mut counters.refused_slot_taken)
-        };
+    /// A disputed reading is acked if its slot has that very one, and refused if it has only another.
+    pub fn on_recalled(&mut self, Recall { resums, mut disputes, .. }: Recall, counters: &mut Counters) {
+        self.summaries.on_recalled(&resums, &disputes);
         // An intake that was opened since may have no seats yet.
-        if (row.seat as usize) < self.seat_states.len() {
-            note(notes, &row, source, false);
-            *counter += 1;
+        disputes.retain(|it| (it.row.seat as usize) < self.seat_states.len());
+        // One ack covers a seat's neighbouring slots if they come in order.
+        disputes.sort_by_key(|it| (it.row.seat, it.from));
+        for Dispute { row, from, is_saved } in disputes {
+            let Some(is_saved) = is_saved else { continue };
+            let source = self.source(from, true);
+            note(if is_saved { &mut self.repeats } else { &mut self.rivals }, &row, source, false);
+            counters.refused_slot_taken += u64::from(!is_saved);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What an intake does with each kind of frame.
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -10,12 +10,12 @@ use nordlicht_core::roster::{Run, SeatSet, SeatTable};
 use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
+use crate::disk::recall::recall;
 use crate::feeder::Ledger;
-use crate::intake::duplicates::vet;
 use crate::intake::pool::Worker;
 use crate::intake::seats::vouching::Vouched;
 use crate::intake::{self, Context, Intake};
-use crate::replication::receipts::{AckQueue, Receipts, Replies};
+use crate::replication::receipts::Receipts;
 
 const MASTER: MasterKey = MasterKey([7; 32]);
 const NOW_MS: u64 = 1_800_000_000_100;
@@ -96,33 +96,49 @@ impl Bench {
         );
     }
 
-    /// Saves the new readings, and looks the duplicates up.
+    /// Reads from the log what the summaries want, and saves the new readings.
     fn commit(&mut self) -> Receipts {
-        self.intake.rows.iter().for_each(|row| self.store.append(Encoder::default().encode(0, &[*row])));
-        self.store.commit().unwrap();
-        for (suspect, same) in
-            vet(&self.store.reader(), vec![(0, std::mem::take(&mut self.intake.suspects))]).remove(0).1
-        {
-            self.intake.on_vetted(suspect, same, &mut self.worker.counters);
+        let wanted = self.intake.summaries.start_recall(&self.ledger, &mut 0);
+        for block in self.intake.rows.iter().map(|row| Encoder::default().encode(0, &[*row])) {
+            self.ledger.add_own(&block);
+            self.store.append(block);
         }
-        let receipts = self.intake.close(NOW, Credit::whole(CREDIT), &mut 0);
-        self.intake.rows.clear();
-        receipts
+        self.store.commit().unwrap();
+        let mut all = BTreeMap::from_iter(wanted.map(|it| (0, it)));
+        recall(&self.store.reader(), &mut all);
+        for recall in all.into_values() {
+            self.worker.counters.readings_recalled += recall.readings;
+            self.intake.on_recalled(recall, &mut self.worker.counters);
+        }
+        self.intake.close(
+            (Window(0), Window::of_ms(self.now_ms)),
+            &self.ledger,
+            Credit::whole(CREDIT),
+            &mut 0,
+        )
     }
 
     /// The acks of a commit that both gateways agree on, each with the port that it goes to.
     fn acks(&mut self) -> Vec<(u16, Ack)> {
-        struct Sent(Vec<(u16, Ack)>);
-        impl Replies for Sent {
-            fn reply(&mut self, to: SocketAddr, frame: &[u8]) {
-                self.0.push((to.port(), opened(frame)));
-            }
-        }
-        let (mut receipts, mut queue, mut sent) = (self.commit(), AckQueue::default(), Sent(Vec::new()));
-        receipts.confirm(|_| false);
-        queue.push(receipts);
-        while queue.send_some(&mut sent, &mut self.worker.counters) {}
-        sent.0
+        self.acks_if(|_| false)
+    }
+
+    fn acks_if(&mut self, differs: impl Fn(Window) -> bool) -> Vec<(u16, Ack)> {
+        let mut receipts = self.commit();
+        receipts.confirm(differs);
+        receipts.sent().iter().map(|(to, frame)| (to.port(), opened(frame))).collect()
+    }
+
+    /// Sends these again, and returns the acks.
+    fn retry(&mut self, readings: &[Reading]) -> Vec<(u16, Ack)> {
+        self.take(&Vec::from_iter(readings.iter().copied().map(sealed)));
+        self.acks()
+    }
+
+    /// The gateway has been the copy, and becomes the owner.
+    fn take_over(&mut self) {
+        self.intake = Intake::new(0, Window::of_ms(self.now_ms));
+        self.intake.enrol(&self.table, &MASTER);
     }
 
     fn refusals(&self) -> Vec<Verdict> {
@@ -140,7 +156,7 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
         [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid].map(Verdict::Refused)
     );
     assert_eq!(Vec::from_iter(bench.worker.misseated.iter().map(|it| it.device)), [10, 11]);
-    assert!(bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0).fresh.frames.is_empty());
+    assert!(bench.acks().is_empty());
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
     assert_eq!(
@@ -157,7 +173,7 @@ fn a_saved_reading_whose_retry_crosses_the_horizon_is_acked_and_not_refused() {
     bench.commit();
     bench.now_ms += 2000;
     bench.take(&[saved, unsaved].map(sealed));
-    assert_eq!(verdicts(&bench.acks(), 1, saved), [Verdict::Saved]);
+    assert_eq!(summarised(&bench.acks(), &[saved]), [saved]);
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::TooOld)]);
 }
 
@@ -168,7 +184,7 @@ fn a_reading_is_not_acked_as_the_duplicate_of_an_invalid_one() {
     bench
         .take(&[Reading { values: Values { frequency_mhz: 0, ..valid.values }, ..valid }, valid].map(sealed));
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
-    assert!(bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0).repeats.is_empty());
+    assert_eq!(bench.intake.summaries.waiting(), 0);
     assert_eq!(bench.intake.rows, [intake::row(&valid.head, valid.values)], "it is saved in its own right");
 }
 
@@ -185,20 +201,93 @@ fn forged_unknown_and_early_frames_change_nothing() {
     assert_eq!(bench.intake.rows.len(), 2, "neither the slots nor the quota were spent");
 }
 
+/// Those of one device's `own` readings that a summary covers with the right fingerprint.
+fn summarised(acks: &[(u16, Ack)], own: &[Reading]) -> Vec<Reading> {
+    let mut settled = Vec::new();
+    for (_, ack) in acks.iter().filter(|(_, ack)| ack.seat == own[0].head.seat) {
+        for summary in ack.summaries {
+            let covered = own.iter().filter(|Reading { head, .. }| {
+                Stretch::of(head.window()) == summary.stretch(ack.first)
+                    && summary.covers(head.window(), head.slot())
+            });
+            if covered.clone().fold(0u32, |sum, it| sum.wrapping_add(it.print())) == summary.fingerprint {
+                settled.extend(covered);
+            }
+        }
+    }
+    own.iter().filter(|it| settled.contains(it)).copied().collect()
+}
+
+/// Seat 3 reports for so many commits of 400 ms. Returns its readings, and the last commit's acks.
+fn report(bench: &mut Bench, interval: Interval, commits: usize) -> (Vec<Reading>, Vec<(u16, Ack)>) {
+    let (mut own, mut acks) = (Vec::new(), Vec::new());
+    for _ in 0..commits {
+        for _ in 0..2 << interval as u8 {
+            bench.now_ms += u64::from(interval.ms());
+            let head = ReadingHead { time_ms: bench.now_ms, interval, ..reading(3, 0).head };
+            own.push(Reading { head, ..reading(3, 0) });
+            bench.take(&[sealed(own[own.len() - 1])]);
+        }
+        acks = bench.acks();
+    }
+    (own, acks)
+}
+
+#[test]
+fn every_ack_repeats_the_last_five_seconds_at_any_interval() {
+    for interval in (0..4).map(Interval::from_bits) {
+        let (mut bench, mut own) = (bench(), Vec::new());
+        for _ in 0..40 {
+            let (new, acks) = report(&mut bench, interval, 1);
+            own.extend(new);
+            let recent = own.partition_point(|it| it.head.time_ms + 5000 < bench.now_ms);
+            assert!(acks.len() == 1 && summarised(&acks, &own).ends_with(&own[recent..]), "{interval:?}");
+        }
+    }
+}
+
+#[test]
+fn one_duplicate_settles_ten_seconds_of_a_backlog_of_minutes_without_the_log() {
+    let mut bench = bench();
+    let (own, _) = report(&mut bench, Interval::Ms200, 500);
+    let (mut left, mut retries) = (&own[..950], 0);
+    while let Some(oldest) = left.first().filter(|_| retries < 100) {
+        let settled = summarised(&bench.retry(&[*oldest]), &own).len();
+        (left, retries) = (&left[settled.min(left.len())..], retries + 1);
+    }
+    assert_eq!((retries, bench.worker.counters.readings_recalled), (20, 0));
+}
+
+#[test]
+fn a_new_owners_first_ack_repeats_its_ledger_and_older_stretches_are_read_once() {
+    let mut bench = bench();
+    let (mut own, _) = report(&mut bench, Interval::Ms200, 70);
+    bench.take_over();
+    let (new, acks) = report(&mut bench, Interval::Ms200, 1);
+    own.extend(new);
+    assert_eq!(summarised(&acks, &own), own[99..]);
+
+    assert_eq!(bench.retry(&own[..1]), []);
+    assert_eq!(summarised(&bench.acks(), &own), own[..49], "the question waits for the log");
+    assert_eq!(summarised(&bench.retry(&own[1..2]), &own), own[..49]);
+    assert_eq!(bench.worker.counters.readings_recalled, 41 + 49);
+}
+
 #[test]
 fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     let mut bench = bench();
-    let frames = [reading(0, 2000), reading(0, 2000), reading(1, 3000), reading(2, 0)].map(sealed);
-    bench.take(&frames);
-    assert_eq!(bench.commit().readings, 3);
+    let [agreed, differing, live] = [reading(0, 12_000), reading(1, 3000), reading(1, 0)];
+    let frames = [agreed, agreed, differing].map(sealed);
+    bench.take(&frames[1..]);
+    assert_eq!(bench.commit().readings, 2);
 
-    bench.take(&frames);
-    let mut receipts = bench.commit();
-    assert!(receipts.readings == 0 && receipts.fresh.frames.is_empty());
-    receipts.confirm(|window| window == NOW.minus(15));
-    assert!(!receipts.fresh.frames.is_empty());
-    for ack in receipts.fresh.frames.iter().map(|it| opened(it)) {
-        assert_eq!((ack.seat.index, ack.first, ack.slots), (0, NOW.minus(10), 1));
+    bench.take(&[sealed(live)]);
+    for named in [&[][..], &[], &[Verdict::Saved]] {
+        bench.take(&frames);
+        assert!(bench.intake.rows.iter().all(|row| row.window == NOW));
+        let acks = bench.acks_if(|window| window == differing.head.window());
+        assert_eq!((summarised(&acks, &[agreed]), &verdicts(&acks, 1, agreed)[..]), (vec![agreed], named));
+        assert_eq!((summarised(&acks, &[differing]), verdicts(&acks, 1, differing)), (vec![], vec![]));
     }
 }
 
@@ -206,29 +295,18 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
 fn a_slot_is_acked_only_to_the_reading_that_the_log_has() {
     let mut bench = bench();
     let saved = [0, 1, 2, 3].map(|seat| reading(seat, 2000));
-    bench.take(&saved.map(sealed));
-    let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
-    store.append(Encoder::default().encode(0, &bench.intake.rows[..3]));
-    store.commit().unwrap();
-    bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0);
+    bench.retry(&saved[..3]);
+    bench.ledger.merge(&Encoder::default().encode(0, &[intake::row(&saved[3].head, saved[3].values)]));
+    bench.take_over();
 
     let other_power = Reading { values: Values { power_w: 101, ..saved[1].values }, ..saved[1] };
-    bench.take(&[saved[0], other_power, reading(2, 1999), saved[3]].map(sealed));
-    assert!(bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0).repeats.is_empty());
-    for (suspect, same) in
-        vet(&store.reader(), vec![(0, std::mem::take(&mut bench.intake.suspects))]).remove(0).1
-    {
-        bench.intake.on_vetted(suspect, same, &mut bench.worker.counters);
-    }
-    let mut receipts = bench.intake.close(NOW, Credit::whole(CREDIT), &mut 0);
-    receipts.confirm(|_| false);
-    let acks = receipts.fresh.frames.iter().map(|it| opened(it));
-    let mut verdicts: Vec<_> = acks.map(|ack| (ack.seat.index, ack.verdict)).collect();
-    verdicts.dedup();
+    let sent = [saved[0], other_power, reading(2, 1999), saved[3]];
+    let acks = [bench.retry(&sent), bench.retry(&sent), bench.acks()].concat();
+    assert_eq!(sent.map(|it| summarised(&acks, &[it]).len()), [1, 0, 0, 0]);
     let refused = Verdict::Refused(Refusal::Invalid);
     assert_eq!(
-        verdicts,
-        [(1, refused), (2, refused), (0, Verdict::Saved)],
+        sent.map(|it| verdicts(&acks, 1, it)),
+        [&[Verdict::Saved][..], &[refused], &[refused], &[]],
         "and none for what is not in the log"
     );
 }
@@ -248,12 +326,26 @@ fn a_second_device_with_the_same_id_that_sends_only_a_backlog_is_refused() {
     bench.commit();
 
     bench.now_ms += 2000;
-    bench.take(&[sealed(first[1])]);
-    bench.port = 2;
-    bench.take(&second.map(sealed));
+    for _ in 0..2 {
+        bench.port = 1;
+        bench.take(&[sealed(first[1])]);
+        bench.port = 2;
+        bench.retry(&second);
+    }
     let acks = bench.acks();
     assert_eq!(verdicts(&acks, 1, first[1]), [Verdict::Saved]);
     assert_eq!(second.map(|it| verdicts(&acks, 2, it)), [[Verdict::Refused(Refusal::Invalid)]; 3]);
+}
+
+#[test]
+fn a_twin_that_loses_a_live_slot_is_refused_without_a_retry_and_a_doubled_frame_costs_no_recall() {
+    let (mut bench, own) = (bench(), reading(0, 0));
+    let twins = Reading { values: Values { power_w: 2000, ..own.values }, ..own };
+    bench.take(&[own, own].map(sealed));
+    assert_eq!(bench.intake.summaries.waiting(), 0);
+    bench.port = 2;
+    bench.retry(&[twins]);
+    assert_eq!(verdicts(&bench.acks(), 2, twins), [Verdict::Refused(Refusal::Invalid)]);
 }
 
 #[test]
@@ -319,7 +411,7 @@ fn a_hurried_intake_opens_new_readings_and_only_a_few_overdue_duplicates() {
     bench.take(&[reading(0, 600), reading(0, 0), reading(1, 3000)].map(sealed));
     overdue.iter().for_each(|frame| bench.take(&[*frame]));
     let (intake, counters) = (&bench.intake, &bench.worker.counters);
-    assert_eq!((intake.rows.len(), intake.suspects.len(), counters.shed_duplicates), (13, 8, 3));
+    assert_eq!((intake.rows.len(), intake.summaries.waiting(), counters.shed_duplicates), (13, 8, 3));
 }
 
 #[test]
@@ -332,10 +424,9 @@ fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
 
     recent.iter().for_each(|frame| bench.take(&[*frame; 4]));
     bench.take(&[overdue]);
-    let repeats = bench.commit().repeats;
-    let acked = |seat| repeats.iter().map(|(it, ..)| opened(&it.frame)).find(|ack| ack.seat.index == seat);
-    assert!(acked(0).is_some() && acked(8).is_none());
-    assert_eq!(acked(9).map(|ack| (ack.first, ack.slots)), Some((NOW.minus(6), 1)));
+    let acks = bench.acks();
+    assert_eq!([0, 8].map(|seat| summarised(&acks, &[reading(seat, 600)]).len()), [1, 1]);
+    assert_eq!(summarised(&acks, &[reading(9, 1200), reading(9, 600)]).len(), 2);
 }
 
 #[test]
@@ -349,14 +440,7 @@ fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
         (taken + 2, 98 - taken as u64)
     );
 
-    let acks: Vec<Ack> = bench
-        .intake
-        .close(NOW, Credit::whole(CREDIT), &mut 0)
-        .fresh
-        .frames
-        .iter()
-        .map(|it| opened(it))
-        .collect();
+    let acks = Vec::from_iter(bench.acks().into_iter().map(|(_, ack)| ack));
     let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
     assert_eq!((2..100).filter(covered).count(), taken, "nothing shed is acked");
 }

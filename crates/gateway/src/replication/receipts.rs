@@ -1,10 +1,11 @@
-//! Acks that are sealed and wait for their readings to be on two disks.
+//! Acks that wait for their readings to be on two disks. They are sealed as they leave, since until then the copy may
+//! turn out to lack something that they repeat.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use nordlicht_wire::{Ack, Kind, Window};
+use nordlicht_wire::{Ack, Key, Kind, SeatId, Stretch, Window};
 
 use crate::counters::Counters;
 
@@ -21,108 +22,117 @@ pub trait Replies {
 pub struct Receipt {
     /// An index into [`Receipts::sources`].
     pub source: u32,
-    pub frame: [u8; Ack::LEN],
+    pub draft: [u8; Ack::LEN],
+    pub key: Key,
 }
 
 /// Acks end to end, so that those for one source are sent with one copy.
 #[derive(Default)]
 pub struct Acks {
-    pub frames: Vec<[u8; Ack::LEN]>,
-    /// Consecutive frames for one source.
+    drafts: Vec<[u8; Ack::LEN]>,
+    keys: Vec<Key>,
+    /// Consecutive ones for one source.
     runs: Vec<(u32, Range<usize>)>,
 }
 
 impl Acks {
+    pub fn reserve(&mut self, count: usize) {
+        self.drafts.reserve(count);
+        self.keys.reserve(count);
+    }
+
     #[inline(always)]
-    pub fn push(&mut self, Receipt { source, frame }: Receipt) {
-        let index = self.frames.len();
-        self.frames.push(frame);
+    pub fn push(&mut self, Receipt { source, draft, key }: Receipt) {
+        let index = self.drafts.len();
+        self.drafts.push(draft);
+        self.keys.push(key);
         match self.runs.last_mut() {
             Some((last, run)) if *last == source => run.end = index + 1,
             _ => self.runs.push((source, index..index + 1)),
         }
     }
+
+    pub fn seats(&self) -> impl Iterator<Item = SeatId> {
+        self.drafts.iter().map(seat_of)
+    }
+
+    /// Empties the `chosen` summaries.
+    pub fn withhold(&mut self, chosen: impl Fn(SeatId, Stretch) -> bool) {
+        for draft in &mut self.drafts {
+            let seat = seat_of(draft);
+            Ack::withhold(draft, |stretch| chosen(seat, stretch));
+        }
+    }
+}
+
+fn seat_of(draft: &[u8; Ack::LEN]) -> SeatId {
+    Kind::Ack.seat(draft).expect("an ack names its seat").index
 }
 
 /// One feeder's acks of one commit.
 #[derive(Default)]
 pub struct Receipts {
     pub sources: Vec<SocketAddr>,
-    /// For readings in this commit.
-    pub fresh: Acks,
-    /// For duplicates, each with the first window and the slots that it covers.
+    /// They name as saved only readings of this commit.
+    pub acks: Acks,
+    /// Those of their summaries.
+    pub stretches: BTreeSet<Stretch>,
+    /// For disputed duplicates, each with the first window and the slots that it names.
     pub repeats: Vec<(Receipt, Window, u32)>,
     /// The new readings. Of acks that are split, the part that leaves last has them.
     pub readings: u64,
 }
 
 impl Receipts {
-    /// The windows of the duplicates.
+    /// The windows of the disputed duplicates.
     pub fn repeated_windows(&self) -> impl Iterator<Item = Window> {
         self.repeats.iter().flat_map(|(_, first, slots)| windows(*first, *slots))
     }
 
-    /// Keeps the acks of duplicates only where both gateways turned out to hold the same readings.
+    /// Keeps what is said of earlier commits only where both gateways turned out to hold the same readings.
     pub fn confirm(&mut self, differs: impl Fn(Window) -> bool) {
+        self.withhold(|stretch| stretch.each_window().any(&differs));
         let repeats =
             self.repeats.drain(..).filter(|(_, first, slots)| !windows(*first, *slots).any(&differs));
-        repeats.for_each(|(receipt, ..)| self.fresh.push(receipt));
+        repeats.for_each(|(receipt, ..)| self.acks.push(receipt));
         if self.are_bundled() {
             // Acks bundle only if each concentrator's are together.
-            self.fresh.runs.sort_by_key(|(source, _)| *source);
-        } else {
-            self.gather_backlogs();
+            self.acks.runs.sort_by_key(|(source, _)| *source);
         }
     }
 
-    /// While direct devices replay a backlog, each one's acks share a datagram. A few retries are left apart,
-    /// since their acks are sent twice so that one loss doesn't take both.
-    fn gather_backlogs(&mut self) {
-        let seat = |frame: &[u8; Ack::LEN]| Kind::Ack.seat(frame).map(|seat| seat.index);
-        let Acks { frames, runs } = &self.fresh;
-        let live = frames.chunk_by(|a, b| seat(a) < seat(b)).next().map_or(0, <[_]>::len);
-        if frames.len() - live <= 32 + live / 2 {
-            return;
-        }
-        let receipts = runs.iter().flat_map(|(source, run)| {
-            frames[run.clone()].iter().map(|&frame| Receipt { source: *source, frame })
-        });
-        let mut receipts: Vec<Receipt> = receipts.collect();
-        receipts.sort_by_key(|receipt| seat(&receipt.frame));
-        self.fresh = Acks::default();
-        let address = |receipt: &Receipt| self.sources[receipt.source as usize];
-        for alike in receipts.chunk_by(|a, b| address(a) == address(b)) {
-            alike.iter().for_each(|receipt| self.fresh.push(Receipt { source: alike[0].source, ..*receipt }));
+    /// Empties the summaries of the `chosen` stretches.
+    pub fn withhold(&mut self, chosen: impl Fn(&Stretch) -> bool) {
+        let withheld = BTreeSet::from_iter(self.stretches.extract_if(.., chosen));
+        if !withheld.is_empty() {
+            self.acks.withhold(|_, stretch| withheld.contains(&stretch));
         }
     }
 
-    /// Takes out the confirmed acks that begin in these windows, if there are any.
+    /// Takes out the confirmed acks that name readings and begin in these windows, if there are any.
     pub fn split_off(&mut self, windows: Range<Window>) -> Option<Self> {
-        let is_taken = |frame: &[u8; Ack::LEN]| windows.contains(&Ack::first_of(frame));
-        if !self.fresh.frames.iter().any(is_taken) {
+        let is_taken =
+            |draft: &[u8; Ack::LEN]| windows.contains(&Ack::first_of(draft)) && Ack::names_any(draft);
+        if !self.acks.drafts.iter().any(is_taken) {
             return None;
         }
-        let (Acks { frames, runs }, mut taken) = (std::mem::take(&mut self.fresh), Acks::default());
+        let (Acks { drafts, keys, runs }, mut taken) = (std::mem::take(&mut self.acks), Acks::default());
         for (source, run) in runs {
-            for &frame in &frames[run] {
-                let acks = if is_taken(&frame) { &mut taken } else { &mut self.fresh };
-                acks.push(Receipt { source, frame });
+            for (&draft, &key) in drafts[run.clone()].iter().zip(&keys[run]) {
+                let acks = if is_taken(&draft) { &mut taken } else { &mut self.acks };
+                acks.push(Receipt { source, draft, key });
             }
         }
-        Some(Self {
-            sources: self.sources.clone(),
-            fresh: taken,
-            readings: std::mem::take(&mut self.readings),
-            repeats: Vec::new(),
-        })
+        let (sources, readings) = (self.sources.clone(), std::mem::take(&mut self.readings));
+        Some(Self { sources, acks: taken, readings, ..Self::default() })
     }
 
     pub fn count(&self) -> usize {
-        self.fresh.frames.len() + self.repeats.len()
+        self.acks.drafts.len() + self.repeats.len()
     }
 
     fn are_bundled(&self) -> bool {
-        self.sources.len() * 4 <= self.fresh.frames.len()
+        self.sources.len() * 4 <= self.acks.drafts.len()
     }
 }
 
@@ -153,10 +163,12 @@ impl AckQueue {
     pub fn send_some(&mut self, replies: &mut impl Replies, counters: &mut Counters) -> bool {
         let Some(receipts) = self.queue.front_mut() else { return false };
         let mut left = if receipts.are_bundled() { Self::BUNDLED_BURST } else { Self::DIRECT_BURST };
-        let Acks { frames, runs } = &mut receipts.fresh;
+        let Acks { drafts, keys, runs } = &mut receipts.acks;
         while let Some((source, run)) = runs.get_mut(self.sent).filter(|_| left > 0) {
             let count = run.len().min(left);
-            replies.acknowledge(receipts.sources[*source as usize], &frames[run.start..][..count]);
+            let frames = &mut drafts[run.start..][..count];
+            frames.iter_mut().zip(&keys[run.start..]).for_each(|(frame, key)| Ack::seal_draft(frame, key));
+            replies.acknowledge(receipts.sources[*source as usize], frames);
             (run.start, left) = (run.start + count, left - count);
             self.sent += usize::from(run.start == run.end);
         }
@@ -170,35 +182,18 @@ impl AckQueue {
 }
 
 #[cfg(test)]
-mod tests {
-    use nordlicht_wire::{Seat, Verdict};
-
-    use super::*;
-
-    /// How many acks each datagram has, if they were for these direct devices.
-    fn datagrams(seats: impl Iterator<Item = u32>) -> Vec<usize> {
-        let mut receipts = Receipts::default();
-        for (source, index) in (0..).zip(seats) {
-            let seat = Seat { feeder: 0, index };
-            let ack = Ack {
-                seat,
-                verdict: Verdict::Saved,
-                first: Window(0),
-                slots: 1,
-                dense: false,
-                fingerprint: 0,
-                credit: nordlicht_wire::Credit::whole(1),
-            };
-            receipts.sources.push(([127, 0, 0, 1], index as u16).into());
-            receipts.fresh.push(Receipt { source, frame: ack.draft(0) });
+impl Receipts {
+    /// The sealed frames, each with where it goes.
+    pub fn sent(self) -> Vec<(SocketAddr, Vec<u8>)> {
+        struct Sent(Vec<(SocketAddr, Vec<u8>)>);
+        impl Replies for Sent {
+            fn reply(&mut self, to: SocketAddr, frame: &[u8]) {
+                self.0.push((to, frame.to_vec()));
+            }
         }
-        receipts.confirm(|_| false);
-        receipts.fresh.runs.iter().map(|(_, run)| run.len()).collect()
-    }
-
-    #[test]
-    fn direct_devices_get_a_backlogs_acks_together_and_a_lone_retrys_apart() {
-        assert_eq!(datagrams((0..40).cycle().take(120)), [3; 40]);
-        assert_eq!(datagrams((0..40).chain([3, 7, 3, 7])), [1; 44]);
+        let (mut queue, mut sent) = (AckQueue::default(), Sent(Vec::new()));
+        queue.push(self);
+        while queue.send_some(&mut sent, &mut Counters::default()) {}
+        sent.0
     }
 }

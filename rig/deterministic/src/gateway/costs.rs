@@ -15,8 +15,8 @@ pub const COPY: u64 = 10;
 pub const ACK: u64 = 86;
 /// Deriving a device's key, opening its frame and sealing a route.
 pub const ROUTE: u64 = 300;
-/// Comparing a duplicate with the log, on a thread of its own.
-pub const SEARCH: u64 = 1000;
+/// Decoding a reading of the log for its fingerprint, on a thread of its own.
+pub const RECALL: u64 = 20;
 /// Uniting a reading with those that the log has, on the log's thread.
 pub const UNITE: u64 = 20;
 

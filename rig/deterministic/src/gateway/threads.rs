@@ -40,7 +40,7 @@ pub struct DiskThreads {
     stored: Stored,
     worker: Worker,
     writes: Queue<Write>,
-    searches: Queue<Read>,
+    recalls: Queue<Read>,
     /// Writes that wait for the disk, and when it gets to them.
     unsynced: Vec<Write>,
     disk_free: Micros,
@@ -49,13 +49,13 @@ pub struct DiskThreads {
 impl DiskThreads {
     pub fn new(index: u16, weight: u64, writer: Writer, stored: Stored, worker: Worker) -> Self {
         let (done, unsynced, disk_free) = Default::default();
-        let (writes, searches) = (Queue(VecDeque::new()), Queue(VecDeque::new()));
-        Self { done, index, weight, writer, stored, worker, writes, searches, unsynced, disk_free }
+        let (writes, recalls) = (Queue(VecDeque::new()), Queue(VecDeque::new()));
+        Self { done, index, weight, writer, stored, worker, writes, recalls, unsynced, disk_free }
     }
 
     /// How many of them want the processor.
     pub fn busy(&self) -> u64 {
-        u64::from(self.writes.is_busy()) + u64::from(self.searches.is_busy())
+        u64::from(self.writes.is_busy()) + u64::from(self.recalls.is_busy())
     }
 
     pub fn submit(&mut self, (writes, reads, tasks): (Vec<Write>, Vec<Read>, Vec<Task>), network: &Network) {
@@ -67,9 +67,9 @@ impl DiskThreads {
             self.writes.0.push_back((self.weight * costs::UNITE * united, write));
         }
         for read in reads {
-            if let Read::Vet(all) = &read {
-                let duplicates = all.iter().map(|(_, suspects)| suspects.len() as u64).sum::<u64>();
-                self.searches.0.push_back((self.weight * costs::SEARCH * duplicates, read));
+            if let Read::Recall(all) = &read {
+                let readings = all.values().map(|recall| recall.readings).sum::<u64>();
+                self.recalls.0.push_back((self.weight * costs::RECALL * readings, read));
             } else {
                 self.done.extend(read.perform(&self.stored));
             }
@@ -102,6 +102,6 @@ impl DiskThreads {
         }
         self.done.extend(self.writes.is_busy().then_some(Done::Uniting));
         self.done.extend(self.worker.step().map(Done::Files));
-        self.done.extend(self.searches.work(time).into_iter().filter_map(|read| read.perform(&self.stored)));
+        self.done.extend(self.recalls.work(time).into_iter().filter_map(|read| read.perform(&self.stored)));
     }
 }

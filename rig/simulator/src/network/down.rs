@@ -64,8 +64,7 @@ impl Downlinks {
         if line.faults & lost_under != 0 {
             return;
         }
-        // Any other verdict would be in the first byte.
-        let saved = bytes.as_array().filter(|frame| frame[0] == Kind::Ack as u8);
+        let saved = bytes.as_array().filter(|frame| Ack::saves(frame));
         trips.cross(
             line.link,
             &mut way.last,

@@ -59,7 +59,7 @@ pub struct Line {
     pub floods: bool,
 }
 
-const _: () = assert!(size_of::<Line>() == 80);
+const _: () = assert!(size_of::<Line>() == 96);
 
 impl Line {
     pub fn new(link: Link, concentrator: u16, now_us: u64) -> Self {

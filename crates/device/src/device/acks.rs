@@ -1,0 +1,163 @@
+//! How acks settle a device's readings.
+//!
+//! Each part of an ack counts only if its fingerprint is that of the device's own readings. Otherwise it is about
+//! another device with the same id, or it is an old one.
+
+use core::borrow::BorrowMut;
+use core::ops::Range;
+
+use nordlicht_wire::{Ack, Refusal, Stretch, Summary, Verdict, Window};
+
+use super::{Contacts, Device, LOST_MS, Way};
+use crate::backlog::{Status, first_from};
+use crate::{Backlog, DeviceTime, Event, Host};
+
+/// What a stretch's fingerprint has beyond the backlog: mostly readings that have left it.
+///
+/// They leave in order, so only the stretch of the last to leave can have both kinds.
+#[derive(Clone, Copy, Default)]
+#[repr(Rust, packed)]
+pub struct Gone {
+    /// The low bits of its number, which outlast the horizon.
+    stretch: u8,
+    fingerprint: u32,
+}
+
+impl Gone {
+    #[inline]
+    fn is_of(self, stretch: Stretch) -> bool {
+        self.stretch == stretch.0 as u8
+    }
+
+    #[inline]
+    fn of(self, stretch: Stretch) -> u32 {
+        if self.is_of(stretch) { self.fingerprint } else { 0 }
+    }
+}
+
+/// The held readings that one part of an ack covers.
+struct Covered {
+    /// They are among these places of the backlog.
+    places: Range<usize>,
+    fingerprint: u32,
+    /// Whether any of them awaits a verdict.
+    is_news: bool,
+}
+
+impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
+    #[inline(always)]
+    pub(super) fn on_ack(&mut self, now: DeviceTime, ack: &Ack, host: &mut impl Host) {
+        if ack.seat != self.seat || !self.schedule.synced {
+            return;
+        }
+        let names = |window, slot| ack.covers(window, slot);
+        let (named, mut newest_ms) = (self.covered(ack.first..ack.end(), names), None);
+        if named.fingerprint == ack.fingerprint {
+            newest_ms = self.settle(now, named.places, names, ack.verdict, host);
+        }
+        for summary in &ack.summaries {
+            newest_ms =
+                newest_ms.max(self.on_summary(now, summary.stretch(ack.first), summary, newest_ms, host));
+        }
+        // Only news counts as a sign of life, so a replayed ack changes nothing.
+        let Some(newest_ms) = newest_ms else { return };
+        (self.last_ack, self.credit) = (now, ack.credit);
+        self.overtaken = self.backlog.count() > 0 && self.backlog.at(0).time_ms() < newest_ms;
+        if self.way == Way::Doubted {
+            self.on_doubted_ack(ack);
+        }
+    }
+
+    /// Returns the sample time of the newest reading that it settles. `settled_ms` is the same of its ack so far.
+    #[inline(always)]
+    fn on_summary(
+        &mut self,
+        now: DeviceTime,
+        stretch: Stretch,
+        summary: &Summary,
+        settled_ms: Option<u64>,
+        host: &mut impl Host,
+    ) -> Option<u64> {
+        let covers = |window, slot| summary.covers(window, slot);
+        let held = self.covered(stretch.windows(), covers);
+        let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
+        if held.is_news {
+            let is_own = beyond == self.gone.of(stretch);
+            return if is_own { self.settle(now, held.places, covers, Verdict::Saved, host) } else { None };
+        }
+        // This is how it learns of the readings from before its boot, and of any that it gave up on.
+        if settled_ms.is_some() && summary.windows != 0 && self.gone.is_of(stretch) {
+            self.gone.fingerprint = beyond;
+        }
+        None
+    }
+
+    #[inline(always)]
+    fn covered(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> Covered {
+        let start = first_from(&self.backlog, windows.start.start_ms());
+        let mut covered = Covered { places: start..start, fingerprint: 0, is_news: false };
+        let held = (start..self.backlog.count()).map(|index| (index, self.backlog.at(index)));
+        for (index, held) in held.take_while(|(_, held)| held.time_ms() < windows.end.start_ms()) {
+            if covers(held.window(), held.slot()) && !held.is(Status::Refused) {
+                covered.places.end = index + 1;
+                covered.fingerprint = covered.fingerprint.wrapping_add(held.print());
+                covered.is_news |= !held.is_settled();
+            }
+        }
+        covered
+    }
+
+    /// Returns the sample time of the newest reading that had no verdict.
+    #[inline(always)]
+    fn settle(
+        &mut self,
+        now: DeviceTime,
+        places: Range<usize>,
+        covers: impl Fn(Window, u8) -> bool,
+        verdict: Verdict,
+        host: &mut impl Host,
+    ) -> Option<u64> {
+        let mut newest_ms = None;
+        for index in places {
+            let held = *self.backlog.at(index);
+            if held.is_settled() || !covers(held.window(), held.slot()) {
+                continue;
+            }
+            newest_ms = Some(held.time_ms());
+            let status = match verdict {
+                Verdict::Saved => {
+                    self.unseated = false;
+                    host.note(Event::Acked(self.reading(&held)));
+                    Status::Saved
+                }
+                Verdict::Refused(refusal) => {
+                    host.note(Event::Refused(self.reading(&held), refusal));
+                    self.unseated |= refusal == Refusal::NotEnrolled;
+                    if matches!(refusal, Refusal::FutureDated | Refusal::NotEnrolled) {
+                        self.ask_again(now, LOST_MS);
+                    }
+                    Status::Refused
+                }
+                Verdict::Moved => {
+                    self.ask_again(now, 0);
+                    Status::Moved
+                }
+            };
+            self.backlog.at_mut(index).mark(status);
+        }
+        self.drop_settled();
+        newest_ms
+    }
+
+    #[inline(always)]
+    pub(super) fn drop_settled(&mut self) {
+        while self.backlog.count() > 0 && self.backlog.at(0).is_settled() {
+            let held = self.backlog.at(0);
+            let stretch = Stretch::of(held.window());
+            let print = if held.is(Status::Saved) { held.print() } else { 0 };
+            self.gone =
+                Gone { stretch: stretch.0 as u8, fingerprint: self.gone.of(stretch).wrapping_add(print) };
+            self.backlog.drop_oldest();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+use std::collections::BTreeMap;
+
+use crate::bench::*;
+
+/// A gateway for one seat, which answers as docs/protocol.md says.
+#[derive(Default)]
+struct Gateway {
+    saved: BTreeMap<u64, Reading>,
+    retries: usize,
+}
+
+impl Gateway {
+    fn summary(&self, stretch: Stretch, first: Window) -> Summary {
+        let (mut summary, windows) = (Summary::default().placed(stretch, first), stretch.windows());
+        for (_, reading) in self.saved.range(windows.start.start_ms()..windows.end.start_ms()) {
+            summary.windows |= 1 << (reading.head.window().0 - windows.start.0);
+            summary.last_slot = reading.head.slot();
+            summary.fingerprint = summary.fingerprint.wrapping_add(reading.print());
+        }
+        summary
+    }
+
+    /// Runs for so many windows, in which readings go `up` and acks come `down`, or are lost.
+    fn serve(&mut self, bench: &mut Bench, windows: usize, [up, down]: [bool; 2]) {
+        for _ in 0..windows {
+            bench.run_ms(200);
+            for (_, reading) in bench.readings_sent().into_iter().filter(|_| up) {
+                let mut ack = Ack::of(&reading.head, reading.print(), Verdict::Saved, Credit::whole(1));
+                let mut older = Stretch::of(ack.first).previous();
+                if self.saved.insert(reading.head.time_ms, reading).is_some() {
+                    (ack.slots, ack.fingerprint, older, self.retries) =
+                        (0, 0, older.next(), self.retries + 1);
+                }
+                ack.summaries = [older, older.next()].map(|stretch| self.summary(stretch, ack.first));
+                if down {
+                    bench.receive(&ack.seal(&TELEMETRY, 0));
+                }
+            }
+            bench.wires.sent.clear();
+        }
+    }
+}
+
+fn acked(bench: &Bench) -> Vec<Reading> {
+    let reading = |event: &Event| if let Event::Acked(reading) = event { Some(*reading) } else { None };
+    let mut all = Vec::from_iter(bench.wires.events.iter().filter_map(reading));
+    all.sort_by_key(|it| it.head.time_ms);
+    all
+}
+
+#[test]
+fn up_to_four_seconds_of_lost_acks_cause_no_retry_at_any_interval() {
+    for interval in (0..4).map(Interval::from_bits) {
+        let (mut bench, mut gateway) = (Bench::attached(), Gateway::default());
+        bench.device.set_interval(interval);
+        gateway.serve(&mut bench, 10, [true; 2]);
+        gateway.retries = 0;
+        for windows in 1..=20 {
+            gateway.serve(&mut bench, windows, [true, false]);
+            gateway.serve(&mut bench, 1, [true; 2]);
+            assert_eq!((bench.device.unacked().count(), gateway.retries), (0, 0), "{interval:?}, {windows}");
+        }
+        assert_eq!(acked(&bench), bench.sampled());
+    }
+}
+
+#[test]
+fn a_summary_settles_neither_a_lost_reading_nor_one_whose_slot_a_twin_has() {
+    for (interval, is_twin) in [(Interval::Ms200, false), (Interval::Ms200, true), (Interval::Ms25, false)] {
+        let (mut bench, mut gateway) = (Bench::attached(), Gateway::default());
+        bench.device.set_interval(interval);
+        gateway.serve(&mut bench, 10, [true; 2]);
+        gateway.serve(&mut bench, 3, [true, false]);
+        let unsaved = bench.device.unacked().nth(1).unwrap();
+        let twins = Reading { values: Values { power_w: 101, ..unsaved.values }, ..unsaved };
+        gateway.saved.remove(&unsaved.head.time_ms);
+        gateway.saved.extend(is_twin.then_some((twins.head.time_ms, twins)));
+        gateway.serve(&mut bench, 1, [true; 2]);
+        assert!(bench.device.unacked().any(|it| it == unsaved));
+    }
+}
+
+#[test]
+fn a_device_learns_what_its_stretch_had_before_its_boot() {
+    let (mut bench, mut gateway) = (Bench::attached(), Gateway::default());
+    while gateway.saved.last_key_value().is_none_or(|(_, it)| it.head.window().0 % Stretch::WINDOWS != 1) {
+        gateway.serve(&mut bench, 1, [true; 2]);
+    }
+    let mut bench = Bench::boot(2, bench.now, false);
+    gateway.serve(&mut bench, 12, [true; 2]);
+    gateway.retries = 0;
+    gateway.serve(&mut bench, 3, [true, false]);
+    gateway.serve(&mut bench, 1, [true; 2]);
+    assert_eq!((bench.device.unacked().count(), gateway.retries), (0, 0));
+}
+
+#[test]
+fn lost_readings_do_not_wait_behind_two_minutes_of_saved_ones() {
+    let (mut bench, mut gateway) = (Bench::attached(), Gateway::default());
+    gateway.serve(&mut bench, 10, [true; 2]);
+    gateway.serve(&mut bench, 600, [true, false]);
+    gateway.serve(&mut bench, 5, [false; 2]);
+    gateway.serve(&mut bench, 20, [true; 2]);
+    assert_eq!(acked(&bench), bench.sampled());
+}

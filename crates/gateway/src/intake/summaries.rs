@@ -1,0 +1,397 @@
+//! What an owner can tell each device about its saved readings, without their values.
+//!
+//! The ledger knows which slots are taken, but not whether by this device: another may have the same id. So for each
+//! seat and stretch an owner keeps the sum of the saved readings' prints, which costs about as much as the ledger's bits.
+//! The two make a [`Summary`], and the device does the comparing. Every live ack has the last two stretches, and a duplicate
+//! is answered with its own and the next.
+//!
+//! The log is [read](crate::disk::recall) in two cases. A new owner lacks the sums. And a device that can't match a
+//! summary sends the reading again, which then gets a verdict of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use nordlicht_store::Row;
+use nordlicht_wire::{SeatId, Stretch, Summary, Window};
+
+use crate::disk::recall::{Dispute, Recall, Resum};
+use crate::feeder::Ledger;
+
+/// Of one feeder. The devices of any beyond these send again.
+const MOST_DISPUTES: usize = 1024;
+/// One recall decodes about so many readings for disputes, in a few milliseconds. There is one recall in a tick at most.
+pub const MOST_READINGS_COMPARED: u64 = 100_000;
+/// A giant feeder commits two windows at a time, and a twin's refusals have to keep up with that.
+const LEAST_WINDOWS_COMPARED: usize = 4;
+
+#[inline]
+pub fn print(row: &Row) -> u32 {
+    row.values.print(row.window.0 * nordlicht_wire::WINDOW_MS + u64::from(row.offset_ms), row.interval)
+}
+
+/// Each seat's fingerprint in one stretch.
+#[derive(Default)]
+pub struct Sums {
+    by_seat: Vec<u32>,
+    readings: u64,
+}
+
+impl Sums {
+    #[inline]
+    pub fn add(&mut self, rows: &[Row]) {
+        for row in rows {
+            if self.by_seat.len() <= row.seat as usize {
+                self.by_seat.resize(row.seat as usize + 1, 0);
+            }
+            let sum = &mut self.by_seat[row.seat as usize];
+            *sum = sum.wrapping_add(print(row));
+        }
+        self.readings += rows.len() as u64;
+    }
+
+    /// Exact sizes, because these are kept for the whole horizon.
+    fn make_room(&mut self, seats: usize) {
+        self.by_seat.reserve_exact(seats.saturating_sub(self.by_seat.len()));
+        self.by_seat.resize(seats.max(self.by_seat.len()), 0);
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.make_room(other.by_seat.len());
+        self.by_seat.iter_mut().zip(&other.by_seat).for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
+        self.readings += other.readings;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resumming {
+    Wanted,
+    /// The sums have only what was committed since it began.
+    Running,
+    /// It has ended since the last commit. The sums are as good as they get, even if the log has lost some readings.
+    Ended,
+}
+
+/// How far one seat's duplicates have come in a stretch: a slot's number in it, counted from 1.
+#[derive(Clone, Copy, Default)]
+struct Asked {
+    waiting: u8,
+    answered: u8,
+}
+
+#[derive(Default)]
+struct Column {
+    sums: Sums,
+    /// By seat. Empty until a duplicate comes.
+    asked: Vec<Asked>,
+}
+
+/// A device that is owed the summaries of this stretch and the next.
+#[derive(Clone, Copy)]
+pub struct Ask {
+    pub stretch: Stretch,
+    pub seat: SeatId,
+    pub from: SocketAddr,
+}
+
+/// One feeder's. The sums have only readings that its ledger has counted, so a wrong one costs a retry and no reading.
+#[derive(Default)]
+pub struct Summaries {
+    columns: BTreeMap<Stretch, Column>,
+    resumming: BTreeMap<Stretch, Resumming>,
+    asks: Vec<Ask>,
+    disputes: Vec<Dispute>,
+    /// How many of them are from before the last commit. The slots of later ones may not be in the log yet.
+    ripe: usize,
+    /// The seats that have had two readings for a slot. Their duplicates are compared at the first try.
+    contested: BTreeSet<SeatId>,
+}
+
+impl Summaries {
+    /// Its first acks will repeat what a former owner has saved.
+    pub fn new(now: Window) -> Self {
+        let live = [Stretch::of(now).previous(), Stretch::of(now)];
+        Self { resumming: live.map(|stretch| (stretch, Resumming::Wanted)).into(), ..Self::default() }
+    }
+
+    /// The duplicates that await an answer.
+    pub fn waiting(&self) -> usize {
+        self.asks.len() + self.disputes.len()
+    }
+
+    /// Takes a commit's new readings.
+    pub fn add(&mut self, mut rows: &[Row], seats: usize, floor: Window) {
+        while let Some(oldest) = self.columns.first_entry().filter(|it| *it.key() < Stretch::of(floor)) {
+            oldest.remove();
+        }
+        while let Some(stretch) = rows.first().map(|row| Stretch::of(row.window)) {
+            let (sums, windows) = (&mut self.columns.entry(stretch).or_default().sums, stretch.windows());
+            let count = rows.iter().take_while(|row| windows.contains(&row.window)).count();
+            sums.make_room(seats);
+            sums.add(&rows[..count]);
+            rows = &rows[count..];
+        }
+    }
+
+    /// Takes an authentic reading whose slot is taken.
+    pub fn on_duplicate(&mut self, row: Row, from: SocketAddr, seats: usize) {
+        let (stretch, seat) = (Stretch::of(row.window), row.seat);
+        let all = &mut self.columns.entry(stretch).or_default().asked;
+        all.resize(seats, Asked::default());
+        let (asked, slot) =
+            (&mut all[seat as usize], (row.window.0 % Stretch::WINDOWS) as u8 * 8 + row.slot() + 1);
+        if asked.waiting == 0 {
+            self.asks.push(Ask { stretch, seat, from });
+        }
+        asked.waiting = asked.waiting.max(slot);
+        if slot <= asked.answered || self.contested.contains(&seat) {
+            self.dispute(row, from);
+        }
+    }
+
+    /// Has a duplicate compared with the log.
+    pub fn dispute(&mut self, row: Row, from: SocketAddr) {
+        let dispute = Dispute { row, from, is_saved: None };
+        if self.disputes.len() < MOST_DISPUTES && self.disputes.last() != Some(&dispute) {
+            self.disputes.push(dispute);
+        }
+    }
+
+    /// Takes out the asks whose sums are ready, sorted. The others wait for a recall, which the `live` stretches get too.
+    pub fn take_asks(&mut self, live: [Stretch; 2], ledger: &Ledger) -> Vec<Ask> {
+        let (mut all, mut ready) = (std::mem::take(&mut self.asks), Vec::new());
+        all.sort_unstable_by_key(|it| (it.stretch, it.seat));
+        for asks in all.chunk_by(|a, b| a.stretch == b.stretch) {
+            let stretch = asks[0].stretch;
+            if !self.want([stretch, stretch.next()], ledger) {
+                self.asks.extend(asks);
+            } else if let Some(column) = self.columns.get_mut(&stretch) {
+                for ask in asks {
+                    let Some(asked) = column.asked.get_mut(ask.seat as usize) else { continue };
+                    *asked = Asked { waiting: 0, answered: asked.answered.max(asked.waiting) };
+                }
+                ready.extend(asks);
+            }
+        }
+        self.want(live, ledger);
+        ready
+    }
+
+    /// Returns whether both are ready.
+    fn want(&mut self, stretches: [Stretch; 2], ledger: &Ledger) -> bool {
+        let lacking = stretches.map(|it| (!self.is_ready(it, ledger)).then_some(it));
+        for stretch in lacking.into_iter().flatten() {
+            self.resumming.entry(stretch).or_insert(Resumming::Wanted);
+        }
+        lacking == [None; 2]
+    }
+
+    fn is_ready(&self, stretch: Stretch, ledger: &Ledger) -> bool {
+        self.resumming.get(&stretch) == Some(&Resumming::Ended) || self.is_whole(stretch, ledger)
+    }
+
+    fn is_whole(&self, stretch: Stretch, ledger: &Ledger) -> bool {
+        self.columns.get(&stretch).map_or(0, |it| it.sums.readings) == total(counts(stretch, ledger))
+    }
+
+    /// `ledger` must have counted every bit that is claimed. A stretch whose sums are not ready has empty summaries.
+    pub fn of<'a>(&'a self, stretch: Stretch, ledger: &'a Ledger) -> Table<'a> {
+        let column = self.columns.get(&stretch).filter(|_| self.is_ready(stretch, ledger));
+        let slots = |(step, window)| {
+            (0..8).map(move |slot| (step, slot, ledger.bits(window, slot))).take_while(|it| !it.2.is_empty())
+        };
+        Table {
+            stretch,
+            sums: column.map_or(&[], |it| &it.sums.by_seat),
+            planes: column.iter().flat_map(|_| stretch.each_window().enumerate().flat_map(slots)).collect(),
+            word: usize::MAX,
+            bits: [0; 32],
+        }
+    }
+
+    /// A commit has taken its summaries.
+    pub fn on_committed(&mut self) {
+        self.resumming.retain(|_, it| *it != Resumming::Ended);
+        self.ripe = self.disputes.len();
+    }
+
+    /// What it wants of the log, which has to have all of `ledger` first. The result, which always comes, goes to
+    /// [`Self::on_recalled`]. `compared` counts the readings that this recall decodes for any feeder's disputes.
+    pub fn start_recall(&mut self, ledger: &Ledger, compared: &mut u64) -> Option<Recall> {
+        let mut recall = Recall::default();
+        let wanted = Vec::from_iter(self.resumming.extract_if(.., |_, it| *it == Resumming::Wanted));
+        for (stretch, _) in wanted {
+            if !self.is_whole(stretch, ledger) {
+                let left = counts(stretch, ledger);
+                self.columns.entry(stretch).or_default().sums = Sums::default();
+                self.resumming.insert(stretch, Resumming::Running);
+                recall.resums.push(Resum { stretch, left, sums: Sums::default() });
+                recall.readings += total(left);
+            }
+        }
+        if *compared < MOST_READINGS_COMPARED {
+            let mut all = Vec::from_iter(self.disputes.drain(..std::mem::take(&mut self.ripe)));
+            all.sort_unstable_by_key(|it| (it.row, it.from));
+            all.dedup();
+            for (count, disputes) in all.chunk_by(|a, b| a.row.window == b.row.window).enumerate() {
+                if count < LEAST_WINDOWS_COMPARED || *compared < MOST_READINGS_COMPARED {
+                    let readings = u64::from(ledger.mark(disputes[0].row.window).readings);
+                    (*compared, recall.readings) = (*compared + readings, recall.readings + readings);
+                    recall.disputes.extend(disputes);
+                }
+            }
+        }
+        (!recall.resums.is_empty() || !recall.disputes.is_empty()).then_some(recall)
+    }
+
+    pub fn wants_recall(&self) -> bool {
+        self.ripe > 0 || self.resumming.values().any(|it| *it == Resumming::Wanted)
+    }
+
+    pub fn on_recalled(&mut self, resums: &[Resum], disputes: &[Dispute]) {
+        self.contested.extend(disputes.iter().filter(|it| it.is_saved == Some(false)).map(|it| it.row.seat));
+        for Resum { stretch, sums, .. } in resums {
+            // An intake that was opened since has not asked for it.
+            if let Some(state @ Resumming::Running) = self.resumming.get_mut(stretch) {
+                self.columns.entry(*stretch).or_default().sums.merge(sums);
+                *state = Resumming::Ended;
+            }
+        }
+    }
+}
+
+fn counts(stretch: Stretch, ledger: &Ledger) -> [u32; Stretch::WINDOWS as usize] {
+    std::array::from_fn(|step| ledger.mark(stretch.windows().start.plus(step as u64)).readings)
+}
+
+fn total(counts: [u32; Stretch::WINDOWS as usize]) -> u64 {
+    counts.into_iter().map(u64::from).sum()
+}
+
+/// Each seat's summary of one stretch. It is quickest for seats in order.
+pub struct Table<'a> {
+    pub stretch: Stretch,
+    sums: &'a [u32],
+    /// The ledger's bits, each with its window's step into the stretch, and its slot.
+    planes: Vec<(usize, u8, &'a [u64])>,
+    /// The [`Summary::bits`] of the 64 seats of this word: the first 32 in the low halves.
+    word: usize,
+    bits: [u64; 32],
+}
+
+impl Table<'_> {
+    /// For an ack whose first window is `first`.
+    #[inline(always)]
+    pub fn summary(&mut self, seat: SeatId, first: Window) -> Summary {
+        let Some(&fingerprint) = self.sums.get(seat as usize) else { return Summary::default() };
+        if self.word != seat as usize / 64 {
+            self.load(seat as usize / 64);
+        }
+        let bits = self.bits[seat as usize % 32] >> (seat & 32);
+        Summary::from_bits(bits as u32, fingerprint).placed(self.stretch, first)
+    }
+
+    #[inline(never)]
+    fn load(&mut self, word: usize) {
+        let mut rows = [0u64; 32];
+        for &(step, slot, bits) in &self.planes {
+            let seats = bits.get(word).copied().unwrap_or(0);
+            rows[step] |= seats;
+            for (digit, row) in rows[Summary::SLOT_SHIFT..][..3].iter_mut().enumerate() {
+                *row = *row & !seats | (seats * u64::from(slot >> digit & 1));
+            }
+        }
+        (self.word, self.bits) = (word, transposed(rows));
+    }
+}
+
+/// Transposes two squares of 32 by 32 bits, the low halves and the high ones, by swapping ever smaller corners.
+#[inline]
+fn transposed(mut rows: [u64; 32]) -> [u64; 32] {
+    #[inline(always)]
+    fn swap_corners<const SIDE: usize>(rows: &mut [u64; 32]) {
+        let low_bits = u64::MAX / ((1 << SIDE) + 1);
+        for square in rows.chunks_exact_mut(2 * SIDE) {
+            let (upper, lower) = square.split_at_mut(SIDE);
+            for (upper, lower) in upper.iter_mut().zip(lower) {
+                let differing = (*upper >> SIDE ^ *lower) & low_bits;
+                (*upper, *lower) = (*upper ^ differing << SIDE, *lower ^ differing);
+            }
+        }
+    }
+    swap_corners::<16>(&mut rows);
+    swap_corners::<8>(&mut rows);
+    swap_corners::<4>(&mut rows);
+    swap_corners::<2>(&mut rows);
+    swap_corners::<1>(&mut rows);
+    rows
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_store::Encoder;
+    use nordlicht_wire::{Interval, Values};
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const STRETCH: Stretch = Stretch(7);
+
+    /// 200 seats at all intervals, with this share of their readings.
+    fn saved(share: f64) -> (Vec<Row>, Ledger, Summaries) {
+        let (rng, mut rows) = (&mut SmallRng::seed_from_u64(1), Vec::new());
+        for (window, seat) in itertools::iproduct!(STRETCH.each_window(), 0..200) {
+            let interval = Interval::from_bits(rng.random());
+            for offset_ms in (0..200).step_by(interval.ms().into()) {
+                let values = Values { power_w: rng.random_range(0..9), ..Values::default() };
+                rows.extend(rng.random_bool(share).then_some(Row {
+                    window,
+                    seat,
+                    offset_ms,
+                    interval,
+                    values,
+                }));
+            }
+        }
+        let (mut ledger, mut summaries) = (Ledger::default(), Summaries::default());
+        ledger.merge(&Encoder::default().encode(0, &rows));
+        summaries.add(&rows, 200, Window(0));
+        (rows, ledger, summaries)
+    }
+
+    #[test]
+    fn each_seats_summary_is_that_of_its_own_readings() {
+        for share in [0.01, 0.5, 1.0] {
+            let (rows, ledger, summaries) = saved(share);
+            let mut table = summaries.of(STRETCH, &ledger);
+            for seat in (0..200).map(|it| it * 77 % 200) {
+                let mut expected = Summary { place: 1, ..Summary::default() };
+                for row in rows.iter().filter(|row| row.seat == seat) {
+                    expected.windows |= 1 << (row.window.0 % 25);
+                    expected.last_slot = row.slot();
+                    expected.fingerprint = expected.fingerprint.wrapping_add(print(row));
+                }
+                assert_eq!(table.summary(seat, STRETCH.windows().start), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn a_flood_of_replays_waits_in_bounded_room_and_the_horizon_takes_it_all() {
+        let (rows, ledger, mut summaries) = saved(1.0);
+        for expected in [200, 200 + MOST_DISPUTES, 200 + MOST_DISPUTES] {
+            let flood = rows.iter().cycle().take(10 * rows.len());
+            flood.for_each(|row| summaries.on_duplicate(*row, ([127, 0, 0, 1], 1).into(), 200));
+            assert_eq!(summaries.waiting(), expected);
+            assert_eq!(summaries.take_asks([STRETCH; 2], &ledger).len(), 200);
+            summaries.on_committed();
+        }
+        assert!(
+            summaries.start_recall(&ledger, &mut { MOST_READINGS_COMPARED }).is_none(),
+            "it is not its turn"
+        );
+        assert!(summaries.start_recall(&ledger, &mut 0).is_some() && !summaries.wants_recall());
+        summaries.add(&[], 200, STRETCH.windows().end);
+        assert!(summaries.columns.is_empty());
+    }
+}
