@@ -54,7 +54,8 @@ pub enum Command {
     #[command(hide = true)]
     Tethered {
         parent: i32,
-        niceness: u8,
+        #[command(flatten)]
+        place: rig::machine::Place,
         #[arg(last = true)]
         arguments: Vec<OsString>,
     },
@@ -74,8 +75,8 @@ impl Command {
             }
             Self::Prepare { scenario, hosts, out } => hosts::prepare(&scenario, &hosts, &out),
             Self::Collect { parts, out } => hosts::collect(&parts, &out),
-            Self::Tethered { parent, niceness, arguments } => {
-                match rig::process::tether(parent, niceness, &arguments)? {}
+            Self::Tethered { parent, place, arguments } => {
+                match rig::process::tether(parent, &place, &arguments)? {}
             }
         }
     }

@@ -32,6 +32,7 @@ pub enum Kind {
     NeedlessReversions,
     SilentAfterRestore,
     Overloads,
+    PoorRecovery,
     FailedFaults,
 }
 
@@ -64,6 +65,7 @@ impl Kind {
             Self::NeedlessReversions => "needless_reversions",
             Self::SilentAfterRestore => "regions silent after a restore",
             Self::Overloads => "overloaded feeders",
+            Self::PoorRecovery => "demands of `recovery` missed",
             Self::FailedFaults => "faults not carried out",
         }
     }

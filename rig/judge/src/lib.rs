@@ -20,6 +20,7 @@ mod meters;
 mod past;
 mod percentile;
 mod read_back;
+mod recovery;
 mod report;
 mod spans;
 mod staleness;
@@ -27,6 +28,7 @@ mod storage;
 mod summary;
 mod throughput;
 mod tracking;
+mod usage;
 mod verdict;
 mod windows;
 mod wrong_way;
@@ -37,7 +39,7 @@ use anyhow::Context;
 pub use findings::{Finding, Findings, Kind};
 use nordlicht_record::Record;
 pub use read_back::{GatewayFolder, read_archive, read_back, read_sealed};
-pub use report::{Edge, Figure, Grid, Readings, Report, Violations};
+pub use report::{Cores, Edge, Figure, Grid, Readings, Recovery, Report, Violations};
 pub use verdict::{Verdict, judge};
 
 /// Judges `dir/record`, and writes `report.json` and `report.html` into `dir`.

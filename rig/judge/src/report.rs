@@ -1,5 +1,6 @@
 //! `report.json`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use nordlicht_record::{MILLISECOND, Micros};
@@ -50,11 +51,35 @@ pub struct Report {
     pub readings: Readings,
     pub window_age_p99_ms: Option<Figure>,
     pub backlog_drain_s: Option<Figure>,
+    pub recovery: Recovery,
     pub one_copy_s: Figure,
     pub copied_bytes: u64,
     pub history_bytes: Option<u64>,
     pub server_peak_rss_mb: Option<f64>,
+    pub gateway_growth_mb: Option<f64>,
+    pub cores: BTreeMap<String, Cores>,
     pub grid: Grid,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Recovery {
+    /// From the last fault's end until new readings are acked promptly for good.
+    pub live_again_s: Option<Figure>,
+    /// Readings acked a second, new and old, while the backlog drained.
+    pub drain_per_s: Option<f64>,
+    /// Readings acked a second from the first fault to the end of the last, over those before.
+    pub goodput_share: Option<f64>,
+    /// Distinct readings whose acks reached their devices, in each second from time 0.
+    pub goodput_per_s: Vec<u64>,
+}
+
+/// Cores that some roles had to themselves, and the share of their time that those used.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Cores {
+    pub cores: usize,
+    /// Before the first fault.
+    pub calm_busy: Option<f64>,
+    pub busy: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -106,6 +131,7 @@ pub struct Readings {
     pub ack_p99_ms: Option<Figure>,
     pub bytes_each: Option<f64>,
     pub per_server_cpu_s: Option<f64>,
+    pub per_simulator_cpu_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -98,7 +98,7 @@ impl Verdict {
     }
 
     /// (subject, its figures).
-    pub(crate) fn figures(&self) -> [(&'static str, String); 6] {
+    pub(crate) fn figures(&self) -> [(&'static str, String); 7] {
         let Report { readings: r, grid, .. } = &self.report;
         let report = &self.report;
         let whole = |figure: f64| grouped(figure as u64);
@@ -121,6 +121,7 @@ impl Verdict {
         let waits = [
             r.ack_p99_ms.map(|p99| format!("ack p99 {p99:.0} ms")),
             report.window_age_p99_ms.map(|p99| format!("window age p99 {p99:.0} ms")),
+            report.recovery.live_again_s.map(|after| format!("live again in {after:.1} s")),
             report.backlog_drain_s.map(|drain| format!("backlog drained in {drain:.1} s")),
             report.simulator_lag_p99_ms.map(|p99| format!("simulator lag p99 {p99:.1} ms")),
         ];
@@ -135,6 +136,13 @@ impl Verdict {
             Some(format!("{} copied", megabytes(report.copied_bytes))),
             report.history_bytes.map(|bytes| format!("{} of history", megabytes(bytes))),
         ];
+        let cores = report.cores.iter().map(|(name, group)| {
+            let calm =
+                group.calm_busy.map_or(String::new(), |busy| format!(" ({:.0}% in calm)", busy * 100.0));
+            Some(format!("{name} used {:.0}% of {}{calm}", group.busy * 100.0, group.cores))
+        });
+        let simulator =
+            r.per_simulator_cpu_s.map(|readings| format!("simulator {:.0} ns a reading", 1e9 / readings));
         [
             ("control", listed(control)),
             ("readings", listed(counts.map(|(name, count)| Some(format!("{} {name}", grouped(count)))))),
@@ -142,6 +150,7 @@ impl Verdict {
             ("waits", listed(waits)),
             ("copies", listed(copies)),
             ("cost", listed(cost)),
+            ("cores", listed(cores.chain([simulator]))),
         ]
     }
 }

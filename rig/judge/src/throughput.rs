@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use nordlicht_record::devices::{Summary, Wait};
-use nordlicht_record::{Micros, Record, SECOND};
+use nordlicht_record::{Micros, Process, Record, SECOND};
 
 use crate::findings::{Findings, Kind, place};
 use crate::health::Health;
 use crate::percentile::Times;
-use crate::spans::Spans;
 use crate::windows::{Account, Windows};
 use crate::{Figure, Readings};
 
@@ -43,12 +42,13 @@ pub fn readings(record: &Record, windows: &Windows) -> Readings {
     let total =
         |count: fn(&Summary) -> u64| record.parts.iter().map(|part| count(&part.summary)).sum::<u64>();
     let ratio = |over: f64, under: f64| (under > 0.0).then(|| over / under);
-    let acked = total(|summary| summary.acked);
+    let (sampled, acked) = (total(|summary| summary.sampled), total(|summary| summary.acked));
+    let cpu_s = |processes: &[Process]| processes.iter().map(|process| process.cpu_s).sum();
     let offered = || record.parts.iter().flat_map(|part| &part.offered);
     let (frames, datagrams) = offered().fold((0, 0), |sum, row| (sum.0 + row.frames, sum.1 + row.datagrams));
     let (bytes, rows) = record.disks.iter().fold((0, 0), |sum, disk| (sum.0 + disk.bytes, sum.1 + disk.rows));
     Readings {
-        sampled: total(|summary| summary.sampled),
+        sampled,
         acked,
         refused: total(|summary| summary.refused),
         unacked: windows.accounts.values().map(unacked).sum(),
@@ -57,7 +57,8 @@ pub fn readings(record: &Record, windows: &Windows) -> Readings {
         per_datagram: ratio(frames as f64, datagrams as f64),
         ack_p99_ms: waits(record, Wait::Ack).percentile(99).map(Figure::ms),
         bytes_each: ratio(bytes as f64, rows as f64),
-        per_server_cpu_s: ratio(acked as f64, record.run.processes.iter().map(|process| process.cpu_s).sum()),
+        per_server_cpu_s: ratio(acked as f64, cpu_s(&record.run.processes)),
+        per_simulator_cpu_s: ratio(sampled as f64, cpu_s(&record.run.simulators)),
     }
 }
 
@@ -74,15 +75,4 @@ fn peak_offered(record: &Record) -> u64 {
     let frames = offered(record);
     let in_second = |from: &Micros| frames.range(*from..from + SECOND).map(|(_, frames)| frames).sum();
     frames.keys().map(in_second).max().unwrap_or(0)
-}
-
-/// From the last fault's end until no reading older than 2 s is unacked. A fault that is never undone
-/// ends when it starts.
-pub fn backlog_drain(record: &Record, health: &Health, unacked: u64) -> Option<Micros> {
-    let last_fault = health.faults().map(|fault| fault.until_us.unwrap_or(fault.at_us)).max()?;
-    let rows = record.parts.iter().flat_map(|part| &part.overdue);
-    let overdue: Spans = rows.map(|row| (row.from_us, row.until_us)).collect();
-    // What the fault held up may not be 2 s old yet. Stretches that start later are the links' ordinary losses.
-    let drained = overdue.iter().filter(|(from, _)| *from <= last_fault + 2 * SECOND).map(|(_, until)| until);
-    Some(if unacked > 0 { Micros::MAX } else { drained.fold(last_fault, Micros::max) - last_fault })
 }

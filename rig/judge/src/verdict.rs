@@ -14,7 +14,10 @@ use crate::report::DEADLINE;
 use crate::spans::Spans;
 use crate::tracking::{self, Following};
 use crate::windows::Windows;
-use crate::{Figure, Grid, Report, claims, complete, holds, lag, limits, storage, throughput, wrong_way};
+use crate::{
+    Figure, Grid, Report, claims, complete, holds, lag, limits, recovery, storage, throughput, usage,
+    wrong_way,
+};
 
 const VOID_ABOVE: Micros = 5 * MILLISECOND;
 /// How many equal stretches the charts divide the scenario into.
@@ -87,6 +90,9 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let lag_p99_ms = lag::score(record, &health, &leases, &truth).percentile(99).map(Figure::ms);
     let following = tracking::follow(record, &truth, STRETCHES as usize);
     let readings = throughput::readings(record, &windows);
+    let drain = recovery::backlog_drain(record, &health, readings.unacked);
+    let recovery = recovery::figures(record, &windows, &health, drain);
+    recovery::check(run, &recovery, drain, &mut findings);
 
     let report = Report {
         safe: findings.iter().all(|(kind, _)| !kind.breaks_safety()),
@@ -105,11 +111,14 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
         needless_reversions: findings.count(Kind::NeedlessReversions),
         readings,
         window_age_p99_ms: aggregates.ages().percentile(99).map(Figure::ms),
-        backlog_drain_s: throughput::backlog_drain(record, &health, readings.unacked).map(Figure::seconds),
+        backlog_drain_s: drain.map(Figure::seconds),
+        recovery,
         one_copy_s: Figure::seconds(claims::longest_on_one_copy(record)),
         copied_bytes: storage::copied_bytes(record, readings.bytes_each) + past.copied_bytes(),
         history_bytes: past.bytes(),
         server_peak_rss_mb: run.processes.iter().map(|process| process.peak_rss_mb).reduce(f64::max),
+        gateway_growth_mb: usage::gateway_growth_mb(run),
+        cores: usage::cores(run),
         grid: truth.range(0, run.duration_us()),
     };
     let border = |stretch| stretch * run.duration_us() / STRETCHES;

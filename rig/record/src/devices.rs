@@ -4,7 +4,7 @@ use nordlicht_wire::{FeederId, Refusal, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
 
 use crate::file::table;
-use crate::{MILLISECOND, Micros, Tally};
+use crate::{MILLISECOND, Micros, SECOND, Tally};
 
 /// `part.json`. It is written last, so a part that has it is whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,13 @@ pub struct Summary {
     /// How often a device applied a command, and fell to its default, warm-up included.
     pub applied: u64,
     pub reverted: u64,
+    /// How many readings were acked in each [`Self::STEP`] from time 0.
+    #[serde(default)]
+    pub acks_by_step: Vec<u64>,
+}
+
+impl Summary {
+    pub const STEP: Micros = 100 * MILLISECOND;
 }
 
 /// What became of a reading.
@@ -69,6 +76,8 @@ pub struct FeederWindow {
     pub acked_frequency_sum_mhz: i64,
     pub acked_checksum: u64,
     pub last_acked_us: Option<Micros>,
+    /// Of the acked, those that waited longer than [`Self::PROMPT`]. Older records lack the column.
+    pub acked_late: Option<i64>,
     pub refused: u32,
     /// Of the refused, those that had possible values, a true time, and an age under 10 minutes.
     pub refused_valid: u32,
@@ -85,6 +94,8 @@ pub struct FeederWindow {
 table!(FeederWindow, "windows", start_us; last_acked_us);
 
 impl FeederWindow {
+    pub const PROMPT: Micros = SECOND;
+
     pub fn sampled(&self) -> Tally {
         Tally {
             readings: self.sampled,

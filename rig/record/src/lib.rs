@@ -20,7 +20,7 @@ pub use law::Law;
 pub use load::{Part, Record};
 pub use numbers::Numbers;
 pub use recorder::{Applied, Recorder, Sample, Setup, Truth, Watched};
-pub use run::{Cluster, Crash, Direction, Fault, Feeder, Host, Process, Run, VERSION};
+pub use run::{Cluster, CoreGroup, Crash, Demands, Direction, Fault, Feeder, Host, Process, Run, VERSION};
 pub use tally::{Entry, Tally, is_traced, trace_one_in};
 
 /// Microseconds: on a host's monotonic clock in a file, and since the scenario's start in a [`Record`].

@@ -40,6 +40,15 @@ pub struct Run {
     pub faults: Vec<Fault>,
     pub crashes: Vec<Crash>,
     pub processes: Vec<Process>,
+    #[serde(default)]
+    pub simulators: Vec<Process>,
+    /// The time of the first fault, or else `duration_s`.
+    #[serde(default)]
+    pub calm_s: f64,
+    #[serde(default)]
+    pub cores: Vec<CoreGroup>,
+    #[serde(default)]
+    pub recovery: Demands,
     /// Retention may have deleted the windows before this one.
     pub retained_from_window: u64,
     pub history: Option<History>,
@@ -120,13 +129,35 @@ pub struct Crash {
     pub cause: String,
 }
 
-/// What one server process used, by the kernel's account. A restarted node has several.
+/// What one process used, by the kernel's account. A restarted node has several.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Process {
     pub node: String,
     /// User and kernel time, from time 0 to `duration_s`.
     pub cpu_s: f64,
     pub peak_rss_mb: f64,
+    /// From time 0 to `calm_s`.
+    #[serde(default)]
+    pub calm_cpu_s: f64,
+    /// At `calm_s`, if it was a server that ran then.
+    pub calm_rss_mb: Option<f64>,
+}
+
+/// The scenario's `[recovery]`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Demands {
+    pub live_again_s: Option<f64>,
+    pub drained_s: Option<f64>,
+    pub goodput_share: Option<f64>,
+    pub growth_mb: Option<f64>,
+}
+
+/// Nodes of one host that had so many cores to themselves.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoreGroup {
+    pub name: String,
+    pub nodes: Vec<String>,
+    pub cores: usize,
 }
 
 impl Run {

@@ -49,6 +49,10 @@ pub struct Scenario {
     pub repair_after_s: Option<f64>,
     pub history: Option<History>,
     pub cluster: Cluster,
+    #[serde(default)]
+    pub cores: Vec<CoreGroup>,
+    #[serde(default)]
+    pub recovery: Recovery,
     pub fleet: Fleet,
     pub grid: Grid,
     /// In file order.
@@ -70,6 +74,11 @@ impl Scenario {
         parse::scenario(text, path)
     }
 
+    /// The time of the first fault, or else the end.
+    pub fn calm_s(&self) -> f64 {
+        self.faults.iter().map(|fault| fault.at).fold(self.duration_s, f64::min)
+    }
+
     /// Every occurrence of every fault, by start time, then in file order.
     pub fn occurrences(&self) -> Vec<Occurrence> {
         let mut all: Vec<_> =
@@ -77,6 +86,24 @@ impl Scenario {
         all.sort_by(|a, b| a.at.total_cmp(&b.at));
         all
     }
+}
+
+/// Roles whose nodes share so many of a host's cores, which nothing else of the drill uses.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoreGroup {
+    /// Its key in `[cores]`.
+    pub name: String,
+    pub roles: Vec<Role>,
+    pub cores: usize,
+}
+
+/// What a scenario demands beyond the promises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub live_again_s: Option<f64>,
+    pub drained_s: Option<f64>,
+    pub goodput_share: Option<f64>,
+    pub growth_mb: Option<f64>,
 }
 
 /// The fleet's past, which the cluster starts with.

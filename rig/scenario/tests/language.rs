@@ -58,12 +58,23 @@ fn errors_name_line_and_cause() {
         ("[[grid]]\nat = 1\nhz = 49\nfeeders = [30]", 16, "numbered 0 to 29"),
         ("[[grid]]\nat = 1\nhz = 49\nfeeders = [3]\nregions = [1]", 16, "none of these"),
         ("[[fault]]\nat = 1\ndo = 'kill'\nnode = 'site:1'", 16, "needs `sites`"),
+        ("[cores]\ngateways = 0", 14, "must be from 1"),
+        ("[cores]\ngateway = 1", 14, "unknown key `gateway`"),
+        ("[recovery]\ndrained_s = 1", 13, "needs a fault"),
         ("[[fault]\n", 13, ""),
     ];
     for (rest, line, cause) in cases {
         let error = Scenario::parse(&format!("{BASE}{rest}"), Path::new("x.toml")).unwrap_err().to_string();
         assert!(error.starts_with(&format!("x.toml:{line}: ")) && error.contains(cause), "{rest}: {error}");
     }
+}
+
+#[test]
+fn the_other_roles_share_the_cores_of_others() {
+    let groups = parse("[cores]\nothers = 2\ngateways = 1").cores;
+    let shapes: Vec<_> =
+        groups.iter().map(|group| (&group.name[..], group.roles.len(), group.cores)).collect();
+    assert_eq!(shapes, [("gateways", 1, 1), ("others", 4, 2)]);
 }
 
 #[test]

@@ -123,6 +123,8 @@ impl Tables {
 fn merge(whole: &mut Run, part: Run, shift: Micros) {
     whole.parts.extend(part.parts);
     whole.processes.extend(part.processes);
+    whole.simulators.extend(part.simulators);
+    whole.cores.extend(part.cores);
     whole.unread.extend(part.unread);
     whole.crashes.extend(
         part.crashes.into_iter().map(|crash| nordlicht_record::Crash { at_us: crash.at_us + shift, ..crash }),

@@ -84,6 +84,7 @@ pub fn play(options: &DrillOptions, host: &str) -> Result<ExitCode> {
         .iter()
         .position(|name| *name == host)
         .with_context(|| format!("the drill has no host {host:?}, only {names:?}"))?;
+    let machine = parts[me].machine(&script)?;
     let addresses = hosts.resolve()?;
 
     let interrupt = Interrupt::catch()?;
@@ -104,6 +105,7 @@ pub fn play(options: &DrillOptions, host: &str) -> Result<ExitCode> {
         script: &script,
         parts: &parts,
         me,
+        machine,
         history,
         crew,
         cluster,

@@ -7,15 +7,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nordlicht_core::NodeId;
 use nordlicht_record::servers::{Grant, Signed};
 use nordlicht_record::{
-    Cluster, Crash, Fault, Feeder, Host, Micros, Run, SECOND, Table, VERSION, write_table,
+    Cluster, CoreGroup, Crash, Demands, Fault, Feeder, Host, Micros, Run, SECOND, Table, VERSION, write_table,
 };
 
 use super::Setup;
 use super::servers::News;
 use crate::now;
+use crate::rig::machine::Reserved;
 use crate::rig::view::View;
 
 /// The product's default, as its manual gives it.
@@ -47,6 +47,13 @@ impl Ledger {
             let nordlicht_scenario::Law { deadband_mhz, full_mhz } = scenario.grid.law(region);
             nordlicht_record::Law { deadband_mhz, full_mhz }
         };
+        let group = |Reserved { name, nodes, cores }: &Reserved| CoreGroup {
+            name: name.clone(),
+            nodes: nodes.iter().map(ToString::to_string).collect(),
+            cores: cores.len(),
+        };
+        let nordlicht_scenario::Recovery { live_again_s, drained_s, goodput_share, growth_mb } =
+            scenario.recovery;
         let run = Run {
             version: VERSION,
             name: setup.script.name.clone(),
@@ -58,6 +65,9 @@ impl Ledger {
             sites,
             regions: scenario.fleet.regions,
             laws: (0..scenario.fleet.regions).map(law).collect(),
+            calm_s: scenario.calm_s(),
+            cores: setup.machine.reserved.iter().map(group).collect(),
+            recovery: Demands { live_again_s, drained_s, goodput_share, growth_mb },
             history: setup.history,
             repair_after_s: scenario.repair_after_s.map_or(REPAIR_AFTER_S, f64::ceil),
             ..Run::default()
@@ -86,7 +96,7 @@ impl Ledger {
     }
 
     /// For people, like the log. The judge goes by the totals.
-    pub fn note_usage(&mut self, t: Micros, nodes: impl Iterator<Item = (NodeId, Duration, f64)>) {
+    pub fn note_usage(&mut self, t: Micros, nodes: impl Iterator<Item = (String, Duration, f64)>) {
         let row = |(node, cpu, mb): (_, Duration, _)| {
             format!("{},{node},{:.3},{mb:.1}\n", t / SECOND, cpu.as_secs_f64())
         };

@@ -27,6 +27,7 @@ use nordlicht_core::NodeId;
 use nordlicht_record::past::History;
 use nordlicht_runtime::{ClusterDir, provision};
 use nordlicht_scenario::Scenario;
+use nordlicht_simulator::threads_for;
 use nordlicht_wire::FeederId;
 pub use resolve::Resolved;
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use self::starving::Void;
 use crate::hosts::crew::Crew;
 use crate::options::DrillOptions;
-use crate::rig::process::Crowded;
+use crate::rig::machine::{self, Machine};
 use crate::rig::{self, Interrupt};
 
 /// A scenario, with where it came from.
@@ -63,12 +64,28 @@ pub struct Part {
     pub feeders: Vec<FeederId>,
 }
 
+impl Part {
+    /// Fails if this machine has too few cores for the part.
+    pub fn machine(&self, Script { name, scenario, .. }: &Script) -> Result<Machine> {
+        let fleet = &scenario.fleet;
+        let devices = self.feeders.iter().map(|&feeder| fleet.devices_on(feeder).len() as u64).sum();
+        Machine::share(
+            machine::allowed_cores()?,
+            &scenario.cores,
+            &self.nodes,
+            threads_for(devices, fleet.access),
+        )
+        .with_context(|| name.clone())
+    }
+}
+
 /// All that is settled before the first process starts.
 pub struct Setup<'a> {
     pub script: &'a Script,
     /// The first host leads the drill.
     pub parts: &'a [Part],
     pub me: usize,
+    pub machine: Machine,
     pub history: Option<History>,
     pub crew: Crew,
     pub cluster: ClusterDir,
@@ -81,17 +98,19 @@ pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {
     let script = Script::load(&options.scenario)?;
     let scenario = &script.scenario;
     let interrupt = Interrupt::catch()?;
-    let folders = Folders::claim(options, "", false)?;
     let part = Part {
         host: "local".into(),
         nodes: scenario.cluster.nodes().collect(),
         feeders: scenario.fleet.feeder_ids().collect(),
     };
+    let machine = part.machine(&script)?;
+    let folders = Folders::claim(options, "", false)?;
     let cluster = provision(&rig::for_drill(rig::loopback_spec(scenario)?), &folders.cluster)?;
     play(&Setup {
         script: &script,
         parts: &[part],
         me: 0,
+        machine,
         history: past::until_now(scenario)?,
         crew: Crew::alone(),
         cluster,
@@ -125,11 +144,4 @@ pub fn judge(out: &Path) -> Result<ExitCode> {
     let verdict = nordlicht_judge::check(out)?;
     println!("{verdict}");
     Ok(verdict.exit_code().into())
-}
-
-impl Setup<'_> {
-    fn crowded(&self) -> Crowded {
-        let (fleet, feeders) = (&self.script.scenario.fleet, &self.parts[self.me].feeders);
-        Crowded::by(feeders.iter().map(|&feeder| fleet.devices_on(feeder).len() as u64).sum(), fleet.access)
-    }
 }

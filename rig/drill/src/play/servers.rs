@@ -14,7 +14,8 @@ use nordlicht_runtime::{ClusterDir, Faults, Party};
 use nordlicht_scenario::{DiskAtRestart, Draws};
 
 use super::{Setup, damage};
-use crate::rig::process::{Crowded, Process};
+use crate::rig::machine::Place;
+use crate::rig::process::Process;
 
 /// How long an orderly stop may take.
 const STOP_LIMIT: Duration = Duration::from_secs(10);
@@ -58,7 +59,7 @@ pub struct Servers<'a> {
 
 struct Server {
     node: NodeId,
-    crowded: Crowded,
+    place: Place,
     /// What its wrappers do under no fault.
     healthy: Faults,
     running: Option<Running>,
@@ -91,7 +92,7 @@ impl<'a> Servers<'a> {
         for &node in &setup.parts[setup.me].nodes {
             let mut server = Server {
                 node,
-                crowded: setup.crowded(),
+                place: setup.machine.place(node),
                 healthy: distances(setup, node),
                 running: None,
                 strikes: BTreeMap::new(),
@@ -164,15 +165,25 @@ impl<'a> Servers<'a> {
         self.servers.values_mut().for_each(|server| server.counting_cpu = counting);
     }
 
+    /// Notes what each node has used until now, to compare the rest of the drill with.
+    pub fn end_calm(&mut self) {
+        self.measure();
+        for server in self.servers.values_mut() {
+            if let (Some(running), Some(usage)) = (&server.running, server.usage.last_mut()) {
+                (usage.calm_cpu_s, usage.calm_rss_mb) = (usage.cpu_s, running.process.memory_mb("VmRSS"));
+            }
+        }
+    }
+
     pub fn usage(&self) -> Vec<nordlicht_record::Process> {
         self.servers.values().flat_map(|server| server.usage.clone()).collect()
     }
 
     /// Each running node's CPU time since it started, and its resident megabytes.
-    pub fn now_using(&self) -> impl Iterator<Item = (NodeId, Duration, f64)> {
+    pub fn now_using(&self) -> impl Iterator<Item = (String, Duration, f64)> {
         self.servers.values().filter_map(|server| {
             let process = &server.running.as_ref()?.process;
-            Some((server.node, process.cpu()?, process.memory_mb("VmRSS")?))
+            Some((server.node.to_string(), process.cpu()?, process.memory_mb("VmRSS")?))
         })
     }
 
@@ -199,7 +210,7 @@ impl<'a> Servers<'a> {
 
 impl Server {
     fn start(&mut self, cluster: &ClusterDir, logs: &Path) -> Result<()> {
-        let process = Process::node(cluster, self.node, logs, self.crowded)?;
+        let process = Process::node(cluster, self.node, logs, &self.place)?;
         self.running = Some(Running { process, paused: false, ending: None, cpu_seen: Duration::ZERO });
         self.usage.push(nordlicht_record::Process { node: self.node.to_string(), ..Default::default() });
         self.pause_or_resume()

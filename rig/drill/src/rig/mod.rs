@@ -1,5 +1,6 @@
 //! What `drill` and `up` share: a cluster's processes and a simulator, on this machine.
 
+pub mod machine;
 pub mod process;
 pub mod simulator;
 pub mod view;

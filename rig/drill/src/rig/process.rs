@@ -11,10 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, getppid};
-use nordlicht_core::{NodeId, Role};
+use nordlicht_core::NodeId;
 use nordlicht_runtime::ClusterDir;
-use nordlicht_scenario::Access;
-use nordlicht_simulator::threads_for;
+
+use super::machine::{self, Place};
 
 /// Read once: if the binary is replaced, the kernel's answer no longer names a file.
 static PROGRAM: LazyLock<PathBuf> =
@@ -23,34 +23,13 @@ static PROGRAM: LazyLock<PathBuf> =
 /// Has the simulator's allocator keep what is freed. The simulator touches a reserve before it begins.
 const KEEP_MEMORY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "-1");
 
-/// Whether a machine is so crowded that an edge keeps every core busy, and its processes must be ranked.
-/// The control path, which would have
-/// machines of its own, then goes first, and telemetry, which can wait, last.
-#[derive(Clone, Copy, Default)]
-pub struct Crowded(bool);
-
-impl Crowded {
-    pub fn by(devices: u64, access: Access) -> Self {
-        Self(threads_for(devices, access) >= super::cores())
-    }
-
-    /// How much nicer than its parent a node is, or with `None` the simulator.
-    pub fn niceness(self, role: Option<Role>) -> u8 {
-        match role {
-            _ if !self.0 => 0,
-            Some(Role::Gateway | Role::Aggregator) => 12,
-            Some(_) => 0,
-            None => 5,
-        }
-    }
-}
-
 /// The hidden `tethered` command: has the kernel kill this process when `parent` dies, then becomes
 /// `nordlicht ARGUMENTS`. That holds even if the parent gets SIGKILL, or this process is paused.
-pub fn tether(parent: i32, niceness: u8, arguments: &[OsString]) -> Result<std::convert::Infallible> {
+pub fn tether(parent: i32, place: &Place, arguments: &[OsString]) -> Result<std::convert::Infallible> {
     nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
     ensure!(getppid() == Pid::from_raw(parent), "the process that started this one has gone");
-    rustix::process::nice(niceness.into())?;
+    rustix::process::nice(place.niceness.into())?;
+    machine::keep_to(&place.cores)?;
     Err(Command::new(&*PROGRAM).args(arguments).exec().into())
 }
 
@@ -61,26 +40,23 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn node(cluster: &ClusterDir, node: NodeId, logs: &Path, crowded: Crowded) -> Result<Self> {
+    pub fn node(cluster: &ClusterDir, node: NodeId, logs: &Path, place: &Place) -> Result<Self> {
         let config = cluster.config_path(node);
         let log = logs.join(format!("{}-{}.log", node.role.name(), node.index));
-        Self::start(
-            &[node.role.name().as_ref(), "--config".as_ref(), config.as_os_str()],
-            log,
-            false,
-            crowded.niceness(Some(node.role)),
-        )
+        Self::start(&[node.role.name().as_ref(), "--config".as_ref(), config.as_os_str()], log, false, place)
     }
 
     /// Runs `nordlicht ARGUMENTS`. Its errors go to `log`, and so does its output unless it is `piped`.
-    pub fn start(arguments: &[&OsStr], log: PathBuf, piped: bool, niceness: u8) -> Result<Self> {
+    pub fn start(arguments: &[&OsStr], log: PathBuf, piped: bool, place: &Place) -> Result<Self> {
         let file = File::options().create(true).append(true).open(&log);
         let file = file.with_context(|| format!("cannot write {}", log.display()))?;
         let (stdin, stdout) =
             if piped { (Stdio::piped(), Stdio::piped()) } else { (Stdio::null(), file.try_clone()?.into()) };
         let child = Command::new(&*PROGRAM)
             .envs(piped.then_some(KEEP_MEMORY))
-            .args(["tethered", &std::process::id().to_string(), &niceness.to_string(), "--"])
+            .args(["tethered", &std::process::id().to_string()])
+            .args(place.arguments())
+            .arg("--")
             .args(arguments)
             .stdin(stdin)
             .stdout(stdout)

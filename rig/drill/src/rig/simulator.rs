@@ -10,7 +10,8 @@ use nordlicht_scenario::Scenario;
 use nordlicht_simulator::plan::{Keys, Plan};
 use nordlicht_simulator::protocol::{Event, Live, Order};
 
-use super::process::{Crowded, Process};
+use super::machine::Place;
+use super::process::Process;
 
 /// A simulator that falls this many orders behind ends the drill. Events wait for room.
 const QUEUE: usize = 16_384;
@@ -47,16 +48,12 @@ pub struct Simulator {
 }
 
 impl Simulator {
-    pub fn start(plan: &Plan, cluster: &ClusterDir, logs: &Path, crowded: Crowded) -> Result<Self> {
+    pub fn start(plan: &Plan, cluster: &ClusterDir, logs: &Path, place: &Place) -> Result<Self> {
         let path = cluster.path.join("simulator.json");
         plan.save(&path)?;
         let arguments = ["simulate".as_ref(), "--plan".as_ref(), path.as_os_str()];
-        let mut process = Process::start(
-            &arguments,
-            logs.join(format!("simulator-{}.log", plan.index)),
-            true,
-            crowded.niceness(None),
-        )?;
+        let mut process =
+            Process::start(&arguments, logs.join(format!("simulator-{}.log", plan.index)), true, place)?;
         let (mut stdin, stdout) = process.pipes().context("the simulator has no pipes")?;
 
         // Both threads end with the process, which is where a failure shows.
@@ -87,6 +84,11 @@ impl Simulator {
 
     pub fn cpu(&self) -> std::time::Duration {
         self.process.cpu().unwrap_or_default()
+    }
+
+    /// As [`Process::memory_mb`].
+    pub fn memory_mb(&self, figure: &str) -> f64 {
+        self.process.memory_mb(figure).unwrap_or_default()
     }
 
     /// The events since the last call. Fails if the process has ended without finishing.

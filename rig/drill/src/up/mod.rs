@@ -21,7 +21,8 @@ use nordlicht_simulator::protocol::Order;
 
 use self::screen::Screen;
 use crate::now;
-use crate::rig::process::{Crowded, Process};
+use crate::rig::machine::Place;
+use crate::rig::process::Process;
 use crate::rig::simulator::{self, Simulator};
 use crate::rig::view::{Health, trouble};
 use crate::rig::{self, Interrupt};
@@ -66,7 +67,7 @@ pub fn run(dir: &Path, devices: Option<u32>) -> Result<ExitCode> {
             .is_some_and(|status| trouble(status).is_none_or(|trouble| trouble.0 > Health::Ready));
         if simulator.is_none() && (ready || started.elapsed() > READY_LIMIT) {
             let plan = Plan { endless: true, ..simulator::plan(&scenario, &cluster, "local") };
-            simulator = Some(Simulator::start(&plan, &cluster, &logs, Crowded::default())?);
+            simulator = Some(Simulator::start(&plan, &cluster, &logs, &Place::default())?);
         }
         if let Some(simulator) = &mut simulator {
             simulator.poll()?;
@@ -163,7 +164,7 @@ impl<'a> Nodes<'a> {
             .spec
             .nodes
             .iter()
-            .map(|node| Ok((node.id, Process::node(cluster, node.id, logs, Crowded::default())?)));
+            .map(|node| Ok((node.id, Process::node(cluster, node.id, logs, &Place::default())?)));
         Ok(Self { cluster, logs, running: running.collect::<Result<_>>()?, ended: BTreeMap::new() })
     }
 
@@ -183,7 +184,7 @@ impl<'a> Nodes<'a> {
         }
         self.running.retain(|node, _| !self.ended.contains_key(node));
         for (node, _) in self.ended.extract_if(.., |_, since| since.elapsed() > RESTART_AFTER) {
-            self.running.insert(node, Process::node(self.cluster, node, self.logs, Crowded::default())?);
+            self.running.insert(node, Process::node(self.cluster, node, self.logs, &Place::default())?);
             notes.push(format!("{node} started again"));
         }
         Ok(notes)

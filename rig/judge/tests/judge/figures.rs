@@ -2,7 +2,7 @@
 
 use nordlicht_judge::{Figure, check, judge};
 use nordlicht_record::devices::{Overdue, Wait};
-use nordlicht_record::{Outcome, Record};
+use nordlicht_record::{CoreGroup, Outcome, Process, Record};
 use serde_json::{Value, json};
 
 use crate::stage::{FIRST_WINDOW, Stage, fault, found, judged};
@@ -20,6 +20,7 @@ fn a_clean_record_passes_with_the_staged_figures() {
     let mut take = |pointer| report.pointer_mut(pointer).unwrap().take().as_f64().unwrap();
     assert!((1.0..20.0).contains(&take("/readings/bytes_each")));
     assert!((246.0..=252.0).contains(&take("/readings/ack_p99_ms")));
+    assert_eq!(report["recovery"]["goodput_per_s"].take().as_array().unwrap()[1..8], [1000; 7]);
     // In both regions, some device samples in the very millisecond of each step.
     let edge = |at| {
         json!({ "at": at, "owed": 200, "missed": 0, "p50_ms": 34.0, "p99_ms": 39.0, "p999_ms": 39.0,
@@ -36,7 +37,9 @@ fn a_clean_record_passes_with_the_staged_figures() {
         "over_limit_s": 0.0, "needless_reversions": 0,
         "readings": { "sampled": 8000, "acked": 8000, "refused": 0, "unacked": 0, "acked_per_s": 1000.0,
             "peak_offered_per_s": 1000, "per_datagram": 1.0, "ack_p99_ms": null, "bytes_each": null,
-            "per_server_cpu_s": 16000.0 },
+            "per_server_cpu_s": 16000.0, "per_simulator_cpu_s": null },
+        "recovery": { "live_again_s": null, "drain_per_s": null, "goodput_share": null, "goodput_per_s": null },
+        "gateway_growth_mb": null, "cores": {},
         "window_age_p99_ms": 100.0, "backlog_drain_s": null, "one_copy_s": 0.0, "copied_bytes": 0, "history_bytes": null, "server_peak_rss_mb": 40.0,
         "grid": { "min_hz": 49.7, "max_hz": 50.0 },
     });
@@ -145,4 +148,43 @@ fn the_backlog_has_drained_when_nothing_from_the_fault_is_overdue() {
         record.parts[1].overdue = vec![overdue(4_100_000, 4_500_000)];
     });
     assert_eq!(verdict.report.backlog_drain_s, Some(Figure(2.5)));
+}
+
+#[test]
+fn usage_is_compared_with_the_calm_over_all_lives_of_a_node() {
+    let life = |node: &str, cpu_s, peak_rss_mb| Process {
+        node: node.into(),
+        cpu_s,
+        peak_rss_mb,
+        ..Process::default()
+    };
+    let report = judged(Stage::default(), |record| {
+        record.run.calm_s = 2.0;
+        record.run.cores =
+            vec![CoreGroup { name: "gateways".into(), nodes: vec!["gateway:0".into()], cores: 2 }];
+        record.run.processes = vec![
+            Process { calm_cpu_s: 1.0, calm_rss_mb: Some(30.0), ..life("gateway:0", 3.0, 40.0) },
+            life("gateway:0", 5.0, 100.0),
+            Process { calm_rss_mb: Some(1.0), ..life("relay:0", 7.0, 900.0) },
+        ];
+    })
+    .report;
+    let gateways = report.cores["gateways"];
+    assert_eq!((gateways.calm_busy, gateways.busy, report.gateway_growth_mb), (Some(0.25), 0.5, Some(70.0)));
+}
+
+#[test]
+fn new_readings_are_live_again_after_the_last_window_with_late_acks() {
+    let recovery = |late_until_us| {
+        let verdict = judged(Stage::default(), |record| {
+            record.run.faults.push(fault("pause", &["gateway:0"], 2000..3000));
+            record.run.recovery.live_again_s = Some(2.0);
+            let rows = record.parts.iter_mut().flat_map(|part| &mut part.windows);
+            rows.filter(|row| row.start_us < late_until_us)
+                .for_each(|row| row.acked_late = Some(row.acked / 10));
+        });
+        (verdict.report.recovery.live_again_s.unwrap().0, verdict.report.live)
+    };
+    let outcomes = [2_500_000, 4_500_000, 9_000_000].map(recovery);
+    assert_eq!(outcomes, [(0.0, true), (1.6, true), (f64::INFINITY, false)]);
 }

@@ -280,7 +280,12 @@ fn run() -> Run {
         laws: vec![Law::default(); 2],
         feeders: (0..4).map(feeder).collect(),
         parts: vec!["part-0".into(), "part-1".into()],
-        processes: vec![Process { node: "gateway:0".into(), cpu_s: 0.5, peak_rss_mb: 40.0 }],
+        processes: vec![Process {
+            node: "gateway:0".into(),
+            cpu_s: 0.5,
+            peak_rss_mb: 40.0,
+            ..Process::default()
+        }],
         ..Run::default()
     }
 }

@@ -304,7 +304,7 @@ impl Recorder {
     /// A reading left its device, or is still there at the end. Call it exactly once for each reading.
     #[inline(always)]
     pub fn settled(&mut self, device: usize, now_us: u64, reading: &Reading, outcome: Outcome) {
-        self.readings.settled(&self.watches[device], now_us as Micros, reading, outcome);
+        self.readings.settled(&self.watches[device], (self.zero, now_us as Micros), reading, outcome);
     }
 
     /// Each of the devices applied the same command in the same way.

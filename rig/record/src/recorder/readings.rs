@@ -5,7 +5,7 @@ use nordlicht_wire::{Class, FULL_ACTIVATION, HORIZON_WINDOWS, Reading, WINDOW_MS
 use super::Watch;
 use super::histogram::Histogram;
 use super::windows::Windows;
-use crate::devices::{Listed, Overdue, Wait};
+use crate::devices::{Listed, Overdue, Summary, Wait};
 use crate::{MILLISECOND, Micros, Outcome, Part, SECOND};
 
 /// Unacked readings beyond this many are only counted, and the judge then has only bounds for their windows.
@@ -39,6 +39,7 @@ pub struct Readings {
     acks: Histogram,
     /// Waits that have yet to be added to `acks`. One at a time, each would miss the cache.
     ack_waits: Vec<u32>,
+    acks_by_step: Vec<u64>,
     sampled: u64,
     acked: u64,
     refused: u64,
@@ -71,7 +72,13 @@ impl Readings {
     }
 
     #[inline(always)]
-    pub fn settled(&mut self, watch: &Watch, now: Micros, reading: &Reading, outcome: Outcome) {
+    pub fn settled(
+        &mut self,
+        watch: &Watch,
+        (zero, now): (Micros, Micros),
+        reading: &Reading,
+        outcome: Outcome,
+    ) {
         let sampled_us = reading.head.time_ms as Micros * MILLISECOND + watch.clock.skew;
         let age = now - sampled_us;
         let counted = reading.head.time_ms >= watch.clock.counted_from_ms;
@@ -80,7 +87,14 @@ impl Readings {
         }
         match outcome {
             Outcome::Acked => {
-                self.windows.acked(watch.feeder, reading, now);
+                self.windows.acked(watch.feeder, reading, now, age);
+                if now >= zero {
+                    let step = (now - zero) as usize / Summary::STEP as usize;
+                    if step >= self.acks_by_step.len() {
+                        self.acks_by_step.resize(step + 1, 0);
+                    }
+                    self.acks_by_step[step] += 1;
+                }
                 if counted {
                     self.acked += 1;
                     self.ack_waits.push(age.clamp(0, u32::MAX.into()) as u32);
@@ -153,6 +167,7 @@ impl Readings {
         part.delays.extend(self.acks.rows(Wait::Ack));
         let summary = &mut part.summary;
         (summary.sampled, summary.acked, summary.refused) = (self.sampled, self.acked, self.refused);
+        summary.acks_by_step = self.acks_by_step;
         part.overdue = self.overdue;
     }
 }

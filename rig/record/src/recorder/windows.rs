@@ -45,6 +45,7 @@ struct Acked {
     key: Key,
     tally: Tally,
     last_us: Micros,
+    late: i64,
 }
 
 /// Until the end, a row's `start_us` and `load_w` hold the sums of [`Sampled`].
@@ -54,7 +55,12 @@ struct Rows(BTreeMap<Key, FeederWindow>);
 impl Rows {
     fn get(&mut self, key: Key) -> &mut FeederWindow {
         let (feeder, window) = (key as FeederId, key >> FeederId::BITS);
-        self.0.entry(key).or_insert_with(|| FeederWindow { feeder, window, ..FeederWindow::default() })
+        self.0.entry(key).or_insert_with(|| FeederWindow {
+            feeder,
+            window,
+            acked_late: Some(0),
+            ..FeederWindow::default()
+        })
     }
 
     #[cold]
@@ -72,12 +78,13 @@ impl Rows {
     }
 
     #[cold]
-    fn add_acked(&mut self, Acked { key, tally, last_us }: &Acked) {
+    fn add_acked(&mut self, Acked { key, tally, last_us, late }: &Acked) {
         let Some(row) = (tally.readings > 0).then(|| self.get(*key)) else { return };
         row.acked += tally.readings;
         row.acked_watt_eighths += tally.watt_eighths;
         row.acked_frequency_sum_mhz += tally.frequency_sum_mhz;
         row.acked_checksum = row.acked_checksum.wrapping_add(tally.checksum);
+        *row.acked_late.get_or_insert(0) += late;
         row.last_acked_us = row.last_acked_us.max(Some(*last_us));
     }
 }
@@ -136,14 +143,15 @@ impl Windows {
     }
 
     #[inline(always)]
-    pub fn acked(&mut self, feeder: u16, reading: &Reading, now: Micros) {
+    pub fn acked(&mut self, feeder: u16, reading: &Reading, now: Micros, age: Micros) {
         let (key, place) = (key(reading), self.place(feeder, key(reading)));
         let sums = &mut self.acked[place];
         if sums.key != key {
             self.rows.add_acked(sums);
-            *sums = Acked { key, tally: Tally::default(), last_us: now };
+            *sums = Acked { key, tally: Tally::default(), last_us: now, late: 0 };
         }
         sums.tally += Tally::of(&Entry::of(reading));
+        sums.late += i64::from(age > FeederWindow::PROMPT);
         sums.last_us = sums.last_us.max(now);
     }
 

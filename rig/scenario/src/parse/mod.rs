@@ -7,10 +7,11 @@ mod table;
 
 use std::path::{Path, PathBuf};
 
+use nordlicht_core::Role;
 use table::{Result, Source, Table};
 use toml::de::DeTable;
 
-use crate::{Cluster, History, Scenario};
+use crate::{Cluster, CoreGroup, History, Recovery, Scenario};
 
 /// One day.
 const MAX_SECONDS: f64 = 86_400.0;
@@ -35,6 +36,8 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
         "repair_after_s",
         "history",
         "cluster",
+        "cores",
+        "recovery",
         "fleet",
         "grid",
         "fault",
@@ -46,6 +49,7 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
     let repair_after_s = top.within("repair_after_s", 0.0..=30.0 * MAX_SECONDS)?;
     let history = top.table("history")?.as_ref().map(history).transpose()?;
     let cluster = cluster(&top.need("cluster", Table::table)?)?;
+    let cores = top.table("cores")?.as_ref().map_or(Ok(Vec::new()), cores)?;
     let fleet = fleet::fleet(&top.need("fleet", Table::table)?, seed)?;
     let grid = grid::grid(&top.tables("grid")?, &fleet, duration_s)?;
     let mut scenario = Scenario {
@@ -55,6 +59,8 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
         repair_after_s,
         history,
         cluster,
+        cores,
+        recovery: Recovery::default(),
         fleet,
         grid,
         faults: Vec::new(),
@@ -62,7 +68,22 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
     for table in top.tables("fault")? {
         scenario.faults.push(fault::fault(table, &scenario)?);
     }
+    if let Some(table) = top.table("recovery")? {
+        scenario.recovery = recovery(&table, &scenario)?;
+    }
     Ok(scenario)
+}
+
+fn recovery(table: &Table, scenario: &Scenario) -> Result<Recovery> {
+    table.allow(&["live_again_s", "drained_s", "goodput_share", "growth_mb"])?;
+    let comparable = !scenario.faults.is_empty() && scenario.calm_s() >= 1.0;
+    table.ensure(comparable, "", "`recovery` needs a fault, and at least 1 s of calm before the first")?;
+    Ok(Recovery {
+        live_again_s: table.within("live_again_s", 0.0..=MAX_SECONDS)?,
+        drained_s: table.within("drained_s", 0.0..=MAX_SECONDS)?,
+        goodput_share: table.within("goodput_share", 0.0..=100.0)?,
+        growth_mb: table.within("growth_mb", 0.0..=1e6)?,
+    })
 }
 
 fn history(table: &Table) -> Result<History> {
@@ -103,6 +124,23 @@ fn cluster(table: &Table) -> Result<Cluster> {
         "`gateways` must be 2 or more: a reading is acked once two have saved it",
     )?;
     Ok(cluster)
+}
+
+/// A group for each role that is named, and one for all `others` together.
+fn cores(table: &Table) -> Result<Vec<CoreGroup>> {
+    table.allow(&["gateways", "aggregators", "controllers", "relays", "coordinators", "others"])?;
+    let key = |role: Role| format!("{}s", role.name());
+    let others: Vec<_> = Role::ALL.into_iter().filter(|&role| !table.has(&key(role))).collect();
+    let mut groups = Vec::new();
+    for (name, roles) in
+        Role::ALL.map(|role| (key(role), vec![role])).into_iter().chain([("others".into(), others)])
+    {
+        if let Some(cores) = table.within(&name, 1..=1024)? {
+            table.ensure(!roles.is_empty(), &name, "`others` has no role left, since all five are named")?;
+            groups.push(CoreGroup { name, roles, cores });
+        }
+    }
+    Ok(groups)
 }
 
 /// The `at` and `until` of a grid entry or a fault.

@@ -21,6 +21,7 @@ use super::watch::Watch;
 use super::witness::Witnesses;
 use super::{Part, Setup, past};
 use crate::hosts::crew::{Crew, Cue, Stage};
+use crate::rig::machine;
 use crate::rig::simulator::{self, Simulator};
 use crate::rig::view::View;
 use crate::{micros, now};
@@ -53,6 +54,10 @@ struct Drill<'a> {
     followed: Cue,
     zero: Option<Micros>,
     sampling: bool,
+    /// Until the first fault.
+    calm: bool,
+    /// What the simulator had used by time 0.
+    simulator_cpu: Duration,
     saved_at: Micros,
     /// In scenario time.
     usage_due: Micros,
@@ -68,6 +73,7 @@ pub fn run(setup: &Setup) -> Result<()> {
         past::write(setup, history).inspect_err(|_| give_up(crew))?;
         ledger.say(&format!("wrote it in {:.1} s", (now() - since) as f64 / 1e6));
     }
+    machine::keep_to(&setup.machine.shared)?;
     let mut drill = Drill {
         setup,
         scenario: &setup.script.scenario,
@@ -86,6 +92,8 @@ pub fn run(setup: &Setup) -> Result<()> {
         followed: Cue::WarmUp,
         zero: None,
         sampling: false,
+        calm: true,
+        simulator_cpu: Duration::ZERO,
         saved_at: 0,
         usage_due: 0,
     };
@@ -133,6 +141,7 @@ impl Drill<'_> {
     fn stop_servers(&mut self) -> Result<()> {
         self.servers.poll().into_iter().for_each(|news| self.ledger.hear(news));
         self.servers.kill_all();
+        machine::keep_to(&self.setup.machine.all)?;
         self.save()?;
         self.ledger.save_signed(&self.witnesses.signed)
     }
@@ -212,7 +221,7 @@ impl Drill<'_> {
                         &plan,
                         &self.setup.cluster,
                         &self.setup.folders.logs,
-                        self.setup.crowded(),
+                        &self.setup.machine.simulator(),
                     )?);
                 }
                 self.followed = Cue::Attach;
@@ -244,10 +253,17 @@ impl Drill<'_> {
         if self.sampling != (0..end).contains(&t) {
             self.sampling = !self.sampling;
             self.servers.count_cpu(self.sampling);
+            self.measure_simulator();
+        }
+        if self.calm && t >= micros(self.scenario.calm_s()) {
+            self.calm = false;
+            self.servers.end_calm();
         }
         if t >= self.usage_due {
             self.usage_due = (t / SECOND + 1) * SECOND;
-            self.ledger.note_usage(t, self.servers.now_using());
+            let simulator =
+                self.simulator.iter().map(|it| ("simulator".into(), it.cpu(), it.memory_mb("VmRSS")));
+            self.ledger.note_usage(t, self.servers.now_using().chain(simulator));
         }
         let resolution = self.faults.next_resolution();
         if resolution.is_some_and(|due| due <= t) {
@@ -270,6 +286,18 @@ impl Drill<'_> {
             Some(simulator) if self.sampling => self.islands.advance(t, &self.scenario.grid, simulator),
             _ => Ok(()),
         }
+    }
+
+    /// Call it when sampling begins, and when it ends.
+    fn measure_simulator(&mut self) {
+        let Some(simulator) = &self.simulator else { return };
+        let before = std::mem::replace(&mut self.simulator_cpu, simulator.cpu());
+        self.ledger.run.simulators.extend((!self.sampling).then(|| nordlicht_record::Process {
+            node: format!("simulator:{}", self.setup.me),
+            cpu_s: self.simulator_cpu.saturating_sub(before).as_secs_f64(),
+            peak_rss_mb: simulator.memory_mb("VmHWM"),
+            ..Default::default()
+        }));
     }
 
     fn stage(&self) -> Stage {

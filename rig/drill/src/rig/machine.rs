@@ -1,0 +1,121 @@
+//! How a drill's processes share one machine: who has cores of their own, and who goes first on the others.
+
+use anyhow::{Context, Result, ensure};
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+use nordlicht_core::{NodeId, Role};
+use nordlicht_scenario::CoreGroup;
+
+/// Where one process runs. The default is wherever its parent does.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args)]
+pub struct Place {
+    /// How much nicer than its parent it is.
+    #[arg(long, default_value_t)]
+    pub niceness: u8,
+    #[arg(long = "core")]
+    pub cores: Vec<usize>,
+}
+
+impl Place {
+    pub fn arguments(&self) -> impl Iterator<Item = String> {
+        let cores = self.cores.iter().map(|core| format!("--core={core}"));
+        cores.chain([format!("--niceness={}", self.niceness)])
+    }
+}
+
+/// The cores that the calling thread may use.
+pub fn allowed_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(Pid::from_raw(0))?;
+    Ok((0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect())
+}
+
+/// Keeps the calling thread, and all that it starts from now on, to these cores. None leaves it as it is.
+pub fn keep_to(cores: &[usize]) -> Result<()> {
+    if cores.is_empty() {
+        return Ok(());
+    }
+    let mut set = CpuSet::new();
+    cores.iter().try_for_each(|&core| set.set(core))?;
+    sched_setaffinity(Pid::from_raw(0), &set).with_context(|| format!("cannot keep to the cores {cores:?}"))
+}
+
+/// Some of this host's nodes, and the cores that only they use.
+pub struct Reserved {
+    pub name: String,
+    pub nodes: Vec<NodeId>,
+    pub cores: Vec<usize>,
+}
+
+pub struct Machine {
+    pub all: Vec<usize>,
+    pub reserved: Vec<Reserved>,
+    /// For the simulator, the drill itself, and the nodes that have none of their own.
+    pub shared: Vec<usize>,
+    /// Whether an edge keeps every shared core busy, so that their processes must be ranked.
+    crowded: bool,
+}
+
+impl Machine {
+    /// Deals the cores out to the groups that have any of `nodes`. The simulator would like `threads` threads.
+    pub fn share(all: Vec<usize>, groups: &[CoreGroup], nodes: &[NodeId], threads: usize) -> Result<Self> {
+        let members = |group: &CoreGroup| -> Vec<_> {
+            nodes.iter().copied().filter(|node| group.roles.contains(&node.role)).collect()
+        };
+        let groups: Vec<_> = groups.iter().filter(|group| !members(group).is_empty()).collect();
+        let taken: usize = groups.iter().map(|group| group.cores).sum();
+        ensure!(
+            taken < all.len(),
+            "it needs {} cores, {taken} for `[cores]` and one for the simulator and the drill, but may use only {}",
+            taken + 1,
+            all.len()
+        );
+        let mut shared = all.clone();
+        let reserve = |group: &CoreGroup| Reserved {
+            name: group.name.clone(),
+            nodes: members(group),
+            cores: shared.drain(..group.cores).collect(),
+        };
+        let reserved = groups.into_iter().map(reserve).collect();
+        Ok(Self { crowded: threads >= shared.len().min(super::cores()), all, reserved, shared })
+    }
+
+    /// On crowded cores the control path, which would have machines of its own, goes first. Telemetry can wait.
+    pub fn place(&self, node: NodeId) -> Place {
+        match self.reserved.iter().find(|reserved| reserved.nodes.contains(&node)) {
+            Some(reserved) => Place { niceness: 0, cores: reserved.cores.clone() },
+            None => self.ranked(if matches!(node.role, Role::Gateway | Role::Aggregator) { 12 } else { 0 }),
+        }
+    }
+
+    pub fn simulator(&self) -> Place {
+        self.ranked(5)
+    }
+
+    fn ranked(&self, niceness: u8) -> Place {
+        let cores = if self.reserved.is_empty() { Vec::new() } else { self.shared.clone() };
+        Place { niceness: if self.crowded { niceness } else { 0 }, cores }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn share(all: &[usize], nodes: &[NodeId]) -> Result<Machine> {
+        let group = |role: Role, cores| CoreGroup { name: role.name().into(), roles: vec![role], cores };
+        Machine::share(all.to_vec(), &[group(Role::Gateway, 1), group(Role::Relay, 2)], nodes, 0)
+    }
+
+    #[test]
+    fn groups_get_cores_of_their_own_and_all_others_the_rest() {
+        let nodes =
+            [Role::Gateway.node(0), Role::Gateway.node(1), Role::Relay.node(0), Role::Controller.node(0)];
+        let machine = share(&[4, 5, 8, 9, 11], &nodes).unwrap();
+        assert_eq!(nodes.map(|node| machine.place(node).cores), [vec![4], vec![4], vec![5, 8], vec![9, 11]]);
+        assert_eq!(machine.simulator().cores, [9, 11]);
+
+        let error = share(&[4, 5, 8], &nodes).err().unwrap().to_string();
+        assert!(error.contains("needs 4 cores") && error.contains("only 3"), "{error}");
+        assert_eq!(share(&[4, 5, 8], &nodes[..2]).unwrap().shared, [5, 8], "this host has no relay");
+    }
+}
