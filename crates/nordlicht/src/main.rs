@@ -19,6 +19,8 @@ enum Cli {
     #[command(flatten)]
     Judge(nordlicht_judge::cli::Command),
     #[command(flatten)]
+    Load(nordlicht_load::cli::Command),
+    #[command(flatten)]
     Aggregator(nordlicht_aggregator::cli::Command),
     #[command(flatten)]
     Operator(nordlicht_operator::Command),
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse() {
         Cli::Drill(command) => command.run(),
         Cli::Judge(command) => command.run(),
+        Cli::Load(command) => command.run(),
         Cli::Aggregator(command) => command.run(),
         Cli::Export(command) => command.run(),
         Cli::Iec104(command) => command.run(),

@@ -7,5 +7,6 @@ mod common;
 mod defaults;
 mod folders;
 mod linearizable;
+mod load;
 mod owners;
 mod stop;

@@ -1,0 +1,123 @@
+//! One feeder's made-up devices: the frames that they send, and which readings await an ack.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use nordlicht_runtime::SendBatch;
+use nordlicht_wire::{
+    Ack, Class, FeederId, Headroom, HeadroomReport, Interval, Key, Reading, ReadingHead, Route, Seat, State,
+    Values, Verdict, Window, phase_ms,
+};
+
+/// A device reports its headroom once in so many windows.
+const REPORT_EVERY: u64 = 100;
+/// An ack counts for nothing once its reading is so many windows old.
+const REMEMBERED: u64 = u128::BITS as u64;
+
+struct Device {
+    key: Key,
+    /// A bit for each window, modulo [`REMEMBERED`].
+    unacked: u128,
+}
+
+pub struct Feeder {
+    pub id: FeederId,
+    pub gateway: SocketAddr,
+    /// Of the last route that it followed.
+    map_version: u64,
+    devices: Vec<Device>,
+    /// Each device's phase and index, in the order in which they sample.
+    order: Vec<(u8, u32)>,
+    /// From the first that it has sampled to the last.
+    windows: Option<Range<Window>>,
+    noise: fastrand::Rng,
+}
+
+impl Feeder {
+    pub fn new(id: FeederId, gateway: SocketAddr, keys: impl Iterator<Item = Key>) -> Self {
+        let devices = Vec::from_iter(keys.map(|key| Device { key, unacked: 0 }));
+        let phases = (0..devices.len() as u32).map(|index| (phase_ms(Seat { feeder: id, index }), index));
+        let mut order = Vec::from_iter(phases);
+        order.sort_unstable();
+        let noise = fastrand::Rng::with_seed(id.into());
+        Self { id, gateway, map_version: 0, devices, order, windows: None, noise }
+    }
+
+    /// Bundles the readings that are sampled in this part of a window, and returns their number.
+    pub fn sample(&mut self, window: Window, phases: Range<u8>, out: &mut SendBatch) -> u64 {
+        let windows = self.windows.get_or_insert(window..window);
+        windows.end = window.plus(1);
+        let place = |phase| self.order.partition_point(|it| it.0 < phase);
+        let due = &self.order[place(phases.start)..place(phases.end)];
+        for &(phase, index) in due {
+            let (seat, device) = (Seat { feeder: self.id, index }, &mut self.devices[index as usize]);
+            let baseline_w = (index * 37 % 1000) as i32 - 500;
+            if window == windows.start || (window.0 + u64::from(index)).is_multiple_of(REPORT_EVERY) {
+                let headroom = Headroom { baseline_w, up_w: 3000, down_w: 3000 }.into();
+                let report = HeadroomReport { seat, number: (1, window.0 as u32), edition: 1, headroom };
+                out.bundle(self.gateway, &report.seal(&device.key));
+            }
+            let time_ms = window.start_ms() + u64::from(phase);
+            let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 };
+            // About as noisy as real meters, since that decides what the readings cost to store.
+            let values = Values {
+                power_w: baseline_w + self.noise.i32(-36..=36),
+                frequency_mhz: self.noise.u16(49_992..=50_008),
+                state: State::new(Class::Battery, false, 8),
+            };
+            out.bundle(self.gateway, &Reading { head, values }.seal(&device.key));
+            device.unacked |= 1 << (window.0 % REMEMBERED);
+        }
+        due.len() as u64
+    }
+
+    /// Calls `saved` with the sample time of each reading that this ack is the first to cover.
+    pub fn on_ack(&mut self, index: u32, frame: &[u8], mut saved: impl FnMut(u64)) {
+        let (Some(device), Some(sampled)) = (self.devices.get_mut(index as usize), &self.windows) else {
+            return;
+        };
+        let Ok(ack @ Ack { verdict: Verdict::Saved, .. }) = Ack::open(frame, &device.key) else { return };
+        for window in ack.first.max(sampled.end.minus(REMEMBERED)).0..ack.end().min(sampled.end).0 {
+            let bit = 1 << (window % REMEMBERED);
+            if device.unacked & bit != 0 && ack.covers(Window(window), 0) {
+                device.unacked ^= bit;
+                saved(Window(window).start_ms() + u64::from(phase_ms(ack.seat)));
+            }
+        }
+    }
+
+    /// One device's route moves the whole feeder.
+    pub fn on_route(&mut self, index: u32, frame: &[u8]) {
+        let route = self.devices.get(index as usize).and_then(|device| Route::open(frame, &device.key).ok());
+        if let Some(route) = route.filter(|route| route.version >= self.map_version) {
+            (self.gateway, self.map_version) = (route.addresses[0], route.version);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{Credit, Refusal};
+
+    use super::*;
+
+    #[test]
+    fn a_reading_counts_once_and_only_for_a_true_ack_that_saves_it() {
+        let (key, window, seat) = (Key([7; 16]), Window(1_000), Seat { feeder: 3, index: 1 });
+        let mut feeder = Feeder::new(3, "127.0.0.1:1".parse().unwrap(), [key; 50].into_iter());
+        let sent = [0..90, 90..200].map(|phases| feeder.sample(window, phases, &mut SendBatch::default()));
+        assert_eq!(sent[0] + sent[1], 50);
+
+        let time_ms = window.start_ms() + u64::from(phase_ms(seat));
+        let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 };
+        let mut saved_by = |verdict, key| {
+            let mut times = Vec::new();
+            feeder.on_ack(1, &Ack::of(&head, 0, verdict, Credit(0)).seal(&key, 0), |time| times.push(time));
+            times
+        };
+        assert_eq!(saved_by(Verdict::Refused(Refusal::Invalid), key), [0; 0]);
+        assert_eq!(saved_by(Verdict::Saved, Key([8; 16])), [0; 0]);
+        assert_eq!(saved_by(Verdict::Saved, key), [time_ms]);
+        assert_eq!(saved_by(Verdict::Saved, key), [0; 0]);
+    }
+}
