@@ -5,20 +5,11 @@
 //! sends heartbeats only while its entries commit and its streams reach a majority. Otherwise the others elect.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use nordlicht_core::Mono;
 
 use super::Index;
-use super::rpc::WRITE_TIMEOUT;
-
-/// A disk that takes no write for this long counts as failed.
-pub const DISK_FAILED: Duration = Duration::from_secs(5);
-/// An entry waits for the write that is under way, and then for its own. A leader must not give way to slow disks, since
-/// an election takes several writes more.
-const COMMIT_PATIENCE: Duration = DISK_FAILED.saturating_mul(2);
-/// No healthy call takes longer.
-const PROBE_PATIENCE: Duration = WRITE_TIMEOUT;
+use super::rpc::{PROBE_TIMEOUT, WRITE_TIMEOUT};
 
 /// Of one term's leader. Tell it of all progress, and ask [`Self::trouble`] at each round of chores.
 pub struct Fitness {
@@ -58,12 +49,13 @@ impl Fitness {
 
     pub fn trouble(&self, now: Mono, me: Index, voters: &[BTreeSet<Index>]) -> Option<Trouble> {
         let is_reached = |it: &&Index| {
-            **it == me || now.since(*self.reached.get(it).unwrap_or(&self.elected)) < PROBE_PATIENCE
+            **it == me || now.since(*self.reached.get(it).unwrap_or(&self.elected)) < PROBE_TIMEOUT
         };
         if voters.iter().any(|voters| 2 * voters.iter().filter(is_reached).count() <= voters.len()) {
             return Some(Trouble::NoStreams);
         }
-        (now.since(self.advanced) >= COMMIT_PATIENCE).then_some(Trouble::Stuck)
+        // It must not give way to slow disks, since an election takes several writes more.
+        (now.since(self.advanced) >= WRITE_TIMEOUT).then_some(Trouble::Stuck)
     }
 }
 

@@ -26,11 +26,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use file::Contents as LogContents;
-pub use fitness::DISK_FAILED;
 use nordlicht_core::disk::Disk;
 use nordlicht_core::lock;
 pub use origin::Provenance;
 pub use record::NAME as LOG_FILE;
+pub use rpc::DISK_FAILED;
 pub use rpc::Post;
 use store::Store;
 use tokio::sync::{mpsc, watch};

@@ -28,8 +28,13 @@ use super::{Index, SnapshotMeta, Types, Vote};
 const RESEND_DATAGRAM: Duration = Duration::from_millis(50);
 /// Twice this for a piece: a stream loses nothing unless it breaks, and a repeat queues behind the original.
 const RESEND_STREAM: Duration = Duration::from_millis(500);
-/// For a call that waits on the other's disk.
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A disk that takes no write for this long counts as failed.
+pub const DISK_FAILED: Duration = Duration::from_secs(5);
+/// A call waits for the write that is under way on the other's disk, and then for its own. One that gave up sooner would
+/// come again with newer entries, and wait as long again.
+pub const WRITE_TIMEOUT: Duration = DISK_FAILED.saturating_mul(2);
+/// No healthy call takes longer, unless it waits for a disk.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// It takes a stream, and fills a packet of the usual MTU.
 const PROBE: &[u8] = &[0; 2000];
@@ -125,7 +130,7 @@ impl Exchange {
 
     /// Whether large messages get there and back.
     pub async fn probe(&self, to: Index) -> bool {
-        self.call(to, Call::Probe(Bytes::from_static(PROBE)), WRITE_TIMEOUT).await.is_some()
+        self.call(to, Call::Probe(Bytes::from_static(PROBE)), PROBE_TIMEOUT).await.is_some()
     }
 
     pub fn answer(&self, to: Index, id: u64, answer: Answer) {
