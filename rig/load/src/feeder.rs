@@ -49,6 +49,8 @@ impl Feeder {
         windows.end = window.plus(1);
         let place = |phase| self.order.partition_point(|it| it.0 < phase);
         let due = &self.order[place(phases.start)..place(phases.end)];
+        // The cipher would stall on a frame that has just been written, and on a key that is not in the cache.
+        let mut drafts = Vec::with_capacity(due.len());
         for &(phase, index) in due {
             let (seat, device) = (Seat { feeder: self.id, index }, &mut self.devices[index as usize]);
             let baseline_w = (index * 37 % 1000) as i32 - 500;
@@ -65,9 +67,11 @@ impl Feeder {
                 frequency_mhz: self.noise.u16(49_992..=50_008),
                 state: State::new(Class::Battery, false, 8),
             };
-            out.bundle(self.gateway, &Reading { head, values }.seal(&device.key));
+            drafts.push((Reading { head, values }.draft(), device.key));
             device.unacked |= 1 << (window.0 % REMEMBERED);
         }
+        drafts.iter_mut().for_each(|(frame, key)| Reading::seal_draft(frame, key));
+        drafts.iter().for_each(|(frame, _)| out.bundle(self.gateway, frame));
         due.len() as u64
     }
 
