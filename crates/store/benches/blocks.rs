@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Check, Encoder, Row, Sealed, Span, Store};
+use nordlicht_store::{Block, Check, Encoder, Row, Sealed, Span, Store, count};
 use nordlicht_wire::{Class, Interval, Seat, State, Values, Window, phase_ms};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -146,9 +146,9 @@ fn uniting(traffic: &[Vec<Row>]) -> [f64; 3] {
 
 fn main() {
     println!(
-        "| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns | Sealed bytes | Seal, ns | Verify, ns | Unite, ns |"
+        "| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns | Sealed bytes | Seal, ns | Verify, ns | Count, ns | Unite, ns |"
     );
-    println!("|---|---|---|---|---|---|---|---|---|");
+    println!("|---|---|---|---|---|---|---|---|---|---|");
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with("--"));
     for shape in SHAPES.iter().filter(|shape| chosen.as_ref().is_none_or(|name| name == shape.name)) {
         let (traffic, mut encoder, mut decoded) = (traffic(shape), Encoder::default(), Vec::new());
@@ -176,7 +176,11 @@ fn main() {
             writer.finish().unwrap();
         });
         let verify = time(rows, || _ = sealed.verify(id, Check::Readings).unwrap());
+        let packed = sealed.scan_files(&[id], &[FEEDER], id.windows(), 0, usize::MAX).unwrap().blocks;
+        let count = time(rows, || {
+            drop(black_box(count(packed.iter().map(|it| Block::parse(it.clone()).unwrap())).unwrap()))
+        });
         let (bytes, unite) = (sealed.bytes() as f64 / rows as f64, uniting(&traffic));
-        println!("| {bytes:.2} | {seal:.1} | {verify:.1} | {unite:.1?} |");
+        println!("| {bytes:.2} | {seal:.1} | {verify:.1} | {count:.1} | {unite:.1?} |");
     }
 }
