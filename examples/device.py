@@ -294,6 +294,8 @@ class Device:
         self.unanswered: set[Address] = set()
         self.is_turned_away = False
         self.told, self.told_stop, self.routine = (0, 0), 0, 100
+        self.told_baseline: int | None = None  # Until it has changed.
+        self.told_unheard, self.rested, self.came_back = False, now, now - 1
         self.slow: set[Address] = set()
         self.hello_counter = self.failed_tries = self.troubled_windows = 0
         self.window, self.welcomed, self.must_greet = -1, False, True
@@ -301,7 +303,7 @@ class Device:
 
         self.unacked: dict[int, Reading] = {}
         self.known: dict[int, int] = {}  # By stretch, the fingerprint of the readings that are known to be saved.
-        self.sampled_window = self.next_window = self.answered_sent = 0
+        self.sampled_window = self.next_window = self.answered_sent = self.answered_window = 0
         self.credit, self.acked, self.is_refused = 256, now, False
         self.frequency_mhz = self.voted_mhz = 50_000
         self.has_read = False
@@ -389,9 +391,16 @@ class Device:
             self.troubled_windows += 1
             return max(period for period in (1, 2, 4) if period == 1 or period <= self.troubled_windows // 2)
         self.troubled_windows = 0
+        if self.told_baseline is not None and has_changed([self.told_baseline], self.battery.headroom_w()[:1]):
+            self.told_baseline = None
+        if self.told_baseline is None and (self.told_unheard or self.is_unheard()):
+            return (4 if self.told_unheard else 2) if self.rested <= now + 4800 * MS else 16
         has_news = has_changed(self.told, self.claim()) or self.told_stop != self.held_by
-        is_amiss = now - self.acked > 3 * SECOND or self.is_turned_away or has_news or any(lacking)
+        is_amiss = self.is_unheard(3) or self.is_turned_away or has_news or any(lacking)
         return 16 if is_amiss else self.routine
+
+    def is_unheard(self, seconds: int = 1) -> bool:
+        return any(self.answered_window < window <= self.window - 5 * seconds for window in self.unacked)
 
     def claim(self) -> tuple[int, int]:
         return (0, 0) if self.held_by else self.battery.headroom_w()[1:]
@@ -402,9 +411,14 @@ class Device:
         receipts: list[Ticket | Hello] = [*self.tickets, *self.hellos.values(), *filter(None, [self.ticket])]
         for receipt in receipts:
             receipt.worth = min(receipt.worth[0], self.told[0]), min(receipt.worth[1], self.told[1])
-        flags = [relay in self.unanswered for relay in self.relays] + [now - self.acked > 3 * SECOND]
+        self.rested = min(max(self.rested, now), now + 6400 * MS) + 1600 * MS
+        baseline_w, self.told_unheard = self.battery.headroom_w()[0], self.is_unheard()
+        if self.told_unheard or (now >= self.next_change and not self.is_outdated()):
+            self.told_baseline = baseline_w
+        is_joining = self.is_asked() and not self.is_counted
+        flags = [relay in self.unanswered for relay in self.relays] + [self.told_unheard, is_joining]
         first = self.battery.kind + sum(flag << 2 + bit for bit, flag in enumerate(flags) if self.seat)
-        baseline = self.battery.headroom_w()[0].to_bytes(3, "little", signed=True)
+        baseline = baseline_w.to_bytes(3, "little", signed=True)
         figures = b"".join(figure.to_bytes(3, "little") for figure in (*self.told, *self.battery.energy_wh()))
         return bytes([first]) + baseline + figures + struct.pack("<HQH", self.battery.delay_ms, self.held_by, 0)
 
@@ -459,7 +473,7 @@ class Device:
             self.take_relays(addresses(body[85:121]))
             self.change_seat(now)
         roll, serial, life = struct.unpack_from("<IIB", body, 121)
-        if roll and feeder == self.feeder:
+        if roll and feeder == self.feeder and asked > self.came_back:
             ticket = Ticket(roll, serial, asked + slow(life * SECOND), hello.worth)
             self.tickets, self.routine = [ticket, *self.tickets[:3]], max(1, life * 5 // 3)
         if relay in self.relays:
@@ -613,6 +627,7 @@ class Device:
             self.acked, self.credit = now, credit
             self.is_refused = verdict == "not_enrolled" or (self.is_refused and verdict != "saved")
             self.answered_sent = max(self.answered_sent, reading.sent)
+            self.answered_window = max(self.answered_window, window)
             if verdict == "moved":
                 reading.moved = True
             else:
@@ -670,6 +685,8 @@ class Device:
         self.clocks.on_applied(now, command, age)
         hold = max(0, min(command.hold_ms, 2000) * MS - age)
         was_acting, was_uncounted = self.order is not None, self.is_asked() and not self.is_counted
+        if now >= self.hold_until and any(it == feeder and not low <= 0 <= high for it, low, high in command.limits):
+            self.tickets, self.ticket, self.came_back, self.must_greet = [], None, now, True
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
         self.undated = False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)

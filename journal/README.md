@@ -63,6 +63,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Any minority, and alarms](minorities.md)
 - [The census](census.md)
 - [Steering by the census and the baselines](feed-forward.md)
+- [The last wrong orders](wrong-orders.md)
 - [Steering: one account for the dispatch and the limits](steering.md)
 - [Feeder limits](feeder-limits.md)
 

@@ -46,11 +46,17 @@ def starting_devices_overload_feeder(stage: Stage) -> Wrong | None:
     return overload(fleet, 12)
 
 
-def pushed_to_limit(stage: Stage, sizes: list[int], appliances: list[Appliance]) -> tuple[Deployment, Fleet]:
-    """A setpoint asks all to draw what they can, and only feeder 0 has a limit."""
-    cluster, fleet = stage.started(sizes, appliances=appliances)
+def limited(stage: Stage, appliances: list[Appliance], sizes: list[int] | None = None) -> tuple[Deployment, Fleet]:
+    """Only feeder 0 has a limit."""
+    cluster, fleet = stage.started(sizes or [len(appliances)], appliances=appliances)
     cluster.order("feeder-limit", "0", "--watts", str(LIMIT_W), "--force")
     fleet.collect(25)
+    return cluster, fleet
+
+
+def pushed_to_limit(stage: Stage, sizes: list[int], appliances: list[Appliance]) -> tuple[Deployment, Fleet]:
+    """A setpoint asks all to draw what they can."""
+    cluster, fleet = limited(stage, appliances, sizes)
     cluster.order("setpoint", "all", "--activation=-1", "--for-s", "600")
     fleet.collect(25)
     wait_for("the limit", lambda: 0.8 * LIMIT_W < fleet.load_w() <= 1.02 * LIMIT_W)
@@ -99,6 +105,41 @@ def parted_relays_overload_feeder(stage: Stage) -> Wrong | None:
     fleet.delay_s = lambda device, port: None if device >= 20 and port == ports[device % 2] else 0
     fleet.switch_on(range(20, 60))
     return overload(fleet, 15)
+
+
+@case
+def counted_twice_curtails_feeder(stage: Stage) -> Wrong | None:
+    """A feeder is at 75% of its limit. Its relays stop hearing each other, so the controller adds their returns."""
+    cluster, fleet = limited(stage, [Appliance(750) for _ in range(20)])
+    hosts = [cluster.host(name) for name in cluster.named("relay")]
+    stage.drop(*(f"ip saddr {a} ip daddr {b}" for a, b in (hosts, hosts[::-1])))
+    least = min(Trace(fleet.load_w, 8).values) / LIMIT_W
+    return Wrong(f"a feeder at 75% of its limit is curtailed to {least:.0%}", 0.75 - least) if least < 0.74 else None
+
+
+@case
+def returning_devices_overshoot_relief(stage: Stage) -> Wrong | None:
+    """Four batteries relieve a feeder while 36 get no commands. Then those get them again."""
+    _, fleet = limited(stage, [Appliance(625) for _ in range(40)])
+    fleet.deaf = set(range(4, 40))
+    time.sleep(3)
+    wait_for("the relief", lambda: 0.9 * LIMIT_W < fleet.load_w() <= LIMIT_W)
+    fleet.deaf = set()
+    least = min(Trace(fleet.load_w, 5).values) / LIMIT_W
+    return Wrong(f"relief took the feeder down to {least:.0%} of its limit", 1 - least) if least < 0.5 else None
+
+
+@timed_case
+def unheard_overload_seen_late(stage: Stage) -> Wrong | None:
+    """A feeder's readings begin to be lost just as its demand rises from 50 to 150% of its limit."""
+    homes = [Appliance(500) for _ in range(20)]
+    cluster, fleet = limited(stage, homes)
+    ports = cluster.gateway_ports()
+    fleet.delay_s = lambda device, port: None if port in ports else 0
+    for home in homes:
+        home.baseline_w = 1_500
+    over_s = Trace(fleet.load_w, 8).seconds_with(lambda watts: watts > 1.05 * LIMIT_W)
+    return Wrong(f"the feeder was over its limit for {over_s:.1f} s", over_s) if over_s > 2 else None
 
 
 def overload_behind_slow_readings(stage: Stage, slow: range) -> Wrong | None:

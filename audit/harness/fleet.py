@@ -68,6 +68,8 @@ class Fleet:
         """How long a device's datagrams take to a port. None loses them."""
         self.muted: set[int] = set()
         """The ports that no device hears."""
+        self.deaf: set[int] = set()
+        """The devices that get no commands."""
         self.delayed: list[tuple[float, bytes, Address, socket.socket]] = []
         threading.Thread(target=self.run, daemon=True).start()
 
@@ -110,6 +112,8 @@ class Fleet:
                 for key, _ in ready:
                     assert isinstance(key.fileobj, socket.socket)
                     datagram, (_, port) = key.fileobj.recvfrom(1500)
+                    if key.data.id in self.deaf and datagram[0] == firmware.COMMAND:
+                        continue
                     if port not in self.muted and (device := self.devices.get(key.data.id)) and device is key.data:
                         device.receive(clock(), datagram)
                         self.appliances[device.id].follow(device.order or 0)

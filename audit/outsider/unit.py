@@ -135,7 +135,8 @@ class Unit:
             return
         self.tries += 1
         flags = self.kind() | sum(4 << r for r, relay in enumerate(self.relays) if relay in self.missed and self.seat)
-        flags |= 16 * bool(self.pending and t - self.last_ack > 3 * SECOND)
+        flags |= 16 * bool(self.pending and t - self.last_ack > SECOND)
+        flags |= 32 * (self.is_uncounted and t < self.hold_until)
         watts = BASELINE_W * self.physical, HEADROOM_W * (not self.held_by), HEADROOM_W * (not self.held_by)
         claim = wire.claim(watts, (0xFFFFFF, 0xFFFFFF), 2200 if self.is_slow() else 55)
         if self.held_by:
@@ -423,6 +424,9 @@ class Unit:
         applied = False
         if valid := newer and age < c.accept:
             hold = max(0, min(c.hold_ms, 2000) * MS - age)
+            relieves = any(it == self.my_feeder and (low > 0 or high < 0) for it, low, high in c.limits)
+            if is_back := relieves and t >= self.hold_until:
+                self.tickets, self.renounced = [], t
             self.pair, self.hold_until = (c.epoch, c.seq), t + hold - hold // 499
             self.quota, self.last_command, later = c.quota, data, fast(age) + 2 - at
             self.taught = [anchor[0] for anchor in c.anchors[:3]]
@@ -435,6 +439,8 @@ class Unit:
             if applied := is_idle or self.is_counted(c, self.hold_until):
                 self.shared.applied[c.region] = t
             self.applied, self.is_uncounted = t, not applied
+            if is_back:
+                self.greet(t)
             if is_idle or not applied:
                 self.stand_down(t)
             else:

@@ -159,9 +159,9 @@ def check_vectors() -> None:
     assert batch(telemetry, seat, 3, 4, two).hex().endswith("13b8713b343a01f4a4381")
     claimed = claim((-400, 3000, 4500), (6000, 4000), 20)
     assert (
-        hello(control, (70000, 3, 3, 10, 2), 4 + 16, claimed, 1000 * (ms - 48))
+        hello(control, (70000, 3, 3, 10, 2), 4 + 16 + 32 + 128, claimed[:-2] + le(900, 2), 1000 * (ms - 48))
         .hex()
-        .endswith("2b7114c48461e21dfffac084")
+        .endswith("f676d875b232268051e2598d")
     )
     ack = bytes.fromhex(
         "281100d20400ff197118020100000000d1f819cd3408dc8f6bcf7545a113cf0e4ac0713bec159fe99aa23e2139776a70"

@@ -37,7 +37,8 @@ pub struct Census {
     marks: [BTreeMap<(FeederId, u32), u32>; 2],
     next_mark: Mono,
     rolls: BTreeMap<u32, Roll>,
-    claims: BTreeMap<FeederId, Claims>,
+    /// For [`Self::of`], and for [`Self::once`].
+    claims: BTreeMap<FeederId, [Claims; 2]>,
     counted: Vec<Counted>,
 }
 
@@ -51,7 +52,13 @@ struct Roll {
 impl Census {
     /// At least what the feeder's counted devices can push with.
     pub fn of(&self, feeder: FeederId) -> Claims {
-        self.claims.get(&feeder).copied().unwrap_or_default()
+        self.claims.get(&feeder).map_or_else(Claims::default, |[all, _]| *all)
+    }
+
+    /// The same, unless that may count devices twice. It is then the fullest single return. Only a push may be sized by
+    /// a count that is too high: twice the demand would call for relief.
+    pub fn once(&self, feeder: FeederId) -> Claims {
+        self.claims.get(&feeder).map_or_else(Claims::default, |[_, once]| *once)
     }
 
     pub fn counted(&self) -> &[Counted] {
@@ -80,8 +87,8 @@ impl Census {
         let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
         self.claims.clear();
         for returns in all.chunk_by(|a, b| a.1.feeder == b.1.feeder) {
-            let Return { feeder, claims, covers, .. } = self.unite(now, returns);
-            self.claims.insert(feeder, claims);
+            let (Return { feeder, claims, covers, .. }, once) = self.unite(now, returns);
+            self.claims.insert(feeder, [claims, once]);
             for cover in covers {
                 let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
                 (least.up_to, *feeders) = (least.up_to.min(cover.up_to), *feeders + 1);
@@ -121,8 +128,9 @@ impl Census {
     }
 
     /// The best of a feeder's returns, with the tickets that may be named by it. While its relays don't hear each other,
-    /// or if one fell silent before the other had copied from it, only their sum is sure to have all.
-    fn unite(&self, now: Mono, returns: &[&(Mono, Return)]) -> Return {
+    /// or if one fell silent before the other had copied from it, only their sum is sure to have all. The fullest
+    /// part of the sum comes with it.
+    fn unite(&self, now: Mono, returns: &[&(Mono, Return)]) -> (Return, Claims) {
         let newest = returns.iter().map(|(came, _)| *came).max().expect("a chunk is not empty");
         let is_silent = |came: Mono| newest.since(came) >= SILENCE;
         let heard = || returns.iter().filter(|(came, _)| !is_silent(*came)).map(|(_, it)| it);
@@ -149,11 +157,15 @@ impl Census {
             (is_silent(*came), goes_back, is_behind(it), Reverse(it.covers.len()))
         };
         let mut united = returns.iter().min_by_key(rank).expect("a chunk is not empty").1.clone();
-        let mut others = returns.to_vec();
+        let (mut others, mut fullest) = (returns.to_vec(), united.claims);
         others.sort_by_key(|(came, _)| Reverse(*came));
         for dated @ (came, other) in others {
             if lacks_named(&united, dated) || !is_silent(*came) && lacks_due(&united, other) {
                 united.claims += other.claims;
+                // An old return keeps the devices that have gone since, so a few more don't make it the better one.
+                if other.claims.seats > fullest.seats + fullest.seats / 10 {
+                    fullest = Claims { joined: fullest.joined, ..other.claims };
+                }
                 united.covers.extend(&other.covers);
                 united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
                 united.covers.dedup_by_key(|cover| cover.roll);
@@ -166,6 +178,6 @@ impl Census {
                 cover.up_to = cover.up_to.min(copied.max(self.rolls[&cover.roll].named));
             }
         }
-        united
+        (united, fullest)
     }
 }

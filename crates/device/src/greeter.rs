@@ -11,6 +11,10 @@ const ROUTINE: u16 = 100;
 const UNHURRIED: u64 = 16;
 /// The most that the back-off of a device reaches on which its region or its own commands depend.
 const EAGER: u64 = 4;
+/// Each greeting earns a rest of this long, and a change of the baseline waits while more than a few are owed. So a storm
+/// in which every baseline flickers brings the relays only twice the hellos of one in which none does.
+const REST_MS: u64 = UNHURRIED * WINDOW_MS / 2;
+const RESTS_OWED: u64 = 3;
 /// A slower answer proves too little about any clock.
 const LONGEST_ROUND_TRIP_MS: u64 = 1000;
 /// Of the tries that get no answer, one in this many goes to the relays of the provision,
@@ -25,6 +29,8 @@ pub(crate) const BOTH: u8 = 0b11;
 pub(crate) enum Need {
     Routine,
     Unhurried,
+    /// Its baseline has changed, and only a hello can tell the controller.
+    Changed,
     Urgent,
 }
 
@@ -38,6 +44,7 @@ pub(crate) struct Situation {
     pub is_active: bool,
     pub has_concentrator: bool,
     pub lacks_acks: bool,
+    pub is_unheard: bool,
     pub has_order: bool,
     pub headroom: Watts,
     pub held_by: u64,
@@ -53,6 +60,7 @@ pub(crate) struct Attempt {
     /// A bit for each of the two relays whose answer is still awaited.
     pub awaited: u8,
     pub is_answered: bool,
+    was_unheard: bool,
     /// The least that it and any later attempt have claimed.
     pub worth: Watts,
     pub held_by: u64,
@@ -70,6 +78,10 @@ pub(crate) struct Greeter {
     sent: [Attempt; 2],
     booted: DeviceTime,
     urgent_since: Option<DeviceTime>,
+    /// The last that the controller is sure to get, until it has changed.
+    pub baseline_w: Option<i32>,
+    /// When it will owe no more rest.
+    rested: DeviceTime,
     pub tries: u32,
     /// Tries since the last answer.
     misses: u8,
@@ -93,8 +105,8 @@ fn offset(seat: Seat) -> u64 {
 }
 
 impl Greeter {
-    pub fn new(booted: DeviceTime) -> Self {
-        Self { booted, pending: BOTH, routine: ROUTINE, ..Self::default() }
+    pub fn new(booted: DeviceTime, baseline_w: i32) -> Self {
+        Self { booted, baseline_w: Some(baseline_w), pending: BOTH, routine: ROUTINE, ..Self::default() }
     }
 
     pub fn last(&self) -> &Attempt {
@@ -136,6 +148,10 @@ impl Greeter {
         self.urgent_since = self.urgent_since.or(Some(now)).filter(|_| situation.need == Need::Urgent);
         let period = match (situation.need, self.urgent_since) {
             (Need::Routine, _) => return false,
+            (Need::Changed, _) if self.rested <= now.plus_ms(RESTS_OWED * REST_MS) => {
+                // The first has waited a second already.
+                if self.last().was_unheard { EAGER } else { EAGER / 2 }
+            }
             (_, None) => UNHURRIED,
             (_, Some(since)) => {
                 let most = if situation.is_active || situation.seat.is_none() { EAGER } else { UNHURRIED };
@@ -143,6 +159,11 @@ impl Greeter {
             }
         };
         (window.0 + situation.seat.map_or(0, offset)).is_multiple_of(period)
+    }
+
+    /// The census takes an unheard device's baseline for current, until a hello says that it is heard again.
+    pub fn owes_baseline(&self, is_unheard: bool) -> bool {
+        self.baseline_w.is_none() && (is_unheard || self.last().was_unheard)
     }
 
     pub fn attempt(&mut self, now: DeviceTime, situation: &Situation) -> Attempt {
@@ -163,9 +184,11 @@ impl Greeter {
             elsewhere: seat.is_none() || self.misses % ELSEWHERE == ELSEWHERE - 1,
             awaited: asked,
             is_answered: false,
+            was_unheard: situation.is_unheard,
             worth: headroom,
             held_by,
         };
+        self.rested = self.rested.clamp(now, now.plus_ms((RESTS_OWED + 1) * REST_MS)).plus_ms(REST_MS);
         self.sent[0].worth = least(self.sent[0].worth, headroom);
         self.missed |= if attempt.elsewhere { 0 } else { asked };
         (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);

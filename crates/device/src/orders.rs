@@ -107,6 +107,11 @@ impl Orders {
         self.order.acts && !self.order.is_counted
     }
 
+    /// Whether it will act as soon as it is counted.
+    pub fn is_joining(&self, now: DeviceTime) -> bool {
+        now < self.order.hold_until && self.is_uncounted()
+    }
+
     #[inline]
     pub fn mode(&self, now: DeviceTime) -> Mode {
         match self.in_force(now).filter(|order| order.acts) {
@@ -148,8 +153,8 @@ impl Orders {
         (*tickets, self.ticket, self.order.is_counted) = Default::default();
     }
 
-    pub fn on_ticket(&mut self, feeder: FeederId, kept: Kept, tickets: &mut Tickets) {
-        if self.group.is_some_and(|(_, known)| known == feeder) {
+    pub fn on_ticket(&mut self, feeder: FeederId, asked: DeviceTime, kept: Kept, tickets: &mut Tickets) {
+        if self.group.is_some_and(|(_, known)| known == feeder) && Some(asked) > tickets.asked_after {
             tickets.add(kept);
             self.awaits_count = true;
         }
@@ -214,7 +219,7 @@ impl Orders {
         now: DeviceTime,
         command: &Command<'_>,
         feeder: FeederId,
-        tickets: &Tickets,
+        tickets: &mut Tickets,
     ) -> Result<Order, Ignored> {
         let head = &command.head;
         assert!(head.fence > self.order.fence, "a device applies only rising fences");
@@ -229,6 +234,11 @@ impl Orders {
         let hold_until = DeviceTime(now.0 + drift::at_least(left_us));
         self.stop = self.stop.after(head);
         self.is_held = self.stop.outranks(head);
+        // Relief is sized for the devices that are seen to obey. One that has held no command must first say that it is back.
+        if now >= self.order.hold_until && command.relieves(feeder) {
+            self.drop_tickets(tickets);
+            tickets.asked_after = Some(now);
+        }
         let is_counted = self.count(command, hold_until, tickets);
         let mut order = Order {
             fence: head.fence,

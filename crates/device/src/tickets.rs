@@ -38,21 +38,25 @@ impl Kept {
 
 /// The last tickets, newest first.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Tickets([Kept; KEPT]);
+pub(crate) struct Tickets {
+    kept: [Kept; KEPT],
+    /// No hello until then has said that the device is back, so their tickets are of no use.
+    pub asked_after: Option<DeviceTime>,
+}
 
 impl Tickets {
     pub fn add(&mut self, kept: Kept) {
-        self.0.rotate_right(1);
-        self.0[0] = kept;
+        self.kept.rotate_right(1);
+        self.kept[0] = kept;
     }
 
     pub fn on_claim(&mut self, claimed: Watts) {
-        self.0.iter_mut().for_each(|kept| kept.worth = least(kept.worth, claimed));
+        self.kept.iter_mut().for_each(|kept| kept.worth = least(kept.worth, claimed));
     }
 
     /// The newest that a command counts, and whether it is the newest of all.
     pub fn counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> Option<(Kept, bool)> {
-        let mut all = self.0.iter().enumerate();
+        let mut all = self.kept.iter().enumerate();
         all.find(|(_, kept)| kept.is_counted(command, hold_until)).map(|(age, kept)| (*kept, age == 0))
     }
 }

@@ -10,7 +10,7 @@ use nordlicht_core::{
     census,
 };
 use nordlicht_relay::census::Census;
-use nordlicht_wire::{Claim, Counted, Hello, MAX_COUNTED, Seat, Ticket, Window};
+use nordlicht_wire::{Claim, Counted, Hello, MAX_COUNTED, Seat, Ticket, Wait, Window};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -276,8 +276,44 @@ fn lost_registers_count_for_half_of_a_tickets_life() {
         world.configure();
         world.run(60_300);
         (0..3).for_each(|relay| world.start(relay));
-        assert!((0..ms / STEP_MS).all(|_| world.step().iter().all(|it| it.0 == 12_000)));
+        for _ in 0..ms / STEP_MS {
+            assert!(world.step().iter().all(|it| it.0 == 12_000));
+            assert!((0..3).all(|feeder| (11..=12).contains(&world.controller.once(feeder).seats)));
+        }
         world.holds(60_000);
+    }
+}
+
+#[test]
+fn a_device_that_joins_does_so_once_by_the_time_that_it_is_counted() {
+    let mut world = World::new(11, &SIZES);
+    world.run(1000);
+    for times in 1..4 {
+        world.devices[0].hello.is_joining = true;
+        world.devices[0].tickets.clear();
+        (0..3).for_each(|_| world.greet(0));
+        world.devices[0].hello.is_joining = false;
+        assert!((0..20).any(|_| world.step()[0].0 == 12_000));
+        assert_eq!(world.controller.once(0).joined.up_w, 1000 * times);
+        world.holds(2500);
+        assert_eq!(world.controller.once(0).joined.up_w, 1000 * times);
+    }
+}
+
+#[test]
+fn waits_are_summed_by_headroom_and_taken_out_again() {
+    let mut world = World::new(12, &SIZES);
+    for (wait, expected) in [(Wait::One, (2000, 1_700_000)), (Wait::None, (0, 0))] {
+        for (index, delay_ms) in [700, 3000].into_iter().enumerate() {
+            let claim = &mut world.devices[index].hello.claim;
+            (claim.wait, claim.delay_ms) = (wait, delay_ms);
+            world.greet(index);
+        }
+        world.run(500);
+        assert_eq!(
+            world.controller.once(0).waiting.map(|it| (it.headroom_w, it.watt_ms)),
+            [(0, 0), expected, (0, 0)]
+        );
     }
 }
 

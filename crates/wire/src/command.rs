@@ -273,6 +273,11 @@ impl<'a> Command<'a> {
         self.limited(feeder, self.head.offset)
     }
 
+    /// Whether the feeder's limit rules out an order of 0.
+    pub fn relieves(&self, feeder: FeederId) -> bool {
+        self.limited(feeder, 0) != 0
+    }
+
     #[inline(always)]
     fn limited(&self, feeder: FeederId, wanted: i16) -> i16 {
         let limit = self.limits().find(|limit| limit.feeder == feeder);

@@ -41,7 +41,7 @@ pub use keys::{Key, MasterKey};
 pub use reading::{Class, Mode, Reading, ReadingHead, SlowReading, State, Values};
 pub use rekey::Rekey;
 pub use route::{Join, Route, Servers};
-pub use session::{Claim, Hello, HelloHead, Place, Ticket, Welcome};
+pub use session::{Claim, Hello, HelloHead, Place, Ticket, Wait, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};
 pub use summary::{Stretch, Summary};
 pub use time::{ClusterTime, Mono};

@@ -10,6 +10,30 @@ use crate::{
     WINDOW_MS,
 };
 
+/// How long an appliance may take before it begins to act on an order, as behind a gateway that polls it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub enum Wait {
+    #[default]
+    None,
+    Half,
+    One,
+    Two,
+}
+
+impl Wait {
+    pub const ALL: [Self; 4] = [Self::None, Self::Half, Self::One, Self::Two];
+
+    pub const fn ms(self) -> u64 {
+        [0, 500, 1000, 2000][self as usize]
+    }
+
+    /// The shortest that is at most 100 ms under this time, or else the longest.
+    pub fn covering(ms: u64) -> Self {
+        Self::ALL.into_iter().find(|wait| ms <= wait.ms() + 100).unwrap_or(Self::Two)
+    }
+}
+
 /// The most that a device gives at a full order. A controller sizes its orders by the sum of these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
@@ -25,6 +49,8 @@ pub struct Claim {
     pub down_wh: u32,
     /// How long the appliance takes to give two thirds of an order.
     pub delay_ms: u16,
+    /// The part of that in which it does nothing.
+    pub wait: Wait,
 }
 
 impl Claim {
@@ -35,6 +61,11 @@ impl Claim {
     /// Whether it takes longer to act than a command takes to reach it.
     pub const fn is_slow(&self) -> bool {
         self.delay_ms > 100
+    }
+
+    /// The longest that it may wait. `wait` is coarse, so the delay is often the closer bound.
+    pub fn wait_ms(&self) -> u64 {
+        self.wait.ms().min(self.delay_ms.into())
     }
 }
 
@@ -54,8 +85,10 @@ pub struct Hello {
     pub claim: Claim,
     /// For each of its two relays, whether the last hello to it went unanswered.
     pub missed: [bool; 2],
-    /// It has had no ack for 3 s, so no gateway may know its demand.
+    /// Its readings of the last second have no verdict, so no gateway may know its demand.
     pub lacks_acks: bool,
+    /// It hears commands, and will act as soon as one counts it.
+    pub is_joining: bool,
     /// The stamp of a saved stop for which the device refuses armed commands, or 0.
     pub held_by: u64,
     /// That of its keys: see [`crate::Rekey`]. The flashed ones have 0.
@@ -85,12 +118,14 @@ impl Hello {
     }
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        let Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms } = self.claim;
+        let Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait } = self.claim;
         seal(key, Self::FIRST | u8::from(self.bundled), |writer| {
             writer.uint::<4>(self.device).uint::<4>(self.boot).uint::<4>(self.counter);
             writer.uint::<1>(self.round_trip_ms).uint::<2>(self.key_list);
-            let [first, second, lacks_acks] = [self.missed[0], self.missed[1], self.lacks_acks].map(u8::from);
-            writer.uint::<1>(class as u8 | first << 2 | second << 3 | lacks_acks << 4);
+            let [first, second, lacks_acks, is_joining] =
+                [self.missed[0], self.missed[1], self.lacks_acks, self.is_joining].map(u8::from);
+            let flags = first << 2 | second << 3 | lacks_acks << 4 | is_joining << 5;
+            writer.uint::<1>(class as u8 | flags | (wait as u8) << 6);
             writer.uint::<3>(i24(baseline_w));
             for figure in [up_w, down_w, up_wh, down_wh] {
                 writer.uint::<3>(figure.min(Claim::MAX));
@@ -113,7 +148,7 @@ impl Hello {
         let (mut head, mut body) = (Reader(&frame[5..]), Reader(&plain[HEADER..]));
         let (flags, baseline_w) = (body.u8(), body.i24());
         let [up_w, down_w, up_wh, down_wh] = [(); 4].map(|()| body.uint::<3>() as u32);
-        let class = Class::ALL[usize::from(flags & 3)];
+        let (class, wait) = (Class::ALL[usize::from(flags & 3)], Wait::ALL[usize::from(flags >> 6)]);
         Ok(Self {
             device,
             bundled,
@@ -121,9 +156,10 @@ impl Hello {
             counter: head.u32(),
             round_trip_ms: head.u8(),
             key_list: head.u16(),
-            claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms: body.u16() },
+            claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms: body.u16(), wait },
             missed: [flags & 4 != 0, flags & 8 != 0],
             lacks_acks: flags & 16 != 0,
+            is_joining: flags & 32 != 0,
             held_by: body.uint::<8>(),
             generation: body.u16(),
         })

@@ -76,6 +76,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
             up_wh: 6000,
             down_wh: 4000,
             delay_ms: 20,
+            wait: Wait::None,
         },
         ..Hello::default()
     };
@@ -84,6 +85,8 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         counter: 3,
         missed: [true, false],
         lacks_acks: true,
+        is_joining: true,
+        claim: Claim { delay_ms: 900, wait: Wait::One, ..hello.claim },
         held_by: 1_800_000_000_000_000,
         ..hello
     };
@@ -166,7 +169,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),
         ("hello: direct, counter 2, round trip 10 ms, key list 2, a battery with that headroom,\n# 6000 Wh up, 4000 Wh down, delay 20 ms".into(), hello.seal(&control).into()),
         ("hello: the same, 5 s after the boot and before any welcome; counter 52".into(), waiting.seal(&control).into()),
-        ("hello: the first with counter 3, relay 0 missed, no acks, held by 1800000000000000".into(), held.seal(&control).into()),
+        ("hello: the first with counter 3, relay 0 missed, unheard, joining,\n# a delay of 900 ms with a wait of up to 1 s, held by 1800000000000000".into(), held.seal(&control).into()),
         (
             "welcome: relay_boot 99, relay_clock 5000000, time 1800000000000000, rank 9,\n\
              # the route's version and gateways, relays 192.0.2.3:7003 and 192.0.2.4:7004, ticket (77, 500, 60 s)"

@@ -9,7 +9,7 @@ use nordlicht_core::settings::LIMIT_TARGET;
 
 use super::orders::{Recent, Span};
 use super::swing::Swing;
-use super::turnout::Obeying;
+use super::turnout::{Claimed, Obeying};
 
 /// A device is believed to give at most so many times what it was told. Beyond that, its baseline is wrong.
 const MOST_GAIN: f32 = 1.5;
@@ -17,6 +17,8 @@ const MOST_GAIN: f32 = 1.5;
 const MOST_STAND_IN: f32 = 1.0;
 /// An excess within this share of the headroom may be noise, and one round of feedback ends it.
 const NOISE: f32 = 0.025;
+/// A demand that may still be rising gets at most this share of the limit as relief in advance.
+const MOST_SURGE: f32 = 0.1;
 /// A device that is heard stands for at most so many that are not.
 const MOST_ALIKE: f32 = 20.0;
 /// Devices that have given this share of their relief have begun to act. They are weak or slow, and no longer waiting.
@@ -32,8 +34,7 @@ pub struct Evidence {
     /// What the devices heard draw, and what the others would.
     pub power_w: f32,
     pub unheard_w: f32,
-    /// The whole feeder's demand by its devices' hellos, if the gateway has yet to hear of many.
-    pub claimed_w: Option<f32>,
+    pub claimed: Option<Claimed>,
     /// What those with current baselines say that they give.
     pub delivered_w: f32,
     pub obeying: Obeying,
@@ -60,9 +61,14 @@ impl Evidence {
         let room_w = LIMIT_TARGET * limit_w - power_w - self.unheard_w;
         let word_w = said_w.clamp(lowest_w.min(0.0), highest_w.max(room_w).max(0.0));
         let by_word_w = power_w + word_w + self.relief_w(unsure, prompt)[1];
-        let unheard_w =
-            self.claimed_w.map_or(self.unheard_w, |claimed_w| self.unheard_w.max(claimed_w - by_word_w));
-        let load_w = power_w + unheard_w - self.relief_w(unlike, prompt)[1];
+        let unheard_w = self
+            .claimed
+            .map_or(self.unheard_w, |it| it.demand_w(self.sign, by_word_w + self.unheard_w) - by_word_w);
+        // Nothing shows how far slow devices have got that go unheard, so the others stand in for them after each rise.
+        let ([had_w, _], [_, asked_w]) = (self.relief_w(unlike, patient), self.relief_w(unlike, prompt));
+        let needed_w = by_word_w + unheard_w - LIMIT_TARGET * limit_w;
+        let unheard_w = unheard_w + self.stand_in() * (asked_w.min(needed_w) - had_w.max(0.0)).max(0.0);
+        let load_w = power_w + unheard_w - asked_w;
         let excess_w = load_w - LIMIT_TARGET * limit_w;
 
         // Relief that is due and has not come counts as demand, but only while the feeder needs it.
@@ -70,21 +76,25 @@ impl Evidence {
         let mut floor_w = power_w + self.relief_w(unsure, prompt)[0] + unheard_w;
         if load_w > limit_w {
             given_w = given_w.max(due_w.min(word_w + (word_w - least_w.min(0.0)).abs() / BEGUN));
-            let stand_in_w = (self.slow / (1.0 - self.slow).max(1e-3)).min(MOST_STAND_IN) * excess_w;
-            floor_w += stand_in_w.max(self.hidden_w(excess_w, floor_w + given_w, current));
+            floor_w += (self.stand_in() * excess_w).max(self.hidden_w(excess_w, floor_w + given_w, current));
         }
         let most_given_w = word_w.max(if load_w < AMPLE * limit_w { lately_w } else { most_w });
         let ceiling_w = power_w + most_given_w + self.relief_w(unsure, patient)[1] + unheard_w;
         before.unwrap_or(power_w + word_w + unheard_w).min(ceiling_w).max(floor_w + given_w)
     }
 
+    /// The share of some relief that quick devices give on top, for the slow ones.
+    fn stand_in(&self) -> f32 {
+        (self.slow / (1.0 - self.slow).max(1e-3)).min(MOST_STAND_IN)
+    }
+
     /// What outdated baselines may hide of a demand that is rising. If a push explains the excess, it is just enough to
-    /// end the push. Otherwise their part of the excess counts twice.
+    /// end the push. Otherwise their part of the excess counts twice, up to [`MOST_SURGE`].
     fn hidden_w(&self, excess_w: f32, floor_w: f32, current: Swing) -> f32 {
         let unsure_w = self.obeying.unsure.towards(self.sign);
         let unsure = unsure_w / (unsure_w + current.towards(self.sign)).max(1.0);
         let (surge_w, room_w) = (unsure * excess_w - NOISE * unsure_w, LIMIT_TARGET * self.limit_w - floor_w);
-        if surge_w > 0.0 && room_w > 0.0 { unsure * room_w } else { surge_w }
+        if surge_w > 0.0 && room_w > 0.0 { unsure * room_w } else { surge_w.min(MOST_SURGE * self.limit_w) }
     }
 
     /// The least and the most relief that these orders ask of these devices.

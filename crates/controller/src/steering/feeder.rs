@@ -39,7 +39,14 @@ struct Heard {
     demand_w: [f32; 2],
 }
 
-/// The least of a figure in the last one to two [`SHOWING`]s.
+impl Heard {
+    /// That of its readings, in the mean.
+    fn age(&self, now: Mono) -> Duration {
+        now.since(self.at) + Duration::from_millis(self.load.age_ms.into())
+    }
+}
+
+/// The least of a figure in the last one to two spans of time.
 #[derive(Default)]
 struct Lasting {
     spans: [Swing; 2],
@@ -47,12 +54,16 @@ struct Lasting {
 }
 
 impl Lasting {
-    fn note(&mut self, now: Mono, swing: Swing) -> Swing {
+    fn note(&mut self, now: Mono, swing: Swing, span: Duration) -> Swing {
         if now >= self.next {
-            (self.spans, self.next) = ([self.spans[1], swing], now + SHOWING);
+            (self.spans, self.next) = ([self.spans[1], swing], now + span);
         }
         self.spans[1] = self.spans[1].min(swing);
         self.spans[0].min(self.spans[1])
+    }
+
+    fn lower(&mut self, by: Swing) {
+        self.spans = self.spans.map(|span| span - by);
     }
 }
 
@@ -111,11 +122,12 @@ impl Feeder {
         })
     }
 
-    pub fn on_claims(&mut self, now: Mono, claims: Claims) {
+    pub fn on_claims(&mut self, now: Mono, claims: Claims, most: Swing) {
         // The first that a controller learns of are not new.
         let before = std::mem::replace(&mut self.turnout.claims, claims);
-        let more =
-            if before.seats > 0 { self.turnout.counted() - before.total().into() } else { Swing::default() };
+        let more = most - std::mem::replace(&mut self.turnout.most, most);
+        let more = if before.seats > 0 { more } else { Swing::default() };
+        self.missing.lower(claims.joined_since(&before).into());
         for (side, sign) in SIGNS.into_iter().enumerate().filter(|it| more.towards(-it.1) > 0.0) {
             let push = share(self.free_w(self.load(now), sign), more.towards(-sign));
             let earlier = self.newcomers[side].unwrap_or(Newcomers { headroom_w: 0.0, push });
@@ -145,7 +157,7 @@ impl Feeder {
                 limit_w: self.limit_w,
                 power_w: sign * load.power_w as f32,
                 unheard_w: unheard_w[side],
-                claimed_w: (!turnout.is_known(load)).then_some(sign * turnout.claims.baseline_w as f32),
+                claimed: turnout.claimed(load, Duration::from_millis(load.age_ms.into())),
                 delivered_w: sign * (load.quick.delivered_w + load.slow.delivered_w) as f32,
                 obeying,
                 slow: turnout.slow().towards(sign) / turnout.counted().towards(sign).max(1.0),
@@ -179,7 +191,8 @@ impl Feeder {
     pub fn take_stock(&mut self, now: Mono, is_excused: bool) {
         let counted = self.turnout.counted();
         let seen = if is_excused { counted } else { self.seen_obeying(now).into_iter().sum() };
-        self.obeying = counted - self.missing.note(now, counted - seen);
+        let showing = self.fresh(now).map_or(SHOWING, |heard| SHOWING.max(ROUND + heard.age(now)));
+        self.obeying = counted - self.missing.note(now, counted - seen, showing);
         self.set_bounds(now);
     }
 
@@ -192,7 +205,7 @@ impl Feeder {
             if room_w >= 0.0 {
                 let most =
                     self.newcomers[side].filter(|_| self.fresh(now).is_some()).map_or(1.0, |it| it.push);
-                return -sign * share(room_w, counted.towards(-sign)).min(most);
+                return -sign * share(room_w, self.turnout.most.towards(-sign)).min(most);
             }
             // A few that can't hold the feeder anyway must not get an order that is too much once the rest are back.
             let (obeying_w, counted_w) = (self.obeying.towards(sign), counted.towards(sign));
@@ -239,7 +252,12 @@ impl Feeder {
     fn demand_w(&self, now: Mono) -> [f32; 2] {
         let claimed_w = SIGNS.map(|sign| sign * self.turnout.claims.baseline_w as f32);
         match &self.heard {
-            Some(heard) if now < heard.at + FRESH => heard.demand_w,
+            Some(heard) if now < heard.at + FRESH => {
+                let claimed = self.turnout.claimed(&heard.load, heard.age(now));
+                claimed.map_or(heard.demand_w, |it| {
+                    [0, 1].map(|side| it.demand_w(SIGNS[side], heard.demand_w[side]))
+                })
+            }
             Some(heard) if now < heard.at + GREETED => {
                 [0, 1].map(|side| heard.demand_w[side].max(claimed_w[side]))
             }

@@ -119,7 +119,7 @@ impl Steering {
         let feeder = &mut self.feeders[index];
         if feeder.wants(at, load) {
             let sampled = Mono(at.0.saturating_sub(1000 * u64::from(load.age_ms)));
-            feeder.on_load(at, load, self.orders.before(load, sampled));
+            feeder.on_load(at, load, self.orders.before(load, sampled, feeder.turnout.waits()));
             feeder.set_bounds(now);
             self.narrowest = narrower(self.narrowest, feeder);
         }
@@ -167,7 +167,9 @@ impl Steering {
             self.excused_until = now + RESUMING;
         }
         self.census.settle(now);
-        self.feeders.iter_mut().for_each(|feeder| feeder.on_claims(now, self.census.of(feeder.id)));
+        for feeder in &mut self.feeders {
+            feeder.on_claims(now, self.census.once(feeder.id), self.census.of(feeder.id).total().into());
+        }
         self.counted = self.census.counted().to_vec();
         if let Some(running) = running {
             let heard: u32 = self.feeders.iter().map(|it| it.load(now).devices).sum();

@@ -10,9 +10,9 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 
-/// A quick device has given most of an order this long after it was signed.
+/// A quick device has given most of an order this long after it was signed, and after the wait that it has stated.
 const PROMPT: Duration = Duration::from_millis(350);
-/// So has one that waits before it acts, as behind a gateway that polls it.
+/// So has one that waits, whatever it has stated.
 pub const PATIENT: Duration = Duration::from_millis(2500);
 /// A load that is older than the rest of this says nothing of how devices follow.
 const KEPT: Duration = Duration::from_secs(8);
@@ -27,7 +27,7 @@ pub struct Span {
 /// The orders that a load's devices may have been acting on.
 #[derive(Clone, Copy, Debug)]
 pub struct Recent {
-    /// If they are quick.
+    /// If they are quick, once they have waited as long as they say.
     pub prompt: Span,
     /// If they wait before they act.
     pub patient: Span,
@@ -94,11 +94,16 @@ impl Orders {
         });
     }
 
-    /// For a load whose readings were taken at about `sampled`.
-    pub fn before(&self, load: &Load, sampled: Mono) -> Recent {
+    /// For a load whose readings were taken at about `sampled`. `waits` has each stated wait, with its share of the headroom.
+    pub fn before(&self, load: &Load, sampled: Mono, waits: [(Duration, f32); 4]) -> Recent {
         let changes = self.limited.get(&load.feeder).map_or(&self.region, |(_, changes)| changes);
         let overruling = load.overruling as f32 / load.devices.max(1) as f32;
-        let [prompt, patient] = [PROMPT, PATIENT].map(|lead| changes.span(sampled, lead, overruling));
+        let (mut prompt, patient) =
+            (Span { least: 0.0, most: 0.0 }, changes.span(sampled, PATIENT, overruling));
+        for (wait, share) in waits.into_iter().filter(|(_, share)| *share > 0.0) {
+            let Span { least, most } = changes.span(sampled, PROMPT + wait, overruling);
+            prompt = Span { least: prompt.least + share * least, most: prompt.most + share * most };
+        }
         let followed = if load.overruling == 0 { patient } else { changes.span(sampled, PATIENT, 0.0) };
         Recent { prompt, patient, followed }
     }

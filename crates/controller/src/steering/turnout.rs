@@ -1,8 +1,10 @@
 //! A feeder's counted devices, held against a load: which of them obey, and what those draw that the load lacks.
 
+use std::time::Duration;
+
 use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
-use nordlicht_wire::Class;
+use nordlicht_wire::{Class, WINDOW_MS};
 
 use super::swing::Swing;
 
@@ -10,6 +12,27 @@ use super::swing::Swing;
 pub const WHOLE: f32 = 0.9;
 /// Devices without a current report are taken to have at most so many times the feeder's mean headroom.
 const LARGEST: f32 = 4.0;
+
+/// A device that lacks acks because it is not heard has a newest reading at least so much older than the others'.
+const UNHEARD_MS: f32 = 600.0;
+
+/// What hellos say of a demand that a load is too old or too new to have. Watts are drawn.
+#[derive(Clone, Copy)]
+pub struct Claimed {
+    /// By all of them, of which those of devices that are heard may be 20 s old.
+    all_w: f32,
+    /// By those that are current, and the share of the devices that sent them.
+    told_w: f32,
+    share: f32,
+}
+
+impl Claimed {
+    /// The demand towards a limit, where the load shows `shown_w`. Those that tell may be larger than the rest, and the
+    /// rest's hellos may be old, so a rise counts only as far as both show it.
+    pub fn demand_w(self, sign: f32, shown_w: f32) -> f32 {
+        (sign * self.told_w + (1.0 - self.share) * shown_w).min(sign * self.all_w).max(shown_w)
+    }
+}
 
 /// The headroom that a load shows to obey.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,8 +46,10 @@ pub struct Obeying {
 
 #[derive(Default)]
 pub struct Turnout {
-    /// Of all devices that the commands count. No other can push.
+    /// Of the devices that the commands count, each once.
     pub claims: Claims,
+    /// No more than this can push. It is more than they claim while the census may have devices twice.
+    pub most: Swing,
     /// Those that are neither heard nor vote. The others that are not heard still get commands.
     stopped: f32,
 }
@@ -38,6 +63,29 @@ impl Turnout {
     pub fn slow(&self) -> Swing {
         let of = |class: Class| Swing::from(self.claims.headroom[class as usize]);
         of(Class::HeatPump) + of(Class::Charger)
+    }
+
+    /// How long devices say that they wait before they act, and their shares of the headroom.
+    pub fn waits(&self) -> [(Duration, f32); 4] {
+        let all_w = self.counted().size().max(1.0);
+        let [half, one, two] = self.claims.waiting.map(|it| {
+            (Duration::from_millis((it.watt_ms / it.headroom_w.max(1)) as u64), it.headroom_w as f32 / all_w)
+        });
+        [(Duration::ZERO, 1.0 - half.1 - one.1 - two.1), half, one, two]
+    }
+
+    /// A new gateway has yet to hear of many devices. And a load keeps the last readings of those that have just gone
+    /// unheard, which shows in their `age`.
+    pub fn claimed(&self, load: &Load, age: Duration) -> Option<Claimed> {
+        let Claims { seats, baseline_w, unacked_seats, unacked_baseline_w, .. } = self.claims;
+        let (all_w, told_w) = (baseline_w as f32, unacked_baseline_w as f32);
+        if !self.is_known(load) {
+            return Some(Claimed { all_w, told_w: all_w, share: 1.0 });
+        }
+        let kept = unacked_seats.saturating_sub(self.unheard(load));
+        let aged_ms = (age.as_millis() as f32 - WINDOW_MS as f32) * load.devices as f32;
+        let share = unacked_seats as f32 / seats.max(1) as f32;
+        (kept > 0 && aged_ms >= UNHEARD_MS * kept as f32).then_some(Claimed { all_w, told_w, share })
     }
 
     pub fn unheard(&self, load: &Load) -> u32 {
@@ -75,8 +123,20 @@ impl Turnout {
             let (adding, taking) = (1.0 - share(telling), share(running) - share(telling));
             [told_w + adding * draw_w - taking * feed_w, -told_w + adding * feed_w - taking * draw_w]
         });
-        // If devices that are heard lack acks too, the hellos show only the mean of both kinds.
-        if WHOLE * unacked <= running { told_w } else { [0, 1].map(|side| told_w[side].max(last_w[side])) }
+        if WHOLE * unacked > running {
+            // Devices that are heard lack acks too, so the hellos show only the mean of both kinds.
+            return [0, 1].map(|side| told_w[side].max(last_w[side]));
+        }
+        // Those whose baselines have changed tell first, and may have been far from the mean all along. So their word
+        // is a change only as far as the others' last hellos bear that out.
+        let Claims { seats, baseline_w, unacked_seats, unacked_baseline_w, .. } = self.claims;
+        let quiet_w = (baseline_w - unacked_baseline_w) as f32 / (seats - unacked_seats).max(1) as f32;
+        let off_w = (running - unacked).max(0.0) * quiet_w
+            - (share(running) - share(unacked)).max(0.0) * (draw_w - feed_w);
+        [(0, off_w), (1, -off_w)].map(|(side, off_w)| {
+            let (told_w, last_w) = (told_w[side], last_w[side]);
+            (told_w + off_w).clamp(told_w.min(last_w), told_w.max(last_w))
+        })
     }
 
     /// Devices for which the load has no current report share the counted headroom that it doesn't account for.

@@ -95,9 +95,16 @@ fn a_feeder_of_quick_heat_pumps_and_chargers_gives_the_frequency_what_its_limit_
 
 #[test]
 fn devices_that_act_after_a_dead_time_overshoot_once_and_settle() {
-    for dead_s in [[0.5; 2], [0.7, 1.5], [1.0; 2], [2.0; 2]] {
+    for (dead_s, states_wait) in
+        [[0.5; 2], [0.7, 1.5], [1.0; 2], [2.0; 2]].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         for (watts, says) in [(12_000.0, Some(1.0)), (3000.0, Some(1.0)), (12_000.0, None)] {
-            let makes = dead_s.map(|dead_s| Make { dead_s, says, ..make(Class::Battery, 500, watts, watts) });
+            let makes = dead_s.map(|dead_s| Make {
+                dead_s,
+                says,
+                states_wait,
+                ..make(Class::Battery, 500, watts, watts)
+            });
             let pushed = Region { response: vec![(3.0, -1000)], ..overloaded(&makes, 0.6) };
             for region in [overloaded(&makes, 1.25), pushed] {
                 let trace = assert_held(&region, 60.0..400.0, 0.9, 1.0);
@@ -111,7 +118,8 @@ fn devices_that_act_after_a_dead_time_overshoot_once_and_settle() {
 
 #[test]
 fn relief_without_baselines_does_not_reach_the_other_limit_behind_a_dead_time() {
-    let silent = Make { dead_s: 1.5, says: None, ..make(Class::Battery, DEVICES, 12e3, 12e3) };
+    let silent =
+        Make { dead_s: 1.5, says: None, states_wait: false, ..make(Class::Battery, DEVICES, 12e3, 12e3) };
     let least = overloaded(&[silent], 1.25).run(15.0).span(0.0..15.0, |it| it.loads[0]).0;
     assert!(least > -1.0, "relief takes a load of 1.25 limits to {least:.2}");
 }
@@ -253,20 +261,40 @@ fn relief_goes_on_while_few_or_none_are_heard() {
 }
 
 #[test]
-fn an_overload_among_unheard_devices_is_seen_once_they_miss_their_acks() {
-    let mut region = overloaded(&USUAL, 1.12);
-    region.feeders[0].unheard = (1.5..999.0, 0.95);
-    assert_held(&region, 6.5..30.0, 0.9, 1.0);
+fn an_overload_among_devices_that_have_just_gone_unheard_ends_in_time() {
+    for (share, tenths) in
+        [0.3, 0.6, 0.95, 1.0].into_iter().flat_map(|it| (0..16).map(move |tenths| (it, tenths)))
+    {
+        for (earlier_s, ticket_s) in [(0.0, 9.0), (0.0, 60.0), (0.5, 9.0), (1.5, 60.0), (4.0, 60.0)] {
+            let (mut region, rise_s) =
+                (Region { ticket_s, ..overloaded(&USUAL, 1.12) }, 5.0 + 0.1 * f64::from(tenths));
+            region.feeders[0].demand_w[1].0 = rise_s;
+            region.feeders[0].unheard = (rise_s - earlier_s..999.0, share);
+            let over_s = assert_held(&region, rise_s + 4.5..30.0, 0.9, 1.0).over_limit_s();
+            assert!(over_s < 2.0, "{over_s:.2} s if {share} go unheard {earlier_s} s before {rise_s} s");
+        }
+    }
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_unheard_overload_seen_late() {
-    let mut region = overloaded(&USUAL, 1.12);
-    region.feeders[0].unheard = (1.5..999.0, 0.95);
-    let over_s = region.run(30.0).over_limit_s();
-    assert!(over_s < 3.0, "it got worse: {over_s:.1} s");
-    assert!(over_s < 2.0, "known issue: an overload among unheard devices lasts {over_s:.1} s");
+fn so_does_one_that_begins_as_its_gateway_stands_still() {
+    for tenths in 0..8 {
+        let rise_s = 6.0 + 0.1 * f64::from(tenths);
+        let mut region = Region { cut: [rise_s..99.0, rise_s..99.0], ..overloaded(&USUAL, 1.12) };
+        (region.feeders[0].demand_w[1].0, region.feeders[0].unheard) = (rise_s, (rise_s..99.0, 1.0));
+        let over_s = assert_held(&region, rise_s + 4.5..30.0, 0.9, 1.0).over_limit_s();
+        assert!(over_s < 2.0, "{over_s:.2} s from {rise_s} s");
+    }
+}
+
+#[test]
+fn a_large_device_that_tells_its_change_first_gets_no_feeder_curtailed() {
+    let mut region =
+        overloaded(&[make(Class::Battery, 1, 0.0, 0.0), Make { count: DEVICES - 1, ..BATTERIES }], 0.85);
+    let feeder = &mut region.feeders[0];
+    (feeder.first_draws, feeder.unheard) = (Some(0.86), (25.0..99.0, 1.0));
+    feeder.demand_w.push((25.5, 0.92 * LIMIT_W));
+    assert!(region.run(40.0).0.iter().all(|moment| moment.orders[0] == 0));
 }
 
 #[test]
@@ -359,8 +387,8 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
 }
 
 /// Batteries fill a feeder up to its limit. From 10 s on its own demand rises from a fifth of that to `share`.
-fn rising_against_a_push(make: Make, share: f64, rise_s: f64) -> Trace {
-    let feeder = Feeder { demand_w: vec![(0.0, 2e5), (10.0, share * 1e6)], rise_s, ..Feeder::of(&[make]) };
+fn rising_against_a_push(makes: &[Make], share: f64, rise_s: f64) -> Trace {
+    let feeder = Feeder { demand_w: vec![(0.0, 2e5), (10.0, share * 1e6)], rise_s, ..Feeder::of(makes) };
     Region { limit_w: 1e6, response: vec![(3.0, -1000)], ..Region::of(vec![feeder]) }.run(30.0)
 }
 
@@ -368,7 +396,7 @@ fn rising_against_a_push(make: Make, share: f64, rise_s: f64) -> Trace {
 fn a_push_that_a_rising_demand_takes_past_the_limit_ends_at_once_and_turns_into_no_relief() {
     for (says, rise_s) in [Some(1.0), None].into_iter().flat_map(|it| [(it, 0.01), (it, 1.0), (it, 3.0)]) {
         for share in [0.5, 0.8] {
-            let trace = rising_against_a_push(Make { says, ..BATTERIES }, share, rise_s);
+            let trace = rising_against_a_push(&[Make { says, ..BATTERIES }], share, rise_s);
             let (over_s, most) = (trace.over_limit_s(), trace.span(3.0..30.0, |it| it.orders[0].into()).1);
             let least = trace.span(17.0..30.0, |it| it.loads[0]).0;
             assert!(
@@ -380,10 +408,47 @@ fn a_push_that_a_rising_demand_takes_past_the_limit_ends_at_once_and_turns_into_
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_waiting_devices_overshoot_relief() {
-    let trace = rising_against_a_push(Make { dead_s: 1.0, ..BATTERIES }, 0.8, 0.01);
-    let least = trace.span(10.0..30.0, |it| it.loads[0]).0;
-    assert!(least > 0.3 && trace.span(16.0..30.0, |it| it.loads[0]).0 > 0.9, "it got worse: {least:.2}");
-    assert!(least > 0.78, "known issue: a feeder whose demand is 0.8 limits is taken down to {least:.2}");
+fn devices_that_wait_get_only_the_relief_that_the_demand_calls_for() {
+    let waits = [0.0, 0.3, 0.6, 1.0, 1.4, 2.0].into_iter();
+    for (dead_s, says) in waits.flat_map(|it| [(it, Some(1.0)), (it, None)]) {
+        for (share, rise_s) in [0.8, 2.0].into_iter().flat_map(|it| [(it, 0.01), (it, 2.0)]) {
+            for count in [100, 500, DEVICES] {
+                let makes = [
+                    Make { dead_s, count, says, ..BATTERIES },
+                    Make { count: DEVICES - count, says, ..BATTERIES },
+                ];
+                let trace = rising_against_a_push(&makes[..1 + usize::from(count < DEVICES)], share, rise_s);
+                let (least, over_s) =
+                    (trace.span(10.0 + rise_s..30.0, |it| it.loads[0]).0, trace.over_limit_s());
+                let (low, high) = trace.span(20.0..30.0, |it| it.loads[0]);
+                assert!(
+                    least > 0.78 && over_s < 1.2 * rise_s + dead_s + 0.6 && low > 0.95 && high < 1.0,
+                    "{makes:?}, to {share} in {rise_s} s: over for {over_s:.2} s, down to {least:.2}, then {low:.2} to {high:.2}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn those_that_do_not_say_that_they_wait_overshoot_once() {
+    let trace = rising_against_a_push(&[Make { dead_s: 1.0, states_wait: false, ..BATTERIES }], 0.8, 0.01);
+    let [least, later] = [10.0, 16.0].map(|from_s| trace.span(from_s..30.0, |it| it.loads[0]).0);
+    assert!(least > 0.3 && later > 0.9, "down to {least:.2}, and then {later:.2}");
+}
+
+/// As in `drills/heatwave.toml`, once its gateways have fallen behind.
+#[test]
+fn a_demand_that_moves_in_waves_is_followed_while_nobody_is_heard() {
+    for (share, unheard) in [1.05, 1.1, 1.2].into_iter().flat_map(|it| [(it, 0.7), (it, 1.0)]) {
+        let longest_s = |tenths: u8| {
+            let mut region = overloaded(&USUAL, share);
+            let feeder = &mut region.feeders[0];
+            (feeder.waves, feeder.rise_s) = (0.055, 2.0);
+            feeder.unheard = (2.0 + 0.1 * f64::from(tenths)..99.0, unheard);
+            region.run(60.0).over_limit_s()
+        };
+        let over_s = (0..53).map(longest_s).fold(0.0, f64::max);
+        assert!(over_s < 2.0, "{over_s:.2} s at {share}, with {unheard} unheard");
+    }
 }

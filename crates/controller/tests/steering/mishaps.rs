@@ -210,12 +210,21 @@ fn nor_do_they_while_the_frequency_nearly_cancels_it() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_returning_devices_overshoot_relief() {
-    let region = with(overloaded(&split(Class::Battery, 930, 24e3), 1.25), Mishap::Deaf, Some(10.0..30.0));
-    let trace = region.run(40.0);
-    let least = trace.span(30.0..40.0, |it| it.loads[0]).0;
-    let beyond_s = trace.within(30.0..40.0).filter(|it| it.loads[0] < -1.0).count() as f64 * TICK_S;
-    assert!(least > -3.0 && beyond_s < 0.5, "it got worse: {least:.2} for {beyond_s:.2} s");
-    assert!(least > -1.0, "known issue: relief takes a feeder to {least:.2} limits, for {beyond_s:.2} s");
+fn devices_that_return_give_only_their_share_of_the_relief() {
+    for (mishap, count) in [Mishap::Deaf, Mishap::Offline].into_iter().flat_map(|it| [(it, 500), (it, 930)]) {
+        for (late_s, sign) in [(0.0, 1.0), (0.0, -1.0), (0.5, 1.0), (1.5, 1.0)] {
+            let region = Region {
+                late_s: [late_s; 2],
+                ..overloaded(&split(Class::Battery, count, 24e3), 1.25 * sign)
+            };
+            let trace = with(region, mishap, [10.0..20.0, 23.0..33.0]).run(45.0);
+            let least = trace.span(10.0..45.0, |it| sign * it.loads[0]).0;
+            let over_s =
+                trace.within(33.0..45.0).filter(|it| sign * it.loads[0] > 1.0).count() as f64 * TICK_S;
+            assert!(
+                least > if late_s == 0.0 { 0.95 } else { 0.8 } && over_s < 0.5,
+                "{count} {mishap:?}, with loads {late_s} s late: down to {least:.2}, and over for {over_s:.2} s"
+            );
+        }
+    }
 }

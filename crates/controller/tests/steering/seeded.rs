@@ -65,7 +65,7 @@ fn a_feeder_that_can_be_held_is_held_without_oscillating() {
         // Unheard devices tell their demand once they miss their acks. And ending a push takes a round of its own.
         let is_unseen = feeder.unheard.0.start < 3.0 + feeder.rise_s + 5.0;
         let is_pushed = region.response[0].0 < 3.0 + feeder.rise_s;
-        let most_s = region.late_s[0] + if is_unseen { 5.0 } else { 2.0 + 0.4 * f64::from(is_pushed) };
+        let most_s = region.late_s[0] + 2.0 + 0.4 * f64::from(is_pushed || is_unseen);
         let trace = region.run(END_S);
         let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
         let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);

@@ -33,7 +33,10 @@ fn late_readings_neither_let_a_push_overload_a_feeder_nor_cut_it() {
 /// As behind a gateway that polls them, or with a limit on their ramp.
 fn sluggish() -> impl Iterator<Item = Make> {
     let waiting = [0.3, 1.0, 1.5, 2.0, 4.0].map(|dead_s| Make { dead_s, ..BATTERIES });
-    waiting.into_iter().chain([50.0, 400.0, 1500.0].map(|ramp_w| Make { ramp_w, ..BATTERIES }))
+    waiting
+        .into_iter()
+        .flat_map(|it| [it, Make { states_wait: false, ..it }])
+        .chain([50.0, 400.0, 1500.0].map(|ramp_w| Make { ramp_w, ..BATTERIES }))
 }
 
 #[test]

@@ -80,6 +80,7 @@ pub struct Entry {
     /// Which of the feeder's relays had not answered the device.
     pub missed: [bool; 2],
     pub lacks_acks: bool,
+    pub is_joining: bool,
     /// The seat's last ticket runs out within this.
     pub life_ms: u32,
 }
@@ -103,21 +104,35 @@ pub struct Claims {
     pub seats: u32,
     /// What they would draw if left alone, as of their last hellos.
     pub baseline_w: i64,
-    /// The part of both from devices which say that they get no acks. They greet every few seconds.
+    /// The part of both from devices which say that they lack acks. They greet whenever their baselines change.
     pub unacked_seats: u32,
     pub unacked_baseline_w: i64,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub headroom: [Headroom; 4],
     /// The part of that from devices which say that they act slowly.
     pub slow: Headroom,
-    /// The watt-hours that are left each way.
+    /// The parts of it from devices that wait, for each [`nordlicht_wire::Wait`] but the first.
+    pub waiting: [Waiting; 3],
+    /// A running total of the claims with which devices have joined. Its rise is about to obey, whatever loads show.
+    pub joined: Headroom,
+    /// The part of the headroom from devices whose energy is limited, and the watt-hours that those have left each way.
+    pub stored: Headroom,
     pub energy_up_wh: i64,
     pub energy_down_wh: i64,
 }
 
+/// Devices that wait about equally long.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// Up and down together.
+    pub headroom_w: i64,
+    /// The same, with each device's times its wait.
+    pub watt_ms: i64,
+}
+
 impl Return {
     /// With so many covers it still fits a datagram.
-    pub const MOST_COVERS: usize = 72;
+    pub const MOST_COVERS: usize = 66;
 
     /// How far it covers a roll.
     pub fn up_to(&self, roll: u32) -> Option<u32> {
@@ -129,6 +144,19 @@ impl Claims {
     pub fn total(&self) -> Headroom {
         self.headroom.into_iter().sum()
     }
+
+    /// Notes that this much of the headroom waits as the claim says. It is negative for one that is taken out.
+    pub fn add_waiting(&mut self, claim: &Claim, Headroom { up_w, down_w }: Headroom) {
+        if let Some(band) = (claim.wait as usize).checked_sub(1) {
+            self.waiting[band].headroom_w += up_w + down_w;
+            self.waiting[band].watt_ms += (up_w + down_w) * claim.wait_ms() as i64;
+        }
+    }
+
+    pub fn joined_since(&self, before: &Self) -> Headroom {
+        let (now, then) = (self.joined, before.joined);
+        Headroom { up_w: (now.up_w - then.up_w).max(0), down_w: (now.down_w - then.down_w).max(0) }
+    }
 }
 
 impl std::ops::AddAssign for Claims {
@@ -139,6 +167,12 @@ impl std::ops::AddAssign for Claims {
         self.unacked_baseline_w += other.unacked_baseline_w;
         self.headroom.iter_mut().zip(other.headroom).for_each(|(mine, theirs)| *mine += theirs);
         self.slow += other.slow;
+        self.stored += other.stored;
+        for (mine, theirs) in self.waiting.iter_mut().zip(other.waiting) {
+            mine.headroom_w += theirs.headroom_w;
+            mine.watt_ms += theirs.watt_ms;
+        }
+        self.joined += other.joined;
         self.energy_up_wh += other.energy_up_wh;
         self.energy_down_wh += other.energy_down_wh;
     }
@@ -170,6 +204,9 @@ mod tests {
             unacked_baseline_w: most,
             headroom: [headroom; 4],
             slow: headroom,
+            stored: headroom,
+            waiting: [Waiting { headroom_w: most, watt_ms: most }; 3],
+            joined: headroom,
             energy_up_wh: most,
             energy_down_wh: most,
         };

@@ -99,7 +99,7 @@ pub struct Load {
     pub feeder: FeederId,
     /// When it was summed.
     pub time: ClusterTime,
-    /// The devices heard in the 2 s before, those among them that overrule, and what all of them draw.
+    /// The devices heard in the 1.7 s before, those among them that overrule, and what all of them draw.
     pub devices: u32,
     pub overruling: u32,
     pub power_w: i64,

@@ -13,7 +13,7 @@ use crate::backlog::Status;
 use crate::greeter::{BOTH, Need, Situation};
 use crate::schedule::FIRST_ROUND_TRIP_MS;
 use crate::tickets::Kept;
-use crate::{Backlog, DeviceTime, Event, Host, Path, Stop};
+use crate::{Backlog, DeviceTime, Event, Held, Host, Path, Stop};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
@@ -30,12 +30,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let situation = self.situation(now);
         let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
         let has_just_fallen_silent = situation.has_order && now >= silent_from;
-        let Contacts { greeter, next_routine, .. } = self.contacts_mut();
+        let Contacts { greeter, next_routine, tickets, .. } = self.contacts_mut();
+        let is_back = tickets.asked_after >= Some(greeter.last().at);
         if has_just_fallen_silent {
             // However long its hellos have been shed, it must try the direct way before its order lapses.
             greeter.hurry_from(silent_from);
         }
-        if greeter.is_due(now, window, &situation) || now >= *next_routine {
+        if greeter.is_due(now, window, &situation) || is_back || now >= *next_routine {
             self.greet(now, host);
         } else {
             self.greet_at = if situation.need == Need::Routine { *next_routine } else { now };
@@ -46,6 +47,15 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         now.ms_since(self.last_ack) >= ACK_SILENCE_MS
     }
 
+    /// Whether a reading of so long ago has no verdict, and no later one has. Acks for a backlog don't show that a
+    /// gateway knows the present.
+    #[inline(always)]
+    pub(super) fn is_unheard(&self, time_ms: u64, for_ms: u64) -> bool {
+        let is_due = |held: &Held| held.time_ms() + for_ms <= time_ms;
+        let all = || (0..self.backlog.count()).map(|index| self.backlog.at(index));
+        all().next().is_some_and(is_due) && all().rev().take_while(|held| !held.is_settled()).any(is_due)
+    }
+
     fn situation(&self, now: DeviceTime) -> Situation {
         let Contacts { greeter, has_concentrator, is_turned_away, .. } = self.contacts();
         let direct_answers = if *has_concentrator { greeter.direct_answers } else { 0 };
@@ -54,11 +64,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // While acks come and no command does, the trouble is upstream, or the neighbours' hellos will mend it.
         let lacks_commands = now.ms_since(self.last_command) >= COMMAND_SILENCE_MS
             && (is_active || self.lacks_acks(now) || self.hears_expired(now));
+        let unheard_for = |ms| self.schedule.synced && self.is_unheard(self.schedule.time_ms(now), ms);
+        let is_unheard = unheard_for(ACK_SILENCE_MS);
         let need = if *is_turned_away {
             Need::Unhurried
         } else if greeter.pending != 0 || lacks_commands || direct_answers == 1 {
             Need::Urgent
+        } else if greeter.owes_baseline(is_unheard) {
+            Need::Changed
         } else if now.ms_since(self.last_ack) >= LOST_MS
+            || unheard_for(LOST_MS)
             || is_active && self.orders.unnamed_relays != 0
             || direct_answers > 0
             || self.has_news()
@@ -73,6 +88,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             is_active,
             has_concentrator: *has_concentrator,
             lacks_acks: self.lacks_acks(now),
+            is_unheard,
             has_order: self.order(now).is_some(),
             headroom: [claim.up_w, claim.down_w],
             held_by: self.orders.held_by(),
@@ -127,7 +143,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     fn greet(&mut self, now: DeviceTime, host: &mut impl Host) {
         let situation = self.situation(now);
-        let Contacts { greeter, tickets, .. } = self.contacts.borrow_mut();
+        let Contacts { greeter, tickets, reporter, claim, .. } = self.contacts.borrow_mut();
+        // The controller goes by the gateway's word unless a hello says otherwise, and that may lack a recent change.
+        if situation.is_unheard || reporter.is_settled(now, claim) {
+            greeter.baseline_w = Some(claim.baseline_w);
+        }
         let (missed, attempt) = (greeter.missed(), greeter.attempt(now, &situation));
         self.orders.on_claimed(attempt.worth, tickets);
         let Contacts { id, greeter, relays, control_key, .. } = self.contacts();
@@ -141,7 +161,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 key_list: host.command_keys().map_or(u16::MAX, |keys| keys.number()),
                 claim: self.claim(),
                 missed,
-                lacks_acks: self.schedule.synced && now.ms_since(self.last_ack) >= LOST_MS,
+                lacks_acks: situation.is_unheard,
+                is_joining: self.orders.is_joining(now),
                 held_by: attempt.held_by,
                 generation: 0,
             };
@@ -190,7 +211,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         if let Some(ticket) = place.ticket {
             let Contacts { greeter, tickets, .. } = self.contacts.borrow_mut();
-            self.orders.on_ticket(place.feeder, Kept::new(ticket, attempt.at, attempt.worth), tickets);
+            self.orders.on_ticket(
+                place.feeder,
+                attempt.at,
+                Kept::new(ticket, attempt.at, attempt.worth),
+                tickets,
+            );
             greeter.set_life(ticket.life_s);
             let routine = self.next_routine(now).min(self.contacts().next_routine);
             (self.contacts_mut().next_routine, self.greet_at) = (routine, self.greet_at.min(routine));

@@ -33,6 +33,10 @@ impl Reporter {
         Self { last: None, edition: (boot % 3) as u8, next_change: DeviceTime(0) }
     }
 
+    pub fn is_settled(&self, now: DeviceTime, claim: &Claim) -> bool {
+        now >= self.next_change && !self.is_outdated(claim)
+    }
+
     fn is_outdated(&self, claim: &Claim) -> bool {
         self.last.is_none_or(|last| {
             has_changed(last.baseline_w, claim.baseline_w)
@@ -48,12 +52,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.orders.set_headroom(claim.class, [claim.up_w, claim.down_w]);
         let contacts: &mut Contacts = self.contacts.borrow_mut();
         contacts.claim = claim;
+        contacts.greeter.baseline_w.take_if(|told_w| has_changed(*told_w, claim.baseline_w));
         self.edition = contacts.reporter.edition;
         if contacts.reporter.is_outdated(&claim) {
             let wait = contacts.reporter.next_change.ms_since(now).div_ceil(nordlicht_wire::WINDOW_MS);
             (self.edition, self.report_in) = (0, self.report_in.min(wait as u8));
         }
-        if self.has_news() {
+        if self.has_news() || self.contacts().greeter.owes_baseline(false) {
             self.greet_at = now;
         }
     }

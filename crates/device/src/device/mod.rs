@@ -129,7 +129,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             route_version: 0,
             control_key: provision.control_key,
             relays: [nowhere; 2],
-            greeter: Greeter::new(now),
+            greeter: Greeter::new(now, provision.claim.baseline_w),
             next_routine: DeviceTime(u64::MAX),
             last_expired: None,
             claim: provision.claim,
@@ -226,7 +226,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.try_other_way(now, Window::of_ms(slot.time_ms), host);
         }
         let silent = unacked || now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
-        if slot.leads && (silent || now >= self.greet_at) {
+        if slot.leads && (silent || now >= self.greet_at || self.is_unheard(slot.time_ms, ACK_SILENCE_MS)) {
             self.seek(now, Window::of_ms(slot.time_ms), host);
         }
     }
@@ -278,7 +278,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let now = host.now();
         let (stop, held_by, was_uncounted) =
             (self.orders.stop, self.orders.held_by(), self.orders.is_uncounted());
-        let outcome = self.orders.apply(now, command, feeder, &self.contacts.borrow().tickets);
+        let outcome = self.orders.apply(now, command, feeder, &mut self.contacts.borrow_mut().tickets);
         if outcome == Err(Ignored::Expired) {
             self.on_expired(now);
         } else if outcome.is_ok() || !was_uncounted {
@@ -286,7 +286,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.last_command = now;
         }
         let lacks_relay = self.orders.unnamed_relays != 0 && self.is_active(now);
-        if lacks_relay || self.orders.held_by() != held_by {
+        if lacks_relay || self.orders.is_uncounted() || self.orders.held_by() != held_by {
             self.greet_at = now;
         }
         host.note(outcome.map_or_else(Event::Ignored, Event::Applied));

@@ -18,6 +18,7 @@ pub const BATTERY: Claim = Claim {
     up_wh: 0,
     down_wh: 0,
     delay_ms: 0,
+    wait: Wait::None,
 };
 pub const ACCEPT_MS: u64 = 200;
 

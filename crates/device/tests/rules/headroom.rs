@@ -77,3 +77,64 @@ fn a_reading_names_a_report_only_while_that_is_true() {
     }
     assert!(named > 200, "{named}");
 }
+
+/// Runs for so many windows, in which a reading is acked once it has `behind` later ones. Returns each hello's window,
+/// baseline and whether it lacks acks.
+fn greetings(
+    bench: &mut Bench,
+    windows: usize,
+    behind: usize,
+    baseline_w: impl Fn(usize) -> i32,
+) -> Vec<(usize, i32, bool)> {
+    let mut all = Vec::new();
+    for window in 0..windows {
+        bench.device.set_claim(bench.now, Claim { baseline_w: baseline_w(window), ..BATTERY });
+        for reading in Vec::from_iter(bench.device.unacked().rev().skip(behind)) {
+            bench.give(Verdict::Saved, &reading);
+        }
+        bench.hellos(1, [false, true]);
+        let hello = bench.wires.sent.iter().find_map(|it| Hello::open(&it.2, &CONTROL).ok());
+        all.extend(hello.map(|it| (window, it.claim.baseline_w, it.lacks_acks)));
+    }
+    all
+}
+
+#[test]
+fn an_unheard_device_tells_its_relays_of_a_change_though_old_readings_are_acked() {
+    for behind in [8, usize::MAX] {
+        let mut bench = Bench::served(SEAT, u8::MAX);
+        bench.next_hello();
+        assert_eq!(greetings(&mut bench, 10, 0, |_| 2000), []);
+        let sent = greetings(&mut bench, 12, behind, |_| 3000);
+        assert!(matches!(sent[..], [(4..=6, 3000, true)]), "{sent:?}");
+        // The census takes that for current, so the next change is told even if it is heard again.
+        let sent = greetings(&mut bench, 30, 0, |window| if window < 10 { 500 } else { 5000 });
+        assert!(matches!(sent[..], [(..4, 500, false)]), "{sent:?}");
+    }
+}
+
+#[test]
+fn a_hello_from_before_it_misses_its_acks_does_not_settle_a_change() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.next_hello();
+    greetings(&mut bench, 97, 0, |_| BATTERY.baseline_w);
+    let sent = greetings(&mut bench, 12, usize::MAX, |_| 3000);
+    assert!(matches!(sent[..], [(..4, 3000, false), (4..=6, 3000, true)]), "{sent:?}");
+}
+
+#[test]
+fn one_whose_acks_are_seconds_behind_says_so_without_a_change() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.next_hello();
+    let sent = greetings(&mut bench, 32, 20, |_| BATTERY.baseline_w);
+    assert!(matches!(sent[..], [(15.., _, true), ..]), "{sent:?}");
+}
+
+#[test]
+fn a_flickering_baseline_only_doubles_the_hellos_of_a_storm() {
+    let [steady, flickering] = [0, 1000].map(|step_w| {
+        greetings(&mut Bench::served(SEAT, u8::MAX), 300, usize::MAX, |window| window as i32 % 3 * step_w)
+            .len()
+    });
+    assert!(steady < flickering && flickering <= 2 * steady + 5, "{steady} and {flickering}");
+}

@@ -100,3 +100,36 @@ fn a_hello_names_the_relay_that_did_not_answer() {
     bench.dead.clear();
     assert_eq!([(); 3].map(|()| bench.next_hello().missed)[2], [false; 2]);
 }
+
+#[test]
+fn after_its_hold_has_run_out_it_answers_the_frequency_at_once_but_gives_relief_only_once_counted_anew() {
+    for (silent_windows, low, at_once) in [(7, 300, true), (15, -300, true), (15, 300, false)] {
+        let mut bench = Bench::served(SEAT, u8::MAX);
+        bench.limits = vec![Limit { feeder: SEAT.feeder, low, high: 1000 }];
+        bench.hellos(silent_windows, [true, false]);
+        assert_eq!([(); 2].map(|()| bench.obeys_next()), [at_once; 2]);
+        if !at_once {
+            assert_eq!(bench.hellos(1, [true; 2]), [2]);
+            let hello = bench.wires.sent.iter().find_map(|it| Hello::open(&it.2, &CONTROL).ok()).unwrap();
+            bench.counted = hello.counter - 1;
+            assert!(hello.is_joining && !bench.obeys_next());
+            bench.counted = hello.counter;
+            assert!(bench.obeys_next());
+        }
+        assert!(bench.activation() == Some(500) && !bench.next_hello().is_joining);
+    }
+}
+
+#[test]
+fn a_ticket_that_was_on_its_way_does_not_bring_it_back() {
+    let mut bench = Bench::served(SEAT, 0);
+    (bench.limits, bench.delay_ms) = (vec![Limit { feeder: SEAT.feeder, low: 300, high: 1000 }], 300);
+    bench.hellos(15, [true, false]);
+    while bench.hellos(1, [true, false]) == [0] {}
+    bench.answers = [false; 2];
+    bench.hellos(5, [true; 2]);
+    assert_eq!(bench.activation(), None);
+    bench.answers = [true; 2];
+    bench.hellos(8, [true; 2]);
+    assert_eq!(bench.activation(), Some(500));
+}

@@ -20,9 +20,10 @@ const WINDOWS: u64 = 4;
 /// For 60 to 70 s a report gives way only to a later one. Not for ever, since a restore can give its seat to another device.
 const SWEEP_WINDOWS: u64 = 50;
 const SWEEPS_KEPT: u8 = 7;
-/// A device is heard while its newest reading is younger than this,
-const HEARD_MS: u64 = 2000;
-/// and then silent, up to this age.
+/// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
+/// overload may last.
+const HEARD_MS: u64 = 1700;
+/// It is then silent, up to this age.
 const SILENT_MS: u64 = 600_000;
 const EMPTY: u8 = 0;
 const FULL: u8 = 15;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::{DeviceId, FeederId, SeatId};
+use nordlicht_wire::{Claim, DeviceId, FeederId, MAX_HOLD_MS, SeatId};
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
 /// and still says so, has not just met a restart or a lost datagram.
@@ -29,6 +29,8 @@ struct Seat {
     logged: u32,
     /// The seconds of the first and last hello in a row which said that this relay doesn't answer.
     missing: Option<(u32, u32)>,
+    /// A device joins again only after a hold has run out. Until this second, a hello that says so is a repeat.
+    joined_until_s: u32,
 }
 
 pub struct Register {
@@ -54,11 +56,18 @@ fn life_ms(now: Mono, until: Mono) -> u32 {
     until.since(now).as_micros().div_ceil(1000) as u32
 }
 
+fn headroom(claim: &Claim, sign: i32) -> Headroom {
+    Headroom {
+        up_w: i64::from(sign) * i64::from(claim.up_w),
+        down_w: i64::from(sign) * i64::from(claim.down_w),
+    }
+}
+
 /// Adds a claim to the sums, or with a `sign` of -1 takes it out.
 fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) {
     let Some(claim) = claim else { return };
     let signed = |figure: u32| i64::from(sign) * i64::from(figure);
-    let headroom = Headroom { up_w: signed(claim.up_w), down_w: signed(claim.down_w) };
+    let headroom = headroom(claim, sign);
     sums.seats = sums.seats.strict_add_signed(sign);
     sums.baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
     if *lacks_acks {
@@ -67,8 +76,15 @@ fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) 
     }
     sums.headroom[claim.class as usize] += headroom;
     sums.slow += if claim.is_slow() { headroom } else { Headroom::default() };
-    sums.energy_up_wh += signed(claim.up_wh);
-    sums.energy_down_wh += signed(claim.down_wh);
+    sums.add_waiting(claim, headroom);
+    if claim.up_wh < Claim::UNLIMITED_WH {
+        sums.stored.up_w += headroom.up_w;
+        sums.energy_up_wh += signed(claim.up_wh);
+    }
+    if claim.down_wh < Claim::UNLIMITED_WH {
+        sums.stored.down_w += headroom.down_w;
+        sums.energy_down_wh += signed(claim.down_wh);
+    }
 }
 
 impl Register {
@@ -107,6 +123,10 @@ impl Register {
             count(&mut self.sums, &entry, 1);
             let now_s = (now.0 / 1_000_000) as u32;
             seat.missing = entry.missed[self.rank].then(|| (seat.missing.map_or(now_s, |it| it.0), now_s));
+            if let Some(claim) = entry.claim.filter(|_| entry.is_joining && now_s >= seat.joined_until_s) {
+                self.sums.joined += headroom(&claim, 1);
+                seat.joined_until_s = now_s + u32::from(MAX_HOLD_MS) / 1000;
+            }
             seat.entry = entry;
         }
         seat.until = seat.until.max(Some(now + Duration::from_millis(entry.life_ms.into())));

@@ -1,7 +1,7 @@
 //! The hardware behind a device: what it draws by itself, and how it answers an activation.
 
 use fastrand::Rng;
-use nordlicht_wire::{Claim, Class, FULL_ACTIVATION};
+use nordlicht_wire::{Claim, Class, FULL_ACTIVATION, Wait};
 
 use super::WINDOW_US;
 
@@ -103,6 +103,7 @@ impl Appliance {
             up_wh,
             down_wh,
             delay_ms: (LAG_US[self.class as usize] / 1000.0) as u16,
+            wait: Wait::None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::Class;
+use nordlicht_wire::{Claim, Class, Wait};
 
 use super::run::ticks;
 use super::{Feeder, Make, Mishap, TICK_S};
@@ -47,6 +47,13 @@ pub struct Group {
     report: Word,
     /// When a change last caused a report.
     changed_s: f64,
+    /// Their baseline has changed since their last hello, and when they owe no more rest for their hellos.
+    has_news: bool,
+    rested_s: f64,
+    /// The end of the last command's hold, whether or not it counted them, and when they last came back to relief.
+    hears_until: f64,
+    back_s: Option<f64>,
+    joined: Headroom,
     /// One for each tick.
     past: Vec<Reading>,
     /// What the relay has, and the gateway.
@@ -74,6 +81,11 @@ impl Group {
                 tickets: Vec::new(),
                 report: Word { second: f64::MIN, ..Word::default() },
                 changed_s: f64::MIN,
+                has_news: false,
+                rested_s: 0.0,
+                hears_until: 0.0,
+                back_s: None,
+                joined: Headroom::default(),
                 past: Vec::new(),
                 claim: None,
                 newest: None,
@@ -84,6 +96,11 @@ impl Group {
 
     fn has(&self, any: &[Mishap], second: f64) -> bool {
         self.mishaps.iter().any(|(it, seconds)| seconds.contains(&second) && any.contains(it))
+    }
+
+    fn is_unheard(&self, second: f64, for_s: f64) -> bool {
+        self.make.late_s >= for_s
+            || [0.0, for_s].iter().all(|ago_s| self.has(&[Mishap::Unheard], (second - ago_s).max(0.0)))
     }
 
     pub fn power_w(&self) -> f64 {
@@ -100,9 +117,20 @@ impl Group {
     }
 
     /// `orders` is `None` in a disarmed region.
-    pub fn on_command(&mut self, second: f64, orders: Option<[i16; 2]>, counted: u32, ticket_s: f64) {
+    pub fn on_command(
+        &mut self,
+        second: f64,
+        orders: Option<[i16; 2]>,
+        relieves: bool,
+        counted: u32,
+        ticket_s: f64,
+    ) {
         if self.has(&CUT_OFF, second) || self.has(&[Mishap::Deaf], second) || !self.make.obeys {
             return;
+        }
+        if second >= std::mem::replace(&mut self.hears_until, second + 2.0) && relieves {
+            self.tickets.clear();
+            self.back_s = Some(second);
         }
         let ticket = self.tickets.iter().rposition(|it| it.0 <= counted && second < it.1.second + ticket_s);
         self.command = orders.zip(ticket).map_or(Default::default(), |(orders, ticket)| {
@@ -120,6 +148,7 @@ impl Group {
         if !is_on {
             (self.given_w, self.command, self.report.second) = (0.0, Default::default(), f64::MIN);
             self.tickets.clear();
+            self.hears_until = 0.0;
         }
         if self.has(&[Mishap::Elsewhere], second) {
             (self.claim, self.newest) = (None, None);
@@ -128,11 +157,25 @@ impl Group {
         let able = self.count * f64::from(!self.has(&[Mishap::Empty], second));
         let headroom =
             Headroom { up_w: (says * able * make.up_w) as i64, down_w: (says * able * make.down_w) as i64 };
-        let lacks_acks =
-            [0.0, 3.0].iter().all(|ago_s| self.has(&[Mishap::Unheard], (second - ago_s).max(0.0)));
+        let lacks_acks = self.is_unheard(second, 1.0);
         let word =
             Word { second, baseline_w: self.share * demand_w * f64::from(is_on), headroom, lacks_acks };
-        if !self.has(&CUT_OFF, second) && self.is_hello_due(&word, ticket_s) {
+        let last = self.tickets.last().map_or(word, |it| it.1);
+        self.has_news |= self.has_moved(&word, &last);
+        let tells_change = self.has_news
+            && (lacks_acks || last.lacks_acks)
+            && self.rested_s <= second + 4.8
+            && ticks(second).is_multiple_of(if last.lacks_acks { 80 } else { 40 });
+        // They greet in their next window.
+        let may_greet =
+            !self.has(&CUT_OFF, second) && self.back_s.is_none_or(|back_s| second >= back_s + 0.2);
+        if may_greet && (tells_change || self.is_hello_due(&word, ticket_s)) {
+            self.rested_s = self.rested_s.clamp(second, second + 6.4) + 1.6;
+            if self.back_s.take().is_some() {
+                self.joined += headroom;
+            }
+            self.has_news &=
+                !lacks_acks && (second < self.changed_s + 5.0 || self.has_moved(&word, &self.report));
             *issued += 1;
             self.tickets.push((*issued, word));
             self.claim = Some(word);
@@ -176,7 +219,8 @@ impl Group {
     fn is_hello_due(&self, word: &Word, ticket_s: f64) -> bool {
         let Some((_, last)) = self.tickets.last() else { return true };
         let is_uncounted = word.second >= self.command.0;
-        let periods_s = [(true, ticket_s / 3.0), (word.lacks_acks, 3.2), (is_uncounted, 3.2)];
+        let periods_s =
+            [(true, ticket_s / 3.0), (self.is_unheard(word.second, 3.0), 3.2), (is_uncounted, 3.2)];
         let is_due = |&(holds, period_s): &(bool, f64)| holds && word.second >= last.second + period_s;
         let is_steady =
             self.tickets.iter().all(|it| it.1.second + 5.0 < word.second || it.1.headroom == last.headroom);
@@ -192,7 +236,13 @@ impl Group {
             }
             claims.baseline_w += claim.baseline_w as i64;
             claims.headroom[self.make.class as usize] += claim.headroom;
+            let wait = Wait::covering((1000.0 * self.make.dead_s) as u64);
+            let delay_ms = (1000.0 * (self.make.dead_s + self.make.lag_s)) as u16;
+            if self.make.states_wait {
+                claims.add_waiting(&Claim { wait, delay_ms, ..Claim::default() }, claim.headroom);
+            }
         }
+        claims.joined += self.joined;
     }
 
     pub fn forget_readings(&mut self) {
@@ -216,7 +266,7 @@ impl Group {
         let Some(reading) = self.newest.filter(|it| second < it.second + 600.0) else { return };
         let (count, headroom) = (self.count.round() as u32, reading.report.unwrap_or_default().headroom);
         let current = reading.report.filter(|_| reading.holds && !reading.is_outdated);
-        if second >= reading.second + 2.0 {
+        if second >= reading.second + 1.7 {
             let demand_w = current.map_or(reading.power_w, |report| report.baseline_w);
             load.silent.devices += count;
             load.silent.headroom += headroom;

@@ -26,6 +26,8 @@ pub struct Make {
     pub ramp_w: f64,
     /// It acts on an order only after this long.
     pub dead_s: f64,
+    /// Its hellos say so.
+    pub states_wait: bool,
     /// Its readings take this long to the gateway.
     pub late_s: f64,
     /// From then on it has no link: it is not heard, doesn't vote, and soon reverts.
@@ -47,6 +49,7 @@ pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
         lag_s: [0.1, 20.0, 2.0, 0.4][class as usize],
         ramp_w: 1e12,
         dead_s: 0.0,
+        states_wait: true,
         late_s: 0.02,
         offline_s: f64::MAX,
         says: Some(1.0),

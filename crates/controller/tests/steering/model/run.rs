@@ -187,8 +187,11 @@ impl World<'_> {
                 for (id, groups) in (0..).zip(&mut self.groups) {
                     let limit = told.limits.iter().find(|limit| limit.feeder == id);
                     let (low, high) = limit.map_or((-1000, 1000), |limit| (limit.low, limit.high));
+                    let relieves = low > 0 || high < 0;
                     let orders = is_armed.then(|| told.wanted.map(|it| it.clamp(low, high)));
-                    groups.iter_mut().for_each(|it| it.on_command(second, orders, counted, region.ticket_s));
+                    groups
+                        .iter_mut()
+                        .for_each(|it| it.on_command(second, orders, relieves, counted, region.ticket_s));
                 }
             }
         }

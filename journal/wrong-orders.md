@@ -1,0 +1,82 @@
+# The last wrong orders
+
+[Feed-forward steering](feed-forward.md) left three known issues and an untraced overload in the heatwave. In each, the controller guessed something that a device knows.
+The hello had three spare bits, so it keeps its length. Figures are of the steering model unless they say otherwise.
+
+| Case | Before | After |
+|---|---|---|
+| Demand rises as readings begin to be lost | Over the limit for 2.8 s, and seen after up to 6.5 | Under 2 s, in 320 variants |
+| 93% of a relieved feeder's batteries get commands again | -260% of the limit. -164% with 90%, on real processes | 97% |
+| Demand steps from 20 to 80% against a push, and devices wait 1 s | 35%, or -94% with outdated baselines | 97%, or 80% |
+| The same to 200% | -74 to -97% | 95%, or 87% |
+| A feeder's relays can't hear each other, on real processes | A feeder at 75% is curtailed to 21% | Left alone |
+
+## Devices that are not heard
+
+A device said that it lacked acks after 3 s without *any*, and then greeted every 3.2 s. Now it is unheard once its readings of the last second have no verdict, and it greets when its baseline changes.
+
+| Attempt | Outcome |
+|---|---|
+| Send the change since the last acked reading, and add it to the load | On paper. It counts twice where readings are heard and only acks are late, as behind a slow disk |
+| Every device greets on every change | On paper. Hellos would cost as much in calm as in a storm |
+| Greet on a change, and wait for the load to drop the device | 2.2 s. A load kept a reading for 2 s, which is all that an overload may last. It is now 1.7 s, and hellos override a load whose age shows that it is stale, or that has stopped coming |
+| Take those that tell for the mean of the unheard | On paper. The changed tell first, so one large site would count almost twice. Their word is now a change only as far as the sum of all hellos bears it out |
+| Four quick hellos, and then one in 5 s | Waves of 5.5% in 5.3 s left a feeder over for 2.3 to 2.7 s |
+| One in 1.6 s, which is twice a storm's rate | 1.0 to 2.3 s |
+| That, for a change of 2% in place of 5% | 2.2 s at worst. Not kept |
+| That, at every second window in place of every fourth | 3.1 s, as the allowance is gone sooner. Kept only for the first hello, whose worst phase gave 2.1 s |
+| Quick devices stand in for unheard slow ones, after each rise | 1.9 s. The order had fallen from 91 to 82% as the heat pumps' lack went out of sight |
+
+Two mistakes were mine. The model greeted sooner than the firmware, and hid the worst phase. And on real processes the overload still lasted 4.8 s: a routine hello in the first second had told the new baseline
+without saying "unheard", so the device owed nothing and the controller ignored it. Such a hello now settles no recent change.
+
+## The heatwave
+
+A twentieth of `drills/heatwave.toml` passes on four cores with the old code, and is over a limit for 0.6 s. With all gateways pinned to one core beside 24 busy loops, it showed what the void runs had: a feeder 10% over at 13.3 s, for 2.8 s.
+The answer to the frequency had hidden the overload. When it ended, the feeder got the relief for an old trough of its demand, and rose to 118%.
+
+Starved gateways ack a backlog all the while, so by the old rule no device lacked acks, and none told its demand. That cause is from the trace of true power and from the code. The controller's inputs were not logged.
+
+| Busy loops | Longest overload before | With the first version of the new rule |
+|---|---|---|
+| 16 | 2.0 s | 1.4 s |
+| 24 | 2.8 s | 1.8 s |
+
+These four runs were void, with the simulator 22 to 68 ms late at p99. That is little beside seconds, but they are no pass.
+
+## Devices that return
+
+| Option | Outcome |
+|---|---|
+| Every device that was without commands needs a new ticket, or claims nothing meanwhile | On paper. After an outage the whole fleet would greet at once, and answer the frequency a round later |
+| It ramps in over a second | On paper. With late loads it overshoots all the same |
+| **Only if its first command asks relief of its feeder** | A push is sized for all who are counted, so it needs no wait. Relief returns about 0.6 s later |
+
+The hello says "joining", and the census keeps a running total of such claims. A sum of those now joining would miss a device that drops out twice between two hellos.
+Loads show the device later than the census does, so it is now missed only after the load's own age.
+Devices that were offline vote before they are counted. With loads 0.5 s late, their feeder is then between 81 and 118%, and over its limit for under 0.5 s.
+
+## Devices that wait
+
+The sketch was to use the hello's delay. But that is the time to two thirds of an order, so a lag of 2 s and a dead time of 2 s look alike, and they need opposite treatment: a higher order speeds the first, and only makes the second overshoot.
+So two bits state the wait. With those bands alone, devices that wait 1.4 s were taken for 2 s, and a ramp left them over the limit for 5.9 s. The census now bounds each wait by the delay too, and keeps each band's mean.
+
+Half of this issue was not about waiting. Outdated baselines doubled the excess, in case the demand was still rising, which after a large step is a large overshoot. That advance is now at most a tenth of the limit.
+The patience for devices that have not begun stays, since it is all that protects a feeder whose devices don't state their wait.
+
+## Devices that count twice
+
+When two returns are added, the baselines were added too, and a load with half of the seats passed for that of a new gateway. So the demand doubled. That happened while relays were parted, and for up to 30 s after both lost their memory.
+The old cases looked only for overloads. The sum now sizes only the push.
+
+## What no design can do
+
+- **Relieve before devices act.** Until a device's wait is over, its power is the same under every order. If all wait `w`, an overload lasts at least `w` and a round trip.
+- **Tell an unstated wait from weakness.** For `w` seconds, a device that waits and one that gives nothing send the same readings. The second needs the others to give more within 2 s, and the first then adds its own on top.
+- **Count a device that has never greeted.** It has no seat, so it sends nothing, whether it draws 11 kW or is still in its box. Any allowance for it curtails the second feeder, and none protects the first.
+
+## Cost
+
+- In 10,000 random regions, 33 overloads outlast their bound, by up to 0.9 s. It was 20. Five of the 33 are there because the bound for lost readings fell from 5 to 2.4 s. The capped advance is the likely cause of the rest.
+- In a storm, relays get up to twice the hellos, and devices whose acks are over 3 s behind now greet like those that have none. Calm is unchanged.
+- Firmware has two more rules.
