@@ -24,6 +24,8 @@ counters! {
     readings_accepted,
     /// Those of them whose acks have been sent.
     readings_acked,
+    /// Those of the accepted that came too late to be live.
+    backlog_accepted,
     duplicates_accepted,
     /// Read from the log, by a new owner or for a device that can't match its acks.
     readings_recalled,
@@ -44,6 +46,9 @@ counters! {
     shed_not_ready,
     /// The disk has fallen too far behind.
     shed_disk_behind,
+    /// Old readings for which the budget had no time.
+    shed_backlog,
+    /// Their device has sent more batches, or more to be refused, than any credit allows.
     shed_over_credit,
     shed_duplicates,
     /// Their commit was given up or came too late, or the copy differs in a duplicate's window.
@@ -61,4 +66,5 @@ counters! {
     copies_unconfirmed,
     copies_rejected,
     blocks_fetched,
+    readings_fetched,
 }

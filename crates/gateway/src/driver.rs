@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -31,6 +32,9 @@ const RECEIVE_SLOTS: usize = 32 * SOCKETS;
 const QUEUED_READS: usize = 2048;
 /// Beyond this, windows of power are not saved, and requests for them are dropped.
 const QUEUED_POWER_JOBS: usize = 1024;
+/// While the main thread is short of a core, sealing rests so many times as long as it has worked. A tenth of a core
+/// still gets it done.
+const SEALING_YIELDS: u32 = 9;
 /// Time for the last commits to be saved and acked after an orderly stop.
 const LEAVING: Duration = Duration::from_millis(1000);
 
@@ -110,7 +114,7 @@ fn serve(
     (disk, power): (&DiskThreads, &SyncSender<PowerJob>),
 ) -> Result<()> {
     let fds = Vec::from_iter(socket.fds());
-    let (mut turns, mut map_version, mut leave_by) = (Turns::new(node.now(), thread_time()), 0, None);
+    let (mut turns, mut map_version, mut leave_by) = (Turns::default(), 0, None);
     let io = &mut Io {
         node,
         socket,
@@ -138,6 +142,7 @@ fn serve(
         }
         io.node.flush(&mut io.out);
         io.dropped_reads += disk.submit(gateway.take_disk_work())?;
+        disk.must_yield.store(gateway.budget.is_short_of_cores(), Ordering::Relaxed);
         match rest {
             Rest::None => {}
             Rest::Nap(nap) => thread::sleep(nap),
@@ -222,6 +227,14 @@ fn newest(queue: Receiver<Read>, most: usize) -> impl Iterator<Item = Read> {
     })
 }
 
+fn yielding<T>(must_yield: &AtomicBool, work: impl FnOnce() -> T) -> T {
+    let (before, outcome) = (thread_time(), work());
+    if must_yield.load(Ordering::Relaxed) {
+        thread::sleep(SEALING_YIELDS * (thread_time() - before));
+    }
+    outcome
+}
+
 struct DiskThreads {
     /// Bounded by the state machine, which stops taking readings when too many bytes wait.
     writes: Sender<Vec<Write>>,
@@ -235,6 +248,8 @@ struct DiskThreads {
     tasks: Sender<Task>,
     uploads: Sender<ArchiveJob>,
     done: Receiver<Done>,
+    /// Tells the thread for sealed files that the budget has no time for it.
+    must_yield: Arc<AtomicBool>,
     /// Those that write.
     threads: [JoinHandle<()>; 2],
 }
@@ -279,13 +294,14 @@ impl DiskThreads {
         };
         thread::Builder::new().name("uploads".to_owned()).spawn(send)?;
         let (tasks, queue) = mpsc::channel::<Task>();
-        let report = deliver.clone();
+        let (report, must_yield) = (deliver.clone(), Arc::<AtomicBool>::default());
+        let yields = must_yield.clone();
         let files = thread::Builder::new().name("sealed".to_owned()).spawn(move || {
             loop {
                 let next = if worker.is_busy() { queue.try_recv() } else { queue.recv().map_err(Into::into) };
                 let outcome = match next {
                     Ok(task) => worker.perform(task),
-                    Err(TryRecvError::Empty) => worker.step(),
+                    Err(TryRecvError::Empty) => yielding(&yields, || worker.step()),
                     Err(TryRecvError::Disconnected) => return,
                 };
                 outcome.map(Done::Files).into_iter().for_each(&report);
@@ -307,6 +323,7 @@ impl DiskThreads {
             tasks,
             uploads,
             done,
+            must_yield,
             threads: [log, files],
         })
     }

@@ -6,17 +6,21 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 
 use crate::Gateway;
+use crate::budget::{Account, Work};
 
 /// A wake-up costs as much as 200 readings. So while they flow, the gateway sleeps and takes them in batches:
 /// for as long as a socket takes to fill by a quarter, within these limits.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
 const LONGEST_NAP: Duration = Duration::from_millis(6);
 const IDLE_WAIT: Duration = Duration::from_millis(10);
-/// The socket and deferred work take turns of about this length. If the socket's turn runs over, as in a flood,
-/// deferred work gets as long.
+/// The socket and deferred work take turns of about this length. If one runs over, the other gets as long.
 const SLICE: Duration = Duration::from_micros(500);
-/// For how long datagrams may queue before the gateway takes only new readings.
-const HURRIED_AFTER: Duration = Duration::from_millis(15);
+/// The socket gets no more than this, so that a stall of the thread is not followed by one of its heartbeats.
+const LONGEST_SLICE: Duration = Duration::from_millis(20);
+/// For how long datagrams may queue before the gateway takes only live readings.
+const HURRIED_AFTER: Duration = Duration::from_millis(50);
+/// A thread that sleeps for longer has been denied a core, and has not been idle.
+const LONGEST_REST: Duration = Duration::from_millis(30);
 /// Messages that have queued get at least this long before the next commit. A gateway that began new commits first
 /// would, once overloaded, save readings and never ack them.
 const MESSAGES_TURN: Duration = Duration::from_millis(10);
@@ -66,42 +70,45 @@ pub enum Rest {
 }
 
 /// Call [`Self::take`], send the gateway's messages, submit its disk work, rest as told, and repeat.
+#[derive(Default)]
 pub struct Turns {
-    /// When the socket was last found empty.
-    emptied: Mono,
+    account: Account,
+    /// Since when the socket has not been found empty.
+    queued_since: Option<Mono>,
+    /// How long deferred work took in the last turn.
+    deferred_for: Duration,
     /// What has arrived since the last nap, as in [`Received::fill`].
     arrived: f64,
     nap: Duration,
     resting_since: Option<Mono>,
-    thread_time: Duration,
 }
 
 impl Turns {
-    pub fn new(now: Mono, thread_time: Duration) -> Self {
-        Self { emptied: now, arrived: 0.0, nap: SHORTEST_NAP, resting_since: None, thread_time }
-    }
-
     pub fn take(&mut self, gateway: &mut Gateway, host: &mut impl Host) -> Rest {
-        let (start, before) = (host.now(), std::mem::replace(&mut self.thread_time, host.thread_time()));
-        gateway.budget.ran += self.thread_time - before;
-        gateway.budget.idle += self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since));
+        let start = host.now();
+        let rested = self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since));
+        self.account.idle += rested.min(LONGEST_REST);
+        self.account.ran = host.thread_time();
 
         let mut now = start;
         let is_queued = loop {
             let Received { fill, is_full } = host.receive(gateway, now);
             (now, self.arrived) = (host.now(), self.arrived + fill);
-            if !is_full || now.since(start) >= SLICE {
+            self.queued_since = is_full.then(|| self.queued_since.unwrap_or(now));
+            self.book(gateway, now);
+            if !is_full || now.since(start) >= self.deferred_for.clamp(SLICE, LONGEST_SLICE) {
                 break is_full;
             }
         };
-        if !is_queued {
-            self.emptied = now;
-        }
-        gateway.budget.is_hurried = now.since(self.emptied) > HURRIED_AFTER;
         host.tick(gateway, now);
 
-        let step = |step, now| (host.step(gateway, step, now), host.now());
-        if defer(now, now.since(start).max(SLICE), step) || is_queued {
+        // What has been taken comes before what has not, or an overload would save ever later and ack ever less.
+        let least = if gateway.has_overdue_commits() { LONGEST_SLICE } else { SLICE };
+        let slice = now.since(start).max(least);
+        let has_more = defer(now, slice, |step, now| (host.step(gateway, step, now), host.now()));
+        self.deferred_for = if gateway.has_overdue_commits() { SLICE } else { host.now().since(now) };
+        // Datagrams have come while it worked, so a rest now would be no sign that it keeps up.
+        if has_more || is_queued || self.deferred_for > LONGEST_NAP {
             return Rest::None;
         }
         self.resting_since = Some(host.now());
@@ -111,6 +118,12 @@ impl Turns {
         let slack = 0.25 / std::mem::take(&mut self.arrived);
         self.nap = self.nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_NAP);
         Rest::Nap(self.nap)
+    }
+
+    fn book(&mut self, gateway: &mut Gateway, now: Mono) {
+        (self.account.at, self.account.work) = (now, Work::of(|counter| gateway.count(counter)));
+        let is_hurried = self.queued_since.is_some_and(|since| now.since(since) > HURRIED_AFTER);
+        gateway.budget.book(self.account, is_hurried);
     }
 }
 

@@ -11,7 +11,7 @@ use crate::gateway::costs::LIVE_READING;
 use crate::plan::Plan;
 use crate::recovery::{Observer, Recovery};
 use crate::world::World;
-use crate::{Micros, SECOND, Tally};
+use crate::{MS, Micros, SECOND, Tally};
 
 /// By then every device reports, and the logs have something for a new copy to fetch.
 const STRUCK: Micros = 8 * SECOND;
@@ -33,6 +33,8 @@ pub enum Trouble {
     /// A tenth of the feeders report four times as often for good. At first one gateway has all of them.
     HotFeeders,
     RollingRestart,
+    /// For 20 s the gateways get no core in turn, each for 0.8 s.
+    Stalls,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +77,10 @@ impl Overload {
             }
             Trouble::Flood => vec![(span(0, 30), Fault::Flood(10))],
             Trouble::TwoFloods => vec![(span(0, 8), Fault::Flood(10)), (span(12, 20), Fault::Flood(10))],
+            Trouble::Stalls => {
+                let each = span(0, 20).step_by(2 * SECOND as usize).zip((0..self.gateways).cycle());
+                each.map(|(at, it)| (at..at + 800 * MS, Fault::Pause(gateway(it)))).collect()
+            }
             Trouble::RollingRestart => {
                 let each = (STRUCK..).step_by(RESTART_EVERY as usize).zip(0..self.gateways);
                 each.map(|(at, it)| (at..at + SECOND, Fault::PowerCut(gateway(it), Damage::Intact))).collect()

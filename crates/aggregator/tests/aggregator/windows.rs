@@ -92,8 +92,14 @@ fn a_relay_that_hears_no_device_or_that_a_feeder_does_not_hear_does_not_count_as
     for (heard, unreached, seconds, survives) in steps {
         for _ in 0..seconds {
             world.run_s(1.0);
-            let owned =
-                vec![FeederReport { feeder: 0, epoch: 1, offered_per_s: 5, accepted_per_s: 5, agreed: true }];
+            let owned = vec![FeederReport {
+                feeder: 0,
+                epoch: 1,
+                offered_per_s: 5,
+                accepted_per_s: 5,
+                backlog_per_s: 0,
+                agreed: true,
+            }];
             let own =
                 Report { gateway: Some(GatewayReport { owned, ..Default::default() }), ..Default::default() };
             world.deliver(Role::Gateway.node(0), 0, Message::Member(MemberMessage::Report(own)));

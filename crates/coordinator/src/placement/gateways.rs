@@ -11,8 +11,9 @@ use rustc_hash::FxHashMap;
 
 use super::{Conditions, GatewayCondition, Pace, Readiness, has_several_sites, moves_at_once, worth_moving};
 
-/// No move by choice may make a gateway busier than this.
+/// A move by choice may load a gateway up to the first of these, and up to the second if it comes from one with more.
 pub const FULL: f32 = 0.8;
+pub const SATURATED: f32 = 0.9;
 /// Each gateway that has copies of an owner's feeders costs both some messages a second. This many can share its
 /// death well enough, and keep that cost from growing with the cluster.
 const ENOUGH_HEIRS: u64 = 16;
@@ -33,8 +34,15 @@ struct Round {
     /// The frames a second that each gateway's feeders bring, and that a saturated one should still shed.
     offered: FxHashMap<u16, u64>,
     to_shed: FxHashMap<u16, u64>,
-    /// The share of its time that this round's moves have added to each.
+    /// The load that this round's moves have added to each.
     added: FxHashMap<u16, f32>,
+}
+
+impl Round {
+    fn shift(&mut self, [from, to]: [u16; 2], cost: f32) {
+        *self.added.entry(from).or_default() -= cost;
+        *self.added.entry(to).or_default() += cost;
+    }
 }
 
 /// The load on each gateway, kept up to date as placements change.
@@ -139,17 +147,48 @@ impl<'a> Holders<'a> {
         }
     }
 
+    /// Gives a gateway that was down its own feeders back. It still has most of their readings, and loads that were even
+    /// are so again, in time for the next restart. So this waits for no rest, nor for the copies that the failover began.
+    pub fn bring_home(&mut self, order: &[usize], placements: &mut [Placement]) {
+        let mut round = self.round(order, placements);
+        for &feeder in order {
+            let (Placement { owner, copy, .. }, it) = (placements[feeder], self.conditions.feeders[feeder]);
+            let Some(home) = it.home.filter(|_| round.swaps > 0) else { continue };
+            let back = if home[0] == owner { home[1] } else { home[0] };
+            if !self.may_take(back)
+                || self.are_apart(owner, back)
+                || self.condition(owner).readiness >= Readiness::Unsure
+            {
+                continue;
+            }
+            let cost = self.cost(feeder, owner, &round);
+            let pair = if copy != back && self.copy_with_room([owner, copy], |it| it == back).is_some() {
+                [owner, back]
+            } else if home[0] == copy
+                && it.two_copies
+                && it.shunned != Some(back)
+                && self.fits([owner, back], cost, &round)
+            {
+                round.shift([owner, back], cost);
+                [back, owner]
+            } else {
+                continue;
+            };
+            round.swaps -= 1;
+            self.assign(feeder, &mut placements[feeder], pair);
+        }
+    }
+
     /// Drains, relieves and evens out.
     pub fn improve(&mut self, order: &[usize], placements: &mut [Placement]) {
         let feeders = &self.conditions.feeders;
         let mut ready = Vec::from_iter(order.iter().copied().filter(|&feeder| feeders[feeder].two_copies));
         let mut round = self.round(order, placements);
-        self.redirect_copies(order, placements);
-        let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway, 0.0));
+        let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway));
         let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
         if !round.to_shed.is_empty() {
             // The hottest feeders go first, and those that need only a swap before those that need a new copy.
-            let needs_copy = |feeder: usize| !self.has_room(placements[feeder].copy, 0.0);
+            let needs_copy = |feeder: usize| !self.has_room(placements[feeder].copy);
             ready.sort_by_key(|&it| {
                 (
                     !round.to_shed.contains_key(&placements[it].owner),
@@ -163,7 +202,7 @@ impl<'a> Holders<'a> {
             let (cost, offered) = (self.cost(feeder, owner, &round), feeders[feeder].offered);
             let relieves = round.to_shed.get(&owner).is_some_and(|it| *it > 0)
                 && self.load(owner).owned > feeders[feeder].weight;
-            let fits = |other| self.has_room(other, round.added.get(&other).unwrap_or(&0.0) + cost);
+            let fits = |other| self.fits([owner, other], cost, &round);
             // This spares a cluster at rest the search through every gateway for every feeder.
             let misplaced = self.condition(copy).readiness == Readiness::Draining
                 || worth_moving(self.load(copy).held, lightest, feeders[feeder].weight)
@@ -189,28 +228,10 @@ impl<'a> Holders<'a> {
                 continue;
             };
             if let Some(heir) = heir {
-                *round.added.entry(heir).or_default() += cost;
+                round.shift([owner, heir], cost);
                 round.to_shed.entry(owner).and_modify(|left| *left = left.saturating_sub(offered));
             }
             self.assign(feeder, &mut placements[feeder], pair);
-        }
-    }
-
-    /// A copy that was begun a moment ago on a gateway that is behind goes to one with room. Mostly that is the gateway
-    /// whose restart made the copy necessary, and which still has most of the readings.
-    fn redirect_copies(&mut self, order: &[usize], placements: &mut [Placement]) {
-        let mut left = moves_at_once(order.len());
-        for &feeder in order {
-            let (Placement { owner, copy, .. }, it) = (placements[feeder], self.conditions.feeders[feeder]);
-            if left > 0
-                && it.new_copy
-                && !it.two_copies
-                && self.condition(copy).pace >= Pace::Behind
-                && let Some(new) = self.copy_with_room([owner, copy], |it| self.has_room(it, 0.0))
-            {
-                left -= 1;
-                self.assign(feeder, &mut placements[feeder], [owner, new]);
-            }
         }
     }
 
@@ -246,16 +267,17 @@ impl<'a> Holders<'a> {
     /// The share of its owner's time that a feeder takes.
     fn cost(&self, feeder: usize, owner: u16, round: &Round) -> f32 {
         let all = round.offered.get(&owner).copied().unwrap_or(0).max(1);
-        self.condition(owner).busy * (self.conditions.feeders[feeder].offered as f32 / all as f32).min(1.0)
+        self.condition(owner).load * (self.conditions.feeders[feeder].offered as f32 / all as f32).min(1.0)
     }
 
     fn should_swap(&self, feeder: usize, [owner, copy]: [u16; 2], relieves: bool, fits: bool) -> bool {
         let (feeder, heir) = (self.conditions.feeders[feeder], self.condition(copy));
         if self.condition(owner).readiness == Readiness::Draining {
-            return heir.readiness < Readiness::Draining && !heir.cannot_own && heir.pace < Pace::Behind;
+            return heir.readiness < Readiness::Draining
+                && !(heir.cannot_own || heir.has_backlog)
+                && heir.pace < Pace::Behind;
         }
-        let evens_out = self.condition(owner).pace < Pace::Behind
-            && heir.pace == Pace::KeepsUp
+        let evens_out = heir.pace == Pace::KeepsUp
             && worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight);
         // The rest keeps a feeder from going back and forth, so relief needs none with an heir that has kept up.
         let has_rested = !feeder.new_owner || relieves && heir.pace == Pace::KeepsUp;
@@ -270,7 +292,7 @@ impl<'a> Holders<'a> {
         }
         if self.condition(copy).readiness == Readiness::Draining {
             let best = self.best_copy(owner, Readiness::Wary, |other| !self.are_apart(owner, other));
-            return best.filter(|it| pace(*it) < Pace::Behind);
+            return best.filter(|it| pace(*it) < Pace::Behind && !self.condition(*it).has_backlog);
         }
         if feeder.new_copy {
             return None;
@@ -282,7 +304,7 @@ impl<'a> Holders<'a> {
             _ => worth_moving(self.load(copy).held, self.load(other).held, feeder.weight),
         };
         self.best_copy(owner, Readiness::Fit, |other| {
-            let is_free = pace(other) == Pace::KeepsUp && self.has_room(other, 0.0);
+            let is_free = pace(other) == Pace::KeepsUp && self.has_room(other);
             other != copy && is_free && !self.are_apart(owner, other) && better(other)
         })
     }
@@ -341,10 +363,19 @@ impl<'a> Holders<'a> {
         self.conditions.apart.contains(&(owner, copy))
     }
 
-    /// Whether it could give `more` of its time to feeders that it doesn't own yet.
-    fn has_room(&self, gateway: u16, more: f32) -> bool {
-        let GatewayCondition { readiness, cannot_own, pace, busy, .. } = self.condition(gateway);
-        readiness == Readiness::Fit && !cannot_own && pace < Pace::Behind && busy + more < FULL
+    fn may_take(&self, gateway: u16) -> bool {
+        let GatewayCondition { readiness, cannot_own, pace, .. } = self.condition(gateway);
+        readiness == Readiness::Fit && !cannot_own && pace < Pace::Behind
+    }
+
+    fn has_room(&self, gateway: u16) -> bool {
+        self.may_take(gateway) && self.condition(gateway).load < FULL
+    }
+
+    /// Whether the second of `pair` could take this `cost` from the first.
+    fn fits(&self, pair: [u16; 2], cost: f32, round: &Round) -> bool {
+        let [from, to] = pair.map(|it| self.condition(it).load + round.added.get(&it).unwrap_or(&0.0));
+        self.may_take(pair[1]) && to + cost < from.clamp(FULL, SATURATED)
     }
 
     fn condition(&self, gateway: u16) -> GatewayCondition {

@@ -9,8 +9,8 @@ pub(crate) mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use gateways::FULL;
 use gateways::Holders;
+pub use gateways::{FULL, SATURATED};
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
 use nordlicht_wire::{FeederId, WINDOW_MS};
 use relays::Relays;
@@ -33,7 +33,7 @@ pub enum Readiness {
     Gone,
 }
 
-/// How a gateway copes with its work. The order is that of preference.
+/// How a gateway copes with its live readings. The order is that of preference.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pace {
     #[default]
@@ -53,8 +53,9 @@ pub struct GatewayCondition {
     pub cannot_own: bool,
     /// Its last word on its disk is bad or old, or a trouble has come back.
     pub is_suspect: bool,
-    /// The share of time that it works, 0 to 1.
-    pub busy: f32,
+    /// The share of its time that work takes which it can't refuse, 0 to 1. A backlog is no part of it.
+    pub load: f32,
+    pub has_backlog: bool,
     pub pace: Pace,
 }
 
@@ -67,6 +68,8 @@ pub struct FeederCondition {
     pub two_copies: bool,
     /// A gateway that its devices could not reach lately, though others could.
     pub shunned: Option<u16>,
+    /// The owner and the copy that it had until one of them went down.
+    pub home: Option<[u16; 2]>,
     /// Its owner changed too lately to change again by choice. Likewise for the others.
     pub new_owner: bool,
     pub new_copy: bool,
@@ -149,8 +152,8 @@ pub fn place_relays_anew(map: &mut ClusterMap, roster: &Roster) {
     map.placements.iter_mut().zip(fresh.placements).for_each(|(placed, fresh)| placed.relays = fresh.relays);
 }
 
-/// The changes that conditions call for. Repairs come at once. Moves by choice are made only if `by_choice`
-/// and nothing needs repair, a few at a time.
+/// The changes that conditions call for. Repairs come at once, and after them returns to gateways that were down. Other
+/// moves by choice are made only if `by_choice` and nothing else moves, a few at a time.
 pub fn replan(
     map: &ClusterMap,
     roster: &Roster,
@@ -162,6 +165,9 @@ pub fn replan(
     let mut placements = map.placements.clone();
     holders.repair(&order, &mut placements);
     relays.repair(&order, &mut placements);
+    if placements == map.placements {
+        holders.bring_home(&order, &mut placements);
+    }
     if by_choice && placements == map.placements {
         holders.improve(&order, &mut placements);
         relays.improve(&order, &mut placements);

@@ -126,6 +126,7 @@ fn report(me: NodeId, map: &ClusterMap) -> GatewayReport {
         epoch: placement.epoch,
         offered_per_s: 8000,
         accepted_per_s: 8000,
+        backlog_per_s: 0,
         agreed: true,
     };
     GatewayReport { busy: 0.3, commit_ms: 2, owned: owned.map(entry).collect(), ..GatewayReport::default() }

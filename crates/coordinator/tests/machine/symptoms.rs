@@ -4,9 +4,13 @@ use std::collections::BTreeSet;
 
 use nordlicht_core::Role;
 use nordlicht_core::message::admin::Order;
+use nordlicht_core::message::member::GatewayReport;
 
 use crate::placement::{assert_at_rest, assert_even, gateway, holds_anything, owned};
 use crate::world::{World, founding};
+
+/// The joins a second of the largest feeder, if none of its devices gets acks.
+const ALL_JOIN: u32 = 12_000;
 
 #[test]
 fn a_failed_or_slow_disk_loses_its_feeders_and_is_retried_ever_more_rarely() {
@@ -37,7 +41,7 @@ fn a_slow_disk_keeps_its_feeders_while_the_others_are_busy_unless_it_stalls() {
     for (commit_ms, keeps) in [(500, true), (2500, false)] {
         let mut world = World::start(founding(4, 2, 120, 3));
         world.ailment = Box::new(move |index, _, report| {
-            (report.busy, report.commit_ms) = (0.7, if index == 0 { commit_ms } else { 2 });
+            (report.busy, report.load, report.commit_ms) = (0.7, 0.7, if index == 0 { commit_ms } else { 2 });
         });
         world.run(3000);
         assert_eq!((holds_anything(&world, 0), world.moves == 0), (keeps, keeps));
@@ -48,7 +52,7 @@ fn a_slow_disk_keeps_its_feeders_while_the_others_are_busy_unless_it_stalls() {
 fn what_ails_every_gateway_moves_nothing() {
     let mut world = World::start(founding(4, 2, 120, 3));
     world.ailment = Box::new(|index, map, report| {
-        (report.busy, report.commit_ms) = (1.0, 400 + 100 * u32::from(index));
+        (report.busy, report.load, report.commit_ms) = (1.0, 1.0, 400 + 100 * u32::from(index));
         report.owned.iter_mut().for_each(|feeder| feeder.offered_per_s *= 10 + u32::from(index));
         report.strays = (0..)
             .zip(&map.placements)
@@ -78,6 +82,7 @@ fn hot_feeders_leave_a_saturated_gateway_and_stay_where_they_go() {
             report.busy = (report.owned.iter().map(|feeder| feeder.offered_per_s as f32).sum::<f32>()
                 / capacity)
                 .min(1.0);
+            report.load = report.busy;
             seen.set(seen.get().max(report.busy));
         });
         world.run(5000);
@@ -117,7 +122,8 @@ fn a_gateway_cut_off_from_devices_or_aggregators_owns_nothing() {
                 let orphans = (0..)
                     .zip(&map.placements)
                     .filter(|(_, placement)| (placement.owner, placement.copy) == (0, index));
-                report.strays = orphans.map(|(feeder, _)| (feeder, 500)).collect();
+                report.strays =
+                    orphans.map(|(feeder, _)| (feeder, if cut == "deaf" { 500 } else { ALL_JOIN })).collect();
             }
             _ => {}
         });
@@ -136,7 +142,7 @@ fn silent_feeders_do_not_hide_a_gateway_that_is_cut_off_from_the_rest() {
             unheard.for_each(|feeder| feeder.offered_per_s = 0);
             if map.placement(active).is_some_and(|placement| (placement.owner, placement.copy) == (0, index))
             {
-                report.strays = vec![(active, 500)];
+                report.strays = vec![(active, if deaf { 500 } else { ALL_JOIN })];
             }
         });
         world.run(within_ms);
@@ -172,7 +178,7 @@ fn congestion_does_not_pile_every_feeder_on_a_gateway_that_returns() {
                 .collect();
             report.owned.iter_mut().for_each(|feeder| feeder.agreed = false);
             if !report.owned.is_empty() {
-                report.busy = busy;
+                (report.busy, report.load) = (busy, busy);
                 let copies = map.placements.iter().filter(|placement| placement.owner == index);
                 report.unreachable = copies.map(|placement| gateway(placement.copy)).collect();
             }
@@ -185,8 +191,9 @@ fn congestion_does_not_pile_every_feeder_on_a_gateway_that_returns() {
             let owned = owned(&world);
             assert!(owned.values().all(|&seats| 3 * seats <= 2 * owned.values().sum::<u32>()), "{owned:?}");
         }
-        // While the two seem idle, they can't be told from two that are cut off from each other.
-        assert!(world.moves - moves <= if busy < 0.5 { 240 } else { 0 }, "{} moves", world.moves - moves);
+        // It becomes the copy of the 160 feeders that it had. While the two seem idle, they can't be told from two that
+        // are cut off from each other.
+        assert!(world.moves - moves <= if busy < 0.5 { 240 } else { 160 }, "{} moves", world.moves - moves);
     }
 }
 
@@ -194,7 +201,7 @@ fn congestion_does_not_pile_every_feeder_on_a_gateway_that_returns() {
 fn a_gateway_too_busy_to_read_its_socket_is_not_taken_for_deaf() {
     let mut world = World::start(founding(3, 2, 60, 3));
     world.ailment = Box::new(|index, map, report| {
-        report.busy = 1.0;
+        (report.busy, report.load) = (1.0, 1.0);
         report.owned.iter_mut().filter(|_| index == 0).for_each(|feeder| feeder.offered_per_s = 0);
         report.strays = (0..).zip(&map.placements).map(|(feeder, _)| (feeder, 500)).collect();
     });
@@ -275,7 +282,7 @@ fn one_feeder_that_is_cut_off_from_its_owner_goes_to_its_copy_and_stays_there() 
         world.run(5000);
         let cut = world.map().placements[0];
         world.ailment = Box::new(move |index, map, report| {
-            report.busy = busy;
+            (report.busy, report.load) = (busy, busy);
             report.strays.extend(
                 (index == cut.copy && map.placements[0].owner == cut.owner).then_some((0, joins_per_s)),
             );
@@ -326,7 +333,7 @@ fn a_lost_sites_feeders_move_once_and_as_soon_as_a_lone_gateways() {
 #[test]
 fn a_dead_gateways_feeders_go_even_to_copies_that_are_behind() {
     let mut world = World::start(founding(4, 2, 120, 3));
-    world.ailment = Box::new(|_, _, report| (report.busy, report.is_behind) = (1.0, true));
+    world.ailment = Box::new(|_, _, report| (report.busy, report.load, report.is_behind) = (1.0, 1.0, true));
     world.run(2000);
     world.kill(gateway(1));
     world.run(600);
@@ -334,41 +341,88 @@ fn a_dead_gateways_feeders_go_even_to_copies_that_are_behind() {
 }
 
 #[test]
-fn nothing_moves_by_choice_while_backlogs_drain() {
-    for is_drained in [false, true] {
-        let mut world = World::start(founding(4, 2, 120, 3));
-        if !is_drained {
-            world.kill(gateway(1));
-            world.run(12_000);
+fn backlogs_move_nothing_and_a_drain_waits_for_them() {
+    let mut world = World::start(founding(4, 2, 120, 3));
+    world.ailment = Box::new(|index, _, report| {
+        if index != 1 {
+            with_backlog(report, 4 * u32::from(index));
         }
-        world.ailment = Box::new(|index, _, report| report.is_behind = index != 1);
-        world.run(400);
-        let moves = world.moves;
-        match is_drained {
-            true => drop(world.order(Order::DrainNode { node: gateway(1) }).unwrap()),
-            false => world.boot(gateway(1)),
-        }
-        world.run(15_000);
-        assert_eq!(world.moves, moves);
-        world.ailment = Box::new(|_, _, _| {});
-        world.run(40_000);
-        assert_eq!(holds_anything(&world, 1), !is_drained);
+    });
+    world.run(15_000);
+    world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+    world.run(15_000);
+    assert_eq!(world.moves, 0);
+    world.ailment = Box::new(|_, _, _| {});
+    world.run(40_000);
+    assert!(!holds_anything(&world, 1));
+}
+
+fn with_backlog(report: &mut GatewayReport, credit: u32) {
+    (report.busy, report.is_behind) = (0.97, true);
+    for it in &mut report.owned {
+        it.backlog_per_s = credit * it.accepted_per_s;
+        it.accepted_per_s += it.backlog_per_s;
+        it.offered_per_s += it.backlog_per_s;
     }
 }
 
 #[test]
-fn a_gateway_that_returns_takes_the_copies_that_busy_ones_have_only_begun() {
+fn a_gateway_that_returns_has_its_own_feeders_back_in_seconds_while_backlogs_drain() {
     let mut world = World::start(founding(3, 2, 120, 3));
-    world.ailment = Box::new(|index, _, report| {
-        report.is_behind = index != 1;
-        report.owned.iter_mut().for_each(|feeder| feeder.agreed = false);
+    let pairs = |world: &World| Vec::from_iter(world.map().placements.iter().map(|it| [it.owner, it.copy]));
+    let before = pairs(&world);
+    // The copies that the failover begins are never finished.
+    world.ailment = Box::new(|_, map, report| {
+        with_backlog(report, 1);
+        let is_on_it = |feeder| map.placement(feeder).is_some_and(|it| [it.owner, it.copy].contains(&1));
+        report.owned.iter_mut().for_each(|it| it.agreed &= is_on_it(it.feeder));
     });
     world.kill(gateway(1));
     world.run(1000);
     world.boot(gateway(1));
-    world.run(2000);
-    let copies = world.map().placements.iter().filter(|it| it.copy == 1).count();
-    assert!((6..=12).contains(&copies) && !owned(&world).contains_key(&1), "{copies}");
+    world.run(8000);
+    assert_eq!(pairs(&world), before);
+    assert_at_rest(&mut world);
+}
+
+/// Such as devices whose firmware can't read the acks.
+#[test]
+fn devices_that_join_without_end_do_not_keep_feeders_moving() {
+    for (percent, feeders) in [1, 2, 3, 5, 10, 30, 100]
+        .into_iter()
+        .flat_map(|percent| ["all", "one gateway's", "one"].map(|it| (percent, it)))
+    {
+        let mut world = World::start(founding(3, 2, 60, 3));
+        world.run(5000);
+        let first = world.map().placements.clone();
+        world.ailment = Box::new(move |index, map, report| {
+            let joins = |feeder: u16| match feeders {
+                "all" => true,
+                "one" => feeder == 0,
+                _ => first[usize::from(feeder)].owner == 0,
+            };
+            let copied = (0..).zip(&map.placements).filter(|(feeder, it)| it.copy == index && joins(*feeder));
+            report.strays = copied.map(|(it, _)| (it, percent * (65 + u32::from(it * 7 % 20)))).collect();
+        });
+        world.run(60_000);
+        assert!(feeders != "all" || world.moves == 0, "{percent}% of all");
+        let moves = world.moves;
+        world.run(150_000);
+        assert_eq!(world.moves, moves, "{percent}% of {feeders}");
+        assert_even(&owned(&world), 3, 0.15);
+    }
+}
+
+#[test]
+fn a_feeder_whose_devices_each_reach_only_one_of_its_gateways_is_owned_by_them_in_turn() {
+    let mut world = World::start(founding(3, 2, 60, 3));
+    world.ailment = Box::new(|index, map, report| {
+        report.owned.iter_mut().filter(|it| it.feeder == 0).for_each(|it| it.accepted_per_s /= 2);
+        report.strays.extend((map.placements[0].copy == index).then_some((0, 2000)));
+    });
+    let mut owners = Vec::from_iter((0..300).map(|_| (world.run(1000), world.map().placements[0].owner).1));
+    owners.dedup();
+    assert_eq!(owners.len(), 4);
 }
 
 #[test]
@@ -377,9 +431,10 @@ fn a_partner_that_is_behind_is_not_taken_for_cut_off_and_a_saturated_one_not_for
         let mut world = World::start(founding(4, 2, 120, 3));
         world.ailment = Box::new(move |index, _, report| match (index, is_saturated) {
             (0, false) => report.is_behind = true,
-            (0, true) => (report.busy, report.commit_ms) = (1.0, 3000),
+            (0, true) => (report.busy, report.load, report.commit_ms) = (1.0, 1.0, 3000),
             _ => {
-                (report.busy, report.unreachable) = (if is_saturated { 0.85 } else { 0.3 }, vec![gateway(0)])
+                (report.busy, report.unreachable) = (if is_saturated { 0.9 } else { 0.3 }, vec![gateway(0)]);
+                report.load = report.busy;
             }
         });
         world.run(10_000);
@@ -389,10 +444,10 @@ fn a_partner_that_is_behind_is_not_taken_for_cut_off_and_a_saturated_one_not_for
 
 #[test]
 fn relief_moves_a_twentieth_of_the_feeders_in_a_round_and_no_more_than_the_others_have_room_for() {
-    for (others_busy, most) in [(0.1, 12), (0.76, 6), (0.8, 0)] {
+    for (others_busy, most) in [(0.1, 12), (0.86, 6), (0.9, 0)] {
         let mut world = World::start(founding(3, 2, 240, 3));
         world.ailment =
-            Box::new(move |index, _, report| report.busy = if index == 0 { 1.0 } else { others_busy });
+            Box::new(move |index, _, report| report.load = if index == 0 { 1.0 } else { others_busy });
         let owners = |world: &World| Vec::from_iter(world.map().placements.iter().map(|it| it.owner));
         let moved_in_a_round = |_| {
             let before = owners(&world);

@@ -305,10 +305,22 @@ impl World {
             let rate = roster.roll(feeder).unwrap().seats() * 5;
             let agreed = self.now >= self.copied_at[usize::from(feeder)]
                 && self.members.contains_key(&Role::Gateway.node(placement.copy));
-            FeederReport { feeder, epoch: placement.epoch, offered_per_s: rate, accepted_per_s: rate, agreed }
+            FeederReport {
+                feeder,
+                epoch: placement.epoch,
+                offered_per_s: rate,
+                accepted_per_s: rate,
+                backlog_per_s: 0,
+                agreed,
+            }
         });
-        let mut report =
-            GatewayReport { busy: 0.3, commit_ms: 2, owned: owned.collect(), ..GatewayReport::default() };
+        let mut report = GatewayReport {
+            busy: 0.3,
+            load: 0.3,
+            commit_ms: 2,
+            owned: owned.collect(),
+            ..GatewayReport::default()
+        };
         let running =
             self.disks.iter().filter(|(it, _)| self.members.contains_key(&Role::Gateway.node(**it)));
         report.copy_boots = running.map(|(it, disk)| (*it, disk.stamp.boot)).collect();

@@ -295,6 +295,8 @@ pub struct GatewayReport {
     pub deleted_by: u64,
     /// The share of the last half second that the ingest thread worked, 0 to 1.
     pub busy: f32,
+    /// The part of that which it can't refuse: live readings, and receiving what it sheds.
+    pub load: f32,
     /// It is working off a backlog of readings, or of blocks to unite.
     pub is_behind: bool,
     /// How long the last commit took, or the unfinished one has taken if that is longer.
@@ -340,8 +342,9 @@ pub struct FeederReport {
     pub epoch: u64,
     /// Frames a second, whatever became of them.
     pub offered_per_s: u32,
-    /// New readings a second.
+    /// New readings a second, and those of them that came too late to be live.
     pub accepted_per_s: u32,
+    pub backlog_per_s: u32,
     /// Owner and copy are known to hold the same recent readings.
     pub agreed: bool,
 }

@@ -4,7 +4,6 @@ use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Mark;
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::{ClusterTime, Mono, Outbox};
-use nordlicht_store::Block;
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
@@ -40,8 +39,6 @@ impl Gateway {
             if wants_recall {
                 self.recalls.want(batch.feeder);
             }
-            let old = blocks.iter().flat_map(Block::planes).filter(|it| it.window.plus(10) < time.window());
-            self.backlog_saved += old.map(|plane| plane.totals.readings).sum::<u32>();
             blocks.into_iter().for_each(|block| self.log.append(block));
             self.counters.readings_accepted += pending.receipts.readings;
             self.replication.add(copy, batch, pending);

@@ -10,6 +10,7 @@ use nordlicht_store::{Block, Gain, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
+use crate::budget::Class;
 use crate::disk::Read;
 use crate::feeder::{Feeder, Merged};
 use crate::replication::offers::Scope;
@@ -174,6 +175,7 @@ impl Gateway {
             QueryMessage::Page { id, blocks, next, .. } if from.role == Role::Gateway => {
                 if let Some(saved) = self.save_blocks(now, from.index, blocks, true) {
                     self.counters.blocks_fetched += saved.len() as u64;
+                    self.counters.readings_fetched += saved.iter().map(|it| u64::from(it.1)).sum::<u64>();
                     self.fetcher.on_page((from.index, id), &saved, next);
                     if !self.fetcher.awaits(from.index) {
                         self.files.sealing.on_fetched(now, from.index);
@@ -233,7 +235,8 @@ impl Gateway {
     }
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
-        if self.log.has_room_for_repairs() {
+        let has_time = std::mem::take(&mut self.may_fetch) || self.budget.affords() == Class::Upkeep;
+        if has_time && self.log.has_room_for_repairs() {
             self.fetcher.ask(now, out);
         }
     }

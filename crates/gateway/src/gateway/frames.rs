@@ -6,6 +6,7 @@ use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
+use crate::budget::Class;
 use crate::intake::pool;
 use crate::intake::{Context, Frames, Intake, Run};
 use crate::replication::receipts::Replies;
@@ -93,7 +94,7 @@ impl Gateway {
         let workers =
             self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
         let (Some((_, roster)), credit) = (&self.view, self.budget.credit()) else { return };
-        let (time_is_sure, hurried) = (self.member.time_is_sure(), self.budget.is_hurried);
+        let (time_is_sure, affords) = (self.member.time_is_sure(), self.budget.affords());
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = self.feeders.jobs(by_feeder);
@@ -115,7 +116,7 @@ impl Gateway {
                     time_is_sure,
                     vouched: &owned.vouched,
                     credit,
-                    hurried,
+                    affords,
                     table,
                     ledger,
                     worker,
@@ -125,7 +126,6 @@ impl Gateway {
         });
         for worker in &mut self.workers[..workers] {
             worker.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
-            self.budget.spent += std::mem::take(&mut worker.credit_spent);
         }
     }
 
@@ -195,7 +195,7 @@ impl Gateway {
             seat,
             table,
             &self.master,
-            self.budget.is_hurried,
+            self.budget.affords() < Class::Duplicates,
             &mut self.counters,
         ) {
             self.route(from, seat, Servers::of(frame), &key, replies);

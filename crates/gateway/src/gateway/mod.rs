@@ -48,6 +48,8 @@ const TICK: Duration = Duration::from_millis(50);
 /// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
 const COMMIT_PHASES: u64 = 8;
 const TICKS_A_SECOND: u64 = 20;
+/// Whatever the budget, repair gets one round of pages in so many ticks.
+const TICKS_BETWEEN_FETCHES: u64 = 4;
 
 /// Its driver gives it datagrams ([`Self::on_datagrams`]), messages ([`Self::on_message`]), the disk's results
 /// ([`Self::on_done`]) and the time ([`Self::tick`]). It calls [`Self::work`] until nothing is left, and hands
@@ -72,6 +74,7 @@ pub struct Gateway {
     backlogs: Backlogs,
     publisher: Publisher,
     fetcher: Fetcher,
+    may_fetch: bool,
     offers: Offers,
     /// The boot in which each copy last answered.
     copy_boots: BTreeMap<u16, u64>,
@@ -96,8 +99,6 @@ pub struct Gateway {
     trouble: Option<Trouble>,
     ticked: Mono,
     reported: Mono,
-    /// The readings that it has committed since then, though they were seconds old.
-    backlog_saved: u32,
 }
 
 impl Gateway {
@@ -129,6 +130,7 @@ impl Gateway {
             backlogs: Backlogs::default(),
             publisher: Publisher::new(boot),
             fetcher: Fetcher::new(boot),
+            may_fetch: true,
             copy_boots: BTreeMap::new(),
             gathered: Vec::new(),
             files: Files::new(boot),
@@ -149,7 +151,6 @@ impl Gateway {
             trouble: None,
             ticked: Mono(0),
             reported: Mono(0),
-            backlog_saved: 0,
         }
     }
 
@@ -268,6 +269,12 @@ impl Gateway {
         true
     }
 
+    /// Whether a commit has waited for two ticks.
+    pub(crate) fn has_overdue_commits(&mut self) -> bool {
+        let oldest = self.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));
+        oldest.is_some_and(|owned| self.ticks >= owned.last_commit + 2)
+    }
+
     /// Some of its log's files were deleted from outside. It acks nothing more, and has to be started again.
     pub fn has_lost_its_log(&self) -> bool {
         self.log.state.vanished
@@ -309,7 +316,7 @@ impl Gateway {
         self.batches_due = true;
         self.recall();
 
-        self.budget.beat(elapsed, self.feeders.all_taking().map(|it| it.intake.seats()).sum());
+        self.budget.beat(self.feeders.all_taking().map(|it| it.intake.seats()).sum());
         self.strays.tick();
         self.send_power(time, out);
         if let Some((map, _)) = &self.view {
@@ -318,6 +325,7 @@ impl Gateway {
         self.release_acks(now, out);
         let watermark = self.watermark(now, time);
         self.publisher.tick(now, &self.feeders, &watermark, out);
+        self.may_fetch |= self.ticks.is_multiple_of(TICKS_BETWEEN_FETCHES);
         self.fetch(now, out);
         self.make_offers(now);
         self.watch_disk(now, time);

@@ -52,11 +52,14 @@ impl Gateway {
             let (feeder, copy) = (owned.feeder, owned.placement.copy);
             // A third gateway may offer for ever what its disk can't give.
             let agreed = owned.is_agreed() && !mending.contains(&(feeder, copy));
+            let [accepted, backlog] =
+                [&mut owned.intake.accepted, &mut owned.intake.backlog].map(std::mem::take);
             FeederReport {
                 feeder,
                 epoch: owned.placement.epoch,
                 offered_per_s: per_s(std::mem::take(&mut owned.offered)),
-                accepted_per_s: per_s(std::mem::take(&mut owned.intake.accepted)),
+                accepted_per_s: per_s(accepted),
+                backlog_per_s: per_s(backlog),
                 agreed: agreed
                     && !silent.contains(&copy)
                     && !self.doubt.awaits(copy)
@@ -65,7 +68,7 @@ impl Gateway {
         });
         let owned: Vec<FeederReport> = owned.collect();
         let accepted_per_s = owned.iter().map(|it| it.accepted_per_s).sum::<u32>();
-        let is_behind = per_s(std::mem::take(&mut self.backlog_saved)) > accepted_per_s / BEHIND_ONE_IN;
+        let is_behind = owned.iter().map(|it| it.backlog_per_s).sum::<u32>() > accepted_per_s / BEHIND_ONE_IN;
         let is_behind =
             is_behind | (self.log.take_time_uniting(now).as_secs_f32() > seconds / BEHIND_ONE_IN as f32);
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
@@ -82,6 +85,7 @@ impl Gateway {
             copy_boots: self.copy_boots.clone(),
             gathered: self.gathered.clone(),
             busy: self.budget.busy(),
+            load: self.budget.load(),
             is_behind,
             is_cramped: self.files.is_cramped(&self.log),
             commit_ms: self.log.commit_ms(now),
@@ -95,6 +99,7 @@ impl Gateway {
         };
         let gauges = [
             ("gateway_busy_ratio", f64::from(gateway.busy)),
+            ("gateway_load_ratio", f64::from(gateway.load)),
             ("gateway_commit_seconds", f64::from(gateway.commit_ms) / 1000.0),
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
             ("gateway_disk_unreadable", f64::from(u8::from(gateway.stamp.unreadable))),

@@ -53,6 +53,7 @@ impl Intake {
             Receipt { source, draft: ack.draft(*unique), key }
         };
         self.contacts.on_commit(now, self.seat_states.len());
+        self.ration.on_commit(self.seat_states.len());
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
         receipts.stretches.extend(live.into_iter().filter(|_| !self.rows.is_empty()));
         for (seat, fingerprint) in (0..).zip(fingerprints) {

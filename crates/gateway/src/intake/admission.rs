@@ -2,15 +2,17 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::SeatTable;
-use nordlicht_wire::{Credit, HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
+use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
 
+use crate::budget::{Class, LIVE_FOR_EACH_OLD};
 use crate::counters::Counters;
+use crate::intake::Frames;
 use crate::intake::seats::vouching::Vouched;
 
-/// A younger reading is live: it needs no credit, and its ack is not yet due.
-const LIVE_MS: u64 = 400;
-/// A device resends a reading once it has gone unacked for this long, and sooner only with credit to spare.
-const OVERDUE_MS: u64 = 1200;
+/// A younger reading is live. A device has only so many of those, so they need no limit.
+const LIVE_MS: u64 = 1000;
+/// Duplicates in frames of their own, for one seat in one commit. A device that lacks more acks sends a batch.
+const MOST_DUPLICATES: u8 = 4;
 /// A reading further ahead is refused. One between this and `MAX_AHEAD_MS` is left for its retry.
 const FUTURE_MS: u64 = 5000;
 /// Refusals for one seat in one commit.
@@ -28,22 +30,60 @@ pub enum Sort {
     Misseated,
 }
 
-/// Which duplicates are opened, to be acked again.
+/// What is opened beside live readings.
 #[derive(Clone, Copy)]
-pub enum Repeats {
-    None,
-    /// Only those whose devices must have missed the ack. In a flood, most others repeat what was just acked.
-    Overdue,
-    All,
+pub struct Wanted {
+    backlog: bool,
+    /// For each seat in one commit.
+    duplicates: u16,
+}
+
+/// What a feeder gets even when the budget has nothing left, so that it doesn't pay for others' floods. It counts the
+/// old readings and the duplicates that were taken on those terms, and that its commits have not yet made up for.
+#[derive(Default)]
+pub struct Ration([u32; 2]);
+
+impl Ration {
+    const CLASSES: [Class; 2] = [Class::Backlog, Class::Duplicates];
+
+    /// `None` sheds the frames unopened.
+    #[inline]
+    pub fn wanted(&self, frames: Frames<'_>, affords: Class, counters: &mut Counters) -> Option<Wanted> {
+        let [backlog, duplicates] = [0, 1].map(|it| affords >= Self::CLASSES[it] || self.0[it] == 0);
+        match frames {
+            // Only opening it shows what is new, and then the rest costs little.
+            Frames::Batch(_) if backlog => Some(Wanted { backlog, duplicates: u16::MAX }),
+            Frames::Batch(_) => {
+                counters.shed_backlog += frames.count() as u64;
+                None
+            }
+            _ => Some(Wanted { backlog, duplicates: if duplicates { MOST_DUPLICATES.into() } else { 0 } }),
+        }
+    }
+
+    #[inline]
+    pub fn taken(counters: &Counters) -> [u64; 2] {
+        [counters.backlog_accepted, counters.duplicates_accepted]
+    }
+
+    /// Takes what [`Self::taken`] said `before` a run, and returns the run's old readings.
+    #[inline]
+    pub fn on_taken(&mut self, before: [u64; 2], affords: Class, counters: &Counters) -> u32 {
+        let taken = [0, 1].map(|it| (Self::taken(counters)[it] - before[it]) as u32);
+        (0..2).filter(|&it| affords < Self::CLASSES[it]).for_each(|it| self.0[it] += taken[it]);
+        taken[0]
+    }
+
+    /// A commit has two live readings of each seat.
+    pub fn on_commit(&mut self, seats: usize) {
+        self.0 = self.0.map(|owed| owed.saturating_sub((2 * seats as u32).div_ceil(LIVE_FOR_EACH_OLD)));
+    }
 }
 
 /// What one device has used since the last commit. Only authenticated frames spend it.
 #[derive(Clone, Copy, Default)]
-#[repr(Rust, packed)]
 pub struct Quota {
-    /// Old readings and duplicates, in eighths of a window, so that a device that reports faster may send more.
-    pub old: u16,
-    pub repeated: u16,
+    pub repeated: u8,
     /// Refusals and routes.
     pub answers: u8,
     pub batches: u8,
@@ -54,9 +94,7 @@ pub struct Admission<'a> {
     now_ms: u64,
     oldest_ms: u64,
     latest_ms: u64,
-    allowance: u16,
-    /// Duplicates from then on are shed.
-    repeats_end_ms: u64,
+    wanted: Wanted,
     table: &'a SeatTable,
     vouched: &'a Vouched,
 }
@@ -65,27 +103,13 @@ impl<'a> Admission<'a> {
     pub fn new(
         time: ClusterTime,
         time_is_sure: bool,
-        credit: Credit,
-        repeats: Repeats,
+        wanted: Wanted,
         table: &'a SeatTable,
         vouched: &'a Vouched,
     ) -> Self {
         let oldest_ms = time.window().minus(HORIZON_WINDOWS).start_ms();
         let latest_ms = if time_is_sure { time.ms() + FUTURE_MS } else { u64::MAX };
-        // A commit spans two windows of eight eighths each.
-        Self {
-            now_ms: time.ms(),
-            oldest_ms,
-            latest_ms,
-            allowance: credit.0.div_ceil(16),
-            repeats_end_ms: match repeats {
-                Repeats::None => 0,
-                Repeats::Overdue => (time.ms() + 1).saturating_sub(OVERDUE_MS),
-                Repeats::All => u64::MAX,
-            },
-            table,
-            vouched,
-        }
+        Self { now_ms: time.ms(), oldest_ms, latest_ms, wanted, table, vouched }
     }
 
     #[inline(always)]
@@ -130,14 +154,14 @@ impl<'a> Admission<'a> {
             return if may_answer { unwanted } else { shed(&mut counters.shed_over_credit) };
         }
         if held {
-            let allowed = head.time_ms < self.repeats_end_ms && quota.repeated < self.allowance;
+            let allowed = u16::from(quota.repeated) < self.wanted.duplicates;
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
         } else if self.is_live(head) {
             Some(Sort::Live)
-        } else if quota.old < self.allowance + 16 {
+        } else if self.wanted.backlog {
             Some(Sort::Old)
         } else {
-            shed(&mut counters.shed_over_credit)
+            shed(&mut counters.shed_backlog)
         }
     }
 }

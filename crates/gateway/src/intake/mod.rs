@@ -25,9 +25,10 @@ use nordlicht_wire::{
 use self::acks::Note;
 use self::contacts::Contacts;
 use self::summaries::Summaries;
+use crate::budget::Class;
 use crate::counters::Counters;
 use crate::feeder::Ledger;
-use crate::intake::admission::{Quota, shed};
+use crate::intake::admission::{Quota, Ration, shed};
 use crate::intake::pool::Worker;
 use crate::intake::seats::vouching::Vouched;
 use crate::live::headroom::Headrooms;
@@ -86,8 +87,8 @@ pub struct Context<'a> {
     pub table: &'a SeatTable,
     pub ledger: &'a mut Ledger,
     pub credit: Credit,
-    /// Datagrams are queueing, so hardly anything but new readings is worth opening.
-    pub hurried: bool,
+    /// The last class for which the gateway has time.
+    pub affords: Class,
     pub worker: &'a mut Worker,
 }
 
@@ -99,8 +100,10 @@ pub struct Intake {
     all_enrolled_from: Window,
     first: Window,
     pub rows: Vec<Row>,
-    /// New readings since the last report.
+    /// New readings since the last report, and those of them that were not live.
     pub accepted: u32,
+    pub backlog: u32,
+    ration: Ration,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
     pub summaries: Summaries,
@@ -122,6 +125,8 @@ impl Intake {
             first: now.minus(1),
             rows,
             accepted,
+            backlog: 0,
+            ration: Ration::default(),
             sources,
             late,
             repeats,

@@ -20,8 +20,6 @@ pub const MOST_WORKERS: usize = 4;
 pub struct Worker {
     pub encoder: Encoder,
     pub counters: Counters,
-    /// Frames opened that were not live readings.
-    pub credit_spent: u32,
     /// Keeps the nonces of its acks apart.
     pub unique: u64,
 

@@ -10,7 +10,7 @@ use nordlicht_wire::{
 use super::acks::{bit, note};
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run};
 use crate::feeder::{Bit, Ledger};
-use crate::intake::admission::{Admission, MOST_BATCHES, Sort, shed};
+use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
@@ -103,14 +103,13 @@ impl Intake {
     /// Sorts, opens and accepts a run's frames.
     #[inline(never)]
     pub fn take(&mut self, run: &Run<'_>, context: &mut Context<'_>) {
-        let admission = Admission::new(
-            context.time,
-            context.time_is_sure,
-            context.credit,
-            self.repeats_wanted(context),
-            context.table,
-            context.vouched,
-        );
+        let Some(wanted) = self.ration.wanted(run.frames, context.affords, &mut context.worker.counters)
+        else {
+            return;
+        };
+        let admission =
+            Admission::new(context.time, context.time_is_sure, wanted, context.table, context.vouched);
+        let taken_before = Ration::taken(&context.worker.counters);
         let (rows_before, sources_before) = (self.rows.len(), self.sources.len());
         let (source, mut answered) = (self.source(run.from, run.frames.count() > 1), false);
         match run.frames {
@@ -134,6 +133,7 @@ impl Intake {
         if !answered && self.rows.len() == rows_before {
             self.sources.truncate(sources_before);
         }
+        self.backlog += self.ration.on_taken(taken_before, context.affords, &context.worker.counters);
         self.accepted += (self.rows.len() - rows_before) as u32;
     }
 
@@ -238,6 +238,8 @@ impl Intake {
                 );
             }
             let Some(found) = found.filter(|_| intervals.note(seat, interval)) else {
+                // It is opened again.
+                worker.counters.frames_opened -= 1;
                 return (index, Some(Stop::NoRoom(head)));
             };
 
@@ -254,10 +256,7 @@ impl Intake {
             } else {
                 note(&mut self.late, &row, source, interval == Interval::Ms200);
             }
-            if matches!(sort, Sort::Old) {
-                seat_state.quota.old = seat_state.quota.old.saturating_add(interval.eighths().into());
-                worker.credit_spent += 1;
-            }
+            worker.counters.backlog_accepted += u64::from(sort == Sort::Old);
         }
         (frames.len(), None)
     }

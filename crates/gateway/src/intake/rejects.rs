@@ -7,24 +7,13 @@ use super::acks::note;
 use super::{Context, Intake, row};
 use crate::counters::Counters;
 use crate::disk::recall::{Dispute, Recall};
-use crate::intake::admission::{MOST_REFUSALS, Repeats, Sort};
+use crate::intake::admission::{MOST_REFUSALS, Sort};
 use crate::intake::seats::misseated::Stray;
 
 /// No device resends a younger reading, since its ack is not yet due.
 const ACK_DUE_MS: u64 = 400;
 
 impl Intake {
-    /// The few duplicates that lost acks cause are answered even in a hurry, so that a quiet feeder doesn't pay for a
-    /// flood by others.
-    pub(super) fn repeats_wanted(&self, context: &Context<'_>) -> Repeats {
-        let few = self.summaries.waiting() < 8 + self.seat_states.len() / 16;
-        match (context.hurried, few) {
-            (false, _) => Repeats::All,
-            (true, true) => Repeats::Overdue,
-            (true, false) => Repeats::None,
-        }
-    }
-
     #[inline(never)]
     pub(super) fn turn_away(
         &mut self,
@@ -44,8 +33,7 @@ impl Intake {
 
     fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
         let quota = &mut self.seat_states[head.seat.index as usize].quota;
-        quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
-        context.worker.credit_spent += 1;
+        quota.repeated = quota.repeated.saturating_add(1);
         context.worker.counters.duplicates_accepted += 1;
         let (row, from) = (row(head, values), self.sources[source as usize]);
         if head.time_ms + ACK_DUE_MS <= context.time.ms() {

@@ -114,6 +114,7 @@ impl Summaries {
     }
 
     /// The duplicates that await an answer.
+    #[cfg(test)]
     pub fn waiting(&self) -> usize {
         self.asks.len() + self.disputes.len()
     }

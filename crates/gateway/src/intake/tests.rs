@@ -10,6 +10,7 @@ use nordlicht_core::roster::{Run, SeatSet, SeatTable};
 use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
+use crate::budget::Class;
 use crate::disk::recall::recall;
 use crate::feeder::Ledger;
 use crate::intake::pool::Worker;
@@ -27,7 +28,7 @@ struct Bench {
     table: SeatTable,
     ledger: Ledger,
     worker: Worker,
-    hurried: bool,
+    affords: Class,
     now_ms: u64,
     /// The port that frames come from.
     port: u16,
@@ -52,11 +53,11 @@ fn bench() -> Bench {
     ];
     let (mut intake, table) = (Intake::new(0, NOW), runs.into_iter().collect::<SeatTable>());
     intake.enrol(&table, &MASTER);
-    let (ledger, worker, hurried) = Default::default();
+    let ((ledger, worker), affords) = (Default::default(), Class::Upkeep);
     let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     let mut vouched = Vouched::default();
     vouched.extend(Window::NEVER, SeatSet::default());
-    Bench { vouched, intake, table, ledger, worker, hurried, now_ms: NOW_MS, port: 1, store }
+    Bench { vouched, intake, table, ledger, worker, affords, now_ms: NOW_MS, port: 1, store }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -79,7 +80,7 @@ impl Bench {
     }
 
     fn take_any(&mut self, frames: intake::Frames<'_>) {
-        let Self { intake, table, ledger, worker, hurried, now_ms, port, vouched, .. } = self;
+        let Self { intake, table, ledger, worker, affords, now_ms, port, vouched, .. } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
         intake.take(
             &intake::Run { feeder: 0, from, frames },
@@ -88,7 +89,7 @@ impl Bench {
                 time_is_sure: true,
                 vouched,
                 credit: Credit::whole(CREDIT),
-                hurried: *hurried,
+                affords: *affords,
                 table,
                 ledger,
                 worker,
@@ -403,46 +404,44 @@ fn a_reading_waits_while_an_enrolment_may_have_ended_its_seat() {
 }
 
 #[test]
-fn a_hurried_intake_opens_new_readings_and_only_a_few_overdue_duplicates() {
-    let mut bench = bench();
-    let overdue = Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 2000))));
-    bench.take(&[&overdue[..], &[sealed(reading(0, 600))]].concat());
-    bench.hurried = true;
-    bench.take(&[reading(0, 600), reading(0, 0), reading(1, 3000)].map(sealed));
-    overdue.iter().for_each(|frame| bench.take(&[*frame]));
-    let (intake, counters) = (&bench.intake, &bench.worker.counters);
-    assert_eq!((intake.rows.len(), intake.summaries.waiting(), counters.shed_duplicates), (13, 8, 3));
+fn each_class_is_opened_only_while_it_is_afforded_but_for_the_feeders_ration() {
+    for (affords, old, duplicates) in
+        [(Class::Live, 1, 1), (Class::Backlog, 10, 1), (Class::Duplicates, 10, 10)]
+    {
+        let mut bench = bench();
+        (0..10).for_each(|seat| bench.take(&[sealed(reading(seat, 20_000))]));
+        bench.affords = affords;
+        for (age_ms, seat) in itertools::iproduct!([0, 3000, 20_000], 0..10) {
+            bench.take(&[sealed(reading(seat, age_ms))]);
+        }
+        let counters = &bench.worker.counters;
+        assert_eq!((bench.intake.rows.len() as u64, counters.duplicates_accepted), (20 + old, duplicates));
+        assert_eq!((counters.shed_backlog, counters.shed_duplicates), (10 - old, 10 - duplicates));
+        assert_eq!(counters.frames_opened, 20 + old + duplicates);
+    }
 }
 
 #[test]
-fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
-    let mut bench = bench();
-    let (recent, overdue) =
-        (Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 600)))), sealed(reading(9, 1200)));
-    bench.take(&[&recent[..], &[overdue]].concat());
+fn one_devices_replays_do_not_crowd_out_anothers_duplicate() {
+    let (mut bench, frames) = (bench(), [0, 9].map(|seat| sealed(reading(seat, 1200))));
+    bench.take(&frames);
     bench.commit();
-
-    recent.iter().for_each(|frame| bench.take(&[*frame; 4]));
-    bench.take(&[overdue]);
-    let acks = bench.acks();
-    assert_eq!([0, 8].map(|seat| summarised(&acks, &[reading(seat, 600)]).len()), [1, 1]);
-    assert_eq!(summarised(&acks, &[reading(9, 1200), reading(9, 600)]).len(), 2);
+    bench.take(&[frames[0]; 100]);
+    bench.take(&[frames[1]]);
+    assert_eq!((bench.worker.counters.duplicates_accepted, bench.worker.counters.shed_duplicates), (5, 96));
+    assert_eq!(summarised(&bench.acks(), &[reading(9, 1200)]).len(), 1);
 }
 
 #[test]
-fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
-    let mut bench = bench();
-    (2..100).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
-    bench.take(&[reading(0, 0), reading(1, 5000)].map(sealed));
-    let taken = usize::from(2 * CREDIT + 2);
-    assert_eq!(
-        (bench.intake.rows.len(), bench.worker.counters.shed_over_credit),
-        (taken + 2, 98 - taken as u64)
-    );
-
-    let acks = Vec::from_iter(bench.acks().into_iter().map(|(_, ack)| ack));
-    let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
-    assert_eq!((2..100).filter(covered).count(), taken, "nothing shed is acked");
+fn without_spare_time_a_feeder_gets_its_ration_in_each_commit_and_nothing_shed_is_acked() {
+    let (mut bench, mut acks) = (bench(), Vec::new());
+    bench.affords = Class::Live;
+    for _ in 0..3 {
+        (10..100).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
+        acks.extend(bench.acks());
+    }
+    let covered = |step: &u64| acks.iter().any(|(_, ack)| ack.covers(NOW.minus(*step), 0));
+    assert_eq!(Vec::from_iter((10..100).filter(covered)), [10, 11, 12]);
 }
 
 fn batch(readings: &[Reading]) -> Vec<u8> {
@@ -451,7 +450,7 @@ fn batch(readings: &[Reading]) -> Vec<u8> {
 }
 
 #[test]
-fn a_batch_is_taken_within_the_credit_and_each_ack_has_the_fingerprint_of_what_it_covers() {
+fn each_ack_of_a_batch_has_the_fingerprint_of_what_it_covers() {
     let (mut bench, mut acked) = (bench(), Vec::new());
     let old = Vec::from_iter((0..40).rev().map(|age| reading(1, 5000 + 200 * age)));
     let all = [&old[..], &[reading(1, 0), reading(2, 0)]].concat();
@@ -465,8 +464,19 @@ fn a_batch_is_taken_within_the_credit_and_each_ack_has_the_fingerprint_of_what_i
             acked.extend(covered.iter().map(|it| (it.head.seat, it.head.time_ms)));
         }
     }
-    let allowed = 2 * usize::from(CREDIT) + 2;
-    assert_eq!(std::collections::BTreeSet::from_iter(acked).len(), 2 * allowed + 2);
+    assert_eq!(std::collections::BTreeSet::from_iter(acked).len(), all.len());
+}
+
+#[test]
+fn a_batch_beyond_the_ration_is_shed_unopened_until_later_commits_have_made_up_for_the_last() {
+    let mut bench = bench();
+    bench.affords = Class::Live;
+    let taken = [0, 1, 2, 3].map(|seat| {
+        bench.take_any(intake::Frames::Batch(&batch(&[5400, 5200, 5000].map(|ms| reading(seat, ms)))));
+        bench.commit().readings
+    });
+    let counters = &bench.worker.counters;
+    assert_eq!((taken, counters.frames_opened, counters.shed_backlog), ([3, 0, 0, 3], 6, 6));
 }
 
 #[test]

@@ -88,7 +88,7 @@ impl GatewayProcess {
         let (at, disk) = (network.now * 1000, DiskThreads::new(id.index, weight, writer, stored, worker));
         let (ran, counted, socket, queued_frames, messages, out, outputs) = Default::default();
         let io = Io { clock, weight, at, ran, counted, socket, queued_frames, messages, disk, out, outputs };
-        Some(Self { id, gateway, turns: Turns::new(io.now(), Duration::ZERO), io, rest: Rest::None })
+        Some(Self { id, gateway, turns: Turns::default(), io, rest: Rest::None })
     }
 
     /// What finds its queue full is lost.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::{ClusterMap, Mono, Placement};
-use nordlicht_wire::FeederId;
+use nordlicht_core::{ClusterMap, Mono, NodeState, Placement, Role, Roster};
+use nordlicht_wire::{FeederId, WINDOW_MS};
 
 use crate::placement::FeederCondition;
 
@@ -15,12 +15,41 @@ const HOLDER_REST: Duration = Duration::from_secs(10);
 const RELAY_REST: Duration = Duration::from_secs(25);
 /// Devices that turn to the copy for this long are cut off from the owner. Lost acks on their own links pass sooner.
 const DESERTION: Duration = Duration::from_secs(8);
-/// The joins of a few devices leave gaps between reports.
-const JOINS_LIFE: Duration = Duration::from_millis(2500);
-/// With more accepted readings than this for each join, most of its devices are acked.
-const READINGS_PER_JOIN: u64 = 20;
+/// If some devices reach only the owner and others only the copy, the two take turns of this length.
+const TURN: Duration = Duration::from_secs(120);
+/// Shares of a feeder's devices. Lossy links always make up to the first look for another gateway. The second is worth a move.
+const TRICKLE: f32 = 0.02;
+const MANY: f32 = 0.1;
+/// A second, in a report that has one of each.
+const JOINS_OF_TWO: f32 = 8.0;
+/// After this, a gateway that was down has no readings left that a copy needs.
+const HOME_LIFE: Duration = Duration::from_secs(600);
 /// For so long the feeder doesn't go back by choice.
 const SHUNNING: Duration = Duration::from_secs(600);
+
+/// The most joins a second that another gateway than the owner has lately heard. Devices that lack acks join together,
+/// in every second window, so a single report says little.
+#[derive(Clone, Copy, Debug, Default)]
+struct Peak {
+    second: u64,
+    /// In that second, and in the one before.
+    most: [u32; 2],
+}
+
+impl Peak {
+    fn add(&mut self, now: Mono, per_s: u32) {
+        let [this, last] = self.at(now);
+        *self = Self { second: now.0 / 1_000_000, most: [this.max(per_s), last] };
+    }
+
+    fn at(&self, now: Mono) -> [u32; 2] {
+        match now.0 / 1_000_000 - self.second {
+            0 => self.most,
+            1 => [0, self.most[0]],
+            _ => [0; 2],
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Feeder {
@@ -30,12 +59,53 @@ struct Feeder {
     relay_changed: Option<Mono>,
     /// When its owner last said so, of this placement.
     two_copies: Option<Mono>,
-    /// Averages over about two seconds.
+    home: Option<([u16; 2], Mono)>,
+    /// Averages over about two seconds, without any backlog.
     accepted: u64,
     offered: u64,
-    /// From when until when its devices have kept turning to its copy, under this owner.
+    joins: Peak,
+    /// As many as there were when its owner last changed, for as long as they go on. A move doesn't end those, so they
+    /// say nothing of any gateway.
+    usual_joins: f32,
+    /// From when until when many of its devices have turned from this owner, though it was at ease.
     deserted: Option<(Mono, Mono)>,
     shunned: Option<(u16, Mono)>,
+}
+
+impl Feeder {
+    fn joins(&self, now: Mono) -> f32 {
+        self.joins.at(now).into_iter().max().unwrap_or(0) as f32
+    }
+
+    /// The share of its devices that sends so many joins a second. Each sends one for two readings.
+    fn share(&self, joins: f32) -> f32 {
+        (2.0 * joins / self.accepted.max(1) as f32).min(1.0)
+    }
+
+    fn joining(&self, now: Mono) -> f32 {
+        self.share(self.joins(now))
+    }
+
+    /// On a small feeder, one or two devices on bad links are a large share.
+    fn are_many(&self, joins: f32) -> bool {
+        self.share(joins - JOINS_OF_TWO) > MANY || self.share(joins) > 0.5
+    }
+
+    fn joins_as_usual(&self, now: Mono) -> bool {
+        self.joins(now) <= 2.0 * self.usual_joins
+    }
+
+    /// A move that is no step towards home ends the feeder's claim to it.
+    fn follow_home(&mut self, now: Mono, old: Placement, is_failover: bool) {
+        let [old, new] = [old, self.placement].map(|it| [it.owner, it.copy]);
+        let home = self.home.filter(|(_, left)| now.since(*left) < HOME_LIFE);
+        let home = match old {
+            _ if old == new => home,
+            _ if is_failover => home.or(Some((old, now))),
+            _ => home.filter(|(home, _)| *home == new || new[1] == home[0] || new == [home[0], old[0]]),
+        };
+        self.home = home.filter(|(home, _)| *home != new);
+    }
 }
 
 #[derive(Debug, Default)]
@@ -48,8 +118,16 @@ impl Feeders {
         for (feeder, &new) in self.all.iter_mut().zip(&map.placements) {
             let old = std::mem::replace(&mut feeder.placement, new);
             let mark = |changed: bool, before| if changed { Some(now) } else { before };
-            feeder.owner_changed = mark(new.owner != old.owner, feeder.owner_changed);
-            feeder.deserted = feeder.deserted.filter(|_| new.owner == old.owner);
+            // A failover is no choice, and may leave loads that need evening out at once.
+            let is_down = |it: u16| {
+                map.nodes.get(&Role::Gateway.node(it)).is_some_and(|it| it.state == NodeState::Down)
+            };
+            let is_failover = is_down(old.owner) || is_down(old.copy);
+            feeder.owner_changed = mark(new.owner != old.owner && !is_failover, feeder.owner_changed);
+            if new.owner != old.owner {
+                (feeder.deserted, feeder.usual_joins) = (None, feeder.usual_joins.max(feeder.joins(now)));
+            }
+            feeder.follow_home(now, old, is_failover);
             feeder.copy_changed = mark(![old.owner, old.copy].contains(&new.copy), feeder.copy_changed);
             feeder.relay_changed = mark(new.relays != old.relays, feeder.relay_changed);
             feeder.two_copies = feeder.two_copies.filter(|_| new.epoch == old.epoch);
@@ -61,8 +139,11 @@ impl Feeders {
             copy_changed: None,
             relay_changed: None,
             two_copies: None,
+            home: None,
             accepted: 0,
             offered: 0,
+            joins: Peak::default(),
+            usual_joins: 0.0,
             deserted: None,
             shunned: None,
         }));
@@ -76,9 +157,11 @@ impl Feeders {
             if let Some(feeder) = self.all.get_mut(usize::from(entry.feeder)).filter(|_| current) {
                 feeder.two_copies = entry.agreed.then_some(now);
                 // A backlog passes, so it must not make a feeder look hot.
-                let most = if report.is_behind { feeder.accepted } else { u64::MAX };
-                feeder.accepted = (7 * feeder.accepted + u64::from(entry.accepted_per_s).min(most)) / 8;
-                feeder.offered = (7 * feeder.offered + u64::from(entry.offered_per_s)) / 8;
+                let live = |per_s: u32| u64::from(per_s.saturating_sub(entry.backlog_per_s));
+                feeder.accepted = (7 * feeder.accepted + live(entry.accepted_per_s)) / 8;
+                feeder.offered = (7 * feeder.offered + live(entry.offered_per_s)) / 8;
+                // It halves in 5 s, since devices take a while to find the new copy.
+                feeder.usual_joins = feeder.joins(now).clamp(0.966 * feeder.usual_joins, feeder.usual_joins);
             }
         }
     }
@@ -90,30 +173,41 @@ impl Feeders {
         now: Mono,
         gateway: u16,
         strays: &[(FeederId, u32)],
+        roster: &Roster,
         is_at_ease: impl Fn(u16) -> bool,
     ) {
-        let is_deserted = |it: &Feeder| it.deserted.is_some_and(|(_, last)| now.since(last) < JOINS_LIFE);
         let mut is_rare = None;
         for &(id, joins_per_s) in strays {
-            let counts = |it: &&mut Feeder| {
-                it.placement.copy == gateway && READINGS_PER_JOIN * u64::from(joins_per_s) > it.accepted
-            };
-            let Some(feeder) = self.all.get_mut(usize::from(id)).filter(counts) else { continue };
-            let since = feeder.deserted.filter(|_| is_deserted(feeder)).map_or(now, |(since, _)| since);
+            let Some(feeder) = self.all.get_mut(usize::from(id)) else { continue };
+            feeder.joins.add(now, joins_per_s);
+            if feeder.placement.copy != gateway || !feeder.are_many(joins_per_s as f32) {
+                continue;
+            }
+            let sampled = roster.roll(id).map_or(0, |roll| u64::from(roll.seats()) * 1000 / WINDOW_MS);
+            let is_turn_over = !within(now, feeder.owner_changed, TURN)
+                && feeder.accepted + u64::from(joins_per_s) < sampled;
             let owner = feeder.placement.owner;
-            feeder.deserted = is_at_ease(owner).then_some((since, now));
+            let counts = is_at_ease(owner) && (is_turn_over || !feeder.joins_as_usual(now));
+            let goes_on = feeder.deserted.filter(|(_, last)| now.since(*last) < DESERTION / 3);
+            feeder.deserted = counts.then(|| (goes_on.map_or(now, |(since, _)| since), now));
+            let has_lasted = feeder.deserted.is_some_and(|(since, _)| now.since(since) >= DESERTION);
             // What ails many feeders is a whole gateway's trouble, or is not cured by moving them.
+            let share = feeder.joining(now) / 3.0;
             let few_are =
-                || 3 * self.all.iter().filter(|it| is_deserted(it)).count() <= self.all.len().max(3);
-            if is_at_ease(owner) && now.since(since) >= DESERTION && *is_rare.get_or_insert_with(few_are) {
+                || 3 * self.all.iter().filter(|it| it.joining(now) > share).count() <= self.all.len().max(3);
+            if has_lasted && *is_rare.get_or_insert_with(few_are) {
                 self.all[usize::from(id)].shunned = Some((owner, now));
             }
         }
     }
 
-    /// Lossy links always make a few devices look for another gateway, even once the rest have fallen silent.
-    pub fn is_more_than_a_trickle(&self, feeder: FeederId, joins_per_s: u32) -> bool {
-        self.all.get(usize::from(feeder)).is_some_and(|feeder| 100 * u64::from(joins_per_s) > feeder.accepted)
+    /// The share of its devices that look for another gateway. None if they did so under its last owner too.
+    pub fn deserting(&self, now: Mono, feeder: FeederId) -> Option<f32> {
+        let feeder = self.all.get(usize::from(feeder))?;
+        match feeder.joining(now) {
+            ..=TRICKLE => Some(0.0),
+            share => (!feeder.joins_as_usual(now)).then_some(share),
+        }
     }
 
     /// `conditions` come with their nominal weights, which stand unless a feeder is clearly hotter.
@@ -129,6 +223,7 @@ impl Feeders {
                     .shunned
                     .filter(|(_, at)| now.since(*at) < SHUNNING)
                     .map(|(gateway, _)| gateway),
+                home: feeder.home.map(|(home, _)| home),
                 new_owner: within(now, feeder.owner_changed, HOLDER_REST),
                 new_copy: within(now, feeder.copy_changed, HOLDER_REST),
                 new_relay: within(now, feeder.relay_changed, RELAY_REST),

@@ -12,12 +12,12 @@ use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Role};
 
 use super::feeders::{Feeders, REPORT_LIFE};
 use super::probation::Probation;
-use crate::placement::{Conditions, FULL, Pace, Readiness};
+use crate::placement::{Conditions, FULL, Pace, Readiness, SATURATED};
 
-/// Shares of the time that a gateway works. Over the first it has no time to spare. Over the second, congestion may
-/// lose its acks and copies just as a cut would.
-const SATURATED: f32 = 0.9;
+/// If a gateway works over this share of the time, congestion may lose its acks and copies just as a cut would.
 const COOL: f32 = 0.6;
+/// A gateway that can't send is heard by no device. If fewer than this share look for another, the cause is theirs.
+const MOST: f32 = 0.75;
 const SLOW_COMMIT_MS: u32 = 250;
 /// With commits this slow, acks are about to stop.
 const STALLED_COMMIT_MS: u32 = 2000;
@@ -81,22 +81,16 @@ struct Evidence {
     holds_feeders: bool,
     /// It reaches none of some region's running aggregators.
     lacks_aggregator: bool,
-    /// The devices of most of its active feeders look for another gateway.
-    is_deserted: bool,
-    /// And it hears nothing from them.
+    /// On most of its active feeders, this share of the devices or more looks for another gateway.
+    deserting: f32,
+    /// On most, some do and it hears none.
     is_deaf: bool,
     /// It reaches the copy of some feeder that it owns, or holds nothing and so is untried.
     may_pair: bool,
 }
 
 impl Evidence {
-    fn gather(
-        now: Mono,
-        index: u16,
-        report: GatewayReport,
-        map: &ClusterMap,
-        strays: &BTreeSet<u16>,
-    ) -> Self {
+    fn gather(now: Mono, index: u16, report: GatewayReport, map: &ClusterMap, feeders: &Feeders) -> Self {
         let holds_feeders = map.placements.iter().any(|it| it.owner == index || it.copy == index);
         let mut copies =
             map.placements.iter().filter(|it| it.owner == index).map(|it| Role::Gateway.node(it.copy));
@@ -105,16 +99,17 @@ impl Evidence {
             let mut running = all.filter(|it| runs(map, *it)).peekable();
             running.peek().is_some() && running.all(|it| report.unreachable.contains(&it))
         };
-        // A feeder whose devices send nothing to anyone doesn't speak for the gateway.
+        // A feeder whose devices send nothing to anyone doesn't speak for the gateway, nor one that no owner satisfies.
         let active =
-            report.owned.iter().filter(|it| it.offered_per_s > 0 || strays.contains(&it.feeder)).count();
-        let deserting = report.owned.iter().filter(|it| strays.contains(&it.feeder));
+            report.owned.iter().filter_map(|it| Some((feeders.deserting(now, it.feeder)?, it.offered_per_s)));
+        let mut active = Vec::from_iter(active.filter(|(share, offered)| *share > 0.0 || *offered > 0));
+        active.sort_by(|a, b| b.0.total_cmp(&a.0));
         Self {
             at: now,
             holds_feeders,
             lacks_aggregator: !report.unreachable.is_empty() && map.owners.iter().any(reaches_none),
-            is_deserted: 2 * deserting.clone().count() > active,
-            is_deaf: 2 * deserting.filter(|it| it.offered_per_s == 0).count() > active,
+            deserting: active.get(active.len() / 2).map_or(0.0, |(share, _)| *share),
+            is_deaf: 2 * active.iter().filter(|(_, offered)| *offered == 0).count() > active.len(),
             may_pair: !holds_feeders || copies.any(|copy| !report.unreachable.contains(&copy)),
             report,
         }
@@ -140,17 +135,21 @@ impl Evidence {
             Verdict::Broken(Fault::FailedDisk)
         } else if report.is_cramped && is_rare(&|it| it.report.is_cramped) {
             Verdict::Broken(Fault::FullDisk)
-        } else if report.busy >= SATURATED {
+        } else if report.load >= SATURATED || is_slow && report.busy >= SATURATED {
             Verdict::Behind
         } else if self.is_deaf && report.busy < COOL {
             Verdict::Broken(Fault::Deaf)
         } else if is_slow && is_rare(&|it| it.report.commit_ms > report.commit_ms / 4) {
             Verdict::Broken(Fault::SlowDisk)
-        } else if self.lacks_aggregator && is_rare(&|it| it.lacks_aggregator) {
+        } else if self.lacks_aggregator && report.busy < SATURATED && is_rare(&|it| it.lacks_aggregator) {
             Verdict::Broken(Fault::NoAggregator)
-        } else if is_slow || report.is_behind {
+        } else if is_slow {
             Verdict::Behind
-        } else if self.is_deserted && self.is_at_ease() && !awaits_copy && is_rare(&|it| it.is_deserted) {
+        } else if self.deserting > MOST
+            && self.is_at_ease()
+            && !awaits_copy
+            && is_rare(&|it| it.deserting >= self.deserting / 2.0)
+        {
             Verdict::Broken(Fault::Mute)
         } else {
             Verdict::KeepsUp
@@ -183,10 +182,7 @@ impl Gateways {
         feeders: &Feeders,
     ) {
         let (mut gateway, node) = (self.0.remove(&index).unwrap_or_default(), Role::Gateway.node(index));
-        let strays = self.fresh(now).flat_map(|it| &it.report.strays);
-        let strays =
-            strays.filter(|(feeder, joins_per_s)| feeders.is_more_than_a_trickle(*feeder, *joins_per_s));
-        let evidence = Evidence::gather(now, index, report, map, &strays.map(|it| it.0).collect());
+        let evidence = Evidence::gather(now, index, report, map, feeders);
         gateway.verdict =
             evidence.judge(&Vec::from_iter(self.fresh(now).filter(|it| !it.report.owned.is_empty())));
 
@@ -202,7 +198,7 @@ impl Gateways {
             tracing::warn!("{node} {}", fault.words());
             gateway.fault = Some(fault);
         }
-        if gateway.saturated.observe(now, (evidence.report.busy >= SATURATED).then_some(LASTING)) {
+        if gateway.saturated.observe(now, (evidence.report.load >= SATURATED).then_some(LASTING)) {
             tracing::warn!("{node} has no time to spare");
         }
         for (other, _) in map.with_role(Role::Gateway) {
@@ -263,7 +259,7 @@ impl Gateways {
                 || is_stalled
                 || relapses
                 || cuts.any(|it| it.recurs(now));
-            condition.busy = report.busy;
+            (condition.load, condition.has_backlog) = (report.load, report.is_behind);
             condition.pace = match gateway.verdict {
                 _ if saturated.is_confirmed => Pace::Saturated,
                 Verdict::Behind | Verdict::Broken(Fault::SlowDisk) => Pace::Behind,
@@ -298,7 +294,7 @@ impl Gateways {
         let sound = Vec::from_iter(fit.filter(|it| verdict(*it).is_some_and(has_disk)));
         let site = |index: u16| map.nodes.get(&Role::Gateway.node(index)).map(|info| &info.site);
         let sites = BTreeSet::from_iter(sound.iter().map(|it| site(*it)));
-        let have_room = self.fresh(now).map(|it| it.report.busy).sum::<f32>() < FULL * sound.len() as f32
+        let have_room = self.fresh(now).map(|it| it.report.load).sum::<f32>() < FULL * sound.len() as f32
             && sound.iter().all(|it| verdict(*it) != Some(Verdict::Behind));
         let keeps_sites = |index: &u16| sites.len() >= 2 || sites.contains(&site(*index));
         let spare = BTreeSet::from_iter(self.0.keys().copied().filter(|it| have_room && keeps_sites(it)));

@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 
 /// Five heartbeats.
 const SILENCE: Duration = Duration::from_millis(500);
+/// A gateway that has come back from a silence is short of a core, and moving its feeders each time would starve it
+/// further. For `WARY_FOR` it may be silent for twice as long again, up to this.
+const LONGEST_SILENCE: Duration = Duration::from_millis(2000);
+const WARY_FOR: Duration = Duration::from_secs(30);
 /// Two missed heartbeats. Gateways that fall silent together reach this before the first of them counts as down.
 const FALTERING: Duration = Duration::from_millis(250);
 /// For how long a node's streams may stand still. TCP has sent a lost packet four times by then.
@@ -52,6 +56,8 @@ struct Heard {
     boot: u64,
     first: Mono,
     last: Mono,
+    /// The longest silence from which a gateway has lately come back, and when.
+    stall: (Duration, Mono),
     /// A gateway is ready once it reports.
     ready: bool,
     left: bool,
@@ -61,6 +67,15 @@ struct Heard {
 }
 
 impl Heard {
+    fn stall(&self) -> Duration {
+        if self.last.since(self.stall.1) < WARY_FOR { self.stall.0 } else { Duration::ZERO }
+    }
+
+    /// After how long a silence it counts as down.
+    fn patience(&self) -> Duration {
+        (2 * self.stall()).clamp(SILENCE, LONGEST_SILENCE)
+    }
+
     /// Until when its streams were seen to work both ways.
     fn streamed(&self) -> Mono {
         self.lacks.map_or(self.reported, |(_, since)| since.min(self.reported))
@@ -80,8 +95,26 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn on_heartbeat(&mut self, now: Mono, node: NodeId, boot: u64, ready: bool) {
-        let new = Heard { boot, first: now, last: now, ready, left: false, reported: now, lacks: None };
+        let new = Heard {
+            boot,
+            first: now,
+            last: now,
+            stall: Default::default(),
+            ready,
+            left: false,
+            reported: now,
+            lacks: None,
+        };
         let heard = self.heard.entry(node).or_insert(new);
+        let silence = now.since(heard.last);
+        let was_listening = self.awake_since < heard.last && now.since(self.last_tick) <= STALL;
+        if node.role == Role::Gateway
+            && heard.ready
+            && was_listening
+            && (SILENCE..LONGEST_SILENCE).contains(&silence)
+        {
+            heard.stall = (silence.max(heard.stall()), now);
+        }
         *heard =
             if heard.boot == boot { Heard { last: now, ready: heard.ready || ready, ..*heard } } else { new };
     }
@@ -155,7 +188,7 @@ impl Liveness {
     pub fn is_heard(&self, now: Mono, node: NodeId) -> Option<bool> {
         match self.heard.get(&node) {
             None => self.has_waited(now, self.started?, START_UP).then_some(false),
-            Some(heard) if heard.left || self.has_waited(now, heard.last, SILENCE) => Some(false),
+            Some(heard) if heard.left || self.has_waited(now, heard.last, heard.patience()) => Some(false),
             Some(heard) if !heard.ready => self.has_waited(now, heard.first, START_UP).then_some(false),
             Some(heard) => (now.since(heard.last) < SILENCE).then_some(true),
         }

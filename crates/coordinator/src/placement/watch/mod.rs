@@ -67,8 +67,9 @@ impl Watch {
     pub fn on_report(&mut self, now: Mono, gateway: NodeId, report: GatewayReport, cluster: &Cluster) {
         if cluster.map.nodes.contains_key(&gateway) {
             self.feeders.on_report(now, gateway.index, &report, &cluster.map);
-            self.feeders
-                .on_strays(now, gateway.index, &report.strays, |it| self.gateways.is_at_ease(now, it));
+            self.feeders.on_strays(now, gateway.index, &report.strays, &cluster.roster, |it| {
+                self.gateways.is_at_ease(now, it)
+            });
             self.relays.on_readings(now, &report, &cluster.map);
             self.stocked.extend((report.log.saved.position > 0).then_some(gateway.index));
             self.gateways.on_report(now, gateway.index, report, &cluster.map, &self.feeders);
