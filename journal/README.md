@@ -32,6 +32,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [How readings are encoded](column-encoding.md)
 - [Sealed files, and whether to encode readings twice](sealed-files.md)
 - [The catalogue, and history that stays where it was written](catalogue.md)
+- [Totals in sealed blocks](sealed-totals.md)
 - [Sealing without a holder](supplements.md)
 - [Retention that a clock can't hurry](retention.md)
 - [The archive](archive.md)

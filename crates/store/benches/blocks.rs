@@ -177,9 +177,7 @@ fn main() {
         });
         let verify = time(rows, || _ = sealed.verify(id, Check::Readings).unwrap());
         let packed = sealed.scan_files(&[id], &[FEEDER], id.windows(), 0, usize::MAX).unwrap().blocks;
-        let count = time(rows, || {
-            drop(black_box(count(packed.iter().map(|it| Block::parse(it.clone()).unwrap())).unwrap()))
-        });
+        let count = time(rows, || drop(black_box(count(packed.clone()).unwrap())));
         let (bytes, unite) = (sealed.bytes() as f64 / rows as f64, uniting(&traffic));
         println!("| {bytes:.2} | {seal:.1} | {verify:.1} | {count:.1} | {unite:.1?} |");
     }

@@ -2,30 +2,44 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use nordlicht_core::Totals;
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::totals::Planes;
-use nordlicht_wire::Window;
+use nordlicht_wire::{FeederId, Window};
 
+use crate::block::packed::{Head, is_packed};
 use crate::{Block, Damage, Encoder, Row};
 
-/// The totals of each window of each feeder, in that order, over the distinct readings of `blocks`.
+/// The totals of each window of each feeder, in that order, over the distinct readings of blocks as they are stored.
 /// They depend only on that set, medians too, and not on how it is cut up or how often a reading is there.
-pub fn count(blocks: impl IntoIterator<Item = Block>) -> Result<Vec<FeederWindow>, Damage> {
-    let mut groups = BTreeMap::<_, Vec<Block>>::new();
-    blocks
-        .into_iter()
-        .for_each(|block| groups.entry((block.feeder(), block.span())).or_default().push(block));
-    let (mut encoder, mut rows, mut all) = (Encoder::default(), Vec::new(), Vec::new());
-    for ((feeder, _), mut blocks) in groups {
-        if blocks.len() > 1 {
-            rows.clear();
-            blocks.iter().try_for_each(|block| block.rows(&mut rows))?;
-            blocks = vec![encoder.encode(feeder, &rows)];
-        }
-        all.extend(totals(&blocks[0])?.map(|(window, totals)| FeederWindow { feeder, window, totals }));
+pub fn count(stored: impl IntoIterator<Item = impl Into<Bytes>>) -> Result<Vec<FeederWindow>, Damage> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for bytes in stored.into_iter().map(Into::into) {
+        let (key, stated) = match is_packed(&bytes) {
+            true => Head::read(&bytes).and_then(|head| Ok(((head.feeder, head.span), head.totals()?)))?,
+            false => Block::parse(bytes.clone()).map(|block| ((block.feeder(), block.span()), None))?,
+        };
+        groups.entry(key).or_default().push((bytes, stated));
+    }
+    let mut all = Vec::new();
+    for ((feeder, _), mut group) in groups {
+        let totals = match group[0].1.take().filter(|_| group.len() == 1) {
+            Some(stated) => stated,
+            None => totals(&united(feeder, group.into_iter().map(|(bytes, _)| bytes))?)?.collect(),
+        };
+        all.extend(totals.into_iter().map(|(window, totals)| FeederWindow { feeder, window, totals }));
     }
     Ok(all)
+}
+
+fn united(feeder: FeederId, stored: impl Iterator<Item = Bytes>) -> Result<Block, Damage> {
+    let (mut blocks, mut rows) = (stored.map(Block::parse).collect::<Result<Vec<_>, _>>()?, Vec::new());
+    if blocks.len() == 1 {
+        return Ok(blocks.remove(0));
+    }
+    blocks.iter().try_for_each(|block| block.rows(&mut rows))?;
+    Ok(Encoder::default().encode(feeder, &rows))
 }
 
 fn totals(block: &Block) -> Result<impl Iterator<Item = (Window, Totals)>, Damage> {

@@ -7,12 +7,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use common::{ALL_WINDOWS, open};
+use nordlicht_core::Totals;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
+use nordlicht_core::frequency::Spread;
+use nordlicht_core::totals::Breakdown;
 use nordlicht_store::{Block, Check, Encoder, Row, Sealed, Span, Store, Union, count};
 use nordlicht_wire::{Interval, State, Values, Window};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use rand::prelude::{Rng, SeedableRng, SliceRandom, StdRng};
 
 const FEEDER: u16 = 3;
 
@@ -127,4 +131,54 @@ fn a_window_counts_a_device_once_and_says_that_its_readings_conflict() {
         assert_eq!((totals.readings, totals.conflicts, totals.watt_eighths), expected, "{rows:?}");
         assert_eq!(totals.devices, 2);
     }
+}
+
+/// 1,000 seats, of which some are silent, some report twice in a window, some change their interval, and some lie.
+fn large_feeder(seed: u64) -> Vec<Row> {
+    let (mut rng, mut rows) = (StdRng::seed_from_u64(seed), Vec::new());
+    for (window, seat) in (0..6).flat_map(|window| (0..1000).map(move |seat| (Window(window * 9), seat))) {
+        let habits: [&[(u8, u8)]; 5] = [&[], &[(3, 0)], &[(3, 0)], &[(3, 1), (103, 1)], &[(3, 0), (103, 1)]];
+        let habit = if seed.is_multiple_of(2) { rng.random_range(0..3) } else { rng.random_range(0..5) };
+        rows.extend(habits[habit].iter().map(|&(offset_ms, interval)| {
+            let frequency_mhz = rng.random_range(if seat % 5 == 0 { 49_000..51_000 } else { 49_990..50_010 });
+            let values =
+                Values { power_w: rng.random_range(-9000..9000), frequency_mhz, state: State(rng.random()) };
+            Row { window, seat, offset_ms, interval: Interval::from_bits(interval), values }
+        }));
+    }
+    rows.shuffle(&mut rng);
+    rows
+}
+
+#[test]
+fn the_totals_that_a_sealed_block_states_are_those_of_its_readings() {
+    let id = FileId::new(Span(0).windows(), 1, 0);
+    let packed = |blocks| {
+        let sealed = Sealed::new(Arc::new(MemoryDisk::new()));
+        let mut writer = sealed.create(id, &[FEEDER]).unwrap();
+        writer.push(blocks).and_then(|_| writer.finish()).unwrap();
+        sealed.verify(id, Check::Readings).unwrap();
+        sealed.scan_files(&[id], &[FEEDER], id.windows(), 0, usize::MAX).unwrap().blocks.remove(0)
+    };
+    for rows in (0..6).map(large_feeder) {
+        let (early, late) = rows.split_at(rows.len() - 10);
+        let bytes = packed(blocks(early, 700));
+        assert_eq!(bytes[3], 3, "it has no totals");
+        assert_eq!(bytes, packed([blocks(early, 2_000), blocks(&early[..50], 7)].concat()));
+        assert_eq!(count([bytes.clone()]), count(blocks(early, 900)));
+        assert_eq!(count([bytes, packed(blocks(late, 10))]), count(blocks(&rows, 900)));
+    }
+}
+
+/// They are stored as postcard, so a change of `Totals` is a change of the format.
+#[test]
+fn stored_totals_keep_their_form() {
+    let totals: Totals = postcard::from_bytes(&Vec::from_iter(1..=18)).unwrap();
+    let spread = Spread { counts: [13, 14, 15], mhz: [16, 17, 18], is_old: false };
+    let breakdown = Breakdown { watt_eighths: [-4, 4, -5], mode_eighths: [10, 11, 12], spread };
+    let (readings, devices, conflicts, eighths, watt_eighths, frequency_sum_mhz) = (1, 2, 3, 4, -3, 6);
+    assert_eq!(
+        totals,
+        Totals { readings, devices, conflicts, eighths, watt_eighths, frequency_sum_mhz, breakdown }
+    );
 }

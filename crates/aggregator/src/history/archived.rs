@@ -9,7 +9,7 @@ use nordlicht_core::message::history::Recounted;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::query::Recount;
 use nordlicht_core::{Mono, lock};
-use nordlicht_store::{Archive, Block, Span};
+use nordlicht_store::{Archive, Span};
 
 /// It waits for the store.
 pub fn count((archive, gauges): (&Archive, &Gauges), catalogue: &Catalogue, question: Recount) -> Recounted {
@@ -19,7 +19,7 @@ pub fn count((archive, gauges): (&Archive, &Gauges), catalogue: &Catalogue, ques
         while let Some(at) = cursor {
             let page =
                 archive.scan(files.iter().copied(), &question.feeders, windows.clone(), at, usize::MAX)?;
-            page.blocks.into_iter().try_for_each(|bytes| Block::parse(bytes).map(|it| blocks.push(it)))?;
+            blocks.extend(page.blocks);
             cursor = page.next;
         }
         io::Result::Ok(nordlicht_store::count(blocks)?)

@@ -4,7 +4,7 @@ use std::io;
 
 use nordlicht_core::message::history::Recounted;
 use nordlicht_core::message::query::Recount;
-use nordlicht_store::{Block, Span, count};
+use nordlicht_store::{Span, count};
 
 use crate::disk::Stored;
 
@@ -20,13 +20,10 @@ pub fn recount(stored: &Stored, question: Recount) -> io::Result<Recounted> {
     };
     let had_all = has_all()?;
     for some in feeders.chunks(FEEDERS_AT_ONCE).filter(|_| had_all) {
-        let blocks = if files.is_empty() {
-            stored.log.scan(some, windows.clone(), 0, usize::MAX)?.blocks
-        } else {
-            let page = stored.sealed.scan_files(files, some, windows.clone(), 0, usize::MAX)?;
-            page.blocks.into_iter().map(Block::parse).collect::<Result<_, _>>()?
-        };
-        totals.extend(count(blocks)?);
+        totals.extend(match files.is_empty() {
+            true => count(stored.log.scan(some, windows.clone(), 0, usize::MAX)?.blocks)?,
+            false => count(stored.sealed.scan_files(files, some, windows.clone(), 0, usize::MAX)?.blocks)?,
+        });
     }
     let windows = (had_all && has_all()?).then_some(totals);
     Ok(Recounted { question, windows, damaged: stored.damaged() })

@@ -24,7 +24,7 @@ use crate::{Row, Span, legacy};
 /// Starts every block, so that the next one can be found after damage.
 const MAGIC: [u8; 3] = [0xD7, b'N', b'B'];
 const VERSION: u8 = 4;
-const CHECKSUM: Range<usize> = 4..8;
+pub(crate) const CHECKSUM: Range<usize> = 4..8;
 const LENGTH: Range<usize> = 8..12;
 
 /// Why bytes are not a block.
@@ -53,6 +53,12 @@ pub struct Block {
     planes: Range<usize>,
 }
 
+impl From<Block> for Bytes {
+    fn from(block: Block) -> Self {
+        block.bytes
+    }
+}
+
 impl Block {
     /// How many bytes [`Block::stated_len`] needs.
     pub const PREFIX: usize = LENGTH.end;
@@ -75,7 +81,7 @@ impl Block {
     /// The rows of one seat in a block as it is stored, oldest first. It is quicker than [`Block::parse`].
     pub fn rows_of_seat(bytes: Bytes, seat: SeatId) -> Result<Vec<Row>, Damage> {
         let mut rows = Vec::new();
-        if bytes.starts_with(&packed::MAGIC_AND_VERSION) {
+        if packed::is_packed(&bytes) {
             Unpacker::default().rows(&bytes, |other| other == seat, &mut rows)?;
         } else {
             Self::parse(bytes)?.rows(&mut rows)?;
@@ -87,7 +93,7 @@ impl Block {
     /// A packed block, as sealed files have them, or one of an earlier release becomes an ordinary one with the same
     /// readings. Its [`Block::bytes`] are then not those that were stored.
     pub fn parse(bytes: Bytes) -> Result<Self, Damage> {
-        if bytes.starts_with(&packed::MAGIC_AND_VERSION) {
+        if packed::is_packed(&bytes) {
             let mut rows = Vec::with_capacity(bytes.len());
             let feeder = Unpacker::default().rows(&bytes, |_| true, &mut rows)?;
             return Ok(Encoder::default().encode(feeder, &rows));

@@ -10,7 +10,7 @@ use nordlicht_wire::FeederId;
 
 use super::index::{Entry, FOOTER, Index};
 use super::name::Held;
-use crate::block::packed::{MAGIC_AND_VERSION, Unpacker};
+use crate::block::packed::{Unpacker, is_packed};
 use crate::{Block, Damage, Row};
 
 pub(super) type ReadAt = Box<dyn Fn(Range<u64>) -> io::Result<Bytes> + Send + Sync>;
@@ -65,7 +65,7 @@ impl SealedFile {
         for entries in self.index.entries.chunks(1024) {
             for bytes in self.blocks(entries)? {
                 rows.clear();
-                let feeder = if bytes.starts_with(&MAGIC_AND_VERSION) {
+                let feeder = if is_packed(&bytes) {
                     unpacker.rows(&bytes, |_| true, &mut rows)?
                 } else {
                     let block = Block::parse(bytes)?;

@@ -6,12 +6,13 @@ use bytes::Bytes;
 
 use super::index::Entry;
 use crate::Block;
-use crate::block::packed::MAGIC_AND_VERSION;
+use crate::block::CHECKSUM;
+use crate::block::packed::is_packed;
 use crate::log::Source;
 
 const CHUNK: u64 = 1 << 20;
 /// A packed block's magic number and checksum.
-const HEAD: usize = MAGIC_AND_VERSION.len() + 4;
+const HEAD: usize = CHECKSUM.end;
 /// A block's own bytes may look like the start of so many others.
 const FALSE_STARTS: usize = 2;
 
@@ -20,7 +21,7 @@ pub(super) fn walk(source: &Source, mut found: impl FnMut(Entry, Bytes) -> io::R
     let mut starts = Vec::new();
     for offset in (0..source.size).step_by(CHUNK as usize) {
         let bytes = source.read(offset, CHUNK + Block::PREFIX as u64)?;
-        let is_start = |rest: &[u8]| rest.starts_with(&MAGIC_AND_VERSION) || Block::stated_len(rest).is_ok();
+        let is_start = |rest: &[u8]| is_packed(rest) || Block::stated_len(rest).is_ok();
         let places = (0..bytes.len().min(CHUNK as usize)).filter(|at| is_start(&bytes[*at..]));
         starts.extend(places.map(|at| offset + at as u64));
     }
@@ -46,11 +47,11 @@ pub(super) fn walk(source: &Source, mut found: impl FnMut(Entry, Bytes) -> io::R
 
 /// How long the block may be that `bytes` start with. A packed one doesn't say, so it ends wherever its checksum fits.
 fn lengths(bytes: &[u8]) -> impl Iterator<Item = usize> {
-    let body = bytes.get(HEAD..).filter(|_| bytes.starts_with(&MAGIC_AND_VERSION)).unwrap_or_default();
+    let body = bytes.get(HEAD..).filter(|_| is_packed(bytes)).unwrap_or_default();
     let sums = body.iter().scan(0, |sum, byte| {
         *sum = crc32c::crc32c_append(*sum, &[*byte]);
         Some(sum.to_le_bytes())
     });
-    let fitting = (HEAD + 1..).zip(sums).filter(|(_, sum)| *sum == bytes[MAGIC_AND_VERSION.len()..HEAD]);
+    let fitting = (HEAD + 1..).zip(sums).filter(|(_, sum)| *sum == bytes[CHECKSUM]);
     Block::stated_len(bytes).into_iter().chain(fitting.map(|(len, _)| len))
 }

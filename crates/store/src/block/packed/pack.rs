@@ -1,15 +1,21 @@
 //! From the blocks of one feeder and one span to a packed block.
 
+use std::ops::Range;
+
+use nordlicht_core::Totals;
+use nordlicht_core::frequency::Spread;
+use nordlicht_core::totals::Planes;
 use nordlicht_wire::{FeederId, Seat, SeatId};
 
 use super::series::{Coder, PLACES};
-use super::{MAGIC_AND_VERSION, Sample};
-use crate::block::fingerprint::Hasher;
+use super::{PLAIN, Sample, WITH_TOTALS, WindowTotals};
 use crate::block::{CHECKSUM, decode, plane, varint};
 use crate::{Block, Damage, Encoder, Span};
 
 /// With fewer, series are so short that an ordinary block is smaller, unless it has few readings.
 const FEWEST_PLANES: usize = 4;
+/// From so many readings in a plane on, totals add under 4% to a block.
+const FEWEST_FOR_TOTALS: usize = 500;
 
 pub struct Packed<'a> {
     pub bytes: &'a [u8],
@@ -28,14 +34,22 @@ struct Run {
     seats: u64,
 }
 
+/// One plane of one block.
+struct Part {
+    place: u16,
+    samples: Range<usize>,
+    totals: Totals,
+}
+
 /// Keeps its buffers between blocks.
 #[derive(Default)]
 pub struct Packer {
     samples: Vec<Sample>,
     runs: Vec<Run>,
     fingerprint: u64,
-    /// By place: the count of readings, and the sum of their frequencies.
-    sums: Vec<(u64, u64)>,
+    parts: Vec<Part>,
+    /// By window: the readings beyond each device's first, and the devices whose readings have two intervals.
+    crowded: Vec<(u32, u32)>,
     /// The series of 64 seats, which fit the processor's nearest cache.
     series: Vec<Sample>,
     coder: Coder,
@@ -59,19 +73,19 @@ impl Packer {
             slots_are_single = self.sort();
         }
 
-        let planes = (0..).zip(&self.sums).filter(|(_, (count, _))| *count > 0);
-        let planes: Vec<_> =
-            planes.map(|(place, (count, sum))| (place, ((sum + count / 2) / count) as u16)).collect();
+        let planes = Vec::from_iter(self.planes().map(|parts| (parts[0].place, mean_mhz(parts))));
         if !slots_are_single || planes.len() < FEWEST_PLANES && self.samples.len() >= 64 {
             self.out = self.ordinary(first.feeder(), first.span()).bytes().to_vec();
             return Some(self.packed());
         }
         self.coder.start(planes.iter().copied());
         self.out.clear();
-        self.out.extend([MAGIC_AND_VERSION, [0; 4]].as_flattened());
-        for field in [first.feeder().into(), first.span().0, planes.len() as u64] {
-            varint::put(&mut self.out, field);
-        }
+        let has_totals = self.samples.len() >= FEWEST_FOR_TOTALS * planes.len();
+        self.out.extend([if has_totals { WITH_TOTALS } else { PLAIN }, [0; 4]].as_flattened());
+        varint::put(&mut self.out, first.feeder().into());
+        varint::put(&mut self.out, first.span().0);
+        let totals_at = self.out.len();
+        varint::put(&mut self.out, planes.len() as u64);
         let mut last = (0, 0);
         for &(place, mhz) in &planes {
             varint::put(&mut self.out, u64::from(place - last.0));
@@ -79,9 +93,41 @@ impl Packer {
             last = (place, mhz);
         }
         self.write_series(planes.len());
+        if has_totals {
+            let (totals, mut len) =
+                (postcard::to_stdvec(&self.totals()).expect("plain data encodes"), Vec::new());
+            varint::put(&mut len, totals.len() as u64);
+            self.out.splice(totals_at..totals_at, len.into_iter().chain(totals));
+        }
         let checksum = crc32c::crc32c(&self.out[CHECKSUM.end..]);
         self.out[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
         Some(self.packed())
+    }
+
+    fn planes(&self) -> impl Iterator<Item = &[Part]> {
+        self.parts.chunk_by(|a, b| a.place == b.place)
+    }
+
+    /// Sums add up over a plane's parts. Medians don't, so they are found anew.
+    fn totals(&self) -> WindowTotals {
+        let mut mhz = Vec::new();
+        let of_window = |window: &[Part]| {
+            let mut planes = Planes::default();
+            for parts in window.chunk_by(|a, b| a.place == b.place) {
+                let mut totals = Totals::default();
+                mhz.clear();
+                for part in parts {
+                    totals += part.totals;
+                    mhz.extend(self.samples[part.samples.clone()].iter().map(|it| it.values.frequency_mhz));
+                }
+                totals.breakdown.spread = Spread::of(&mhz);
+                planes.add(parts[0].place as u8 % 8, totals);
+            }
+            let position = window[0].place / 8;
+            let (further, conflicts) = self.crowded[usize::from(position)];
+            (position as u8, Totals { conflicts, ..planes.totals(planes.sums().readings - further) })
+        };
+        self.parts.chunk_by(|a, b| a.place / 8 == b.place / 8).map(of_window).collect()
     }
 
     fn packed(&self) -> Packed<'_> {
@@ -102,8 +148,7 @@ impl Packer {
     fn take_all(&mut self, blocks: &[Block]) -> Result<(), usize> {
         self.samples.clear();
         self.runs.clear();
-        self.sums.clear();
-        self.sums.resize(PLACES, (0, 0));
+        self.parts.clear();
         self.fingerprint = 0;
         blocks.iter().enumerate().try_for_each(|(position, block)| self.take(block).map_err(|_| position))
     }
@@ -111,28 +156,23 @@ impl Packer {
     fn take(&mut self, block: &Block) -> Result<(), Damage> {
         let mut start = self.samples.len() as u32;
         for plane in block.planes() {
-            let place = plane.place();
+            let (place, first) = (plane.place(), start as usize);
             for (word, seats) in plane.words() {
                 self.runs.push(Run { word: word as u32, place, start, seats });
                 start += seats.count_ones();
             }
-            let sums = &mut self.sums[usize::from(place)];
-            *sums = (sums.0 + u64::from(plane.totals.readings), sums.1 + plane.totals.frequency_sum_mhz);
+            self.parts.push(Part { place, samples: first..start as usize, totals: plane.totals });
+            self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
         }
-        let (hasher, mut fingerprint) = (Hasher::new(block.feeder(), block.span()), self.fingerprint);
         self.samples.reserve(block.readings() as usize);
-        block.visit(|place, seat, timing, values| {
-            fingerprint = fingerprint.wrapping_add(hasher.of(place, seat, timing, values));
-            self.samples.push(Sample { values, timing, place });
-        })?;
-        self.fingerprint = fingerprint;
-        Ok(())
+        block.visit(|place, _, timing, values| self.samples.push(Sample { values, timing, place }))
     }
 
     /// False if a seat has two samples in one place, equal or not.
     fn sort(&mut self) -> bool {
         let key = |run: &Run| u64::from(run.word) << 16 | u64::from(run.place);
         self.runs.sort_unstable_by_key(key);
+        self.parts.sort_by_key(|part| part.place);
         self.runs.chunk_by(|a, b| key(a) == key(b)).all(|runs| {
             runs.iter().try_fold(0, |seen, run| (seen & run.seats == 0).then_some(seen | run.seats)).is_some()
         })
@@ -140,6 +180,9 @@ impl Packer {
 
     fn write_series(&mut self, planes: usize) {
         self.series.resize(self.series.len().max(64 * planes), Sample::default());
+        self.crowded.clear();
+        self.crowded.resize(PLACES / 8, (0, 0));
+        let has_later_slots = self.parts.iter().any(|part| part.place % 8 > 0);
         let (series, mut next_word) = (&mut self.series[..], 0);
         for runs in self.runs.chunk_by(|a, b| a.word == b.word) {
             let (mut ends, mut seats) = (std::array::from_fn::<_, 64, _>(|seat| seat * planes), 0);
@@ -155,8 +198,27 @@ impl Packer {
             self.out.extend(seats.to_le_bytes());
             next_word = runs[0].word + 1;
             for seat in plane::seats_of(0, seats).map(|seat: SeatId| seat as usize) {
-                self.coder.write(&series[seat * planes..ends[seat]], &mut self.out);
+                let samples = &series[seat * planes..ends[seat]];
+                self.coder.write(samples, &mut self.out);
+                if has_later_slots {
+                    count_crowded(samples, &mut self.crowded);
+                }
             }
         }
+    }
+}
+
+fn mean_mhz(parts: &[Part]) -> u16 {
+    let count: u64 = parts.iter().map(|part| u64::from(part.totals.readings)).sum();
+    let sum: u64 = parts.iter().map(|part| part.totals.frequency_sum_mhz).sum();
+    ((sum + count / 2) / count) as u16
+}
+
+/// Takes one seat's series.
+fn count_crowded(samples: &[Sample], crowded: &mut [(u32, u32)]) {
+    for window in samples.chunk_by(|a, b| a.place / 8 == b.place / 8) {
+        let (further, conflicts) = &mut crowded[usize::from(window[0].place / 8)];
+        *further += window.len() as u32 - 1;
+        *conflicts += u32::from(window.iter().any(|it| (it.timing ^ window[0].timing) & 3 != 0));
     }
 }

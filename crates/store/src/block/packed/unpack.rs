@@ -1,14 +1,47 @@
 //! From a packed block back to readings.
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Seat, SeatId};
+use nordlicht_core::Totals;
+use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
 use super::series::{Coder, PLACES};
-use super::{MAGIC_AND_VERSION, Sample};
+use super::{Sample, WITH_TOTALS, WindowTotals, is_packed};
 use crate::block::fingerprint::Hasher;
 use crate::block::varint::Input;
 use crate::block::{CHECKSUM, decode, plane};
 use crate::{Block, Damage, Row, Span};
+
+/// The start of a packed block whose checksum is good.
+pub struct Head<'a> {
+    pub feeder: FeederId,
+    pub span: Span,
+    totals: Option<&'a [u8]>,
+    rest: Input<'a>,
+}
+
+impl<'a> Head<'a> {
+    pub fn read(bytes: &'a [u8]) -> Result<Self, Damage> {
+        if !is_packed(bytes) {
+            return Err(Damage::NotABlock);
+        }
+        let mut rest = Input(&bytes[CHECKSUM.start..]);
+        if rest.array()? != crc32c::crc32c(rest.0).to_le_bytes() {
+            return Err(Damage::Checksum);
+        }
+        let (feeder, span) = (rest.varint()?, Span(rest.varint()?));
+        let mut totals = || rest.varint().and_then(|len| rest.take(len));
+        let totals = bytes.starts_with(&WITH_TOTALS).then(&mut totals).transpose()?;
+        Ok(Self { feeder, span, totals, rest })
+    }
+
+    /// None if the block is too small to have them.
+    pub fn totals(&self) -> Result<Option<Vec<(Window, Totals)>>, Damage> {
+        let Some(bytes) = self.totals else { return Ok(None) };
+        let totals: WindowTotals = postcard::from_bytes(bytes).map_err(|_| Damage::Malformed)?;
+        let dated = |(position, totals): (u8, _)| (self.span.windows().start.plus(position.into()), totals);
+        Ok(Some(totals.into_iter().map(dated).collect()))
+    }
+}
 
 /// Keeps its buffers between blocks.
 #[derive(Default)]
@@ -36,7 +69,7 @@ impl Unpacker {
 
     /// Of a block of either kind.
     pub fn fingerprint(&mut self, bytes: &Bytes) -> Result<u64, Damage> {
-        if !bytes.starts_with(&MAGIC_AND_VERSION) {
+        if !is_packed(bytes) {
             return Ok(Block::parse(bytes.clone())?.fingerprints()?.into_iter().fold(0, u64::wrapping_add));
         }
         let mut sum = 0u64;
@@ -54,14 +87,7 @@ impl Unpacker {
         bytes: &[u8],
         mut visit: impl FnMut(Span, Seat, &[Sample]) -> Result<(), Damage>,
     ) -> Result<FeederId, Damage> {
-        let mut input = Input(bytes);
-        if input.array()? != MAGIC_AND_VERSION {
-            return Err(Damage::NotABlock);
-        }
-        if input.array()? != crc32c::crc32c(&bytes[CHECKSUM.end..]).to_le_bytes() {
-            return Err(Damage::Checksum);
-        }
-        let (feeder, span) = (input.varint()?, Span(input.varint()?));
+        let Head { feeder, span, rest: mut input, .. } = Head::read(bytes)?;
         let (mut planes, mut place, mut mhz) = (Vec::new(), 0u16, 0u16);
         for _ in 0..input.varint::<u16>()? {
             let gap = input.varint()?;
