@@ -21,6 +21,18 @@ pub trait Host {
     /// Takes a reading now. `None` skips this slot. The device sets the mode, unless it is a fault.
     fn measure(&mut self) -> Option<Values>;
 
+    /// False if the last measurement may be older than a window. Its vote would then date a change too late.
+    #[inline(always)]
+    fn may_vote(&self) -> bool {
+        true
+    }
+
+    /// False while the appliance can't be steered. Its readings then don't say that it follows.
+    #[inline(always)]
+    fn can_follow(&self) -> bool {
+        true
+    }
+
     /// Sends one frame, from the socket on which the device hears everything.
     fn send(&mut self, path: Path<'_>, frame: &[u8]);
 

@@ -27,6 +27,8 @@ enum Cli {
     #[command(flatten)]
     Export(nordlicht_export::cli::Command),
     #[command(flatten)]
+    Agent(nordlicht_agent::cli::Command),
+    #[command(flatten)]
     Iec104(nordlicht_iec104::cli::Command),
     #[command(flatten)]
     Runtime(nordlicht_runtime::cli::Command),
@@ -61,6 +63,7 @@ fn main() -> ExitCode {
         Cli::Load(command) => command.run(),
         Cli::Aggregator(command) => command.run(),
         Cli::Export(command) => command.run(),
+        Cli::Agent(command) => command.run(),
         Cli::Iec104(command) => command.run(),
         Cli::Runtime(command) => command.run(),
         Cli::Gateway(command) => command.run(),

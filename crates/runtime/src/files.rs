@@ -45,7 +45,7 @@ impl<'a> Source<'a> {
 }
 
 /// Leaves out every string that is quoted as a value, and every word that is long enough to be a key.
-fn without_keys(message: &str) -> String {
+pub fn without_keys(message: &str) -> String {
     let value = message.find("string \"").zip(message.rfind(", expected")).filter(|(start, end)| start < end);
     let message = value.map_or(message.to_owned(), |(start, end)| {
         format!("{}a string{}", &message[..start], &message[end..])

@@ -10,7 +10,7 @@ mod config;
 mod counters;
 mod disk;
 mod drill;
-mod files;
+pub mod files;
 mod folder;
 mod last_version;
 mod link;

@@ -16,13 +16,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.orders.on_sample(now, values.frequency_mhz) {
             host.note(Event::Checked(self.orders.order));
         }
-        if values.state.mode() != Mode::Fault {
+        if values.state.mode() != Mode::Fault && host.can_follow() {
             values.state = values.state.with_mode(self.orders.mode(now));
         }
         // Just after a boot, or after the clock was set back, the slot may have a reading.
         let is_unused = self.schedule.is_unused(slot);
         self.schedule.has_read |= is_unused;
-        if slot.leads && self.schedule.has_read && self.votes(now) {
+        if slot.leads && self.schedule.has_read && self.votes(now) && host.may_vote() {
             self.vote(Window::of_ms(slot.time_ms), values.frequency_mhz, host);
         }
         if !is_unused {

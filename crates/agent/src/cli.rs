@@ -1,0 +1,101 @@
+//! `nordlicht agent`.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use nordlicht_runtime::files::folder_of;
+use nordlicht_runtime::{eprintln, println, start_logging};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, LocalSet};
+
+use crate::config::{self, Address, Appliance, Link, Linked};
+use crate::driver::Agent;
+use crate::{mqtt, sunspec};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make devices of a home's appliances, over SunSpec Modbus or MQTT
+    Agent(Options),
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A file that names one appliance or several
+    #[arg(long, value_name = "FILE", required_unless_present = "sunspec", conflicts_with_all = ["sunspec", "keys"])]
+    config: Option<PathBuf>,
+    /// The Modbus TCP address of one inverter
+    #[arg(long, value_name = "HOST:PORT")]
+    sunspec: Option<Address>,
+    /// What `nordlicht device-keys` printed for that inverter
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["config", "probe"])]
+    keys: Option<PathBuf>,
+    /// The folder for boot counts and stops [default: that of each key file]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Print what each appliance offers, and write nothing
+    #[arg(long)]
+    probe: bool,
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        // The allocator's huge pages suit servers. Here each would be 2 MB for a few objects.
+        let _ = nix::sys::prctl::set_thp_disable(true);
+        let Self::Agent(options) = self;
+        let appliances = match options.sunspec {
+            Some(address) => {
+                let appliance = Appliance { keys: options.keys.unwrap_or_default(), ..Appliance::default() };
+                vec![Linked(appliance, Link::Sunspec(sunspec::Config::at(address)))]
+            }
+            None => config::load(&options.config.expect("clap requires one of the two"))?,
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        if options.probe {
+            return LocalSet::new().block_on(&runtime, probe(appliances));
+        }
+        start_logging();
+        LocalSet::new().block_on(&runtime, serve(appliances, options.state.as_deref()))?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+async fn probe(appliances: Vec<Linked>) -> Result<ExitCode> {
+    let probes = Vec::from_iter(appliances.into_iter().map(|Linked(_, link)| {
+        tokio::task::spawn_local(async move {
+            match link {
+                Link::Sunspec(config) => sunspec::probe(&config).await,
+                Link::Mqtt(config) => mqtt::probe(&config).await,
+            }
+        })
+    }));
+    let mut code = ExitCode::SUCCESS;
+    for found in probes {
+        match found.await? {
+            Ok(lines) => println!("{lines}\n"),
+            Err(error) => {
+                eprintln!("error: {error:#}");
+                code = ExitCode::from(2);
+            }
+        }
+    }
+    Ok(code)
+}
+
+/// Ends at a signal or at the first failure, once every appliance is released.
+async fn serve(appliances: Vec<Linked>, state: Option<&Path>) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let ((end, ending), mut agents) = (watch::channel(()), JoinSet::new());
+    for Linked(appliance, link) in appliances {
+        let agent = Agent::boot(&appliance, state.unwrap_or(folder_of(&appliance.keys)))?;
+        agents.spawn_local(agent.run(link, ending.clone()));
+    }
+    let first = tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+        Some(outcome) = agents.join_next() => outcome?,
+    };
+    drop(end);
+    first.and(agents.join_all().await.into_iter().collect())
+}

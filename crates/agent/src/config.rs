@@ -1,0 +1,149 @@
+//! The config file. Its types refuse what is out of range, so that each error names its line.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use nordlicht_runtime::files::{Source, folder_of};
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::{mqtt, sunspec};
+
+/// A number from `MIN` to `MAX`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "i64")]
+pub struct Within<const MIN: u16, const MAX: u16, const DEFAULT: u16 = MIN>(pub u16);
+
+impl<const MIN: u16, const MAX: u16, const DEFAULT: u16> Default for Within<MIN, MAX, DEFAULT> {
+    fn default() -> Self {
+        Self(DEFAULT)
+    }
+}
+
+impl<const MIN: u16, const MAX: u16, const DEFAULT: u16> TryFrom<i64> for Within<MIN, MAX, DEFAULT> {
+    type Error = String;
+
+    fn try_from(number: i64) -> Result<Self, String> {
+        let fitting = u16::try_from(number).ok().filter(|it| (MIN..=MAX).contains(it));
+        fitting.map(Self).ok_or_else(|| format!("write a number from {MIN} to {MAX}, not {number}"))
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address {
+    /// An IPv6 address keeps its brackets.
+    pub host: String,
+    pub port: u16,
+}
+
+impl FromStr for Address {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parts =
+            text.trim().rsplit_once(':').filter(|(host, _)| !host.is_empty() && !host.contains(['/', ' ']));
+        let address =
+            parts.and_then(|(host, port)| Some(Self { host: host.into(), port: port.parse().ok()? }));
+        address.ok_or("write a host and a port, such as 192.168.1.40:502")
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}:{}", self.host, self.port)
+    }
+}
+
+pub enum Link {
+    Sunspec(sunspec::Config),
+    Mqtt(Box<mqtt::Config>),
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Appliance {
+    pub keys: PathBuf,
+    /// It is always over 100, so the cluster counts every such device as slow.
+    #[serde(default)]
+    pub delay_ms: Within<200, 60_000, 2000>,
+    #[serde(default)]
+    pub reserve_percent: Within<4, 95, 10>,
+    pub sunspec: Option<sunspec::Config>,
+    pub mqtt: Option<Box<mqtt::Config>>,
+}
+
+/// An appliance, with its one link taken out.
+pub struct Linked(pub Appliance, pub Link);
+
+impl TryFrom<Appliance> for Linked {
+    type Error = &'static str;
+
+    fn try_from(mut appliance: Appliance) -> Result<Self, Self::Error> {
+        match (appliance.sunspec.take(), appliance.mqtt.take()) {
+            (Some(config), None) => Ok(Self(appliance, Link::Sunspec(config))),
+            (None, Some(config)) => config.check().map(|()| Self(appliance, Link::Mqtt(config))),
+            _ => Err("an appliance needs either `sunspec` or `mqtt`"),
+        }
+    }
+}
+
+pub fn load(path: &Path) -> Result<Vec<Linked>> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct File {
+        #[serde(default)]
+        appliance: Vec<Spanned<Appliance>>,
+    }
+    let source = Source::read(path)?;
+    let File { appliance: all } = source.parse()?;
+    ensure!(!all.is_empty(), "{} has no [[appliance]]", path.display());
+    let link = |table: Spanned<Appliance>| {
+        let (span, mut appliance) = (table.span(), table.into_inner());
+        appliance.keys = folder_of(path).join(&appliance.keys);
+        Linked::try_from(appliance).map_err(|cause| source.error(Some(span), cause))
+    };
+    all.into_iter().map(link).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(text: &str) -> Result<Vec<Linked>> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, text)?;
+        load(file.path())
+    }
+
+    #[test]
+    fn the_manuals_example_loads() {
+        let example =
+            include_str!("../../../docs/agent.md").split("```").find_map(|it| it.strip_prefix("toml"));
+        let all = parse(example.unwrap()).unwrap();
+        assert!(matches!(all[..], [Linked(_, Link::Sunspec(_)), Linked(_, Link::Mqtt(_))]));
+    }
+
+    #[test]
+    fn a_mistake_is_named_with_its_line() {
+        for (line, expected) in [
+            ("sunspec.address = 'a:1'\n[[appliance]]\nkeys = 'b'", ":4: an appliance needs either"),
+            ("delay_ms = 50", ":3: write a number from 200 to 60000, not 50"),
+            ("sunspec.address = 'inverter'", ":3: write a host and a port"),
+            ("dealy_ms = 500", ":3: unknown field"),
+        ] {
+            let error = parse(&format!("[[appliance]]\nkeys = 'a'\n{line}")).err().unwrap().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+}

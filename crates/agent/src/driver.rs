@@ -1,0 +1,200 @@
+//! Runs one appliance's device and link on real sockets and clocks.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, UNIX_EPOCH};
+use std::{io, path};
+
+use anyhow::{Context, Result};
+use nordlicht_device::{CommandKeys, Device, DeviceTime, Event, Host, Path, Provision, Stop};
+use nordlicht_wire::{Command, Key, KeyList, Refusal, Values};
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::net::UdpSocket;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tracing::{Instrument, debug, info, warn};
+
+use crate::config::{Appliance, Link};
+use crate::flash::{Flash, Keys, Saved};
+use crate::follower::Follower;
+use crate::port::{self, Plug, Port, Setpoint};
+use crate::{mqtt, ms_between, now, sunspec};
+
+const RECONNECT: Duration = Duration::from_secs(1);
+/// A link that keeps failing in one way is logged this often.
+const REPEAT_WARNING_MS: u64 = 60_000;
+
+/// All that the device library asks of firmware.
+struct Firmware {
+    socket: UdpSocket,
+    keys: Keys,
+    command_keys: CommandKeys,
+    saved: Saved,
+    follower: Follower,
+    verdict: Option<Result<(), Refusal>>,
+}
+
+impl Host for Firmware {
+    fn now(&mut self) -> DeviceTime {
+        now()
+    }
+
+    fn measure(&mut self) -> Option<Values> {
+        self.follower.take_reading(now())
+    }
+
+    fn may_vote(&self) -> bool {
+        self.follower.may_vote(now())
+    }
+
+    fn can_follow(&self) -> bool {
+        self.follower.ratings(now()).is_ok()
+    }
+
+    fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        // The device treats it as any other lost datagram.
+        if let Err(error) = SockRef::from(&self.socket).send_to(frame, &(*path.server).into()) {
+            debug!("cannot send to {}: {error}", path.server);
+        }
+    }
+
+    fn flashed_relay(&self, number: u32) -> SocketAddr {
+        self.keys.relays[number.wrapping_add(self.keys.id) as usize % self.keys.relays.len()]
+    }
+
+    fn is_signed(&mut self, command: &Command<'_>) -> bool {
+        self.command_keys.is_signed(command)
+    }
+
+    fn command_keys(&mut self) -> Option<&mut CommandKeys> {
+        Some(&mut self.command_keys)
+    }
+
+    fn save_key_list(&mut self, list: &KeyList) {
+        self.saved.key_list = list.0.into();
+    }
+
+    fn save_stop(&mut self, stop: Stop) {
+        self.saved.stop = stop;
+    }
+
+    fn note(&mut self, event: Event) {
+        let verdict = match event {
+            Event::Acked(_) => Ok(()),
+            Event::Refused(_, refusal) => Err(refusal),
+            _ => return debug!(?event),
+        };
+        match verdict {
+            _ if self.verdict.replace(verdict) == Some(verdict) => {}
+            Ok(()) => info!("its readings are saved"),
+            Err(refusal) => warn!("its readings are refused: {refusal:?}"),
+        }
+    }
+}
+
+pub struct Agent {
+    flash: Flash,
+    firmware: Firmware,
+}
+
+impl Agent {
+    /// Does all that can fail at a start, and sends nothing.
+    pub fn boot(appliance: &Appliance, state: &path::Path) -> Result<Self> {
+        let keys = Keys::load(&appliance.keys)?;
+        let flash = Flash::boot(state, &keys, UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())?;
+        let firmware = Firmware {
+            socket: open_socket().context("cannot open a UDP socket")?,
+            command_keys: keys.command_keys(&flash.saved().key_list).context("the state is damaged")?,
+            keys,
+            saved: flash.saved().clone(),
+            follower: Follower::new(appliance.delay_ms.0, appliance.reserve_percent.0),
+            verdict: None,
+        };
+        Ok(Self { flash, firmware })
+    }
+
+    /// Runs until `ending` changes or the state can't be saved. Then it releases the appliance.
+    pub async fn run(mut self, link: Link, ending: watch::Receiver<()>) -> Result<()> {
+        let ((plug, port), id) = (port::pair(), self.firmware.keys.id);
+        let both = async { tokio::join!(self.run_device(plug, ending), run_link(&link, id, port)).0 };
+        both.instrument(tracing::error_span!("device", id)).await
+    }
+
+    async fn run_device(&mut self, mut plug: Plug, mut ending: watch::Receiver<()>) -> Result<()> {
+        let host = &mut self.firmware;
+        let provision = Provision {
+            id: host.keys.id,
+            telemetry_key: Key(host.keys.telemetry_key),
+            control_key: Key(host.keys.control_key),
+            has_concentrator: false,
+            claim: host.follower.claim(now()),
+            stop: host.saved.stop,
+        };
+        let mut device = Device::boot(&provision, host.saved.boot, now(), VecDeque::new());
+        let (mut datagram, mut logged) = ([0; 1500], String::new());
+        loop {
+            let wait = Duration::from_micros(device.next_wake().0.saturating_sub(now().0));
+            tokio::select! {
+                Ok(length) = host.socket.recv(&mut datagram) => device.receive(now(), &datagram[..length], host),
+                Ok(()) = plug.refreshes.changed() => {
+                    if let Some(refresh) = plug.refreshes.borrow_and_update().clone() {
+                        host.follower.on_refresh(refresh);
+                    }
+                }
+                () = sleep(wait) => device.wake(now(), host),
+                _ = ending.changed() => return Ok(()),
+            }
+            let now = now();
+            device.set_claim(now, host.follower.claim(now));
+            let order = device.order(now);
+            let watts = host.follower.steer(now, order.map_or(0, |it| it.activation()));
+            plug.setpoint
+                .send_replace(watts.zip(order).map(|(watts, it)| Setpoint { watts, until: it.hold_until }));
+
+            let (state, cause) = match (host.follower.ratings(now), order) {
+                (Err(why), _) => ("not steered", why),
+                _ if device.attachment().is_none() => ("not steered", "no relay has given it a seat yet"),
+                (_, None) => ("not steered", "no command counts it"),
+                (_, Some(order)) if !order.acts => {
+                    ("not steered", "control is stopped, or leaves its class out")
+                }
+                _ => ("following", "a command counts it"),
+            };
+            if logged != cause {
+                info!("{state}: {cause}");
+                cause.clone_into(&mut logged);
+            }
+            self.flash.keep(&host.saved).await?;
+        }
+    }
+}
+
+async fn run_link(link: &Link, id: u32, mut port: Port) {
+    let mut warned = (String::new(), now());
+    while !port.is_closed() {
+        let outcome = match link {
+            Link::Sunspec(config) => sunspec::serve(config, &mut port).await,
+            Link::Mqtt(config) => mqtt::serve(config, id, &mut port).await,
+        };
+        let Err(cause) = outcome.map_err(|error| format!("{error:#}")) else { return };
+        if cause != warned.0 || ms_between(warned.1, now()) >= REPEAT_WARNING_MS {
+            warn!("{cause}");
+            warned = (cause, now());
+        }
+        port.on_disconnected();
+        sleep(RECONNECT).await;
+    }
+}
+
+/// One socket for both families, or for IPv4 on a machine that has no IPv6.
+fn open_socket() -> io::Result<UdpSocket> {
+    let bind = |address: SocketAddr| {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.bind(&address.into())?;
+        UdpSocket::from_std(socket.into())
+    };
+    bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into()))
+}

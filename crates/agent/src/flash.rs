@@ -1,0 +1,186 @@
+//! A device's keys, and the file that stands in for its flash: the boot count, the key list and the last stop.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use nordlicht_device::{CommandKeys, Stop};
+use nordlicht_runtime::files::{OWNER_ONLY, Source, without_keys, write_toml};
+use nordlicht_wire::{DeviceId, KeyList, RegionId, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+/// The start of 2026, in seconds since 1970.
+const FIRST_BOOT_S: u64 = 1_767_225_600;
+
+/// What `nordlicht device-keys` prints.
+#[derive(Deserialize)]
+pub struct Keys {
+    pub id: DeviceId,
+    #[serde(with = "hex")]
+    pub telemetry_key: [u8; 16],
+    #[serde(with = "hex")]
+    pub control_key: [u8; 16],
+    #[serde(with = "hex")]
+    root_public_key: [u8; 32],
+    #[serde(with = "hex")]
+    key_list: Vec<u8>,
+    pub relays: Vec<SocketAddr>,
+}
+
+impl Keys {
+    pub fn load(path: &Path) -> Result<Self> {
+        let read = || {
+            let keys: Self = serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))
+                .map_err(|error| anyhow!(without_keys(&error.to_string())))?;
+            ensure!(!keys.relays.is_empty(), "it names no relay");
+            keys.command_keys(&keys.key_list)?;
+            Ok(keys)
+        };
+        read().with_context(|| {
+            format!("{} must hold what `nordlicht device-keys` prints for one device", path.display())
+        })
+    }
+
+    pub fn command_keys(&self, list: &[u8]) -> Result<CommandKeys> {
+        let root = VerifyingKey::from_bytes(&self.root_public_key).ok();
+        let keys = root.zip(key_list(list)).and_then(|(root, list)| CommandKeys::new(root, &list).ok());
+        keys.context("the key list is not signed by `root_public_key`")
+    }
+
+    /// Two clusters may use one id, so it has a part of the root key too.
+    fn name(&self) -> String {
+        format!("device-{}-{}", self.id, hex::encode(&self.root_public_key[..4]))
+    }
+}
+
+fn key_list(bytes: &[u8]) -> Option<KeyList> {
+    bytes.try_into().ok().map(KeyList)
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Stop")]
+struct SavedStop {
+    stopped: u64,
+    disarmed: u64,
+    region: RegionId,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    pub boot: u32,
+    #[serde(with = "hex")]
+    pub key_list: Vec<u8>,
+    #[serde(with = "SavedStop")]
+    pub stop: Stop,
+}
+
+impl Saved {
+    fn write(&self, path: &Path) -> Result<()> {
+        write_toml(path, "The agent's own. Never edit it, or restore it from a backup.", self, OWNER_ONLY)
+    }
+}
+
+/// While it lives, no other agent on this machine or in this folder runs the device.
+pub struct Flash {
+    path: PathBuf,
+    saved: Saved,
+    _locks: (UnixDatagram, File),
+}
+
+impl Flash {
+    /// Raises the boot count, and saves it. `wall_s` is the time since 1970.
+    pub fn boot(folder: &Path, keys: &Keys, wall_s: u64) -> Result<Self> {
+        let path = folder.join(keys.name()).with_extension("state");
+        let is_taken = || format!("another agent runs device {}, or the config names it twice", keys.id);
+        let name = net::SocketAddr::from_abstract_name(format!("nordlicht-{}", keys.name()))?;
+        let on_machine = UnixDatagram::bind_addr(&name).with_context(is_taken)?;
+        // Containers may share the folder and not the network.
+        let in_folder = fs::create_dir_all(folder)
+            .and_then(|()| File::create(path.with_extension("lock")))
+            .with_context(|| {
+            format!("cannot write in {}; name another folder with --state", folder.display())
+        })?;
+        in_folder.try_lock().with_context(is_taken)?;
+
+        let mut saved = match path.try_exists()? {
+            true => Source::read(&path)?
+                .parse()
+                .context("the state is damaged; see \"State\" in docs/agent.md")?,
+            false => Saved { boot: 0, key_list: Vec::new(), stop: Stop::default() },
+        };
+        let number = |list| key_list(list).map(|it| it.number());
+        if number(&keys.key_list) > number(&saved.key_list) {
+            saved.key_list.clone_from(&keys.key_list);
+        }
+        // A count that repeats would repeat nonces. The file guards against a wrong clock, and the clock against a
+        // lost or restored file. A clock that is absurdly far ahead must not use up the counts.
+        let by_clock = i32::try_from(wall_s.saturating_sub(FIRST_BOOT_S)).unwrap_or(0) as u32;
+        saved.boot =
+            saved.boot.checked_add(1).context("the boot count is used up; enrol a new id")?.max(by_clock);
+        saved.write(&path)?;
+        Ok(Self { path, saved, _locks: (on_machine, in_folder) })
+    }
+
+    pub fn saved(&self) -> &Saved {
+        &self.saved
+    }
+
+    /// Saves a change on another thread, so that a slow card doesn't delay the write that stops the appliance.
+    pub async fn keep(&mut self, saved: &Saved) -> Result<()> {
+        if self.saved != *saved {
+            let (path, copy) = (self.path.clone(), saved.clone());
+            tokio::task::spawn_blocking(move || copy.write(&path)).await??;
+            self.saved.clone_from(saved);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn keys() -> Keys {
+        Keys {
+            id: 7,
+            telemetry_key: [0; 16],
+            control_key: [0; 16],
+            root_public_key: nordlicht_runtime::random(),
+            key_list: vec![1; KeyList::LEN],
+            relays: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn the_boot_count_rises_through_a_wrong_clock_and_through_a_lost_file() {
+        let (folder, keys) = (tempfile::tempdir().unwrap(), keys());
+        let boot = |wall_s| Flash::boot(folder.path(), &keys, wall_s).unwrap().saved.boot;
+        assert_eq!([FIRST_BOOT_S + 100, 0, u64::MAX].map(boot), [100, 101, 102]);
+        fs::remove_dir_all(&folder).unwrap();
+        assert_eq!(boot(FIRST_BOOT_S + 200), 200);
+    }
+
+    #[tokio::test]
+    async fn a_stop_and_a_later_key_list_outlast_a_restart_and_damage_is_refused() {
+        let (folder, keys) = (tempfile::tempdir().unwrap(), keys());
+        let boot = || Flash::boot(folder.path(), &keys, 0);
+        let stop = Stop { stopped: u64::MAX, disarmed: 9, region: 3 };
+        let saved = Saved { boot: 1, key_list: vec![2; KeyList::LEN], stop };
+        boot().unwrap().keep(&saved).await.unwrap();
+        assert!(boot().unwrap().saved == Saved { boot: 2, ..saved });
+        let path = boot().unwrap().path;
+        fs::write(path, "").unwrap();
+        assert!(boot().is_err());
+    }
+
+    #[test]
+    fn a_second_agent_is_refused_even_with_a_folder_of_its_own() {
+        let (folder, keys) = (tempfile::tempdir().unwrap(), keys());
+        let _first = Flash::boot(folder.path(), &keys, 0).unwrap();
+        let error = Flash::boot(&folder.path().join("other"), &keys, 0).err().unwrap();
+        assert!(error.to_string().starts_with("another agent runs device 7"));
+    }
+}

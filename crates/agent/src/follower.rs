@@ -1,0 +1,214 @@
+//! Turns an appliance's samples into readings and a claim, and an order into watts. It owns no socket or clock.
+
+use nordlicht_device::DeviceTime;
+use nordlicht_wire::{Claim, Class, Values, WINDOW_MS, Wait};
+
+use crate::ms_between;
+use crate::port::Refresh;
+use crate::sample::Ratings;
+
+/// The device checks each order against its meter, so it takes none while that is silent for longer.
+const LONGEST_GAP_MS: u64 = 2500;
+/// A sample waits for the next slot, and a little longer if the wake is late. Then it would be dated wrongly.
+const FRESH_MS: u64 = WINDOW_MS + 50;
+/// From here a reading's charge is 15 fifteenths, which gateways take for full.
+const FULL_PERCENT: f64 = 14.5 / 0.15;
+/// A smaller order can't be told from noise, so it proves no wrong sign.
+const CLEAR_ORDER_W: f64 = 200.0;
+
+pub struct Follower {
+    delay_ms: u16,
+    reserve_percent: f64,
+    last: Option<Refresh>,
+    /// When the refresh before `last` came.
+    previous: Option<DeviceTime>,
+    unread: Option<Values>,
+    /// The power when it was last on its own schedule. That can't be seen while it holds a setpoint.
+    baseline_w: Option<f64>,
+    /// The setpoint less the baseline.
+    asked_w: f64,
+    opposed_since: Option<DeviceTime>,
+    has_wrong_sign: bool,
+}
+
+impl Follower {
+    pub fn new(delay_ms: u16, reserve_percent: u16) -> Self {
+        Self {
+            delay_ms,
+            reserve_percent: reserve_percent.into(),
+            last: None,
+            previous: None,
+            unread: None,
+            baseline_w: None,
+            asked_w: 0.0,
+            opposed_since: None,
+            has_wrong_sign: false,
+        }
+    }
+
+    pub fn on_refresh(&mut self, refresh: Refresh) {
+        let Some(values) = refresh.sample.values() else { return };
+        // Two thirds are given after one delay, so 95% or more after three.
+        let settle_ms = 3 * u64::from(self.delay_ms);
+        let has_lasted =
+            |since: Option<DeviceTime>, ms| since.is_some_and(|it| ms_between(it, refresh.at) >= ms);
+        if self.last.as_ref().is_some_and(|last| ms_between(last.at, refresh.at) > LONGEST_GAP_MS) {
+            self.baseline_w = None;
+        }
+        if has_lasted(refresh.released, settle_ms) {
+            self.baseline_w = Some(refresh.sample.power_w);
+        }
+        let given_w = self.baseline_w.map_or(0.0, |baseline_w| refresh.sample.power_w - baseline_w);
+        let opposes = self.asked_w.abs() >= CLEAR_ORDER_W && given_w / self.asked_w < -0.5;
+        self.opposed_since = opposes.then(|| self.opposed_since.unwrap_or(refresh.at));
+        self.has_wrong_sign |= has_lasted(self.opposed_since, settle_ms.max(LONGEST_GAP_MS));
+        self.unread = Some(values);
+        self.previous = self.last.replace(refresh).map(|it| it.at);
+    }
+
+    /// Each refresh gives one reading at most.
+    pub fn take_reading(&mut self, now: DeviceTime) -> Option<Values> {
+        let age_ms = ms_between(self.last.as_ref()?.at, now);
+        self.unread.take().filter(|_| age_ms <= FRESH_MS)
+    }
+
+    /// All that is known of a sample's age is that it was measured after the one before it.
+    pub fn may_vote(&self, now: DeviceTime) -> bool {
+        self.previous.is_some_and(|at| ms_between(at, now) <= FRESH_MS)
+    }
+
+    /// Its ratings, or why it can't be steered now.
+    pub fn ratings(&self, now: DeviceTime) -> Result<Ratings, &str> {
+        let last = self.last.as_ref().filter(|it| ms_between(it.at, now) <= LONGEST_GAP_MS);
+        let Refresh { sample, at, .. } = last.ok_or("it gives no new, valid values")?;
+        let ratings = *sample.ratings.as_ref().map_err(String::as_str)?;
+        if self.has_wrong_sign {
+            Err("it moved against its setpoint; check the signs of both, and restart the agent")
+        } else if sample.has_fault {
+            Err("it reports a fault")
+        } else if self.previous.is_some_and(|previous| ms_between(previous, *at) > LONGEST_GAP_MS) {
+            Err("its values come over 2.5 s apart")
+        } else if self.baseline_w.is_none() || self.previous.is_none() {
+            Err("its baseline is not known yet")
+        } else {
+            Ok(ratings)
+        }
+    }
+
+    pub fn claim(&self, now: DeviceTime) -> Claim {
+        // Nothing says how much of the delay is dead time, so all of it may be.
+        let mut claim =
+            Claim { delay_ms: self.delay_ms, wait: Wait::covering(self.delay_ms.into()), ..Claim::default() };
+        let Some(Refresh { sample, .. }) = &self.last else { return claim };
+        let baseline_w = self.baseline_w.unwrap_or(sample.power_w);
+        (claim.class, claim.baseline_w) = (sample.class, baseline_w.round() as i32);
+        let Ok(ratings) = self.ratings(now) else { return claim };
+        let mut watts = [baseline_w + ratings.feed_w, ratings.draw_w - baseline_w];
+        let mut energy = [f64::from(Claim::UNLIMITED_WH); 2];
+        match (sample.class, sample.charge_percent) {
+            (Class::Solar, _) => watts[0] = 0.0,
+            (Class::Battery, Some(percent)) => {
+                let left = [percent - self.reserve_percent, FULL_PERCENT - percent];
+                watts = [0, 1].map(|way| if left[way] > 0.0 { watts[way] } else { 0.0 });
+                energy = left.map(|percent| percent / 100.0 * ratings.capacity_wh.unwrap_or(0.0));
+            }
+            _ => {}
+        }
+        // The casts take what is negative for 0.
+        [claim.up_w, claim.down_w] = watts.map(|it| it as u32);
+        [claim.up_wh, claim.down_wh] = energy.map(|it| it as u32);
+        claim
+    }
+
+    /// The watts for an order in thousandths of the headroom. `None` leaves the appliance to its own schedule.
+    pub fn steer(&mut self, now: DeviceTime, activation: i16) -> Option<f64> {
+        let claim = self.claim(now);
+        let headroom_w = if activation > 0 { claim.up_w } else { claim.down_w };
+        self.asked_w = -f64::from(activation) * f64::from(headroom_w) / 1000.0;
+        (self.asked_w != 0.0).then(|| f64::from(claim.baseline_w) + self.asked_w)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sample::Sample;
+
+    fn at(ms: u64) -> DeviceTime {
+        DeviceTime(ms * 1000)
+    }
+
+    fn refresh(ms: u64, power_w: f64, percent: f64, released_ms: Option<u64>) -> Refresh {
+        let sample = Sample {
+            class: Class::Battery,
+            power_w,
+            frequency_hz: 50.0,
+            charge_percent: Some(percent),
+            has_fault: false,
+            ratings: Ok(Ratings { draw_w: 3000.0, feed_w: 4000.0, capacity_wh: Some(10_000.0) }),
+        };
+        Refresh { sample, at: at(ms), released: released_ms.map(at) }
+    }
+
+    /// It draws 500 W at 4 s.
+    fn settled() -> Follower {
+        let mut follower = Follower::new(1000, 10);
+        (0..=4).for_each(|second| follower.on_refresh(refresh(second * 1000, 500.0, 60.0, Some(0))));
+        follower
+    }
+
+    #[test]
+    fn a_refresh_gives_one_reading_and_an_old_or_impossible_one_gives_none() {
+        let mut follower = settled();
+        assert_eq!(follower.take_reading(at(4010)).map(|it| it.power_w), Some(500));
+        assert_eq!(follower.take_reading(at(4210)), None);
+        follower.on_refresh(refresh(5000, 500.0, 60.0, Some(0)));
+        assert_eq!(follower.take_reading(at(5300)), None);
+        for (power_w, percent) in [(f64::NAN, 60.0), (2e6, 60.0), (0.0, 101.0)] {
+            follower.on_refresh(refresh(6000, power_w, percent, Some(0)));
+            assert_eq!(follower.take_reading(at(6000)), None);
+        }
+    }
+
+    #[test]
+    fn only_a_quick_meter_votes() {
+        let mut follower = settled();
+        assert!(!follower.may_vote(at(4000)));
+        follower.on_refresh(refresh(4100, 500.0, 60.0, Some(0)));
+        assert_eq!([4200, 4300].map(|ms| follower.may_vote(at(ms))), [true, false]);
+    }
+
+    #[test]
+    fn a_response_is_never_taken_for_the_baseline() {
+        let mut follower = settled();
+        assert_eq!(
+            [0, -1000, 500].map(|it| follower.steer(at(4000), it)),
+            [None, Some(3000.0), Some(-1750.0)]
+        );
+        for (ms, power_w, released, baseline_w) in
+            [(5000, -1750.0, None, 500), (7000, -300.0, Some(6000), 500), (9000, 800.0, Some(6000), 800)]
+        {
+            follower.on_refresh(refresh(ms, power_w, 60.0, released));
+            assert_eq!(follower.claim(at(ms)).baseline_w, baseline_w);
+        }
+    }
+
+    #[test]
+    fn a_battery_offers_nothing_beyond_its_reserve_or_while_its_meter_is_silent() {
+        let mut follower = settled();
+        assert_eq!(follower.claim(at(4000)).up_wh, 5000);
+        follower.on_refresh(refresh(5000, -4000.0, 10.0, None));
+        assert_eq!([1000, -1000].map(|it| follower.steer(at(5000), it)), [None, Some(3000.0)]);
+        assert_eq!(follower.steer(at(7600), -1000), None);
+    }
+
+    #[test]
+    fn an_appliance_that_keeps_moving_the_wrong_way_is_left_alone() {
+        let mut follower = settled();
+        for second in 5..=8 {
+            assert_eq!(follower.steer(at(second * 1000), 500), Some(-1750.0));
+            follower.on_refresh(refresh(second * 1000, 1750.0, 60.0, None));
+        }
+        assert_eq!(follower.steer(at(8000), 500), None);
+    }
+}

@@ -1,0 +1,25 @@
+//! Makes devices of appliances that speak SunSpec Modbus or MQTT. `docs/agent.md` is the manual.
+//!
+//! Each appliance has two loops on one thread. `driver` runs the device library, and `follower` turns its orders into
+//! watts. A link, `sunspec` or `mqtt`, talks to the appliance. They share only the newest sample and the newest
+//! setpoint, through a `port`. So nothing queues, and an appliance that stalls holds up no datagram.
+
+pub mod cli;
+mod config;
+mod driver;
+mod flash;
+mod follower;
+mod mqtt;
+mod port;
+mod sample;
+mod sunspec;
+
+use nordlicht_device::DeviceTime;
+
+fn now() -> DeviceTime {
+    DeviceTime(nordlicht_runtime::steady_us())
+}
+
+fn ms_between(earlier: DeviceTime, later: DeviceTime) -> u64 {
+    later.0.saturating_sub(earlier.0) / 1000
+}

@@ -1,0 +1,138 @@
+//! Where a link meets its device: samples go up, and setpoints come down. It decides when a link must write.
+
+use std::time::Duration;
+
+use nordlicht_device::DeviceTime;
+use tokio::sync::watch;
+
+use crate::now;
+use crate::sample::Sample;
+
+/// A setpoint is written again this often, which restarts the appliance's timer.
+const RENEW_US: u64 = 1_000_000;
+/// A smaller change waits for the next renewal.
+const LEAST_CHANGE_W: f64 = 50.0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Setpoint {
+    /// Positive when drawn from the grid.
+    pub watts: f64,
+    pub until: DeviceTime,
+}
+
+/// A sample that the appliance has just measured.
+#[derive(Clone, Debug)]
+pub struct Refresh {
+    pub sample: Sample,
+    pub at: DeviceTime,
+    /// When the appliance was given back to its own schedule, unless it may hold a setpoint.
+    pub released: Option<DeviceTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Write {
+    Set(Setpoint),
+    /// Back to the appliance's own schedule, which is its safe default.
+    Release,
+}
+
+/// The write that follows `last` unless the wish changes, and when it is due.
+fn next_write(
+    now: DeviceTime,
+    last: Option<(DeviceTime, Write)>,
+    wanted: Option<Setpoint>,
+) -> Option<(DeviceTime, Write)> {
+    match (last, wanted.filter(|it| now < it.until)) {
+        (Some((_, Write::Release)), None) => None,
+        (_, None) => Some((now, Write::Release)),
+        (Some((at, Write::Set(old))), Some(new)) if (old.watts - new.watts).abs() < LEAST_CHANGE_W => {
+            let renewal = DeviceTime(at.0 + RENEW_US);
+            Some(if renewal < new.until { (renewal, Write::Set(new)) } else { (new.until, Write::Release) })
+        }
+        (_, Some(new)) => Some((now, Write::Set(new))),
+    }
+}
+
+/// The device's end. Dropping it makes the link release the appliance, and end.
+pub struct Plug {
+    pub refreshes: watch::Receiver<Option<Refresh>>,
+    pub setpoint: watch::Sender<Option<Setpoint>>,
+}
+
+/// The link's end.
+pub struct Port {
+    refreshes: watch::Sender<Option<Refresh>>,
+    setpoint: watch::Receiver<Option<Setpoint>>,
+    /// `None` while it is unknown what the appliance holds.
+    last: Option<(DeviceTime, Write)>,
+}
+
+pub fn pair() -> (Plug, Port) {
+    let (up, down) = (watch::channel(None), watch::channel(None));
+    (Plug { refreshes: up.1, setpoint: down.0 }, Port { refreshes: up.0, setpoint: down.1, last: None })
+}
+
+impl Port {
+    pub fn report(&self, sample: Sample) {
+        let released = self.last.filter(|(_, write)| *write == Write::Release).map(|(at, _)| at);
+        self.refreshes.send_replace(Some(Refresh { sample, at: now(), released }));
+    }
+
+    /// Waits until a write is due. `None` once the device has gone and the appliance is released. Safe to cancel.
+    pub async fn due(&mut self) -> Option<Write> {
+        loop {
+            let (now, is_closed) = (now(), self.is_closed());
+            let wanted = self.setpoint.borrow_and_update().filter(|_| !is_closed);
+            let wait = match next_write(now, self.last, wanted) {
+                Some((at, write)) if at <= now => return Some(write),
+                Some((at, _)) => Duration::from_micros(at.0 - now.0),
+                None if is_closed => return None,
+                None => Duration::MAX,
+            };
+            let _ = tokio::time::timeout(wait, self.setpoint.changed()).await;
+        }
+    }
+
+    pub fn on_written(&mut self, write: Write) {
+        self.last = Some((now(), write));
+    }
+
+    pub fn on_disconnected(&mut self) {
+        self.last = None;
+    }
+
+    pub async fn closed(&self) {
+        self.refreshes.closed().await;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.refreshes.is_closed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> DeviceTime {
+        DeviceTime(ms * 1000)
+    }
+
+    #[test]
+    fn only_a_change_or_a_renewal_is_written() {
+        let set = |watts| Setpoint { watts, until: at(2000) };
+        let last = Some((at(0), Write::Set(set(1000.0))));
+        assert_eq!(next_write(at(10), last, Some(set(1049.0))), Some((at(1000), Write::Set(set(1049.0)))));
+        assert_eq!(next_write(at(10), last, Some(set(1050.0))), Some((at(10), Write::Set(set(1050.0)))));
+        assert_eq!(next_write(at(10), Some((at(0), Write::Release)), None), None);
+    }
+
+    #[test]
+    fn the_appliance_is_released_when_the_hold_ends_and_when_its_state_is_unknown() {
+        let set = Setpoint { watts: 1000.0, until: at(2000) };
+        let last = Some((at(1500), Write::Set(set)));
+        assert_eq!(next_write(at(1600), last, Some(set)), Some((at(2000), Write::Release)));
+        assert_eq!(next_write(at(9000), last, Some(set)), Some((at(9000), Write::Release)), "after a pause");
+        assert_eq!(next_write(at(0), None, None), Some((at(0), Write::Release)));
+    }
+}

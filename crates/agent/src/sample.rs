@@ -1,0 +1,58 @@
+//! What an appliance says of itself, in the same terms for every link.
+
+use std::fmt;
+
+use nordlicht_wire::{Class, Mode, State, Values};
+
+#[derive(Clone, Debug)]
+pub struct Sample {
+    pub class: Class,
+    /// Positive when drawn from the grid.
+    pub power_w: f64,
+    pub frequency_hz: f64,
+    pub charge_percent: Option<f64>,
+    pub has_fault: bool,
+    /// Or why it can't be steered.
+    pub ratings: Result<Ratings, String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Ratings {
+    pub draw_w: f64,
+    pub feed_w: f64,
+    pub capacity_wh: Option<f64>,
+}
+
+impl Sample {
+    /// `None` if a value is missing or impossible, as the 0 Hz of an inverter that sleeps.
+    pub fn values(&self) -> Option<Values> {
+        let percent = self.charge_percent.or((self.class != Class::Battery).then_some(0.0))?;
+        let mode = if self.has_fault { Mode::Fault } else { Mode::Scheduled };
+        let values = Values {
+            power_w: self.power_w.round() as i32,
+            frequency_mhz: (self.frequency_hz * 1000.0).round() as u16,
+            state: State::new(self.class, false, (percent * 0.15).round() as u8).with_mode(mode),
+        };
+        (values.is_valid() && self.power_w.is_finite() && (0.0..=100.0).contains(&percent)).then_some(values)
+    }
+}
+
+/// The lines of `--probe`.
+impl fmt::Display for Sample {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let way = if self.power_w > 0.0 { "drawn" } else { "fed in" };
+        writeln!(out, "class      {}", self.class.name())?;
+        writeln!(out, "power      {:.0} W {way}", self.power_w.abs())?;
+        writeln!(out, "frequency  {:.3} Hz", self.frequency_hz)?;
+        if let Some(percent) = self.charge_percent {
+            writeln!(out, "charge     {percent:.1} %")?;
+        }
+        if self.values().is_none() {
+            writeln!(out, "readings   none, while a value is missing or out of range")?;
+        }
+        match &self.ratings {
+            Ok(it) => write!(out, "steering   from {:.0} W fed in to {:.0} W drawn", it.feed_w, it.draw_w),
+            Err(why) => write!(out, "steering   none: {why}"),
+        }
+    }
+}
