@@ -59,7 +59,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             (self.edition, self.report_in) = (0, self.report_in.min(wait as u8));
         }
         if self.has_news() || self.contacts().greeter.owes_baseline(false) {
-            self.greet_at = now;
+            self.greet_at = self.greet_at.min(now);
         }
     }
 

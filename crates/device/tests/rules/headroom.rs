@@ -138,3 +138,15 @@ fn a_flickering_baseline_only_doubles_the_hellos_of_a_storm() {
     });
     assert!(steady < flickering && flickering <= 2 * steady + 5, "{steady} and {flickering}");
 }
+
+#[test]
+fn a_claim_that_is_dated_just_after_each_sample_puts_no_hello_off() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.next_hello();
+    let greets = (0..17).any(|_| {
+        let late = DeviceTime(bench.device.next_wake().0 + 500);
+        bench.device.set_claim(late, Claim { up_w: 0, ..BATTERY });
+        bench.hellos(1, [true; 2]) != [0]
+    });
+    assert!(greets);
+}
