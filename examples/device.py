@@ -556,10 +556,12 @@ class Device:
         self.unacked = {w: r for w, r in self.unacked.items() if self.window - w < 600 * SECOND // WINDOW}
         oldest = min(self.unacked) // STRETCH
         self.known = {stretch: it for stretch, it in self.known.items() if stretch >= oldest}
-        turn = self.window + seat.index
+        turn = self.window + seat.index + seat.feeder
         if now - self.acked < SECOND:
-            most = (turn + 1) * self.credit // 256 - turn * self.credit // 256
-            due = [r for r in self.unacked.values() if r.sent <= self.answered_sent][: min(most, 120)]
+            lost = [r for r in self.unacked.values() if r.sent <= self.answered_sent]
+            burst = min(max(len(lost), 1), 16)
+            bursts = (turn + 1) * self.credit // (256 * burst) - turn * self.credit // (256 * burst)
+            due = lost[: min(burst * bursts, 120)]
         else:
             due = list(self.unacked.values())[:1] if now - self.acked >= 5 * SECOND and turn % 5 == 0 else []
         due = [r for r in due if r.time_ms - due[0].time_ms < 2**16]

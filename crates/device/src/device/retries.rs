@@ -5,8 +5,9 @@
 //! a gateway less than a new reading does.
 
 use core::borrow::BorrowMut;
+use core::ops::Range;
 
-use nordlicht_wire::{Ack, Batch, MAX_AHEAD_MS, MAX_DATAGRAM, Window};
+use nordlicht_wire::{Ack, Batch, Credit, MAX_AHEAD_MS, MAX_DATAGRAM, Window};
 
 use super::{ACK_SILENCE_MS, Contacts, Device, RESEND_MS};
 use crate::backlog::{Status, first_from};
@@ -19,6 +20,8 @@ const PROBE_MS: u64 = 5000;
 const WINDOWS_BETWEEN_PROBES: u64 = 5;
 /// As many as one ack can cover. A longer batch would gain little, and its loss would cost more.
 const BATCH: usize = Ack::DENSE_WINDOWS as usize;
+/// A credit is saved up until it covers so many retries, or all that are due. One by one they cost more than new readings.
+const BURST: usize = 16;
 /// The longest frame that a device sends.
 pub const LONGEST_FRAME: usize = Batch::len(BATCH);
 
@@ -32,51 +35,47 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let samples = self.schedule.is_unused(slot)
             && slot.time_ms < self.backlog.at(newest).time_ms() + u64::from(RESEND_MS);
         let silence_ms = now.ms_since(self.last_ack);
-        let credit = (silence_ms < ACK_SILENCE_MS).then(|| self.readings_due(slot));
-        if !samples {
-            return self.resend_due(count, RESEND_MS, credit.unwrap_or(0) + 1, now, host);
-        }
-        let Some(credit) = credit else {
-            let probes = silence_ms >= PROBE_MS && self.turn(slot).is_multiple_of(WINDOWS_BETWEEN_PROBES);
-            return self.resend_due(count, 0, probes.into(), now, host);
-        };
-        let Some(answered) = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked)) else {
+        let turn = Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index) + u64::from(self.seat.feeder);
+        let (end, sent_ms) = if !samples {
+            (count, RESEND_MS)
+        } else if silence_ms >= ACK_SILENCE_MS {
+            if silence_ms >= PROBE_MS && turn.is_multiple_of(WINDOWS_BETWEEN_PROBES) {
+                self.resend(0..1, |_| true, 1, now, host);
+            }
+            return;
+        } else if let Some(answered) = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked))
+        {
+            (answered, self.backlog.at(answered).ms_since_sent(now))
+        } else {
             return;
         };
-        self.resend_due(answered, self.backlog.at(answered).ms_since_sent(now), credit, now, host);
+        let is_lost = |held: &Held| !held.is_settled() && held.ms_since_sent(now) >= sent_ms;
+        let burst = (0..end).filter(|&index| is_lost(self.backlog.at(index))).take(BURST).count();
+        if burst > 0 {
+            let credit = if silence_ms < ACK_SILENCE_MS { self.credit } else { Credit(0) };
+            let bursts_by = |turn| turn * (u64::from(credit.0) << slot.interval as u8) / (256 * burst as u64);
+            let most = burst * (bursts_by(turn + 1) - bursts_by(turn)) as usize + usize::from(!samples);
+            self.resend(0..end, is_lost, most, now, host);
+        }
     }
 
-    /// Counts windows, from a start that differs from seat to seat.
-    fn turn(&self, slot: &Slot) -> u64 {
-        Window::of_ms(slot.time_ms).0 + u64::from(self.seat.index)
-    }
-
-    /// This window's part of the credit. Seats take turns at its fraction.
-    fn readings_due(&self, slot: &Slot) -> usize {
-        let per_window = usize::from(self.credit.0) << slot.interval as u8;
-        let turn = usize::from(self.turn(slot) as u8);
-        (turn + 1) * per_window / 256 - turn * per_window / 256
-    }
-
-    /// Resends up to `credit` of the oldest `count` readings that were last sent `ms` ago or more.
-    fn resend_due(
+    /// Resends the oldest lost readings in these places of the backlog.
+    fn resend(
         &mut self,
-        count: usize,
-        ms: u32,
-        mut credit: usize,
+        mut places: Range<usize>,
+        is_lost: impl Fn(&Held) -> bool,
+        mut most: usize,
         now: DeviceTime,
         host: &mut impl Host,
     ) {
-        let is_due = |held: &Held| !held.is_settled() && held.ms_since_sent(now) >= ms;
-        let mut from = 0;
-        while credit > 0 {
-            let mut due = [0; BATCH];
-            let found = (from..count).filter(|&index| is_due(self.backlog.at(index))).take(credit);
-            let found = due.iter_mut().zip(found).map(|(place, index)| *place = index).count();
-            let sent = self.send_old(&due[..found], host);
-            let Some(last) = due[..sent].last() else { return };
-            due[..sent].iter().for_each(|&index| self.backlog.at_mut(index).set_sent(now));
-            (from, credit) = (last + 1, credit - sent);
+        while most > 0 {
+            let mut lost = [0; BATCH];
+            let found = places.clone().filter(|&index| is_lost(self.backlog.at(index))).take(most);
+            let found = lost.iter_mut().zip(found).map(|(place, index)| *place = index).count();
+            let sent = self.send_old(&lost[..found], host);
+            let Some(last) = lost[..sent].last() else { return };
+            lost[..sent].iter().for_each(|&index| self.backlog.at_mut(index).set_sent(now));
+            (places.start, most) = (last + 1, most - sent);
         }
     }
 

@@ -173,12 +173,12 @@ fn a_retry_is_repeated_once_a_reading_sent_with_it_is_acked_and_no_sooner() {
 }
 
 #[test]
-fn a_backlog_leaves_at_the_pace_of_the_credit_in_one_frame_a_window() {
-    for (credit, readings, frames) in [(64, 10, 10), (256, 40, 40), (640, 100, 40), (40 * 256, 1600, 80)] {
+fn a_backlog_leaves_at_the_pace_of_the_credit_in_batches_of_at_least_sixteen() {
+    for (credit, readings, frames) in [(64, 16, 1), (256, 64, 4), (640, 160, 10), (40 * 256, 2560, 96)] {
         let mut bench = Bench::attached();
-        bench.run_ms(400_000);
+        bench.run_ms(550_000);
         bench.wires.sent.clear();
-        for _ in 0..40 {
+        for _ in 0..64 {
             let newest = bench.device.unacked().next_back().unwrap();
             bench.receive(
                 &Ack::of(&newest.head, newest.print(), Verdict::Saved, Credit(credit)).seal(&TELEMETRY, 0),
@@ -192,7 +192,7 @@ fn a_backlog_leaves_at_the_pace_of_the_credit_in_one_frame_a_window() {
         let sent = Vec::from_iter(
             bench.wires.sent.iter().map(|it| bench.readings_in(&it.2).len()).filter(|&n| n > 0),
         );
-        assert_eq!((sent.iter().sum::<usize>() - 40, sent.len() - 40), (readings, frames), "{credit}");
+        assert_eq!((sent.iter().sum::<usize>() - 64, sent.len() - 64), (readings, frames), "{credit}");
     }
 }
 

@@ -17,6 +17,9 @@ use nordlicht_wire::{SeatId, Stretch, Summary, Window};
 use crate::disk::recall::{Dispute, Recall, Resum};
 use crate::feeder::Ledger;
 
+/// Each time that a seat has sent so many more duplicates, it is told of two more stretches. So a small credit soon gets
+/// past minutes of saved readings, to the lost ones behind them.
+const DUPLICATES_FOR_AN_ACK: u8 = 4;
 /// Of one feeder. The devices of any beyond these send again.
 const MOST_DISPUTES: usize = 1024;
 /// One recall decodes about so many readings for disputes, in a few milliseconds. There is one recall in a tick at most.
@@ -71,9 +74,12 @@ enum Resumming {
     Ended,
 }
 
-/// How far one seat's duplicates have come in a stretch: a slot's number in it, counted from 1.
+/// One seat's duplicates in a stretch.
 #[derive(Clone, Copy, Default)]
 struct Asked {
+    /// How many await an answer.
+    count: u8,
+    /// The last slot of those, and of the answered ones, counted from 1.
     waiting: u8,
     answered: u8,
 }
@@ -98,6 +104,8 @@ pub struct Ask {
 pub struct Summaries {
     columns: BTreeMap<Stretch, Column>,
     resumming: BTreeMap<Stretch, Resumming>,
+    /// The older of the two that live acks have.
+    live: Stretch,
     asks: Vec<Ask>,
     disputes: Vec<Dispute>,
     /// How many of them are from before the last commit. The slots of later ones may not be in the log yet.
@@ -136,17 +144,26 @@ impl Summaries {
     /// Takes an authentic reading whose slot is taken.
     pub fn on_duplicate(&mut self, row: Row, from: SocketAddr, seats: usize) {
         let (stretch, seat) = (Stretch::of(row.window), row.seat);
-        let all = &mut self.columns.entry(stretch).or_default().asked;
-        all.resize(seats, Asked::default());
-        let (asked, slot) =
-            (&mut all[seat as usize], (row.window.0 % Stretch::WINDOWS) as u8 * 8 + row.slot() + 1);
-        if asked.waiting == 0 {
-            self.asks.push(Ask { stretch, seat, from });
-        }
-        asked.waiting = asked.waiting.max(slot);
-        if slot <= asked.answered || self.contested.contains(&seat) {
+        let slot = (row.window.0 % Stretch::WINDOWS) as u8 * 8 + row.slot() + 1;
+        let before = self.ask(Ask { stretch, seat, from }, slot, seats);
+        if slot <= before.answered || self.contested.contains(&seat) {
             self.dispute(row, from);
+        } else if before.count > 0 && before.count.is_multiple_of(DUPLICATES_FOR_AN_ACK) {
+            let stretch = Stretch(stretch.0 + 2 * u64::from(before.count / DUPLICATES_FOR_AN_ACK));
+            if stretch < self.live {
+                self.ask(Ask { stretch, seat, from }, 0, seats);
+            }
         }
+    }
+
+    /// Returns how it was before.
+    fn ask(&mut self, ask: Ask, slot: u8, seats: usize) -> Asked {
+        let all = &mut self.columns.entry(ask.stretch).or_default().asked;
+        all.resize(seats, Asked::default());
+        let asked = &mut all[ask.seat as usize];
+        self.asks.extend((asked.count == 0).then_some(ask));
+        let (count, waiting) = (asked.count.saturating_add(1), asked.waiting.max(slot));
+        std::mem::replace(asked, Asked { count, waiting, ..*asked })
     }
 
     /// Has a duplicate compared with the log.
@@ -168,12 +185,13 @@ impl Summaries {
             } else if let Some(column) = self.columns.get_mut(&stretch) {
                 for ask in asks {
                     let Some(asked) = column.asked.get_mut(ask.seat as usize) else { continue };
-                    *asked = Asked { waiting: 0, answered: asked.answered.max(asked.waiting) };
+                    *asked = Asked { count: 0, waiting: 0, answered: asked.answered.max(asked.waiting) };
                 }
                 ready.extend(asks);
             }
         }
         self.want(live, ledger);
+        self.live = live[0];
         ready
     }
 

@@ -260,6 +260,15 @@ fn one_duplicate_settles_ten_seconds_of_a_backlog_of_minutes_without_the_log() {
 }
 
 #[test]
+fn a_batch_of_sixteen_duplicates_settles_forty_seconds_with_four_acks() {
+    let mut bench = bench();
+    let (own, _) = report(&mut bench, Interval::Ms200, 200);
+    bench.take_any(intake::Frames::Batch(&batch(&own[24..40])));
+    let acks = bench.acks();
+    assert_eq!((acks.len(), &summarised(&acks, &own)[..]), (4, &own[24..224]));
+}
+
+#[test]
 fn a_new_owners_first_ack_repeats_its_ledger_and_older_stretches_are_read_once() {
     let mut bench = bench();
     let (mut own, _) = report(&mut bench, Interval::Ms200, 70);
