@@ -7,6 +7,7 @@ mod dial;
 mod gather;
 mod inbox;
 mod operator;
+mod packing;
 mod receiver;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ mod thread;
 mod tls;
 mod urgent;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -41,6 +43,14 @@ use crate::{DeviceSocket, Direction, NodeConfig, SendBatch, Waker};
 /// The largest bulk message, encoded.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
 const NO_MAP: u64 = u64::MAX;
+
+/// An encoded message for the urgent lane, with its receiver and whether it can wait.
+type Urgent = (NodeId, Vec<u8>, bool);
+
+thread_local! {
+    /// Kept between sends, since growing it anew would copy each datagram again.
+    static DATAGRAMS: RefCell<SendBatch> = RefCell::default();
+}
 
 counters!(Counters {
     bulk_sent,
@@ -246,9 +256,13 @@ impl Links {
     /// Nothing is sent to where the node is known to be.
     pub fn send_at(&self, to: NodeId, address: SocketAddr, message: &Message) {
         let is_listed = lock(&self.peers).get(&to).is_some_and(|peer| peer.listed && peer.address == address);
-        if !is_listed && self.fate(to, Direction::Out, message) != Fate::Lose {
+        let encoded = encode(message);
+        if !is_listed
+            && self.fate(to, Direction::Out, message) != Fate::Lose
+            && self.fits(to, &encoded, Lane::URGENT_BYTES)
+        {
             let mut datagrams = SendBatch::default();
-            datagrams.push(address, lock(&self.sealer).seal(to, &encode(message), true));
+            self.seal_for(address, &[(to, encoded, true)], &mut datagrams);
             self.socket.send(&mut datagrams);
         }
     }
@@ -272,26 +286,33 @@ impl Links {
     }
 
     /// Those that can wait go last. Datagrams may arrive joined, and then the first decides for all.
-    fn send_datagrams(&self, mut messages: Vec<(NodeId, Vec<u8>, bool)>) {
-        messages.sort_by_key(|(.., can_wait)| *can_wait);
-        let mut datagrams = SendBatch::default();
-        messages
-            .iter()
-            .for_each(|(to, encoded, can_wait)| self.seal(*to, encoded, *can_wait, &mut datagrams));
-        if !datagrams.is_empty() {
-            self.socket.send(&mut datagrams);
-        }
+    fn send_datagrams(&self, mut messages: Vec<Urgent>) {
+        messages.retain(|(to, encoded, _)| self.fits(*to, encoded, Lane::URGENT_BYTES));
+        // A command leaves before what its holder tells the standbys.
+        messages.sort_by_key(|(to, _, can_wait)| (to.role != Role::Relay, *to, *can_wait));
+        DATAGRAMS.with_borrow_mut(|datagrams| {
+            messages.chunk_by(|one, next| one.0 == next.0).for_each(|all| self.seal(all, datagrams));
+            if !datagrams.is_empty() {
+                self.socket.send(datagrams);
+            }
+        });
     }
 
-    fn seal(&self, to: NodeId, encoded: &[u8], can_wait: bool, datagrams: &mut SendBatch) {
-        if !self.fits(to, encoded, Lane::URGENT_BYTES) {
-            return;
-        }
+    /// The messages are for one peer.
+    fn seal(&self, messages: &[Urgent], datagrams: &mut SendBatch) {
+        let to = messages[0].0;
         let known = lock(&self.peers).get(&to).map(|peer| (peer.address, peer.remembered));
         let Some((address, remembered)) = known else { return self.counters.dropped_no_address.add(1) };
         for address in std::iter::once(address).chain(remembered) {
-            datagrams.push(address, lock(&self.sealer).seal(to, encoded, can_wait));
+            self.seal_for(address, messages, datagrams);
         }
+    }
+
+    fn seal_for(&self, address: SocketAddr, messages: &[Urgent], datagrams: &mut SendBatch) {
+        packing::pack(messages.iter().map(|(_, encoded, _)| &encoded[..]), |first, contents| {
+            let (to, _, can_wait) = messages[first];
+            datagrams.push(address, lock(&self.sealer).seal(to, contents, can_wait));
+        });
     }
 
     fn enqueue(self: &Arc<Self>, to: NodeId, encoded: Vec<u8>) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use nordlicht_core::{Message, NodeId, lock};
 
 use super::Links;
+use super::packing::unpack;
 use super::urgent::{Opener, Refused};
 use crate::RecvBatch;
 
@@ -52,9 +53,10 @@ impl Receiver {
         self.drained = !self.batch.is_full();
         for (source, datagram) in self.batch.iter() {
             match self.opener.open(datagram) {
-                Ok((from, encoded)) => {
+                Ok((from, contents)) => {
                     links.learn(from, source);
-                    self.urgent.extend(links.admit(from, source, encoded).map(|message| (from, message)));
+                    let messages = unpack(contents).filter_map(|encoded| links.admit(from, source, encoded));
+                    self.urgent.extend(messages.map(|message| (from, message)));
                 }
                 Err(Refused::Forged) => links.counters.dropped_forged.add(1),
                 Err(Refused::Replayed) => links.counters.dropped_replayed.add(1),
