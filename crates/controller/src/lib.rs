@@ -246,9 +246,12 @@ impl Controller {
         if digest.reported.ms() > time.ms() + Vote::MAX_LEAD_MS {
             return;
         }
-        for vote in digest.votes() {
-            if let Some(region) = self.region_of(vote.seat.feeder) {
-                region.estimator.on_vote(time, &vote);
+        let region_of = |vote: &Vote| self.region_of.get(usize::from(vote.seat.feeder));
+        let mut votes = digest.votes().peekable();
+        while let Some(id) = votes.peek().map(region_of) {
+            let mut region = id.and_then(|id| self.regions.get_mut(id));
+            while let Some(vote) = votes.next_if(|vote| region_of(vote) == id) {
+                region.iter_mut().for_each(|region| region.estimator.on_vote(time, &vote));
             }
         }
         self.regions.values_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));

@@ -13,6 +13,7 @@ pub mod member;
 pub mod message;
 pub mod node;
 pub mod panel;
+pub mod phase_table;
 pub mod ranges;
 pub mod roster;
 pub mod settings;

@@ -102,6 +102,13 @@ impl Interval {
 /// The offset into each window, 0 to 199 ms, at which a seat samples. It scatters any run of seats evenly.
 #[inline]
 pub const fn phase_ms(seat: Seat) -> u8 {
-    let hash = seat.index.wrapping_add(seat.feeder as u32 * 7919).wrapping_mul(0x9E37_79B9);
-    ((hash as u64 * WINDOW_MS) >> 32) as u8
+    ((seat.phase() as u64 * WINDOW_MS) >> 32) as u8
+}
+
+impl Seat {
+    /// [`phase_ms`] before it is rounded down, in 2³²ths of a window.
+    #[inline]
+    pub const fn phase(self) -> u32 {
+        self.index.wrapping_add(self.feeder as u32 * 7919).wrapping_mul(0x9E37_79B9)
+    }
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::panel::MEMBERS;
+use nordlicht_core::phase_table::{PhaseTable, Seated};
+use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{FeederId, Seat, phase_ms};
-use rustc_hash::FxHashMap;
 
 use super::record::{FeederRecord, Record, Suspects};
 use super::rule::{Direction, WHOLE_VOTE, weight};
@@ -36,6 +37,12 @@ pub struct Member {
     pub delay_us: i32,
     late_votes: u8,
     pub record: Record,
+}
+
+impl Seated for Member {
+    fn seat(&self) -> Seat {
+        self.seat
+    }
 }
 
 impl Member {
@@ -88,10 +95,7 @@ impl Feeder {
 
 #[derive(Default)]
 pub struct Members {
-    /// In the order in which they were due when last sorted, so that votes and polls walk memory in order.
-    pub rows: Vec<Member>,
-    sorted: usize,
-    places: FxHashMap<Seat, u32>,
+    pub rows: PhaseTable<Member>,
     /// In the order of their ids.
     pub feeders: Vec<Feeder>,
     /// Their pairs of relays, each once.
@@ -130,15 +134,19 @@ impl Members {
     /// Drops the rows of members that are long silent or no longer asked. That moves the other rows.
     pub fn prune(&mut self, now_us: u64, quota: u8) {
         let stays = |row: &Member| row.rank < quota && row.sampled_us.abs_diff(now_us) < MEMORY_US;
-        if self.sorted < self.rows.len() || !self.rows.iter().all(stays) {
+        if self.rows.unsorted() > 0 || !self.rows.iter().all(stays) {
             self.retain(stays);
         }
     }
 
-    /// Brings a member's row into the cache. Waiting for memory is most of a vote's cost, unless many wait at once.
-    #[inline]
-    pub fn prefetch(&self, seat: Seat) {
-        std::hint::black_box(self.places.get(&seat).map(|&place| self.rows[place as usize]));
+    /// Brings the voters' rows into the cache. Waiting for memory is most of a vote's cost, unless many wait at once.
+    pub fn prefetch(&self, votes: &[Vote]) {
+        for place in votes.iter().map(|vote| self.rows.likely_place(vote.seat)) {
+            (place..place + 3).for_each(|place| prefetch_at(&self.rows, place));
+        }
+        if 4 * votes.len() >= self.feeders.len() {
+            prefetch_all(&self.feeders[..]);
+        }
     }
 
     /// Returns whether the vote counts: it is its member's first in a later window.
@@ -146,10 +154,10 @@ impl Members {
     pub fn take(&mut self, vote: &Vote) -> bool {
         let (sampled_us, mhz) = (vote.sampled().0, vote.frequency_mhz);
         let delay_us = vote.arrived.0.wrapping_sub(sampled_us) as i32;
-        let Some(place) = self.places.get(&vote.seat).copied().or_else(|| self.admit(vote, delay_us)) else {
+        let Some(place) = self.rows.place(vote.seat).or_else(|| self.admit(vote, delay_us)) else {
             return false;
         };
-        let row = &mut self.rows[place as usize];
+        let row = &mut self.rows[place];
         // A row far ahead is from before cluster time was set back.
         if (sampled_us..=sampled_us + 2 * WINDOW_US).contains(&row.sampled_us) {
             return false;
@@ -181,33 +189,26 @@ impl Members {
         self.rows.iter().filter(move |row| row.sampled_us >= since_us)
     }
 
-    fn admit(&mut self, vote: &Vote, delay_us: i32) -> Option<u32> {
+    fn admit(&mut self, vote: &Vote, delay_us: i32) -> Option<usize> {
         let feeder = self.feeders.binary_search_by_key(&vote.seat.feeder, |feeder| feeder.id).ok()? as u16;
         if self.rows.len() == MAX_MEMBERS {
             self.dropped += 1;
             return None;
         }
-        let (seat, place) = (vote.seat, self.rows.len() as u32);
-        self.rows.push(Member {
-            seat,
+        Some(self.rows.push(Member {
+            seat: vote.seat,
             feeder,
             mhz: NOMINAL_MHZ,
             delay_us,
             record: Record::new(NOMINAL_MHZ, self.estimate_mhz),
             ..Member::default()
-        });
-        self.places.insert(seat, place);
-        Some(place)
+        }))
     }
 
     fn retain(&mut self, stays: impl Fn(&Member) -> bool) {
-        self.rows.retain_mut(|row| {
+        self.rows.retain(|row| {
             let found = self.feeders.binary_search_by_key(&row.seat.feeder, |feeder| feeder.id);
             stays(row) && found.map(|place| row.feeder = place as u16).is_ok()
         });
-        self.rows.sort_by_cached_key(Member::due_us);
-        self.sorted = self.rows.len();
-        self.places.clear();
-        self.places.extend(self.rows.iter().map(|row| row.seat).zip(0..));
     }
 }

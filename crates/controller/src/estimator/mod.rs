@@ -48,8 +48,8 @@ const POLL_VOTES: usize = 2000;
 const MANY_MEMBERS: usize = 1000;
 /// With each census comes a poll of a whole window.
 const POLLS_TO_A_CENSUS: u64 = 8;
-/// The most votes that wait for the next update.
-const BATCH: usize = 256;
+/// The most votes that wait for the next update. A standby has about 1,500 for each.
+const BATCH: usize = 2048;
 const RESCHEDULE_US: u64 = 500_000;
 
 /// What the last census found.
@@ -216,7 +216,7 @@ impl Estimator {
     }
 
     fn take_votes(&mut self) {
-        self.waiting.iter().for_each(|vote| self.members.prefetch(vote.seat));
+        self.members.prefetch(&self.waiting);
         for vote in self.waiting.drain(..) {
             if self.members.take(&vote) {
                 self.schedule.on_vote(vote.arrived.0);

@@ -58,16 +58,28 @@ impl Digest {
 
     /// `votes` are fresh, and arrived in the second before `time`.
     pub fn new(time: ClusterTime, reported: ClusterTime, votes: &[Vote]) -> Self {
-        let mut bytes = Vec::with_capacity(votes.len() * Vote::LEN);
-        for vote in votes {
+        let last_window = Self::last_window(time);
+        let encode = |vote: &Vote| {
             let waited = (time.0.saturating_sub(vote.arrived.0) / Self::TICK_US).min(u16::MAX.into()) as u16;
-            bytes.extend(vote.seat.feeder.to_le_bytes());
-            bytes.extend(vote.seat.index.to_le_bytes());
-            bytes.extend([vote.rank, Self::last_window(time).0.wrapping_sub(vote.window.0) as u8]);
-            bytes.extend(vote.frequency_mhz.to_le_bytes());
-            bytes.extend(waited.to_le_bytes());
-        }
-        Self { time, reported, votes: bytes.into() }
+            let ([f0, f1], [i0, i1, i2, i3]) =
+                (vote.seat.feeder.to_le_bytes(), vote.seat.index.to_le_bytes());
+            let ([m0, m1], [w0, w1]) = (vote.frequency_mhz.to_le_bytes(), waited.to_le_bytes());
+            [
+                f0,
+                f1,
+                i0,
+                i1,
+                i2,
+                i3,
+                vote.rank,
+                last_window.0.wrapping_sub(vote.window.0) as u8,
+                m0,
+                m1,
+                w0,
+                w1,
+            ]
+        };
+        Self { time, reported, votes: Vec::from_iter(votes.iter().map(encode)).into_flattened().into() }
     }
 
     pub fn votes(&self) -> impl Iterator<Item = Vote> {
