@@ -13,8 +13,8 @@ const CALM_MS: u64 = 10;
 const NEWS_GAP: Duration = Duration::from_micros(250);
 /// A region has news while so many of its last 16 votes are. Noise makes some, and a step needs more anyway.
 const NEWS_OF_16: u32 = 5;
-/// The most votes that wait for a digest. Any more are dropped and counted.
-const MAX_WAITING: usize = 1 << 16;
+/// The most votes of a region that wait for a digest. Any more are dropped and counted.
+const MAX_WAITING: usize = 1 << 14;
 
 /// A controller.
 struct Recipient {
@@ -26,7 +26,8 @@ struct Recipient {
 
 #[derive(Default)]
 pub struct Digester {
-    waiting: Vec<(RegionId, Vote)>,
+    /// By region, so that a controller takes each region's votes in one go.
+    waiting: Vec<Vec<Vote>>,
     audience: BTreeMap<NodeId, Recipient>,
     /// For each region, a bit for each of its latest votes: whether it was news.
     news: Vec<u16>,
@@ -45,6 +46,7 @@ impl Digester {
             .map(|node| (node, Recipient { hears: hears(node), is_waiting: true }))
             .collect();
         self.news.resize(controllers.len(), 0);
+        self.waiting.resize(controllers.len(), Vec::new());
     }
 
     /// Takes, by region, whether this relay has any of its feeders. Controllers of the others get no empty digests.
@@ -58,12 +60,13 @@ impl Digester {
     /// Takes a fresh, authenticated vote. It is news if its meter says that its value has jumped.
     #[inline]
     pub fn vote(&mut self, region: RegionId, vote: Vote, is_news: bool) {
-        if self.waiting.len() == MAX_WAITING {
+        let Some(waiting) = self.waiting.get_mut(usize::from(region)) else { return };
+        if waiting.len() == MAX_WAITING {
             self.dropped += 1;
             return;
         }
-        let Some(news) = self.news.get_mut(usize::from(region)) else { return };
-        self.waiting.push((region, vote));
+        waiting.push(vote);
+        let news = &mut self.news[usize::from(region)];
         *news = *news << 1 | u16::from(is_news);
         self.is_urgent |= news.count_ones() >= NEWS_OF_16;
     }
@@ -83,8 +86,8 @@ impl Digester {
         }
         let mut votes = Vec::with_capacity(Digest::MAX_VOTES);
         for (&controller, Recipient { hears, is_waiting }) in &self.audience {
-            for (_, vote) in
-                self.waiting.iter().filter(|(region, _)| hears.get(usize::from(*region)) == Some(&true))
+            for vote in
+                self.waiting.iter().zip(hears).filter(|(_, hears)| **hears).flat_map(|(votes, _)| votes)
             {
                 if votes.len() == Digest::MAX_VOTES {
                     // Only the last part says how far the relay has got.
@@ -98,7 +101,7 @@ impl Digester {
             }
             votes.clear();
         }
-        self.waiting.clear();
+        self.waiting.iter_mut().for_each(Vec::clear);
         (self.sent, self.is_urgent) = (now, false);
     }
 }

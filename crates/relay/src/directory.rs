@@ -1,7 +1,7 @@
 //! The seats of the devices that have greeted, on the feeders whose tables the relay holds.
 //!
-//! A coordinator is asked about a device's first hello. So memory goes with the devices that come, and an enrolment
-//! makes no work here.
+//! A coordinator is asked about a device's first hello to either of its relays. So memory goes with the devices that
+//! come, and an enrolment makes no work here.
 
 use nordlicht_core::Roster;
 use nordlicht_wire::{DeviceId, Seat};
@@ -30,10 +30,22 @@ impl Directory {
         }
     }
 
+    /// Notes a seat that may have ended, unless it has.
+    pub fn hear_of(&mut self, device: DeviceId, seat: Seat, roster: &Roster) {
+        if holds(device, seat, roster) {
+            self.note(device, seat, roster);
+        }
+    }
+
     /// None says only that a coordinator must be asked.
     pub fn seat(&self, device: DeviceId, roster: &Roster) -> Option<Seat> {
-        let seat = *self.shards[shard_of(device)].get(&device)?;
-        (roster.table(seat.feeder)?.holder(seat.index) == Some(device)).then_some(seat)
+        self.last_seat(device).filter(|seat| holds(device, *seat, roster))
+    }
+
+    /// It may have ended.
+    #[inline]
+    pub fn last_seat(&self, device: DeviceId) -> Option<Seat> {
+        self.shards[shard_of(device)].get(&device).copied()
     }
 
     pub fn on_new_roster(&mut self) {
@@ -47,6 +59,10 @@ impl Directory {
             self.shards[self.last_swept].retain(|_, seat| roster.table(seat.feeder).is_some());
         }
     }
+}
+
+fn holds(device: DeviceId, seat: Seat, roster: &Roster) -> bool {
+    roster.table(seat.feeder).is_some_and(|table| table.holder(seat.index) == Some(device))
 }
 
 fn shard_of(device: DeviceId) -> usize {

@@ -18,13 +18,15 @@ use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
 const MAX_SENDERS: usize = 4;
 /// A wake-up costs as much as ten copies, so a sender sleeps until this many may leave.
 const COPIES_PER_SENDER: usize = 256;
-/// Votes and hellos come by the thousand each second. Taking them in rounds saves a wake-up for each. A vote that is
-/// news ends the round at once.
-const RECEPTION_ROUND: Duration = Duration::from_millis(4);
+/// Votes and hellos come by the thousand each second, and are taken in rounds, one before each digest. A vote that is
+/// news starts a round at once. It ends when no vote waits, or after so long.
+const LONGEST_ROUND: Duration = Duration::from_millis(2);
 /// Each of these has a socket of its own, so no storm of hellos holds up a vote.
 const LANES: &[u8] = &[Vote::NEWS, Vote::CALM];
-const RECEPTION_SLOTS: usize = 3 * 64;
-const IDLE: Duration = Duration::from_millis(10);
+const LANE_SLOTS: usize = 64;
+/// Between rounds, while it lacks the time.
+const TIMELESS_PAUSE: Duration = Duration::from_millis(4);
+const IDLE: Duration = Duration::from_millis(20);
 const COUNTING: Duration = Duration::from_millis(200);
 
 /// What the main thread has learned from the coordinators.
@@ -167,33 +169,38 @@ impl Shared {
     }
 
     fn receive(&self, mut reception: Reception) {
-        let (mut arrived, mut replies) = (RecvBatch::new(RECEPTION_SLOTS), SendBatch::default());
+        let (mut arrived, mut replies) =
+            (RecvBatch::new((LANES.len() + 1) * LANE_SLOTS), SendBatch::default());
         let (mut out, mut counted) = (Outbox::default(), Mono(0));
         while !self.node.stopping() {
-            self.socket.recv(&mut arrived);
             let membership = lock(&self.membership).clone();
-            if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
-                let now = self.node.now();
-                let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
+            let pause = if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
                 reception.configure(&map, &roster);
-                let detours = std::mem::take(&mut *lock(&self.detours));
-                detours.into_iter().for_each(|detour| reception.on_detour(now, detour));
-                reception.on_batch(now, arrived.is_full());
-                for arrival in arrived.iter_with_age() {
-                    reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
-                }
+                let (began, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
+                detours.into_iter().for_each(|detour| reception.on_detour(began, detour));
+                let (now, time) = loop {
+                    self.socket.recv(&mut arrived);
+                    let now = self.node.now();
+                    let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
+                    let votes = take_batch(&mut reception, now, time, &arrived, &mut replies);
+                    if votes < LANE_SLOTS || now.since(began) >= LONGEST_ROUND {
+                        break (now, time);
+                    }
+                    self.socket.send(&mut replies);
+                };
+                reception.digest(now, time, &mut out);
+                self.node.flush(&mut out);
                 let found = std::mem::take(&mut *lock(&self.found));
                 for found in found {
                     reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
                 }
-                reception.tick(now, time, &mut out);
-                self.node.flush(&mut out);
                 self.socket.send(&mut replies);
                 let census = std::mem::take(&mut *lock(&self.census));
                 for (from, message) in census {
                     // A copied ticket's life counts from a time after it came.
                     reception.on_census(self.node.now(), from, message, &mut out);
                 }
+                reception.tick(now, time, &mut out);
                 self.node.flush(&mut out);
                 if let Some((region, deliveries)) = reception.relist(now) {
                     lock(&self.dispatch).set_deliveries(region, deliveries);
@@ -202,14 +209,42 @@ impl Shared {
                     counted = now;
                     reception.add_counters(now, &mut lock(&self.reception_counters));
                 }
+                reception.next_digest().since(self.node.now())
             } else {
+                self.socket.recv(&mut arrived);
                 let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
                 arrived.iter().for_each(|(_, datagram)| device_clocks.on_datagram(now, datagram));
-            }
+                TIMELESS_PAUSE
+            };
             if !arrived.is_full() {
-                let news = self.socket.fds().next().expect("it has the first lane");
-                wait_readable(&[news], reception.urgency(self.node.now()).unwrap_or(RECEPTION_ROUND));
+                wait_readable(&[self.socket.fds().next().expect("it has the first lane")], pause);
             }
         }
     }
+}
+
+/// Returns how many of the datagrams were votes. The others are taken by source, so that the welcomes for one
+/// concentrator leave together.
+fn take_batch(
+    reception: &mut Reception,
+    now: Mono,
+    time: ClusterTime,
+    arrived: &RecvBatch,
+    replies: &mut SendBatch,
+) -> usize {
+    reception.on_batch(now, arrived.is_full());
+    reception.prefetch(now, arrived.iter().map(|(_, datagram)| datagram));
+    let mut others = Vec::new();
+    for arrival @ (_, _, datagram) in arrived.iter_with_age() {
+        if matches!(datagram.first(), Some(&(Vote::NEWS | Vote::CALM))) {
+            reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
+        } else {
+            others.push(arrival);
+        }
+    }
+    others.sort_by_key(|(from, ..)| *from);
+    for &arrival in &others {
+        reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
+    }
+    arrived.len() - others.len()
 }

@@ -21,6 +21,7 @@ mod round_trips;
 mod slowest;
 mod subscriptions;
 mod throttle;
+mod voters;
 
 use std::ops::DerefMut;
 

@@ -10,13 +10,12 @@ use nordlicht_core::message::control::{ControlMessage, Listener};
 use nordlicht_core::message::digest;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::panel::{Panel, region_sizes};
-use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
     FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat,
-    Values, Vote, Welcome, Window, frames,
+    Values, Vote, Welcome, frames,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::Found;
 use crate::census::Census;
@@ -29,6 +28,7 @@ use crate::invitations::Invitations;
 use crate::lookups::Lookups;
 use crate::round_trips::RoundTrips;
 use crate::subscriptions::{Greeting, LIFETIME, Subscriptions};
+use crate::voters::{NoVoter, Voter, Voters};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
@@ -37,6 +37,9 @@ const REFUSALS_PER_S: u32 = 10_000;
 
 /// The seats of other relays' feeders for which it remembers hellos. Beyond these, it answers and forgets.
 const MAX_GUEST_SEATS: u32 = 1 << 20;
+
+/// More would push each other out of the cache.
+const PREFETCHED_HELLOS: usize = 1024;
 
 /// Gateways, then relays.
 type Addresses = ([SocketAddr; 2], [SocketAddr; 2]);
@@ -104,8 +107,7 @@ pub struct Reception {
     feeders: FxHashMap<FeederId, Feeder>,
     guest_seats: u32,
     regions: Vec<Region>,
-    /// The seats that have voted in each window that can be fresh. Few are due, so it stays in the cache.
-    voted: [(Window, FxHashSet<Seat>); 3],
+    voters: Voters,
     digester: Digester,
     digest_due: Mono,
     /// The next welcome's nonce.
@@ -134,7 +136,7 @@ impl Reception {
             feeders: FxHashMap::default(),
             guest_seats: 0,
             regions: Vec::new(),
-            voted: Default::default(),
+            voters: Voters::default(),
             digester: Digester::default(),
             digest_due: Mono(0),
             unique: u128::from(boot) << 16,
@@ -153,6 +155,7 @@ impl Reception {
         }
         if !Arc::ptr_eq(&self.roster, roster) {
             self.directory.on_new_roster();
+            self.voters.on_new_roster();
         }
         (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
         self.census.configure(map, roster);
@@ -179,6 +182,22 @@ impl Reception {
         self.hello_limiter.on_batch(now, more_waiting);
     }
 
+    /// Starts loading what these datagrams will need. Each frame waits for memory several times, unless many wait at once.
+    pub fn prefetch<'a>(&self, now: Mono, datagrams: impl Iterator<Item = &'a [u8]>) {
+        let (mut greeting, may_shed) = (Vec::new(), self.hello_limiter.is_pressed(now));
+        for datagram in datagrams {
+            if let Ok(seat) = Vote::peek(datagram) {
+                self.voters.prefetch(seat);
+            } else if !may_shed && greeting.len() < PREFETCHED_HELLOS {
+                greeting.extend(datagram.chunks(Hello::LEN).flat_map(Hello::peek).map(|it| it.device));
+            }
+        }
+        for seat in Vec::from_iter(greeting.iter().filter_map(|device| self.directory.last_seat(*device))) {
+            self.feeders.get(&seat.feeder).inspect(|feeder| feeder.subscriptions.prefetch(seat.index));
+            self.census.prefetch(seat);
+        }
+    }
+
     /// `now` must be read after the datagram arrived, which was `age` ago. `reply` gets each frame that goes back to
     /// `from`.
     pub fn on_datagram(
@@ -191,15 +210,18 @@ impl Reception {
         if self.map.is_none() {
             return;
         }
-        let (sheds, mut has_shed) = (!self.hello_limiter.admits(now), false);
+        let mut sheds = None;
         for frame in frames(datagram) {
             let outcome = frame.and_then(|(kind, frame)| match kind {
                 // Only the first is looked at, which shows whose concentrator is alive.
-                Kind::Hello if sheds && std::mem::replace(&mut has_shed, true) => {
+                Kind::Hello if sheds == Some(true) => {
                     self.counters.shed_hellos += 1;
                     Ok(())
                 }
-                Kind::Hello => self.on_hello(now, time, (from, frame), sheds, &mut reply),
+                Kind::Hello => {
+                    let sheds = *sheds.get_or_insert_with(|| !self.hello_limiter.admits(now));
+                    self.on_hello(now, time, (from, frame), sheds, &mut reply)
+                }
                 Kind::Vote => {
                     self.on_vote(now, ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame)
                 }
@@ -238,31 +260,36 @@ impl Reception {
     /// A gateway's word on which seat a device needs.
     pub fn on_detour(&mut self, now: Mono, (device, seat): Found) {
         // No coordinator may be there to tell it.
-        let is_newest =
-            |it: &Seat| self.roster.table(it.feeder).and_then(|table| table.holder(it.index)) == Some(device);
-        if let Some(newest) = seat.filter(is_newest) {
-            self.directory.note(device, newest, &self.roster);
-        }
+        seat.into_iter().for_each(|seat| self.directory.hear_of(device, seat, &self.roster));
         self.detours.set(now, device, seat);
     }
 
     pub fn on_census(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
         self.census.on_message(now, from, message, out);
+        // So no coordinator is asked about a device that has greeted the other relay.
+        self.census
+            .take_newcomers()
+            .for_each(|(device, seat)| self.directory.hear_of(device, seat, &self.roster));
     }
 
-    /// Sends the digest and the returns that are due. Call it after each batch of datagrams.
-    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+    /// Sends the digests that are due. They say that every vote which arrived until now has been passed on.
+    pub fn digest(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
-        self.census.tick(now, out);
-        self.round_trips.age(now);
-        self.directory.sweep(&self.roster);
-        self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
         self.digest_due = now + self.digester.due_in(time);
     }
 
-    /// How soon the next digest is due, unless that has passed.
-    pub fn urgency(&self, now: Mono) -> Option<Duration> {
-        (now < self.digest_due + Duration::from_millis(1)).then(|| self.digest_due.since(now))
+    /// [`Self::digest`], and all that is less urgent. Call it after each round of datagrams.
+    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        self.digest(now, time, out);
+        self.census.tick(now, out);
+        self.voters.tidy(now, time.window());
+        self.round_trips.age(now);
+        self.directory.sweep(&self.roster);
+        self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
+    }
+
+    pub fn next_digest(&self) -> Mono {
+        self.digest_due
     }
 
     /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
@@ -452,21 +479,17 @@ impl Reception {
 
     fn on_vote(&mut self, now: Mono, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
         let seat = Vote::peek(frame)?;
-        let roll = self.roster.roll(seat.feeder);
-        if roll.is_some_and(|roll| roll.table().is_none()) {
-            self.counters.stray_votes += 1;
-            return Ok(());
-        }
-        let is_enrolled = |table: &&Arc<SeatTable>| {
-            table.term(seat.index).is_some_and(|term| term.covers(arrived.window()))
+        let voter = match self.voters.find(seat, arrived.window(), &self.roster, &self.key) {
+            Ok(voter) => voter,
+            Err(cause) => {
+                *match cause {
+                    NoVoter::Stray => &mut self.counters.stray_votes,
+                    NoVoter::NotEnrolled => &mut self.counters.not_enrolled,
+                } += 1;
+                return Ok(());
+            }
         };
-        let voter =
-            roll.and_then(|roll| Some((roll.region, roll.table().filter(is_enrolled)?.device(seat.index)?)));
-        let Some((region, device)) = voter else {
-            self.counters.not_enrolled += 1;
-            return Ok(());
-        };
-        let (key, lot) = self.key.key_and_lot(device);
+        let Voter { region, key, lot, .. } = voter.0;
         let Vote { window, frequency_mhz, is_news, .. } = Vote::open(frame, &key)?;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
@@ -477,11 +500,7 @@ impl Reception {
             self.counters.stray_votes += 1;
             return Ok(());
         }
-        let (held, voted) = &mut self.voted[(window.0 % 3) as usize];
-        if std::mem::replace(held, window) != window {
-            voted.clear();
-        }
-        if voted.insert(seat) {
+        if self.voters.note(voter, window) {
             self.counters.votes += 1;
             self.regions[usize::from(region)].invitations.on_vote(now, rank);
             self.digester.vote(region, digest::Vote { seat, rank, window, frequency_mhz, arrived }, is_news);

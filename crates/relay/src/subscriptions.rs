@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::Listener;
+use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{FeederId, Hello, SeatId};
 use rustc_hash::FxHashMap;
 
@@ -69,6 +70,12 @@ impl Subscriptions {
         if std::mem::replace(&mut self.rank, rank).is_none() && rank.is_some() {
             self.listeners.iter_mut().for_each(|listener| listener.until = listener.heard + LIFETIME);
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, index: SeatId) {
+        prefetch_at(&self.seats, index as usize);
+        prefetch_at(&self.listeners, 0);
     }
 
     /// Takes an authenticated hello of an enrolled seat. It can move only that seat.

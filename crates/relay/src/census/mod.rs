@@ -72,6 +72,7 @@ pub struct Census {
     rolls: BTreeMap<RegionId, Roll>,
     /// The devices that have a claim on a seat which has ended. Each pushes by that until it greets.
     leaving: FxHashMap<DeviceId, Seat>,
+    newcomers: Vec<(DeviceId, Seat)>,
     /// When each of the other relays is asked next.
     asks: BTreeMap<u16, Mono>,
     short_life_s: u32,
@@ -98,6 +99,7 @@ impl Census {
             feeders,
             rolls,
             leaving,
+            newcomers: Vec::new(),
             asks,
             short_life_s,
             rounds: 0,
@@ -146,6 +148,16 @@ impl Census {
         self.choose_life();
     }
 
+    #[inline]
+    pub fn prefetch(&self, seat: Seat) {
+        self.feeders.get(&seat.feeder).inspect(|feeder| feeder.register.prefetch(seat.index));
+    }
+
+    /// The devices that it has first heard of from another relay, since the last call.
+    pub fn take_newcomers(&mut self) -> impl Iterator<Item = (DeviceId, Seat)> {
+        self.newcomers.drain(..)
+    }
+
     /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's.
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello) -> Option<Ticket> {
         let Hello { device, boot, counter, claim, missed, lacks_acks, is_joining, .. } = *hello;
@@ -181,7 +193,7 @@ impl Census {
                 }
                 for changes in all {
                     if let Some(feeder) = self.feeders.get_mut(&changes.feeder) {
-                        feeder.register.on_changes(now, changes);
+                        feeder.register.on_changes(now, changes, &mut self.newcomers);
                     }
                 }
             }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
 use nordlicht_core::message::power::Headroom;
+use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Claim, DeviceId, FeederId, MAX_HOLD_MS, SeatId};
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
@@ -103,6 +104,11 @@ impl Register {
         claimed.map(|it| (it.entry.seat, it.entry.device))
     }
 
+    #[inline]
+    pub fn prefetch(&self, seat: SeatId) {
+        self.seats.get(seat as usize).inspect(|seat| prefetch_all(*seat));
+    }
+
     /// Takes what a hello to this relay says.
     pub fn enter(&mut self, now: Mono, entry: Entry) {
         self.merge(now, entry, 0);
@@ -181,10 +187,25 @@ impl Register {
         Changes { feeder: self.feeder, asker, entries, until, covers }
     }
 
-    pub fn on_changes(&mut self, now: Mono, changes: Changes) {
+    pub fn on_changes(
+        &mut self,
+        now: Mono,
+        changes: Changes,
+        newcomers: &mut Vec<(DeviceId, nordlicht_wire::Seat)>,
+    ) {
         // An answer to an earlier register leaves out what that one had.
         if changes.asker == self.id {
-            changes.entries.into_iter().for_each(|entry| self.merge(now, entry, changes.until.register));
+            changes.entries.iter().for_each(|entry| self.prefetch(entry.seat));
+            for entry in changes.entries {
+                let known = self.seats.get(entry.seat as usize).filter(|it| it.until.is_some());
+                if known.is_none_or(|it| it.entry.device != entry.device) {
+                    newcomers.push((
+                        entry.device,
+                        nordlicht_wire::Seat { feeder: self.feeder, index: entry.seat },
+                    ));
+                }
+                self.merge(now, entry, changes.until.register);
+            }
             for cover in changes.covers.into_iter().flatten() {
                 self.cover(cover, now + Duration::from_millis(cover.life_ms.into()));
             }
