@@ -19,7 +19,7 @@ use crate::cluster::headcount::Headcount;
 use crate::cluster::reports::Cluster;
 use crate::live::balancer::Repeated;
 use crate::live::feed::Head;
-use crate::live::loads::LoadMerger;
+use crate::live::loads::LoadForwarder;
 use crate::live::recall::Signers;
 use crate::live::region::{OwnedRegion, SETTLE_MS, ended_before};
 use crate::query::access::Access;
@@ -61,7 +61,7 @@ pub struct Aggregator {
     me: NodeId,
     boot: u64,
     member: Member,
-    loads: LoadMerger,
+    loads: LoadForwarder,
     cluster: Cluster,
     access: Access,
     headcount: Headcount,
@@ -85,7 +85,7 @@ impl Aggregator {
             me,
             boot,
             member: Member::new(me, coordinators, boot),
-            loads: LoadMerger::default(),
+            loads: LoadForwarder::default(),
             cluster: Cluster::default(),
             access: Access::default(),
             headcount: Headcount::default(),
@@ -159,7 +159,9 @@ impl Aggregator {
                     region.balancer.missed.on_commands(from, &windows, &issued);
                 }
             }
-            (_, Message::Control(message)) => self.loads.on_message(from, &message),
+            (Role::Gateway, Message::Control(ControlMessage::Loads { region, loads })) => {
+                self.member.map().into_iter().for_each(|map| self.loads.on_loads(map, region, &loads));
+            }
             (Role::Gateway, Message::Windows(WindowsMessage::Publish(publish))) => {
                 self.on_publish(now, from, publish);
             }
@@ -170,9 +172,9 @@ impl Aggregator {
     /// Call it at least every 40 ms.
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
         self.member.tick(now, out);
+        self.loads.tick(out);
         let (Some(time), Some(fleet)) = (self.follow(now), &mut self.fleet) else { return };
         let (map, window) = (&fleet.map, time.window());
-        self.loads.tick(now, map, &fleet.roster, out);
         let checks_leases = self.leases_checked.replace(window) != Some(window);
         let current_at = self.cluster.currency.at().window();
         self.headcount.on_current(current_at, &self.cluster.currency.voters);

@@ -26,7 +26,7 @@ use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::panel::region_sizes;
 use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::Holder;
-use nordlicht_wire::{FeederId, RegionId, SigningKey};
+use nordlicht_wire::{RegionId, SigningKey};
 
 use self::clocks::Clocks;
 use self::fitness::Fitness;
@@ -115,8 +115,11 @@ impl Controller {
                 self.relays.on_answer(now, from.index, probe_sent);
                 self.clocks.on_answer(now, from, probe_sent, Stamp { boot: relay_boot, clock });
             }
-            (Role::Aggregator | Role::Controller, Message::Control(ControlMessage::Loads(loads))) => {
-                self.on_loads(now, from.role, &loads, out);
+            (
+                Role::Aggregator | Role::Controller,
+                Message::Control(ControlMessage::Loads { region, loads }),
+            ) => {
+                self.on_loads(now, from.role, region, &loads, out);
             }
             (Role::Relay, Message::Census(CensusMessage::Returns { region, feeders })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
@@ -255,10 +258,6 @@ impl Controller {
             }
         }
         self.regions.values_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));
-    }
-
-    fn region_of(&mut self, feeder: FeederId) -> Option<&mut Region> {
-        self.regions.get_mut(self.region_of.get(usize::from(feeder))?)
     }
 
     fn configure(&mut self, now: Mono) {

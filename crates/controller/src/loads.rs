@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
-use nordlicht_core::loads::send_loads;
-use nordlicht_core::message::control::Load;
-use nordlicht_core::{Mono, Outbox, Role};
+use nordlicht_core::message::control::{ControlMessage, Load};
+use nordlicht_core::message::packed::Packed;
+use nordlicht_core::{Message, Mono, Outbox, Role};
+use nordlicht_wire::RegionId;
 
 use crate::Controller;
 
@@ -13,20 +14,27 @@ use crate::Controller;
 const FRESH: Duration = Duration::from_millis(700);
 
 impl Controller {
-    pub(crate) fn on_loads(&mut self, now: Mono, from: Role, loads: &[Load], out: &mut Outbox) {
+    pub(crate) fn on_loads(
+        &mut self,
+        now: Mono,
+        from: Role,
+        id: RegionId,
+        loads: &Packed<Load>,
+        out: &mut Outbox,
+    ) {
         let Some(time) = self.member.sure_time(now) else { return };
-        for load in loads {
-            let Some(region) = self.region_of(load.feeder) else { continue };
-            region.steering.on_load(now, time, load);
+        let Some(region) = self.regions.get_mut(&id) else { return };
+        for load in loads.iter() {
+            region.steering.on_load(now, time, &load);
             if from == Role::Aggregator {
                 let age = Duration::from_micros(time.0.saturating_sub(load.time.0));
                 region.informed_until = region.informed_until.max(now + FRESH.saturating_sub(age));
             }
         }
-        let rivals = self.fitness.uninformed();
-        if from == Role::Aggregator && !rivals.is_empty() {
-            let place = |load: &Load| Some((*self.region_of.get(usize::from(load.feeder))?, *load));
-            send_loads(&Vec::from_iter(loads.iter().filter_map(place)), &rivals, out);
+        for (rival, regions) in self.fitness.uninformed() {
+            if from == Role::Aggregator && regions.contains(&id) {
+                out.send(rival, Message::Control(ControlMessage::Loads { region: id, loads: loads.clone() }));
+            }
         }
     }
 }

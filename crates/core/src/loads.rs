@@ -1,14 +1,12 @@
-//! How feeders' loads reach the controllers, from gateways and from aggregators.
+//! How feeders' loads leave a gateway.
 
 use std::collections::BTreeMap;
 
 use nordlicht_wire::RegionId;
 
 use crate::message::control::{ControlMessage, Load};
+use crate::message::packed::Packed;
 use crate::{Message, NodeId, Outbox};
-
-/// So many fit the urgent lane, however large their figures.
-pub const LOADS_PER_MESSAGE: usize = 6;
 
 /// For each node, its regions in rising order.
 pub type Receivers = BTreeMap<NodeId, Vec<RegionId>>;
@@ -19,9 +17,14 @@ pub fn of_regions<T: Copy>(all: &[(RegionId, T)], regions: &[RegionId]) -> Vec<T
 }
 
 pub fn send_loads(loads: &[(RegionId, Load)], to: &Receivers, out: &mut Outbox) {
-    for (node, regions) in to {
-        for chunk in of_regions(loads, regions).chunks(LOADS_PER_MESSAGE) {
-            out.send(*node, Message::Control(ControlMessage::Loads(chunk.to_vec())));
+    let mut sorted = Vec::from_iter(loads);
+    sorted.sort_by_key(|(region, _)| *region);
+    for of_region in sorted.chunk_by(|one, next| one.0 == next.0) {
+        let region = of_region[0].0;
+        for loads in Packed::lists(of_region.iter().map(|(_, load)| *load)) {
+            for (node, _) in to.iter().filter(|(_, regions)| regions.binary_search(&region).is_ok()) {
+                out.send(*node, Message::Control(ControlMessage::Loads { region, loads: loads.clone() }));
+            }
         }
     }
 }
@@ -53,7 +56,9 @@ mod tests {
             idle: headroom,
             silent: Silent { devices, headroom, draw_w: watts as u64, feed_w: watts as u64 },
         };
-        let message = Message::Control(ControlMessage::Loads(vec![load; LOADS_PER_MESSAGE]));
-        assert!(postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES);
+        for loads in Packed::lists([load; 20]) {
+            let message = Message::Control(ControlMessage::Loads { region: RegionId::MAX, loads });
+            assert!(postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES);
+        }
     }
 }

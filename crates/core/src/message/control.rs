@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::digest::Digest;
+use super::packed::Packed;
 use super::power::Headroom;
 use crate::{ClusterTime, Mono};
 
@@ -22,7 +23,7 @@ pub enum ControlMessage {
     /// Relay to controllers.
     Digest(Digest),
     /// Gateway to aggregators, and aggregator to controllers.
-    Loads(Vec<Load>),
+    Loads { region: RegionId, loads: Packed<Load> },
     /// Controller to relay: "what does your clock say?"
     Probe { boot: u64, sent: Mono },
     /// Relay to controller. It echoes the probe, which shows that the link works in both directions.

@@ -1,0 +1,61 @@
+//! A list that is encoded once, however many nodes get it or pass it on.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Lane;
+
+/// The most bytes of one list. The rest of an urgent message is for its kind, a region and the length.
+pub const ROOM: usize = Lane::URGENT_BYTES - 8;
+
+/// Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Packed<T>(Bytes, PhantomData<T>);
+
+impl<T: Serialize + DeserializeOwned> Packed<T> {
+    /// As many lists as it takes for each to fit the urgent lane. No item may take more than [`ROOM`].
+    pub fn lists(items: impl IntoIterator<Item = T>) -> Vec<Self> {
+        let (mut lists, mut bytes, mut used) = (Vec::new(), [0; 2 * ROOM], 0);
+        let list = |bytes: &[u8]| Self(Bytes::copy_from_slice(bytes), PhantomData);
+        for item in items {
+            let len = postcard::to_slice(&item, &mut bytes[used..][..ROOM]).expect("an item fits").len();
+            if used + len > ROOM {
+                lists.push(list(&bytes[..used]));
+                bytes.copy_within(used..used + len, 0);
+                used = 0;
+            }
+            used += len;
+        }
+        lists.extend((used > 0).then(|| list(&bytes[..used])));
+        lists
+    }
+
+    /// It ends early at an item that can't be decoded, which is then as good as lost on the way.
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let item;
+            (item, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(item)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_fill_each_list_and_come_back_in_order() {
+        let items = Vec::from_iter((0..100).map(|byte| vec![byte; 99]));
+        let lists = Packed::<Vec<u8>>::lists(items.clone());
+        assert_eq!(lists.len(), 100_usize.div_ceil(ROOM / 100));
+        assert_eq!(Vec::from_iter(lists.iter().flat_map(Packed::iter)), items);
+        assert!(Packed::<u8>::lists([]).is_empty());
+        assert_eq!(Packed::<Vec<u8>>(lists[0].0.slice(..150), PhantomData).iter().count(), 1);
+    }
+}
