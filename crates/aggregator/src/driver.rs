@@ -98,6 +98,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         let until = node.now() + TICK;
         has_backlog = false;
         while let Some((from, message)) = node.try_recv() {
+            let now = node.now();
             match api.calls.take_reply(from, message) {
                 Some(Message::History(message)) => {
                     api.peers
@@ -105,10 +106,10 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                         .into_iter()
                         .for_each(|it| queue(&jobs, Job::Message(from, it), &store));
                 }
-                Some(message) => aggregator.on_message(node.now(), from, message, &mut out),
+                Some(message) => aggregator.on_message(now, from, message, &mut out),
                 None => {}
             }
-            has_backlog = node.now() >= until;
+            has_backlog = now >= until;
             if has_backlog {
                 break;
             }

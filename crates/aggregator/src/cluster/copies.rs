@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use nordlicht_api::reply::{self, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscount, Replica, has_archive};
@@ -25,6 +25,8 @@ pub struct Copies {
     pub(crate) current_at: ClusterTime,
     /// The reports of the gateways whose copies count: they run, and the catalogue has checked their disks as they are.
     present: BTreeMap<u16, Arc<Report>>,
+    /// It is asked for each feeder, and looks at each gateway.
+    is_behind: OnceLock<bool>,
 }
 
 impl Copies {
@@ -34,7 +36,13 @@ impl Copies {
         replica: Replica,
         reports: impl Iterator<Item = (u16, Arc<Report>)>,
     ) -> Self {
-        let mut copies = Self { map, replica, current_at: ClusterTime(0), present: reports.collect() };
+        let mut copies = Self {
+            map,
+            replica,
+            current_at: ClusterTime(0),
+            present: reports.collect(),
+            is_behind: OnceLock::new(),
+        };
         let catalogue = copies.replica.clone();
         copies
             .retain(|gateway, stamp| catalogue.catalogue().is_some_and(|it| it.has_checked(gateway, stamp)));
@@ -43,6 +51,7 @@ impl Copies {
 
     /// Counts the copies of only those gateways that are `kept`.
     pub fn retain(&mut self, kept: impl Fn(u16, DiskStamp) -> bool) {
+        self.is_behind = OnceLock::new();
         self.present
             .retain(|gateway, it| it.gateway.as_ref().is_some_and(|report| kept(*gateway, report.stamp)));
     }
@@ -50,9 +59,11 @@ impl Copies {
     /// Whether gateways have sealed files that the coordinators have yet to learn of, as after a restore from a backup,
     /// or have trimmed or deleted by a catalogue that has yet to arrive here.
     fn is_behind(&self, catalogue: &Catalogue) -> bool {
-        catalogue.has_unlisted()
-            || self.reports().any(|report| report.log_from > catalogue.sealed_until)
-            || self.has_missed_a_deletion(catalogue)
+        *self.is_behind.get_or_init(|| {
+            catalogue.has_unlisted()
+                || self.reports().any(|report| report.log_from > catalogue.sealed_until)
+                || self.has_missed_a_deletion(catalogue)
+        })
     }
 
     fn has_missed_a_deletion(&self, catalogue: &Catalogue) -> bool {
@@ -272,20 +283,12 @@ impl Copies {
         self.catalogue().is_some_and(|catalogue| catalogue.recalled.miscounts(windows).any(concerns))
     }
 
-    /// Whether a log that no tenure names may have readings of `windows` that a feeder's owner has yet to take.
-    fn has_yet_to_gather(
-        &self,
-        catalogue: &Catalogue,
-        (feeder, placement): (FeederId, &Placement),
-        windows: &Range<Window>,
-    ) -> bool {
+    /// Whether one of the `untracked` logs may have readings that a feeder's owner has yet to take.
+    fn has_yet_to_gather(&self, (feeder, placement): (FeederId, &Placement), untracked: &[u16]) -> bool {
         // A copy that has found itself equal may have nothing to offer.
         let is_level = |it: u16| it == placement.owner || it == placement.copy && self.is_agreed(feeder);
         let gathered = || self.report(placement.owner).into_iter().flat_map(|report| &report.gathered);
-        let mut others =
-            catalogue.untracked_logs(windows).filter(|it| !is_level(*it) && self.is_present(*it));
-        self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
-            || others.any(|other| gathered().all(|it| it.gateway != other))
+        untracked.iter().any(|&other| !is_level(other) && gathered().all(|it| it.gateway != other))
     }
 
     /// Whether a pair that this map doesn't name may have acked readings of `windows`, by `now`.
@@ -315,24 +318,27 @@ impl Copies {
         })
     }
 
-    /// Why owner and copy may lack some of the feeder's `windows` that were published before `started`.
+    /// Why owner and copy may lack some of a feeder's `windows` that were published before `started`.
     pub(crate) fn may_have_forgotten(
         &self,
-        feeder: FeederId,
         windows: &Range<Window>,
         started: Window,
-    ) -> Option<StaleCause> {
-        let (catalogue, placement) =
-            (self.catalogue().filter(|_| !windows.is_empty())?, self.map.placement(feeder)?);
-        let is_apart =
-            |holders: &[u16]| matches!(holders, [one] if ![placement.owner, placement.copy].contains(one));
-        let mut losses = catalogue.losses.iter().filter(|loss| !loss.contested);
-        if losses.any(|loss| loss.at.window() >= started && loss.touches(feeder, windows)) {
-            Some(StaleCause::Lost)
-        } else if self.has_yet_to_gather(catalogue, (feeder, placement), windows) {
-            Some(StaleCause::Restore)
-        } else {
-            catalogue.holders(feeder, windows).any(is_apart).then_some(StaleCause::CopiesAway)
+    ) -> impl Fn(FeederId) -> Option<StaleCause> {
+        let is_away =
+            self.catalogue().is_some_and(|it| self.lacks_untracked(it, windows, |it| !self.is_present(it)));
+        let untracked = self.catalogue().into_iter().flat_map(|it| it.untracked_logs(windows));
+        let untracked = Vec::from_iter(untracked.filter(|it| self.is_present(*it)));
+        move |feeder| {
+            let (catalogue, placement) = (self.catalogue()?, self.map.placement(feeder)?);
+            let is_apart = |holders: &[u16]| matches!(holders, [one] if ![placement.owner, placement.copy].contains(one));
+            let mut losses = catalogue.losses.iter().filter(|loss| !loss.contested);
+            if losses.any(|loss| loss.at.window() >= started && loss.touches(feeder, windows)) {
+                Some(StaleCause::Lost)
+            } else if is_away || self.has_yet_to_gather((feeder, placement), &untracked) {
+                Some(StaleCause::Restore)
+            } else {
+                catalogue.holders(feeder, windows).any(is_apart).then_some(StaleCause::CopiesAway)
+            }
         }
     }
 }

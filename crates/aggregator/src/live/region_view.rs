@@ -109,15 +109,16 @@ impl RegionView {
         // A doubt of what has left the ledgers is no doubt of later windows.
         let settled = republished_from(self.time.window()).min(self.started);
         let parts = [self.memory_from().max(settled)..self.started, self.memory_from()..settled];
-        let with_forgotten = |(&feeder, doubts): (&FeederId, &Doubts)| {
-            let mut doubts = doubts.clone();
-            for windows in &parts {
-                let cause = self.copies.may_have_forgotten(feeder, windows, self.started);
-                cause.into_iter().for_each(|cause| doubts.add(cause, Window(0)..windows.end));
+        self.cache.doubts.get_or_init(|| {
+            let mut all = self.doubts.clone();
+            for windows in parts.iter().filter(|it| !it.is_empty()) {
+                let cause_of = self.copies.may_have_forgotten(windows, self.started);
+                for (&feeder, doubts) in self.feeders.iter().zip(&mut all) {
+                    cause_of(feeder).into_iter().for_each(|cause| doubts.add(cause, Window(0)..windows.end));
+                }
             }
-            doubts
-        };
-        self.cache.doubts.get_or_init(|| self.feeders.iter().zip(&self.doubts).map(with_forgotten).collect())
+            all
+        })
     }
 
     /// Whether it has been sent all that the running gateways have published, so that no other owner can know more.
@@ -192,12 +193,13 @@ impl RegionView {
         (windows, first): (Range<Window>, Window),
         before: Option<(&Self, &[Group], Window)>,
     ) -> Vec<Aggregate> {
-        let same_doubts = before.is_some_and(|(old, ..)| old.marks_by() == self.marks_by());
+        let marked_alike_until = before.map_or(Window(0), |(old, ..)| self.marked_alike_until(old));
         let mut news = Vec::new();
         for window in (windows.start.0..windows.end.0).map(Window) {
             let old = before.filter(|(.., told)| window <= *told);
             let same = |old: &Self| {
-                same_doubts && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
+                window < marked_alike_until
+                    && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
             };
             if old.is_some_and(|(old, ..)| if window < old.known_from { window < first } else { same(old) }) {
                 continue;
@@ -239,10 +241,15 @@ impl RegionView {
         due.iter().take(at_once).filter_map(aggregate).collect()
     }
 
-    /// All that an aggregate in memory depends on, besides its row.
-    fn marks_by(&self) -> impl PartialEq {
-        let versions = (self.map.version, self.roster.version, self.copies.catalogue().map(|it| it.version));
-        (&self.doubts, self.roster_until, versions)
+    /// The aggregates of earlier windows in memory differ only if their rows do.
+    fn marked_alike_until(&self, other: &Self) -> Window {
+        let basis = |it: &Self| {
+            let catalogue = it.copies.catalogue().map(|catalogue| catalogue.version);
+            (it.map.version, it.roster.version, catalogue, it.roster_until)
+        };
+        let differences =
+            self.doubts().iter().zip(other.doubts()).map(|(ours, theirs)| ours.first_difference(theirs));
+        if basis(self) == basis(other) { differences.fold(Window::NEVER, Window::min) } else { Window(0) }
     }
 
     /// Whether an earlier life may have shown more than this stale window from the disk, which running gateways are

@@ -12,10 +12,22 @@ use crate::{Copies, View};
 impl View {
     pub fn site_losses(&self, copies: &Copies) -> Vec<SiteLoss> {
         let sites = BTreeSet::from_iter(self.map.nodes.values().map(|info| &info.site));
-        sites.into_iter().map(|site| self.site_loss(site, copies)).collect()
+        let relays =
+            self.map.with_role(Role::Relay).filter_map(|(relay, _)| Some((relay.index, self.report(relay)?)));
+        let unheard =
+            BTreeSet::from_iter(relays.flat_map(|(relay, report)| {
+                report.reached.unreached.iter().map(move |feeder| (relay, *feeder))
+            }));
+        let heard = |(feeder, placement): (FeederId, &Placement)| {
+            placement.relays.map(|relay| (!unheard.contains(&(relay, feeder))).then_some(relay))
+        };
+        let mut pairs = BTreeSet::new();
+        pairs.extend((0..=FeederId::MAX).zip(&self.map.placements).map(heard));
+        sites.into_iter().map(|site| self.site_loss(site, copies, &pairs)).collect()
     }
 
-    fn site_loss(&self, site: &str, copies: &Copies) -> SiteLoss {
+    /// `pairs` has the relays that each feeder hears. Thousands of feeders share a few.
+    fn site_loss(&self, site: &str, copies: &Copies, pairs: &BTreeSet<[Option<u16>; 2]>) -> SiteLoss {
         // Without a majority of working disks, the map can't mark such a coordinator as down.
         let can_write = |report: &Report| !report.disk_failed;
         let is_left = |node: NodeId| {
@@ -41,13 +53,6 @@ impl View {
                 && !self.cluster.relays.is_deaf(self.now, relay)
                 && !is_cut_off(relay)
         };
-        let is_heard = |relay, feeder| {
-            let report = self.report(Role::Relay.node(relay));
-            report.is_some_and(|it| it.reached.unreached.binary_search(&feeder).is_err())
-        };
-        let has_relay = |(feeder, placement): (FeederId, &Placement)| {
-            placement.relays.into_iter().any(|relay| serves(relay) && is_heard(relay, feeder))
-        };
         let has_history = |(region, owners): (RegionId, &Owners)| {
             let is_there = |it: &&u16| {
                 self.map.nodes.get(&Role::Aggregator.node(**it)).is_some_and(|it| it.site == site)
@@ -64,7 +69,7 @@ impl View {
             leases_survive: [Role::Coordinator, Role::Controller]
                 .into_iter()
                 .all(|role| reports(role).any(hears_majority)),
-            relays_survive: (0..=FeederId::MAX).zip(&self.map.placements).all(has_relay),
+            relays_survive: pairs.iter().all(|pair| pair.iter().flatten().copied().any(serves)),
             history_survives: (0..=RegionId::MAX).zip(&self.map.owners).all(has_history),
         }
     }

@@ -23,6 +23,18 @@ impl Doubts {
         other.0.iter().for_each(|(cause, windows)| self.add(*cause, windows.clone()));
     }
 
+    /// The two agree on every window before this one.
+    pub fn first_difference(&self, other: &Self) -> Window {
+        let unshared = |ours: &Self, theirs: &Self| {
+            ours.0
+                .iter()
+                .filter(|it| !theirs.0.contains(it))
+                .map(|(_, windows)| windows.start)
+                .fold(Window::NEVER, Window::min)
+        };
+        unshared(self, other).min(unshared(other, self))
+    }
+
     /// Those that concern any of `windows`.
     pub fn causes(&self, windows: Range<Window>) -> impl Iterator<Item = StaleCause> {
         self.0.iter().filter(move |(_, own)| overlap(own, &windows)).map(|(cause, _)| *cause)
