@@ -1,6 +1,5 @@
 //! Whose votes are due when. A member is due at its seat's phase plus its usual delay, once its relay has reported.
 
-use std::cell::OnceCell;
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
@@ -40,16 +39,14 @@ struct Slot {
     due_us: u32,
     delay_us: i32,
     row: u32,
+    feeder_members: u32,
 }
 
 #[derive(Default)]
 pub struct Schedule {
-    /// In the order in which they are due.
+    /// Each in the order in which they are due.
+    quick: Vec<Slot>,
     all: Vec<Slot>,
-    /// The quicker half of those, listed only if many votes are missing.
-    quick: OnceCell<Vec<Slot>>,
-    /// How many of them each feeder has.
-    of_feeder: Vec<u32>,
     pub median_delay_us: i32,
     /// When the latest vote arrived, and the first after a silence.
     arrived_us: u64,
@@ -79,48 +76,39 @@ impl Schedule {
 
     /// Lists the members that were heard from `since_us` on. It must follow any move of the rows.
     pub fn rebuild(&mut self, members: &Members, since_us: u64) {
+        let Self { quick, all, .. } = self;
         let heard = (0..).zip(members.rows.iter()).filter(|(_, member)| member.sampled_us >= since_us);
-        let (mut order, mut delays_us) =
-            (Vec::with_capacity(self.all.len()), Vec::with_capacity(self.all.len()));
-        (self.quick, self.of_feeder) = (OnceCell::new(), vec![0; members.feeders.len()]);
-        for (row, member) in heard {
-            order.push(u64::from(member.due_us()) << 32 | row);
-            delays_us.push(member.delay_us);
-            self.of_feeder[usize::from(member.feeder)] += 1;
+        all.clear();
+        all.extend(heard.map(|(row, member)| Slot {
+            due_us: member.due_us(),
+            delay_us: member.delay_us,
+            row,
+            feeder_members: 1,
+        }));
+        if let Some(middle) = all.len().checked_sub(1).map(|last| last / 2) {
+            self.median_delay_us = all.select_nth_unstable_by_key(middle, |slot| slot.delay_us).1.delay_us;
         }
-        if let Some(middle) = delays_us.len().checked_sub(1).map(|last| last / 2) {
-            self.median_delay_us = *delays_us.select_nth_unstable(middle).1;
-        }
-        order.sort_unstable();
-        let slot = |due_us, row| Slot { due_us, delay_us: members.rows[row as usize].delay_us, row };
-        self.all.clear();
-        self.all.extend(order.into_iter().map(|both| slot((both >> 32) as u32, both as u32)));
-    }
-
-    fn list_quick(&self, members: &Members) -> Vec<Slot> {
-        let (mut all, mut quick) = (self.all.clone(), Vec::<Slot>::new());
         let member = |slot: &Slot| &members.rows[slot.row as usize];
         all.sort_by_cached_key(|slot| {
             let slower_us = (slot.delay_us - self.median_delay_us - TIE_US).max(0) as u64;
             let lot = FxBuildHasher.hash_one((member(slot).seat, member(slot).rank)) as u16;
             u64::from(member(slot).feeder) << 48 | slower_us << 16 | u64::from(lot)
         });
+        quick.clear();
         let mut listed = 0;
-        for slots in all.chunk_by(|a, b| member(a).feeder == member(b).feeder) {
-            listed += slots.len();
+        for slots in all.chunk_by_mut(|a, b| member(a).feeder == member(b).feeder) {
+            let count = slots.len();
+            slots.iter_mut().for_each(|slot| slot.feeder_members = count as u32);
+            listed += count;
             quick.extend(&slots[..listed / 2 - quick.len()]);
         }
         quick.sort_unstable_by_key(|slot| slot.due_us);
-        quick
+        all.sort_unstable_by_key(|slot| slot.due_us);
     }
 
     /// Adds the votes that were due, from the newest back, for at most one window.
     pub fn poll(&self, voters: Voters, suspects: Suspects, members: &Members, poll: &mut Poll) {
-        let slots = if voters == Voters::Remaining {
-            self.quick.get_or_init(|| self.list_quick(members))
-        } else {
-            &self.all
-        };
+        let slots = if voters == Voters::Remaining { &self.quick } else { &self.all };
         let depth = match (voters, suspects) {
             (Voters::All(depth), Suspects::Dissenters) => depth,
             _ => SHORT_VOTES,
@@ -151,8 +139,7 @@ impl Schedule {
                 // It is not waited for if it also missed its last vote, or if its feeder has fallen silent. A small region
                 // would be late anyway, so there the few that are left don't speak until the rest have missed two.
                 let is_awaited = || {
-                    let patience_us =
-                        STALL_US + 6 * WINDOW_US / u64::from(self.of_feeder[usize::from(member.feeder)]);
+                    let patience_us = STALL_US + 6 * WINDOW_US / u64::from(slot.feeder_members);
                     let is_gone = voters == Voters::Remaining || newest_us >= feeder.heard_us + patience_us;
                     is_resuming || (behind_us <= WINDOW_US && !(is_gone && self.all.len() > SHORT_VOTES))
                 };
