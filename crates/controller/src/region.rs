@@ -185,7 +185,8 @@ impl Region {
                     .pairs
                     .keys()
                     .any(|pair| pair.contains(&relay) && pair.iter().copied().any(is_silent));
-                let command = ControlMessage::Command { signed: signed.clone(), purpose, is_alone };
+                let estimate = (region, frequency_mhz);
+                let command = ControlMessage::Command { signed: signed.clone(), purpose, is_alone, estimate };
                 out.send(Role::Relay.node(relay), Message::Control(command));
             }
             let issued = Issued {

@@ -13,6 +13,10 @@ const CALM_MS: u64 = 10;
 const NEWS_GAP: Duration = Duration::from_micros(250);
 /// A region has news while so many of its last 16 votes are. Noise makes some, and a step needs more anyway.
 const NEWS_OF_16: u32 = 5;
+/// A vote so near the frequency of the last command tells the controller nothing, however far it has jumped.
+const KNOWN_MHZ: u16 = 10;
+/// A step is proven after a tenth of its votes. The rest are read this often.
+const KNOWN_GAP: Duration = Duration::from_millis(3);
 /// The most votes of a region that wait for a digest. Any more are dropped and counted.
 const MAX_WAITING: usize = 1 << 14;
 
@@ -25,13 +29,27 @@ struct Recipient {
 }
 
 #[derive(Default)]
+struct Region {
+    waiting: Vec<Vote>,
+    /// A bit for each of its latest votes: whether it was news.
+    news: u16,
+    estimate_mhz: u16,
+}
+
+impl Region {
+    fn has_news(&self) -> bool {
+        self.news.count_ones() >= NEWS_OF_16
+    }
+}
+
+#[derive(Default)]
 pub struct Digester {
-    /// By region, so that a controller takes each region's votes in one go.
-    waiting: Vec<Vec<Vote>>,
+    /// A digest has their votes one after the other, so that a controller takes each region's in one go.
+    regions: Vec<Region>,
     audience: BTreeMap<NodeId, Recipient>,
-    /// For each region, a bit for each of its latest votes: whether it was news.
-    news: Vec<u16>,
     is_urgent: bool,
+    /// When a vote last came that had jumped to its region's estimate.
+    echoed: ClusterTime,
     sent: ClusterTime,
     pub dropped: u64,
 }
@@ -45,8 +63,7 @@ impl Digester {
             .into_iter()
             .map(|node| (node, Recipient { hears: hears(node), is_waiting: true }))
             .collect();
-        self.news.resize(controllers.len(), 0);
-        self.waiting.resize(controllers.len(), Vec::new());
+        self.regions.resize_with(controllers.len(), Region::default);
     }
 
     /// Takes, by region, whether this relay has any of its feeders. Controllers of the others get no empty digests.
@@ -57,18 +74,35 @@ impl Digester {
         }
     }
 
-    /// Takes a fresh, authenticated vote. It is news if its meter says that its value has jumped.
+    /// Takes the estimate on which a region's newest command rests.
+    pub fn on_estimate(&mut self, region: RegionId, mhz: u16) {
+        self.regions.get_mut(usize::from(region)).into_iter().for_each(|region| region.estimate_mhz = mhz);
+    }
+
+    /// Takes a fresh, authenticated vote, and whether its meter says that its value has jumped.
     #[inline]
-    pub fn vote(&mut self, region: RegionId, vote: Vote, is_news: bool) {
-        let Some(waiting) = self.waiting.get_mut(usize::from(region)) else { return };
-        if waiting.len() == MAX_WAITING {
+    pub fn vote(&mut self, region: RegionId, vote: Vote, has_jumped: bool) {
+        let Some(region) = self.regions.get_mut(usize::from(region)) else { return };
+        if region.waiting.len() == MAX_WAITING {
             self.dropped += 1;
             return;
         }
-        waiting.push(vote);
-        let news = &mut self.news[usize::from(region)];
-        *news = *news << 1 | u16::from(is_news);
-        self.is_urgent |= news.count_ones() >= NEWS_OF_16;
+        region.waiting.push(vote);
+        let is_news = has_jumped && vote.frequency_mhz.abs_diff(region.estimate_mhz) > KNOWN_MHZ;
+        if has_jumped && !is_news {
+            self.echoed = vote.arrived;
+        }
+        region.news = region.news << 1 | u16::from(is_news);
+        self.is_urgent |= region.has_news();
+    }
+
+    /// For how long no vote needs to be read, even if it has jumped. In a step they come every few microseconds.
+    pub fn rest(&self, now: ClusterTime) -> Duration {
+        let left = |gap: Duration, since: ClusterTime| {
+            gap.saturating_sub(Duration::from_micros(now.0.abs_diff(since.0)))
+        };
+        let has_news = self.regions.iter().any(Region::has_news);
+        if has_news { left(NEWS_GAP, self.sent) } else { left(KNOWN_GAP, self.echoed) }.min(self.due_in(now))
     }
 
     /// The time until the next digest is due.
@@ -87,7 +121,7 @@ impl Digester {
         let mut votes = Vec::with_capacity(Digest::MAX_VOTES);
         for (&controller, Recipient { hears, is_waiting }) in &self.audience {
             for vote in
-                self.waiting.iter().zip(hears).filter(|(_, hears)| **hears).flat_map(|(votes, _)| votes)
+                self.regions.iter().zip(hears).filter(|(_, hears)| **hears).flat_map(|(it, _)| &it.waiting)
             {
                 if votes.len() == Digest::MAX_VOTES {
                     // Only the last part says how far the relay has got.
@@ -101,7 +135,7 @@ impl Digester {
             }
             votes.clear();
         }
-        self.waiting.iter_mut().for_each(Vec::clear);
+        self.regions.iter_mut().for_each(|region| region.waiting.clear());
         (self.sent, self.is_urgent) = (now, false);
     }
 }
@@ -137,6 +171,26 @@ mod tests {
     fn calm_votes_and_stray_news_wait_and_a_step_does_not() {
         let sent = digests(8, |ms, index| ms >= 33 || index == 0);
         assert_eq!(sent, [(10, 80), (20, 80), (30, 80), (33, 24), (34, 8), (35, 8)]);
+    }
+
+    #[test]
+    fn a_step_is_news_only_until_a_command_has_answered_it() {
+        let mut digester = Digester::default();
+        digester.configure(&[vec![Role::Controller.node(0)]]);
+        let mut jump = |ms: u64, estimate_mhz, frequency_mhz| {
+            let (arrived, mut sent) = (ClusterTime(ms * 1000), false);
+            let vote =
+                Vote { seat: Seat::default(), rank: 0, window: arrived.window(), frequency_mhz, arrived };
+            digester.on_estimate(0, estimate_mhz);
+            (0..16).for_each(|_| digester.vote(0, vote, true));
+            digester.tick(arrived, |_, _| sent = true);
+            (sent, digester.rest(arrived))
+        };
+        assert_eq!(jump(1, 50_000, 49_750), (true, NEWS_GAP));
+        assert_eq!(jump(2, 49_770, 49_750), (true, NEWS_GAP), "the command went only part of the way");
+        jump(3, 49_752, 49_750);
+        assert_eq!(jump(4, 49_752, 49_750), (false, KNOWN_GAP));
+        assert_eq!(jump(5, 49_752, 49_500), (true, NEWS_GAP), "a second step");
     }
 
     #[test]

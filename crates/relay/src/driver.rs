@@ -3,6 +3,7 @@
 //! Each sender has a socket and send buffer of its own. They share the public address, because a device
 //! behind NAT hears only the address that it greeted.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::thread::{self, Builder};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
-use nordlicht_wire::Vote;
+use nordlicht_wire::{RegionId, Vote};
 
 use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
 
@@ -47,6 +48,7 @@ struct Shared {
     found: Mutex<Vec<Found>>,
     detours: Mutex<Vec<Found>>,
     census: Mutex<Vec<(NodeId, CensusMessage)>>,
+    estimates: Mutex<BTreeMap<RegionId, u16>>,
     reception_counters: Mutex<Report>,
     dispatch: Mutex<Dispatch>,
     /// One for each sender.
@@ -64,6 +66,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         found: Mutex::default(),
         detours: Mutex::default(),
         census: Mutex::default(),
+        estimates: Mutex::default(),
         reception_counters: Mutex::default(),
         dispatch: Mutex::new(Dispatch::new(node.boot)),
         calls: Default::default(),
@@ -119,6 +122,7 @@ impl Shared {
                     lock(&self.found).append(&mut relay.found);
                     lock(&self.detours).append(&mut relay.detours);
                     lock(&self.census).append(&mut relay.census);
+                    lock(&self.estimates).extend(std::mem::take(&mut relay.estimates));
                 } else if member.has_its_tables() {
                     let mut device_clocks = lock(&self.device_clocks);
                     relay.found.drain(..).for_each(|found| device_clocks.on_found(found));
@@ -174,50 +178,56 @@ impl Shared {
         let (mut out, mut counted) = (Outbox::default(), Mono(0));
         while !self.node.stopping() {
             let membership = lock(&self.membership).clone();
-            let pause = if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
-                reception.configure(&map, &roster);
-                let (began, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
-                detours.into_iter().for_each(|detour| reception.on_detour(began, detour));
-                let (now, time) = loop {
-                    self.socket.recv(&mut arrived);
-                    let now = self.node.now();
-                    let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
-                    let votes = take_batch(&mut reception, now, time, &arrived, &mut replies);
-                    if votes < LANE_SLOTS || now.since(began) >= LONGEST_ROUND {
-                        break (now, time);
+            let [earliest, latest] =
+                if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
+                    reception.configure(&map, &roster);
+                    let (began, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
+                    detours.into_iter().for_each(|detour| reception.on_detour(began, detour));
+                    for (region, mhz) in std::mem::take(&mut *lock(&self.estimates)) {
+                        reception.on_estimate(region, mhz);
+                    }
+                    let (now, time) = loop {
+                        self.socket.recv(&mut arrived);
+                        let now = self.node.now();
+                        let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
+                        let votes = take_batch(&mut reception, now, time, &arrived, &mut replies);
+                        if votes < LANE_SLOTS || now.since(began) >= LONGEST_ROUND {
+                            break (now, time);
+                        }
+                        self.socket.send(&mut replies);
+                    };
+                    reception.digest(now, time, &mut out);
+                    self.node.flush(&mut out);
+                    let found = std::mem::take(&mut *lock(&self.found));
+                    for found in found {
+                        reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
                     }
                     self.socket.send(&mut replies);
+                    let census = std::mem::take(&mut *lock(&self.census));
+                    for (from, message) in census {
+                        // A copied ticket's life counts from a time after it came.
+                        reception.on_census(self.node.now(), from, message, &mut out);
+                    }
+                    reception.tick(now, time, &mut out);
+                    self.node.flush(&mut out);
+                    if let Some((region, deliveries)) = reception.relist(now) {
+                        lock(&self.dispatch).set_deliveries(region, deliveries);
+                    }
+                    if now.since(counted) >= COUNTING {
+                        counted = now;
+                        reception.add_counters(now, &mut lock(&self.reception_counters));
+                    }
+                    reception.next_round()
+                } else {
+                    self.socket.recv(&mut arrived);
+                    let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
+                    arrived.iter().for_each(|(_, datagram)| device_clocks.on_datagram(now, datagram));
+                    [now, now + TIMELESS_PAUSE]
                 };
-                reception.digest(now, time, &mut out);
-                self.node.flush(&mut out);
-                let found = std::mem::take(&mut *lock(&self.found));
-                for found in found {
-                    reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
-                }
-                self.socket.send(&mut replies);
-                let census = std::mem::take(&mut *lock(&self.census));
-                for (from, message) in census {
-                    // A copied ticket's life counts from a time after it came.
-                    reception.on_census(self.node.now(), from, message, &mut out);
-                }
-                reception.tick(now, time, &mut out);
-                self.node.flush(&mut out);
-                if let Some((region, deliveries)) = reception.relist(now) {
-                    lock(&self.dispatch).set_deliveries(region, deliveries);
-                }
-                if now.since(counted) >= COUNTING {
-                    counted = now;
-                    reception.add_counters(now, &mut lock(&self.reception_counters));
-                }
-                reception.next_digest().since(self.node.now())
-            } else {
-                self.socket.recv(&mut arrived);
-                let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
-                arrived.iter().for_each(|(_, datagram)| device_clocks.on_datagram(now, datagram));
-                TIMELESS_PAUSE
-            };
             if !arrived.is_full() {
-                wait_readable(&[self.socket.fds().next().expect("it has the first lane")], pause);
+                thread::sleep(earliest.since(self.node.now()));
+                let news = self.socket.fds().next().expect("it has the first lane");
+                wait_readable(&[news], latest.since(self.node.now()));
             }
         }
     }

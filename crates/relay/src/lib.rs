@@ -23,6 +23,7 @@ mod subscriptions;
 mod throttle;
 mod voters;
 
+use std::collections::BTreeMap;
 use std::ops::DerefMut;
 
 pub use device_clocks::DeviceClocks;
@@ -33,7 +34,7 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{EnrolmentMessage, RosterAnswer};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{DeviceId, Seat};
+use nordlicht_wire::{DeviceId, RegionId, Seat};
 pub use reception::Reception;
 
 use self::handover::Handover;
@@ -53,6 +54,8 @@ pub struct Relay {
     pub detours: Vec<Found>,
     /// And this, for [`Reception::on_census`].
     pub census: Vec<(NodeId, CensusMessage)>,
+    /// And this, for [`Reception::on_estimate`].
+    pub estimates: BTreeMap<RegionId, u16>,
 }
 
 impl Relay {
@@ -65,6 +68,7 @@ impl Relay {
             found: Vec::new(),
             detours: Vec::new(),
             census: Vec::new(),
+            estimates: BTreeMap::new(),
         }
     }
 
@@ -110,7 +114,11 @@ impl Relay {
                 };
                 out.send(from, Message::Control(clock));
             }
-            (Role::Controller, Message::Control(ControlMessage::Command { signed, purpose, is_alone })) => {
+            (
+                Role::Controller,
+                Message::Control(ControlMessage::Command { signed, purpose, is_alone, estimate }),
+            ) => {
+                self.estimates.extend([estimate]);
                 let mut dispatch = dispatch();
                 dispatch.on_partners(now, is_alone);
                 dispatch.push(now, signed, purpose);

@@ -109,7 +109,7 @@ pub struct Reception {
     regions: Vec<Region>,
     voters: Voters,
     digester: Digester,
-    digest_due: Mono,
+    next_round: [Mono; 2],
     /// The next welcome's nonce.
     unique: u128,
     /// The current second, and the refusals sent in it.
@@ -138,7 +138,7 @@ impl Reception {
             regions: Vec::new(),
             voters: Voters::default(),
             digester: Digester::default(),
-            digest_due: Mono(0),
+            next_round: [Mono(0); 2],
             unique: u128::from(boot) << 16,
             refusals: (0, 0),
             counters: Counters::default(),
@@ -264,6 +264,10 @@ impl Reception {
         self.detours.set(now, device, seat);
     }
 
+    pub fn on_estimate(&mut self, region: RegionId, mhz: u16) {
+        self.digester.on_estimate(region, mhz);
+    }
+
     pub fn on_census(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
         self.census.on_message(now, from, message, out);
         // So no coordinator is asked about a device that has greeted the other relay.
@@ -275,7 +279,7 @@ impl Reception {
     /// Sends the digests that are due. They say that every vote which arrived until now has been passed on.
     pub fn digest(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
-        self.digest_due = now + self.digester.due_in(time);
+        self.next_round = [now + self.digester.rest(time), now + self.digester.due_in(time)];
     }
 
     /// [`Self::digest`], and all that is less urgent. Call it after each round of datagrams.
@@ -288,8 +292,9 @@ impl Reception {
         self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
     }
 
-    pub fn next_digest(&self) -> Mono {
-        self.digest_due
+    /// The next round of datagrams is due at the second time, or from the first on once a vote has jumped.
+    pub fn next_round(&self) -> [Mono; 2] {
+        self.next_round
     }
 
     /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].

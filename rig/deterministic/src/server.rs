@@ -265,6 +265,9 @@ impl Server {
                         reception.on_found(now, time, found, |to, frame| replies.reply(to, frame));
                     }
                     relay.census.drain(..).for_each(|(from, it)| reception.on_census(now, from, it, out));
+                    std::mem::take(&mut relay.estimates)
+                        .into_iter()
+                        .for_each(|(region, mhz)| reception.on_estimate(region, mhz));
                     reception.tick(now, time, out);
                     if let Some((region, deliveries)) = reception.relist(now) {
                         dispatch.set_deliveries(region, deliveries);

@@ -28,8 +28,9 @@ pub enum ControlMessage {
     Probe { boot: u64, sent: Mono },
     /// Relay to controller. It echoes the probe, which shows that the link works in both directions.
     Clock { probe_boot: u64, probe_sent: Mono, relay_boot: u64, clock: Mono },
-    /// Controller to relay. It `is_alone` if some feeder's other relay doesn't answer.
-    Command { signed: Bytes, purpose: Purpose, is_alone: bool },
+    /// Controller to relay. It `is_alone` if some feeder's other relay doesn't answer. Votes that agree with the
+    /// `estimate` of its region's frequency are no news.
+    Command { signed: Bytes, purpose: Purpose, is_alone: bool, estimate: (RegionId, u16) },
     /// Controller to the others in its regions' lines.
     Reach(Reach),
     /// Controller to the region's aggregators.
