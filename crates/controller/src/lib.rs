@@ -123,7 +123,7 @@ impl Controller {
             }
             (Role::Relay, Message::Census(CensusMessage::Returns { region, feeders })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
-                    region.steering.on_returns(now, from.index, feeders);
+                    region.steering.on_returns(now, from.index, feeders.iter());
                 }
             }
             (Role::Controller, Message::Power(PowerMessage::Told(told))) => {

@@ -16,9 +16,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
+use smallvec::SmallVec;
 
 use crate::Mono;
-use crate::message::census::{Claims, Cover, Return};
+use crate::message::census::{Claims, Cover, Covers, Return};
 
 /// A relay whose last return of a feeder is so much older than the other's is passed over.
 const SILENCE: Duration = Duration::from_millis(350);
@@ -31,14 +32,11 @@ const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
 /// One region's. Give it the relays' returns as they come. What it says changes only with [`Self::settle`].
 #[derive(Default)]
 pub struct Census {
-    /// The last of each feeder, relay and register, and when it came.
-    returns: BTreeMap<(FeederId, u16, u32), (Mono, Return)>,
-    /// How far each roll had got on each feeder at the last two marks, the older first.
-    marks: [BTreeMap<(FeederId, u32), u32>; 2],
+    /// In the order of their ids, and each in one piece, since every pass over them finds the cache cold.
+    feeders: Vec<Feeder>,
+    ids: Vec<FeederId>,
     next_mark: Mono,
     rolls: BTreeMap<u32, Roll>,
-    /// For [`Self::of`], and for [`Self::once`].
-    claims: BTreeMap<FeederId, [Claims; 2]>,
     counted: Vec<Counted>,
 }
 
@@ -49,30 +47,62 @@ struct Roll {
     named: u32,
 }
 
+/// A register's last return, with its relay and when it came.
+type Dated = (u16, Mono, Return);
+
+/// Rolls, each with how far it had got.
+type Mark = SmallVec<[(u32, u32); 2]>;
+
+#[derive(Default)]
+struct Feeder {
+    /// In the order of relays and registers. It is never empty.
+    returns: SmallVec<[Dated; 2]>,
+    /// The last two, the older first.
+    marks: [Mark; 2],
+    /// As of the last settling: the fullest return, and the sum if there had to be one.
+    fullest: Claims,
+    sum: Option<Box<Claims>>,
+}
+
+fn marked(mark: &Mark, roll: u32) -> u32 {
+    mark.iter().find(|it| it.0 == roll).map_or(0, |it| it.1)
+}
+
 impl Census {
     /// At least what the feeder's counted devices can push with.
     pub fn of(&self, feeder: FeederId) -> Claims {
-        self.claims.get(&feeder).map_or_else(Claims::default, |[all, _]| *all)
+        self.feeder(feeder).map_or_else(Claims::default, |it| *it.sum.as_deref().unwrap_or(&it.fullest))
     }
 
     /// The same, unless that may count devices twice. It is then the fullest single return. Only a push may be sized by
     /// a count that is too high: twice the demand would call for relief.
     pub fn once(&self, feeder: FeederId) -> Claims {
-        self.claims.get(&feeder).map_or_else(Claims::default, |[_, once]| *once)
+        self.feeder(feeder).map_or_else(Claims::default, |it| it.fullest)
     }
 
     pub fn counted(&self) -> &[Counted] {
         &self.counted
     }
 
-    pub fn on_returns(&mut self, now: Mono, relay: u16, returns: Vec<Return>) {
+    pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
         for it in returns {
-            let key = (it.feeder, relay, it.register);
-            if self.returns.get(&key).is_none_or(|(_, known)| known.round <= it.round) {
-                for cover in &it.covers {
-                    self.rolls.entry(cover.roll).or_insert(Roll { since: now, named: 0 });
-                }
-                self.returns.insert(key, (now, it));
+            let place = self.ids.binary_search(&it.feeder).unwrap_or_else(|place| {
+                self.ids.insert(place, it.feeder);
+                self.feeders.insert(place, Feeder::default());
+                place
+            });
+            let known = &mut self.feeders[place].returns;
+            let place =
+                known.binary_search_by_key(&(relay, it.register), |(relay, _, it)| (*relay, it.register));
+            if place.is_ok_and(|place| it.round < known[place].2.round) {
+                continue;
+            }
+            for cover in &it.covers {
+                self.rolls.entry(cover.roll).or_insert(Roll { since: now, named: 0 });
+            }
+            match place {
+                Ok(place) => known[place] = (relay, now, it),
+                Err(place) => known.insert(place, (relay, now, it)),
             }
         }
     }
@@ -82,14 +112,10 @@ impl Census {
         if now >= self.next_mark {
             self.mark(now);
         }
-        let all = Vec::from_iter(self.returns.values());
         // For each roll: the least that a feeder covers of it, and how many do.
         let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
-        self.claims.clear();
-        for returns in all.chunk_by(|a, b| a.1.feeder == b.1.feeder) {
-            let (Return { feeder, claims, covers, .. }, once) = self.unite(now, returns);
-            self.claims.insert(feeder, [claims, once]);
-            for cover in covers {
+        for feeder in &mut self.feeders {
+            for cover in feeder.unite(now, &self.rolls) {
                 let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
                 (least.up_to, *feeders) = (least.up_to.min(cover.up_to), *feeders + 1);
             }
@@ -106,45 +132,60 @@ impl Census {
         self.counted = named.map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
     }
 
+    fn feeder(&self, id: FeederId) -> Option<&Feeder> {
+        self.ids.binary_search(&id).ok().map(|place| &self.feeders[place])
+    }
+
     fn mark(&mut self, now: Mono) {
         self.next_mark = now + COPYING;
-        self.returns.retain(|_, (came, it)| {
+        let mut known = BTreeSet::new();
+        self.ids.clear();
+        self.feeders.retain_mut(|feeder| {
+            feeder.mark(now);
+            known.extend(feeder.returns.iter().flat_map(|(.., it)| &it.covers).map(|it| it.roll));
+            self.ids.extend(feeder.returns.first().map(|(.., it)| it.feeder));
+            !feeder.returns.is_empty()
+        });
+        self.rolls.retain(|roll, _| known.contains(roll));
+    }
+}
+
+impl Feeder {
+    fn mark(&mut self, now: Mono) {
+        self.returns.retain(|(_, came, it)| {
             let outlives = |cover: &Cover| now.since(*came) < Duration::from_millis(cover.life_ms.into());
             now.since(*came) < SILENCE || it.covers.iter().any(outlives)
         });
-        let known =
-            BTreeSet::from_iter(self.returns.values().flat_map(|(_, it)| &it.covers).map(|it| it.roll));
-        self.rolls.retain(|roll, _| known.contains(roll));
+        self.returns.shrink_to_fit();
         // What only a silent relay has is not due, or the other would be behind as soon as that one spoke again.
-        let mut furthest = BTreeMap::new();
-        for (_, it) in self.returns.values().filter(|(came, _)| now.since(*came) < SILENCE) {
-            for cover in &it.covers {
-                let up_to = furthest.entry((it.feeder, cover.roll)).or_insert(0);
-                *up_to = cover.up_to.max(*up_to);
+        let heard = self.returns.iter().filter(|(_, came, _)| now.since(*came) < SILENCE);
+        let mut furthest = Mark::new();
+        for cover in heard.flat_map(|(.., it)| &it.covers) {
+            match furthest.iter_mut().find(|it| it.0 == cover.roll) {
+                Some((_, up_to)) => *up_to = cover.up_to.max(*up_to),
+                None => furthest.push((cover.roll, cover.up_to)),
             }
         }
-        self.marks[1].iter_mut().for_each(|(key, due)| *due = furthest.get(key).map_or(0, |it| *it.min(due)));
+        self.marks[1].iter_mut().for_each(|(roll, due)| *due = marked(&furthest, *roll).min(*due));
         self.marks = [std::mem::take(&mut self.marks[1]), furthest];
     }
 
-    /// The best of a feeder's returns, with the tickets that may be named by it. While its relays don't hear each other,
-    /// or if one fell silent before the other had copied from it, only their sum is sure to have all. The fullest
-    /// part of the sum comes with it.
-    fn unite(&self, now: Mono, returns: &[&(Mono, Return)]) -> (Return, Claims) {
-        let newest = returns.iter().map(|(came, _)| *came).max().expect("a chunk is not empty");
-        let is_silent = |came: Mono| newest.since(came) >= SILENCE;
-        let heard = || returns.iter().filter(|(came, _)| !is_silent(*came)).map(|(_, it)| it);
+    /// Takes the best of its returns, and gives the tickets that may be named by that. While its relays don't hear each
+    /// other, or if one fell silent before the other had copied from it, only their sum is sure to have all.
+    fn unite(&mut self, now: Mono, rolls: &BTreeMap<u32, Roll>) -> Covers {
+        let returns = &self.returns[..];
+        let newest = returns.iter().map(|(_, came, _)| *came).max().expect("a feeder has a return");
+        let is_silent = |came: Mono| newest >= came + SILENCE;
+        let heard = || returns.iter().filter(|(_, came, _)| !is_silent(*came)).map(|(.., it)| it);
         let lacks =
             |it: &Return, cover: &Cover, due: u32| it.up_to(cover.roll).unwrap_or(0) < cover.up_to.min(due);
         let lacks_due = |it: &Return, other: &Return| {
-            other.covers.iter().any(|cover| {
-                self.marks[0].get(&(it.feeder, cover.roll)).is_some_and(|due| lacks(it, cover, *due))
-            })
+            other.covers.iter().any(|cover| lacks(it, cover, marked(&self.marks[0], cover.roll)))
         };
         let is_behind = |it: &Return| heard().any(|other| lacks_due(it, other));
-        let lacks_named = |it: &Return, (came, other): &(Mono, Return)| {
+        let lacks_named = |it: &Return, (_, came, other): &Dated| {
             other.covers.iter().any(|cover| {
-                let Roll { since, named } = self.rolls[&cover.roll];
+                let Roll { since, named } = rolls[&cover.roll];
                 // The first tickets of a roll whose relay died at once are not worth counting all others twice.
                 let has_lasted = since + SILENCE < *came || !is_silent(*came);
                 // A device greets after a third of a ticket's life, so after half of it a later ticket is counted.
@@ -152,21 +193,23 @@ impl Census {
                 has_lasted && is_in_use && lacks(it, cover, named)
             })
         };
-        let rank = |(came, it): &&&(Mono, Return)| {
+        let rank = |(_, came, it): &&Dated| {
             let goes_back = returns.iter().any(|other| lacks_named(it, other));
             (is_silent(*came), goes_back, is_behind(it), Reverse(it.covers.len()))
         };
-        let mut united = returns.iter().min_by_key(rank).expect("a chunk is not empty").1.clone();
-        let (mut others, mut fullest) = (returns.to_vec(), united.claims);
-        others.sort_by_key(|(came, _)| Reverse(*came));
-        for dated @ (came, other) in others {
+        let mut united = returns.iter().min_by_key(rank).expect("a feeder has a return").2.clone();
+        let mut others = SmallVec::<[_; 4]>::from_iter(returns);
+        let (mut fullest, mut is_sum) = (united.claims, false);
+        others.sort_by_key(|(_, came, _)| Reverse(*came));
+        for dated @ (_, came, other) in others {
             if lacks_named(&united, dated) || !is_silent(*came) && lacks_due(&united, other) {
+                is_sum = true;
                 united.claims += other.claims;
                 // An old return keeps the devices that have gone since, so a few more don't make it the better one.
                 if other.claims.seats > fullest.seats + fullest.seats / 10 {
                     fullest = Claims { joined: fullest.joined, ..other.claims };
                 }
-                united.covers.extend(&other.covers);
+                united.covers.extend_from_slice(&other.covers);
                 united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
                 united.covers.dedup_by_key(|cover| cover.roll);
             }
@@ -175,9 +218,10 @@ impl Census {
         for it in heard().filter(|it| !is_behind(it)) {
             for cover in &mut united.covers {
                 let copied = it.up_to(cover.roll).unwrap_or(u32::MAX);
-                cover.up_to = cover.up_to.min(copied.max(self.rolls[&cover.roll].named));
+                cover.up_to = cover.up_to.min(copied.max(rolls[&cover.roll].named));
             }
         }
-        (united, fullest)
+        (self.fullest, self.sum) = (fullest, is_sum.then(|| Box::new(united.claims)));
+        united.covers
     }
 }

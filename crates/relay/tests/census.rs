@@ -157,7 +157,7 @@ impl World {
             let mut out = Outbox::default();
             match (message, &mut self.relays[usize::from(to.index)]) {
                 (CensusMessage::Returns { feeders, .. }, _) => {
-                    self.controller.on_returns(self.now, from.index, feeders)
+                    self.controller.on_returns(self.now, from.index, feeders.iter())
                 }
                 (message, Some(relay)) => relay.on_message(self.now, from, message, &mut out),
                 (_, None) => {}

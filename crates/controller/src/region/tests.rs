@@ -176,7 +176,7 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
 fn command_for(bench: &mut Bench, seats: u32, up_to: u32) -> Bytes {
     let mut claims = Claims { seats, ..Claims::default() };
     claims.headroom[0] = Headroom { up_w: 0, down_w: 5000 * i64::from(seats) };
-    let covers = vec![Cover { roll: 7, feeders: 1, up_to, life_ms: 9000 }];
+    let covers = vec![Cover { roll: 7, feeders: 1, up_to, life_ms: 9000 }].into();
     bench.region.steering.on_returns(
         Mono(bench.ms * 1000),
         0,

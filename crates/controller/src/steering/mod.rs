@@ -108,7 +108,7 @@ impl Steering {
         self.feeders.iter().map(|feeder| (feeder.id, feeder.enrolled))
     }
 
-    pub fn on_returns(&mut self, now: Mono, relay: u16, returns: Vec<Return>) {
+    pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
         self.census.on_returns(now, relay, returns);
     }
 

@@ -4,8 +4,10 @@
 
 use nordlicht_wire::{Claim, DeviceId, FeederId, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Lane;
+use super::packed::Packed;
 use super::power::Headroom;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,7 +15,7 @@ pub enum CensusMessage {
     /// Relay to a region's controllers, ten times a second for each of its feeders there.
     Returns {
         region: RegionId,
-        feeders: Vec<Return>,
+        feeders: Packed<Return>,
     },
     /// A relay to the other relay of these feeders, as often.
     Ask(Vec<Ask>),
@@ -28,17 +30,7 @@ impl CensusMessage {
 
     /// As many as it takes for each to fit its lane.
     pub fn returns(region: RegionId, all: impl Iterator<Item = Return>) -> Vec<Self> {
-        let (mut parts, mut room) = (Vec::<Vec<Return>>::new(), 0);
-        for one in all {
-            let size = postcard::experimental::serialized_size(&one).expect("plain data always encodes");
-            if size > room {
-                parts.push(Vec::new());
-                room = Lane::URGENT_BYTES - 8;
-            }
-            room -= size;
-            parts.last_mut().expect("it has room").push(one);
-        }
-        parts.into_iter().map(|feeders| Self::Returns { region, feeders }).collect()
+        Packed::lists(all).into_iter().map(|feeders| Self::Returns { region, feeders }).collect()
     }
 }
 
@@ -65,7 +57,7 @@ pub struct Changes {
     pub entries: Vec<Entry>,
     pub until: Place,
     /// The tickets whose claims the asker has with these. `None` if more entries must follow first.
-    pub covers: Option<Vec<Cover>>,
+    pub covers: Option<Covers>,
 }
 
 /// A seat's last hello.
@@ -95,7 +87,7 @@ pub struct Return {
     pub round: u32,
     pub claims: Claims,
     /// The tickets whose claims are in `claims`.
-    pub covers: Vec<Cover>,
+    pub covers: Covers,
 }
 
 /// The sum of what a feeder's devices with a ticket have claimed.
@@ -178,6 +170,9 @@ impl std::ops::AddAssign for Claims {
     }
 }
 
+/// There are two, unless a relay has just been replaced.
+pub type Covers = SmallVec<[Cover; 2]>;
+
 /// The tickets of one roll, up to a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cover {
@@ -216,7 +211,7 @@ mod tests {
             register: u32::MAX,
             round: u32::MAX,
             claims,
-            covers: vec![cover; Return::MOST_COVERS],
+            covers: vec![cover; Return::MOST_COVERS].into(),
         };
         let messages = CensusMessage::returns(RegionId::MAX, std::iter::repeat_n(one, 2));
         let sizes = messages.into_iter().map(|it| postcard::to_stdvec(&Message::Census(it)).unwrap().len());

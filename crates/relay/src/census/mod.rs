@@ -34,6 +34,7 @@ const SHORT_HELLOS_PER_S: u32 = 2000;
 const DRIFT_MS: u32 = 250;
 
 struct Feeder {
+    id: FeederId,
     register: Register,
     region: RegionId,
     /// The other relay, if there is one.
@@ -53,6 +54,31 @@ impl Feeder {
     }
 }
 
+/// In the order of regions and ids, so that a round walks through memory once.
+#[derive(Default)]
+struct Feeders {
+    all: Vec<Feeder>,
+    /// By id.
+    places: Vec<Option<u16>>,
+}
+
+impl Feeders {
+    fn new(mut all: Vec<Feeder>) -> Self {
+        all.sort_by_key(|it| (it.region, it.id));
+        let mut places = vec![None; all.iter().map(|it| usize::from(it.id) + 1).max().unwrap_or(0)];
+        all.iter().zip(0..=u16::MAX).for_each(|(it, place)| places[usize::from(it.id)] = Some(place));
+        Self { all, places }
+    }
+
+    fn place(&self, id: FeederId) -> Option<usize> {
+        self.places.get(usize::from(id))?.map(usize::from)
+    }
+
+    fn get_mut(&mut self, id: FeederId) -> Option<&mut Feeder> {
+        self.place(id).map(|place| &mut self.all[place])
+    }
+}
+
 /// The roll from which a region's tickets are given. Another is begun whenever the feeders change.
 struct Roll {
     id: u32,
@@ -63,12 +89,23 @@ struct Roll {
     controllers: Vec<NodeId>,
 }
 
+impl Roll {
+    /// Each of its feeders' registers has the claims of all tickets given so far.
+    fn cover(&self, register: &mut Register) {
+        let cover =
+            Cover { roll: self.id, feeders: self.feeders.len() as u16, up_to: self.given, life_ms: 0 };
+        if self.given > 0 {
+            register.cover(cover, self.until);
+        }
+    }
+}
+
 /// Call [`Self::configure`] with each map and roster, and [`Self::tick`] every few milliseconds.
 pub struct Census {
     me: NodeId,
     /// Ids are drawn from this: the boot, and how many have been.
     ids: (u64, u64),
-    feeders: BTreeMap<FeederId, Feeder>,
+    feeders: Feeders,
     rolls: BTreeMap<RegionId, Roll>,
     /// The devices that have a claim on a seat which has ended. Each pushes by that until it greets.
     leaving: FxHashMap<DeviceId, Seat>,
@@ -108,8 +145,12 @@ impl Census {
     }
 
     pub fn configure(&mut self, map: &ClusterMap, roster: &Roster) {
-        self.cover_own();
-        let (mut before, mut regions) = (std::mem::take(&mut self.feeders), BTreeMap::<_, Vec<_>>::new());
+        let (mut before, mut feeders, mut regions) =
+            (BTreeMap::new(), Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for mut feeder in std::mem::take(&mut self.feeders).all {
+            self.rolls[&feeder.region].cover(&mut feeder.register);
+            before.insert(feeder.id, feeder);
+        }
         for (id, (placed, roll)) in (0..=FeederId::MAX).zip(map.placements.iter().zip(roster.feeders())) {
             let Some(rank) = placed.relays.iter().position(|relay| *relay == self.me.index) else { continue };
             let (kept, known) = before.remove(&id).map(|it| (it.register, it.table)).unzip();
@@ -128,12 +169,18 @@ impl Census {
             let (enrolled, settings) = (roll.open(), &map.settings);
             let default_limit_w =
                 (!settings.feeder_limits_w.contains_key(&id)).then(|| settings.feeder_limit_w(id, enrolled));
-            self.feeders.insert(
+            feeders.push(Feeder {
                 id,
-                Feeder { register, region: roll.region, partner, default_limit_w, enrolled, table },
-            );
+                register,
+                region: roll.region,
+                partner,
+                default_limit_w,
+                enrolled,
+                table,
+            });
             regions.entry(roll.region).or_default().push(id);
         }
+        self.feeders = Feeders::new(feeders);
         let (mut before, homes) = (std::mem::take(&mut self.rolls), Homes::of(map));
         for (region, feeders) in regions {
             let kept = before.remove(&region).filter(|roll| roll.feeders == feeders);
@@ -144,13 +191,15 @@ impl Census {
             let controllers = homes.controllers(region);
             self.rolls.insert(region, Roll { id, feeders, given, until, controllers });
         }
-        self.asks = self.feeders.values().filter_map(|it| Some((it.partner?, Mono(0)))).collect();
+        self.asks = self.feeders.all.iter().filter_map(|it| Some((it.partner?, Mono(0)))).collect();
         self.choose_life();
     }
 
     #[inline]
     pub fn prefetch(&self, seat: Seat) {
-        self.feeders.get(&seat.feeder).inspect(|feeder| feeder.register.prefetch(seat.index));
+        self.feeders
+            .place(seat.feeder)
+            .inspect(|place| self.feeders.all[*place].register.prefetch(seat.index));
     }
 
     /// The devices that it has first heard of from another relay, since the last call.
@@ -163,11 +212,11 @@ impl Census {
         let Hello { device, boot, counter, claim, missed, lacks_acks, is_joining, .. } = *hello;
         let entry = Entry { device, hello: (boot, counter), ..Entry::default() };
         if let Some(former) = self.leaving.remove(&device).filter(|former| *former != seat)
-            && let Some(feeder) = self.feeders.get_mut(&former.feeder)
+            && let Some(feeder) = self.feeders.get_mut(former.feeder)
         {
             feeder.register.enter(now, Entry { seat: former.index, ..entry });
         }
-        let feeder = self.feeders.get_mut(&seat.feeder)?;
+        let feeder = self.feeders.get_mut(seat.feeder)?;
         let life_s = if feeder.is_tight() { self.short_life_s } else { LONGEST_LIFE_S };
         let (seat, claim, life_ms) = (seat.index, Some(claim), 1000 * life_s + DRIFT_MS);
         feeder.register.enter(now, Entry { seat, claim, missed, lacks_acks, is_joining, life_ms, ..entry });
@@ -180,10 +229,11 @@ impl Census {
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
         match message {
             CensusMessage::Ask(asked) => {
-                self.cover_own();
                 let mut room = ENTRIES_PER_ANSWER;
                 let changes = asked.into_iter().filter_map(|ask| {
-                    Some(self.feeders.get(&ask.feeder)?.register.changes(now, ask, &mut room))
+                    let feeder = self.feeders.get_mut(ask.feeder)?;
+                    self.rolls[&feeder.region].cover(&mut feeder.register);
+                    Some(feeder.register.changes(now, ask, &mut room))
                 });
                 out.send(from, Message::Census(CensusMessage::Answer(changes.collect())));
             }
@@ -192,7 +242,7 @@ impl Census {
                     self.asks.entry(from.index).and_modify(|due| *due = now);
                 }
                 for changes in all {
-                    if let Some(feeder) = self.feeders.get_mut(&changes.feeder) {
+                    if let Some(feeder) = self.feeders.get_mut(changes.feeder) {
                         feeder.register.on_changes(now, changes, &mut self.newcomers);
                     }
                 }
@@ -205,19 +255,22 @@ impl Census {
         for (&partner, due) in self.asks.iter_mut().filter(|(_, due)| now >= **due) {
             *due = now + ROUND;
             let asked =
-                self.feeders.values().filter(|it| it.partner == Some(partner)).map(|it| it.register.ask());
+                self.feeders.all.iter().filter(|it| it.partner == Some(partner)).map(|it| it.register.ask());
             out.send(Role::Relay.node(partner), Message::Census(CensusMessage::Ask(asked.collect())));
         }
         if now < self.next_round {
             return;
         }
         (self.next_round, self.rounds) = (now + ROUND, self.rounds + 1);
-        let due = self.feeders.values_mut().skip((self.rounds % SWEEP_ROUNDS) as usize);
-        due.step_by(SWEEP_ROUNDS as usize).for_each(|feeder| feeder.register.sweep(now));
-        self.choose_life();
-        self.cover_own();
-        for (&region, roll) in &mut self.rolls {
-            let feeders = roll.feeders.iter().map(|id| self.feeders[id].register.to_return(now, self.rounds));
+        let regions = self.feeders.all.chunk_by_mut(|one, next| one.region == next.region);
+        for ((&region, roll), feeders) in self.rolls.iter_mut().zip(regions) {
+            let feeders = feeders.iter_mut().zip(self.rounds..).map(|(Feeder { register, .. }, turn)| {
+                if turn.is_multiple_of(SWEEP_ROUNDS) {
+                    register.sweep(now);
+                }
+                roll.cover(register);
+                register.to_return(now, self.rounds)
+            });
             for message in CensusMessage::returns(region, feeders) {
                 roll.controllers.iter().for_each(|to| out.send(*to, Message::Census(message.clone())));
             }
@@ -225,37 +278,24 @@ impl Census {
                 (roll.id, roll.given) = (draw_id(self.me, &mut self.ids), 0);
             }
         }
+        self.choose_life();
     }
 
     /// What the devices say of this relay, to it or to the other.
     pub fn reached(&self) -> Reached {
-        let known = || self.feeders.iter().filter(|(_, it)| it.register.sums().seats > 0);
-        let unreached = known().filter(|(_, it)| it.register.is_unreached).map(|(id, _)| *id).collect();
+        let known = || self.feeders.all.iter().filter(|it| it.register.sums().seats > 0);
+        let mut unreached = Vec::from_iter(known().filter(|it| it.register.is_unreached).map(|it| it.id));
+        unreached.sort_unstable();
         Reached { feeders: known().count() as u32, unreached, ..Reached::default() }
     }
 
     /// The seats that hold a ticket.
     pub fn seats(&self) -> u64 {
-        self.feeders.values().map(|it| u64::from(it.register.sums().seats)).sum()
+        self.feeders.all.iter().map(|it| u64::from(it.register.sums().seats)).sum()
     }
 
     fn choose_life(&mut self) {
-        let tight: u32 = self.feeders.values().filter(|it| it.is_tight()).map(|it| it.enrolled).sum();
+        let tight: u32 = self.feeders.all.iter().filter(|it| it.is_tight()).map(|it| it.enrolled).sum();
         self.short_life_s = (3 * tight / SHORT_HELLOS_PER_S).clamp(SHORTEST_LIFE_S, LONGEST_LIFE_S);
-    }
-
-    /// Each register has the claims of all tickets given so far.
-    fn cover_own(&mut self) {
-        for roll in self.rolls.values().filter(|roll| roll.given > 0) {
-            let cover =
-                Cover { roll: roll.id, feeders: roll.feeders.len() as u16, up_to: roll.given, life_ms: 0 };
-            for id in &roll.feeders {
-                self.feeders
-                    .get_mut(id)
-                    .expect("a roll has only its feeders")
-                    .register
-                    .cover(cover, roll.until);
-            }
-        }
     }
 }

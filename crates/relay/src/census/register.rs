@@ -9,14 +9,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Entry, Place, Return};
+use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Covers, Entry, Place, Return};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Claim, DeviceId, FeederId, MAX_HOLD_MS, SeatId};
+use smallvec::SmallVec;
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
 /// and still says so, has not just met a restart or a lost datagram.
 const MISSING_S: u32 = 5;
+
+/// The log is cut short once it has so many entries for each seat. In calm it has up to three.
+const LOGGED_EACH: usize = 8;
 
 #[derive(Clone, Copy, Default)]
 struct Seat {
@@ -43,14 +47,20 @@ pub struct Register {
     seats: Vec<Seat>,
     sums: Claims,
     /// Each with the time at which its last ticket runs out.
-    covers: Vec<(Cover, Mono)>,
+    covers: SmallVec<[(Cover, Mono); 2]>,
     /// The seats in the order of their changes. Every seat with a ticket is in it, so a copy begins at its start.
     log: VecDeque<SeatId>,
     log_start: u64,
     /// How far it has copied the other relay's.
     copied: Place,
+    /// Until then no ticket runs out, and no device misses an answer.
+    next_sweep: Mono,
     /// Whether most of its devices said, at the last sweep, that this relay doesn't answer them.
     pub is_unreached: bool,
+}
+
+fn has_lasted((first_s, last_s): (u32, u32)) -> bool {
+    first_s + MISSING_S <= last_s
 }
 
 fn life_ms(now: Mono, until: Mono) -> u32 {
@@ -91,7 +101,19 @@ fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) 
 impl Register {
     pub fn new(feeder: FeederId, id: u32) -> Self {
         let (seats, sums, covers, log, copied) = Default::default();
-        Self { feeder, id, rank: 0, seats, sums, covers, log, log_start: 0, copied, is_unreached: false }
+        Self {
+            feeder,
+            id,
+            rank: 0,
+            seats,
+            sums,
+            covers,
+            log,
+            log_start: 0,
+            copied,
+            next_sweep: Mono(0),
+            is_unreached: false,
+        }
     }
 
     pub fn sums(&self) -> &Claims {
@@ -135,7 +157,9 @@ impl Register {
             }
             seat.entry = entry;
         }
-        seat.until = seat.until.max(Some(now + Duration::from_millis(entry.life_ms.into())));
+        let until = seat.until.unwrap_or(now).max(now + Duration::from_millis(entry.life_ms.into()));
+        seat.until = Some(until);
+        self.next_sweep = self.next_sweep.min(if seat.missing.is_some_and(has_lasted) { now } else { until });
         if is_news || source == 0 {
             (seat.source, seat.logged) = (source, (self.log_start + self.log.len() as u64) as u32);
             self.log.push_back(entry.seat);
@@ -155,7 +179,7 @@ impl Register {
         }
     }
 
-    fn covers(&self, now: Mono) -> Vec<Cover> {
+    fn covers(&self, now: Mono) -> Covers {
         let good = self.covers.iter().filter(|(_, until)| now < *until);
         good.map(|&(cover, until)| Cover { life_ms: life_ms(now, until), ..cover }).collect()
     }
@@ -215,17 +239,25 @@ impl Register {
 
     /// Gives back the room of the seats whose tickets have run out.
     pub fn sweep(&mut self, now: Mono) {
+        self.covers.retain(|(_, until)| now < *until);
+        if now < self.next_sweep && self.log.len() <= LOGGED_EACH * self.seats.len() {
+            return;
+        }
+        self.next_sweep = Mono(u64::MAX);
         let (now_s, mut missing) = ((now.0 / 1_000_000) as u32, 0);
         for seat in &mut self.seats {
             if seat.until.take_if(|until| now >= *until).is_some() {
                 count(&mut self.sums, &seat.entry, -1);
                 seat.missing = None;
             }
-            let lasts = |(first, last): (u32, u32)| first + MISSING_S <= last && now_s <= last + MISSING_S;
+            let lasts = |span: (u32, u32)| has_lasted(span) && now_s <= span.1 + MISSING_S;
             missing += u32::from(seat.missing.is_some_and(lasts));
+            self.next_sweep = seat.until.map_or(self.next_sweep, |it| it.min(self.next_sweep));
         }
         self.is_unreached = 2 * missing > self.sums.seats;
-        self.covers.retain(|(_, until)| now < *until);
+        if missing > 0 {
+            self.next_sweep = now;
+        }
         while let Some(seat) = self.log.front().map(|seat| &self.seats[*seat as usize])
             && (seat.until.is_none() || seat.logged != self.log_start as u32)
         {

@@ -214,11 +214,11 @@ impl World<'_> {
 
     fn send_returns(&mut self) {
         let (feeders, life_ms) = (self.groups.len() as u16, (1000.0 * self.region.ticket_s) as u32);
-        let covers = vec![Cover { roll: 1, feeders, up_to: self.tickets, life_ms }];
+        let covers = [Cover { roll: 1, feeders, up_to: self.tickets, life_ms }];
         let return_of = |(feeder, groups): (u16, &Vec<Group>)| {
             let mut claims = Claims::default();
             groups.iter().for_each(|group| group.add_claim(&mut claims));
-            Return { register: 1, round: 0, feeder, claims, covers: covers.clone() }
+            Return { register: 1, round: 0, feeder, claims, covers: covers[..].into() }
         };
         let returns = (0..).zip(&self.groups).map(return_of).collect();
         self.send(1, Mail::Returns(returns));
