@@ -26,7 +26,8 @@ use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::panel::region_sizes;
 use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::Holder;
-use nordlicht_wire::{RegionId, SigningKey};
+use nordlicht_wire::{FeederId, RegionId, SigningKey};
+use rustc_hash::FxHashMap;
 
 use self::clocks::Clocks;
 use self::fitness::Fitness;
@@ -53,6 +54,8 @@ pub struct Controller {
     regions: BTreeMap<RegionId, Region>,
     /// Indexed by feeder.
     region_of: Vec<RegionId>,
+    /// A hash of the last list that began with each feeder. Both of a region's aggregators pass on each list.
+    taken_loads: FxHashMap<FeederId, u64>,
     /// The changes and renewals of the regions that it no longer has.
     commanded: [u64; 2],
     fitness: Fitness,
@@ -75,6 +78,7 @@ impl Controller {
             configured: None,
             regions: BTreeMap::new(),
             region_of: Vec::new(),
+            taken_loads: FxHashMap::default(),
             commanded: [0; 2],
             fitness: Fitness::default(),
             relays: Relays::default(),
@@ -250,11 +254,9 @@ impl Controller {
             return;
         }
         let region_of = |vote: &Vote| self.region_of.get(usize::from(vote.seat.feeder));
-        let mut votes = digest.votes().peekable();
-        while let Some(id) = votes.peek().map(region_of) {
-            let mut region = id.and_then(|id| self.regions.get_mut(id));
-            while let Some(vote) = votes.next_if(|vote| region_of(vote) == id) {
-                region.iter_mut().for_each(|region| region.estimator.on_vote(time, &vote));
+        for votes in Vec::from_iter(digest.votes()).chunk_by(|one, next| region_of(one) == region_of(next)) {
+            if let Some(region) = region_of(&votes[0]).and_then(|id| self.regions.get_mut(id)) {
+                votes.iter().for_each(|vote| region.estimator.on_vote(time, vote));
             }
         }
         self.regions.values_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));

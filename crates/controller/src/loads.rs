@@ -1,12 +1,14 @@
 //! Feeders' loads. They come from the aggregators, or from another controller while those don't
 //! reach this one in time, so that no lease has to move for them.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use nordlicht_core::message::control::{ControlMessage, Load};
 use nordlicht_core::message::packed::Packed;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_wire::RegionId;
+use rustc_hash::FxBuildHasher;
 
 use crate::Controller;
 
@@ -24,12 +26,14 @@ impl Controller {
     ) {
         let Some(time) = self.member.sure_time(now) else { return };
         let Some(region) = self.regions.get_mut(&id) else { return };
-        for load in loads.iter() {
-            region.steering.on_load(now, time, &load);
-            if from == Role::Aggregator {
-                let age = Duration::from_micros(time.0.saturating_sub(load.time.0));
-                region.informed_until = region.informed_until.max(now + FRESH.saturating_sub(age));
-            }
+        let Some(first) = loads.iter().next() else { return };
+        if from == Role::Aggregator {
+            let age = Duration::from_micros(time.0.saturating_sub(first.time.0));
+            region.informed_until = region.informed_until.max(now + FRESH.saturating_sub(age));
+        }
+        let fingerprint = FxBuildHasher.hash_one(loads.bytes());
+        if self.taken_loads.insert(first.feeder, fingerprint) != Some(fingerprint) {
+            region.steering.on_loads(now, time, &Vec::from_iter(loads.iter()));
         }
         for (rival, regions) in self.fitness.uninformed() {
             if from == Role::Aggregator && regions.contains(&id) {

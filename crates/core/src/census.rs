@@ -47,8 +47,13 @@ struct Roll {
     named: u32,
 }
 
-/// A register's last return, with its relay and when it came.
-type Dated = (u16, Mono, Return);
+/// A register's last return.
+struct Known {
+    relay: u16,
+    came: Mono,
+    last: Return,
+    claims: Claims,
+}
 
 /// Rolls, each with how far it had got.
 type Mark = SmallVec<[(u32, u32); 2]>;
@@ -56,7 +61,7 @@ type Mark = SmallVec<[(u32, u32); 2]>;
 #[derive(Default)]
 struct Feeder {
     /// In the order of relays and registers. It is never empty.
-    returns: SmallVec<[Dated; 2]>,
+    returns: SmallVec<[Known; 2]>,
     /// The last two, the older first.
     marks: [Mark; 2],
     /// As of the last settling: the fullest return, and the sum if there had to be one.
@@ -92,17 +97,20 @@ impl Census {
                 place
             });
             let known = &mut self.feeders[place].returns;
-            let place =
-                known.binary_search_by_key(&(relay, it.register), |(relay, _, it)| (*relay, it.register));
-            if place.is_ok_and(|place| it.round < known[place].2.round) {
+            let place = known.binary_search_by_key(&(relay, it.register), |it| (it.relay, it.last.register));
+            let before = place.ok().map(|place| &known[place]);
+            let same = before.filter(|before| before.last.claims == it.claims).map(|before| before.claims);
+            let is_overtaken = before.is_some_and(|before| it.round < before.last.round);
+            let Some(claims) = same.or_else(|| it.claims.decode()).filter(|_| !is_overtaken) else {
                 continue;
-            }
+            };
             for cover in &it.covers {
                 self.rolls.entry(cover.roll).or_insert(Roll { since: now, named: 0 });
             }
+            let new = Known { relay, came: now, last: it, claims };
             match place {
-                Ok(place) => known[place] = (relay, now, it),
-                Err(place) => known.insert(place, (relay, now, it)),
+                Ok(place) => known[place] = new,
+                Err(place) => known.insert(place, new),
             }
         }
     }
@@ -142,8 +150,8 @@ impl Census {
         self.ids.clear();
         self.feeders.retain_mut(|feeder| {
             feeder.mark(now);
-            known.extend(feeder.returns.iter().flat_map(|(.., it)| &it.covers).map(|it| it.roll));
-            self.ids.extend(feeder.returns.first().map(|(.., it)| it.feeder));
+            known.extend(feeder.returns.iter().flat_map(|it| &it.last.covers).map(|it| it.roll));
+            self.ids.extend(feeder.returns.first().map(|it| it.last.feeder));
             !feeder.returns.is_empty()
         });
         self.rolls.retain(|roll, _| known.contains(roll));
@@ -152,15 +160,15 @@ impl Census {
 
 impl Feeder {
     fn mark(&mut self, now: Mono) {
-        self.returns.retain(|(_, came, it)| {
+        self.returns.retain(|Known { came, last: it, .. }| {
             let outlives = |cover: &Cover| now.since(*came) < Duration::from_millis(cover.life_ms.into());
             now.since(*came) < SILENCE || it.covers.iter().any(outlives)
         });
         self.returns.shrink_to_fit();
         // What only a silent relay has is not due, or the other would be behind as soon as that one spoke again.
-        let heard = self.returns.iter().filter(|(_, came, _)| now.since(*came) < SILENCE);
+        let heard = self.returns.iter().filter(|it| now.since(it.came) < SILENCE);
         let mut furthest = Mark::new();
-        for cover in heard.flat_map(|(.., it)| &it.covers) {
+        for cover in heard.flat_map(|it| &it.last.covers) {
             match furthest.iter_mut().find(|it| it.0 == cover.roll) {
                 Some((_, up_to)) => *up_to = cover.up_to.max(*up_to),
                 None => furthest.push((cover.roll, cover.up_to)),
@@ -174,16 +182,16 @@ impl Feeder {
     /// other, or if one fell silent before the other had copied from it, only their sum is sure to have all.
     fn unite(&mut self, now: Mono, rolls: &BTreeMap<u32, Roll>) -> Covers {
         let returns = &self.returns[..];
-        let newest = returns.iter().map(|(_, came, _)| *came).max().expect("a feeder has a return");
+        let newest = returns.iter().map(|it| it.came).max().expect("a feeder has a return");
         let is_silent = |came: Mono| newest >= came + SILENCE;
-        let heard = || returns.iter().filter(|(_, came, _)| !is_silent(*came)).map(|(.., it)| it);
+        let heard = || returns.iter().filter(|it| !is_silent(it.came)).map(|it| &it.last);
         let lacks =
             |it: &Return, cover: &Cover, due: u32| it.up_to(cover.roll).unwrap_or(0) < cover.up_to.min(due);
         let lacks_due = |it: &Return, other: &Return| {
             other.covers.iter().any(|cover| lacks(it, cover, marked(&self.marks[0], cover.roll)))
         };
         let is_behind = |it: &Return| heard().any(|other| lacks_due(it, other));
-        let lacks_named = |it: &Return, (_, came, other): &Dated| {
+        let lacks_named = |it: &Return, Known { came, last: other, .. }: &Known| {
             other.covers.iter().any(|cover| {
                 let Roll { since, named } = rolls[&cover.roll];
                 // The first tickets of a roll whose relay died at once are not worth counting all others twice.
@@ -193,21 +201,21 @@ impl Feeder {
                 has_lasted && is_in_use && lacks(it, cover, named)
             })
         };
-        let rank = |(_, came, it): &&Dated| {
+        let rank = |Known { came, last: it, .. }: &&Known| {
             let goes_back = returns.iter().any(|other| lacks_named(it, other));
             (is_silent(*came), goes_back, is_behind(it), Reverse(it.covers.len()))
         };
-        let mut united = returns.iter().min_by_key(rank).expect("a feeder has a return").2.clone();
+        let best = returns.iter().min_by_key(rank).expect("a feeder has a return");
+        let mut united = best.last.clone();
         let mut others = SmallVec::<[_; 4]>::from_iter(returns);
-        let (mut fullest, mut is_sum) = (united.claims, false);
-        others.sort_by_key(|(_, came, _)| Reverse(*came));
-        for dated @ (_, came, other) in others {
-            if lacks_named(&united, dated) || !is_silent(*came) && lacks_due(&united, other) {
-                is_sum = true;
-                united.claims += other.claims;
+        let (mut fullest, mut sum) = (best.claims, None);
+        others.sort_by_key(|it| Reverse(it.came));
+        for known @ Known { came, last: other, claims, .. } in others {
+            if lacks_named(&united, known) || !is_silent(*came) && lacks_due(&united, other) {
+                **sum.get_or_insert_with(|| Box::new(best.claims)) += *claims;
                 // An old return keeps the devices that have gone since, so a few more don't make it the better one.
-                if other.claims.seats > fullest.seats + fullest.seats / 10 {
-                    fullest = Claims { joined: fullest.joined, ..other.claims };
+                if claims.seats > fullest.seats + fullest.seats / 10 {
+                    fullest = Claims { joined: fullest.joined, ..*claims };
                 }
                 united.covers.extend_from_slice(&other.covers);
                 united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
@@ -221,7 +229,7 @@ impl Feeder {
                 cover.up_to = cover.up_to.min(copied.max(rolls[&cover.roll].named));
             }
         }
-        (self.fullest, self.sum) = (fullest, is_sum.then(|| Box::new(united.claims)));
+        (self.fullest, self.sum) = (fullest, sum);
         united.covers
     }
 }

@@ -20,11 +20,12 @@ const KNOWN_GAP: Duration = Duration::from_millis(3);
 /// The most votes of a region that wait for a digest. Any more are dropped and counted.
 const MAX_WAITING: usize = 1 << 14;
 
-/// A controller.
-struct Recipient {
-    /// By region: whether it is in that region's line.
+/// Controllers that get the same digests.
+struct Recipients {
+    controllers: Vec<NodeId>,
+    /// By region: whether they are in that region's line.
     hears: Vec<bool>,
-    /// This relay serves one of those, so the controller waits for its word even when there are no votes.
+    /// This relay serves one of those, so they wait for its word even when there are no votes.
     is_waiting: bool,
 }
 
@@ -46,7 +47,7 @@ impl Region {
 pub struct Digester {
     /// A digest has their votes one after the other, so that a controller takes each region's in one go.
     regions: Vec<Region>,
-    audience: BTreeMap<NodeId, Recipient>,
+    audience: Vec<Recipients>,
     is_urgent: bool,
     /// When a vote last came that had jumped to its region's estimate.
     echoed: ClusterTime,
@@ -59,16 +60,16 @@ impl Digester {
     pub fn configure(&mut self, controllers: &[Vec<NodeId>]) {
         let nodes: BTreeSet<NodeId> = controllers.iter().flatten().copied().collect();
         let hears = |node| controllers.iter().map(|nodes| nodes.contains(&node)).collect();
-        self.audience = nodes
-            .into_iter()
-            .map(|node| (node, Recipient { hears: hears(node), is_waiting: true }))
-            .collect();
+        let mut alike = BTreeMap::<Vec<bool>, Vec<NodeId>>::new();
+        nodes.into_iter().for_each(|node| alike.entry(hears(node)).or_default().push(node));
+        let recipients = |(hears, controllers)| Recipients { controllers, hears, is_waiting: true };
+        self.audience = alike.into_iter().map(recipients).collect();
         self.regions.resize_with(controllers.len(), Region::default);
     }
 
     /// Takes, by region, whether this relay has any of its feeders. Controllers of the others get no empty digests.
     pub fn serve(&mut self, serves: &[bool]) {
-        for recipient in self.audience.values_mut() {
+        for recipient in &mut self.audience {
             recipient.is_waiting =
                 recipient.hears.iter().zip(serves).any(|(hears, serves)| *hears && *serves);
         }
@@ -119,19 +120,20 @@ impl Digester {
             return;
         }
         let mut votes = Vec::with_capacity(Digest::MAX_VOTES);
-        for (&controller, Recipient { hears, is_waiting }) in &self.audience {
+        for Recipients { controllers, hears, is_waiting } in &self.audience {
+            let mut send = |digest: Digest| controllers.iter().for_each(|to| send(*to, digest.clone()));
             for vote in
                 self.regions.iter().zip(hears).filter(|(_, hears)| **hears).flat_map(|(it, _)| &it.waiting)
             {
                 if votes.len() == Digest::MAX_VOTES {
                     // Only the last part says how far the relay has got.
-                    send(controller, Digest::new(now, self.sent, &votes));
+                    send(Digest::new(now, self.sent, &votes));
                     votes.clear();
                 }
                 votes.push(*vote);
             }
             if *is_waiting || !votes.is_empty() {
-                send(controller, Digest::new(now, now, &votes));
+                send(Digest::new(now, now, &votes));
             }
             votes.clear();
         }

@@ -180,7 +180,7 @@ fn command_for(bench: &mut Bench, seats: u32, up_to: u32) -> Bytes {
     bench.region.steering.on_returns(
         Mono(bench.ms * 1000),
         0,
-        vec![Return { register: 1, round: 0, feeder: 0, claims, covers }],
+        vec![Return { register: 1, round: 0, feeder: 0, claims: claims.into(), covers }],
     );
     bench.run(160, Some(300)).pop().unwrap().1
 }

@@ -112,6 +112,13 @@ impl Steering {
         self.census.on_returns(now, relay, returns);
     }
 
+    /// [`Self::on_load`] for each, with one wait for memory in all.
+    pub fn on_loads(&mut self, now: Mono, time: ClusterTime, loads: &[Load]) {
+        let places = loads.iter().flat_map(|load| self.ids.binary_search(&load.feeder));
+        places.for_each(|place| nordlicht_runtime::prefetch_all(&self.feeders[place]));
+        loads.iter().for_each(|load| self.on_load(now, time, load));
+    }
+
     pub fn on_load(&mut self, now: Mono, time: ClusterTime, load: &Load) {
         let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time)) else {
             return;

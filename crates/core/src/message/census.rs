@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Lane;
-use super::packed::Packed;
+use super::packed::{Encoded, Packed};
 use super::power::Headroom;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ pub struct Return {
     pub register: u32,
     /// It rises with each, since datagrams can overtake each other.
     pub round: u32,
-    pub claims: Claims,
+    pub claims: Encoded<Claims>,
     /// The tickets whose claims are in `claims`.
     pub covers: Covers,
 }
@@ -210,7 +210,7 @@ mod tests {
             feeder: FeederId::MAX,
             register: u32::MAX,
             round: u32::MAX,
-            claims,
+            claims: claims.into(),
             covers: vec![cover; Return::MOST_COVERS].into(),
         };
         let messages = CensusMessage::returns(RegionId::MAX, std::iter::repeat_n(one, 2));

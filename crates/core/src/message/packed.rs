@@ -1,10 +1,11 @@
-//! A list that is encoded once, however many nodes get it or pass it on.
+//! Parts of messages that are encoded once, however often they are sent, and decoded only where they are needed.
 
 use std::marker::PhantomData;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use super::Lane;
 
@@ -34,6 +35,10 @@ impl<T: Serialize + DeserializeOwned> Packed<T> {
         lists
     }
 
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     /// It ends early at an item that can't be decoded, which is then as good as lost on the way.
     pub fn iter(&self) -> impl Iterator<Item = T> {
         let mut rest = &self.0[..];
@@ -42,6 +47,46 @@ impl<T: Serialize + DeserializeOwned> Packed<T> {
             (item, rest) = postcard::take_from_bytes(rest).ok()?;
             Some(item)
         })
+    }
+}
+
+/// A value that is sent again and again, and seldom changes. Comparing it is far cheaper than decoding it.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Encoded<T>(SmallVec<[u8; 96]>, PhantomData<T>);
+
+impl<T> Clone for Encoded<T> {
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0), PhantomData)
+    }
+}
+
+impl<T: Serialize> From<T> for Encoded<T> {
+    fn from(value: T) -> Self {
+        Self(SmallVec::from_slice(postcard::to_slice(&value, &mut [0; ROOM]).expect("it fits")), PhantomData)
+    }
+}
+
+impl<T: Serialize + Default> Default for Encoded<T> {
+    fn default() -> Self {
+        T::default().into()
+    }
+}
+
+impl<T: DeserializeOwned> Encoded<T> {
+    pub fn decode(&self) -> Option<T> {
+        postcard::from_bytes(&self.0).ok()
+    }
+}
+
+impl<T> Serialize for Encoded<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de, T> Deserialize<'de> for Encoded<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(|bytes| Self(SmallVec::from_slice(bytes), PhantomData))
     }
 }
 

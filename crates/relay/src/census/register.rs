@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Covers, Entry, Place, Return};
+use nordlicht_core::message::packed::Encoded;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Claim, DeviceId, FeederId, MAX_HOLD_MS, SeatId};
@@ -46,6 +47,8 @@ pub struct Register {
     pub rank: usize,
     seats: Vec<Seat>,
     sums: Claims,
+    /// `None` once they have changed.
+    encoded: Option<Encoded<Claims>>,
     /// Each with the time at which its last ticket runs out.
     covers: SmallVec<[(Cover, Mono); 2]>,
     /// The seats in the order of their changes. Every seat with a ticket is in it, so a copy begins at its start.
@@ -53,8 +56,10 @@ pub struct Register {
     log_start: u64,
     /// How far it has copied the other relay's.
     copied: Place,
-    /// Until then no ticket runs out, and no device misses an answer.
+    /// Until then no ticket runs out.
     next_sweep: Mono,
+    /// At most so many devices miss this relay's answers.
+    missing: u32,
     /// Whether most of its devices said, at the last sweep, that this relay doesn't answer them.
     pub is_unreached: bool,
 }
@@ -111,6 +116,8 @@ impl Register {
             log,
             log_start: 0,
             copied,
+            encoded: None,
+            missing: 0,
             next_sweep: Mono(0),
             is_unreached: false,
         }
@@ -149,6 +156,7 @@ impl Register {
                 count(&mut self.sums, &seat.entry, -1);
             }
             count(&mut self.sums, &entry, 1);
+            self.encoded = None;
             let now_s = (now.0 / 1_000_000) as u32;
             seat.missing = entry.missed[self.rank].then(|| (seat.missing.map_or(now_s, |it| it.0), now_s));
             if let Some(claim) = entry.claim.filter(|_| entry.is_joining && now_s >= seat.joined_until_s) {
@@ -159,7 +167,8 @@ impl Register {
         }
         let until = seat.until.unwrap_or(now).max(now + Duration::from_millis(entry.life_ms.into()));
         seat.until = Some(until);
-        self.next_sweep = self.next_sweep.min(if seat.missing.is_some_and(has_lasted) { now } else { until });
+        self.next_sweep = self.next_sweep.min(until);
+        self.missing += u32::from(seat.missing.is_some_and(has_lasted));
         if is_news || source == 0 {
             (seat.source, seat.logged) = (source, (self.log_start + self.log.len() as u64) as u32);
             self.log.push_back(entry.seat);
@@ -184,8 +193,9 @@ impl Register {
         good.map(|&(cover, until)| Cover { life_ms: life_ms(now, until), ..cover }).collect()
     }
 
-    pub fn to_return(&self, now: Mono, round: u32) -> Return {
-        Return { feeder: self.feeder, register: self.id, round, claims: self.sums, covers: self.covers(now) }
+    pub fn to_return(&mut self, now: Mono, round: u32) -> Return {
+        let claims = self.encoded.get_or_insert_with(|| self.sums.into()).clone();
+        Return { feeder: self.feeder, register: self.id, round, claims, covers: self.covers(now) }
     }
 
     pub fn ask(&self) -> Ask {
@@ -197,7 +207,9 @@ impl Register {
         let end = self.log_start + self.log.len() as u64;
         let mut next =
             if from.register == self.id { from.position.max(self.log_start) } else { self.log_start };
-        let mut entries = Vec::new();
+        let unsent = self.log.iter().skip((next - self.log_start) as usize).take(*room);
+        let mut entries = Vec::with_capacity(unsent.len());
+        unsent.for_each(|seat| self.prefetch(*seat));
         while next < end && *room > 0 {
             let seat = &self.seats[self.log[(next - self.log_start) as usize] as usize];
             if let Some(until) = seat.until.filter(|_| seat.logged == next as u32 && seat.source != asker) {
@@ -240,7 +252,8 @@ impl Register {
     /// Gives back the room of the seats whose tickets have run out.
     pub fn sweep(&mut self, now: Mono) {
         self.covers.retain(|(_, until)| now < *until);
-        if now < self.next_sweep && self.log.len() <= LOGGED_EACH * self.seats.len() {
+        let may_be_unreached = self.is_unreached || 2 * self.missing > self.sums.seats;
+        if now < self.next_sweep && !may_be_unreached && self.log.len() <= LOGGED_EACH * self.seats.len() {
             return;
         }
         self.next_sweep = Mono(u64::MAX);
@@ -248,16 +261,14 @@ impl Register {
         for seat in &mut self.seats {
             if seat.until.take_if(|until| now >= *until).is_some() {
                 count(&mut self.sums, &seat.entry, -1);
-                seat.missing = None;
+                (seat.missing, self.encoded) = (None, None);
             }
             let lasts = |span: (u32, u32)| has_lasted(span) && now_s <= span.1 + MISSING_S;
             missing += u32::from(seat.missing.is_some_and(lasts));
             self.next_sweep = seat.until.map_or(self.next_sweep, |it| it.min(self.next_sweep));
         }
         self.is_unreached = 2 * missing > self.sums.seats;
-        if missing > 0 {
-            self.next_sweep = now;
-        }
+        self.missing = missing;
         while let Some(seat) = self.log.front().map(|seat| &self.seats[*seat as usize])
             && (seat.until.is_none() || seat.logged != self.log_start as u32)
         {

@@ -433,6 +433,11 @@ impl Links {
 }
 
 fn encode(message: &Message) -> Vec<u8> {
+    if message.lane() == Lane::Urgent
+        && let Ok(encoded) = postcard::to_slice(message, &mut [0; Lane::URGENT_BYTES])
+    {
+        return encoded.to_vec();
+    }
     postcard::to_io(message, Vec::with_capacity(256)).expect("every message has a postcard encoding")
 }
 

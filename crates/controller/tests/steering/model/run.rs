@@ -218,7 +218,7 @@ impl World<'_> {
         let return_of = |(feeder, groups): (u16, &Vec<Group>)| {
             let mut claims = Claims::default();
             groups.iter().for_each(|group| group.add_claim(&mut claims));
-            Return { register: 1, round: 0, feeder, claims, covers: covers[..].into() }
+            Return { register: 1, round: 0, feeder, claims: claims.into(), covers: covers[..].into() }
         };
         let returns = (0..).zip(&self.groups).map(return_of).collect();
         self.send(1, Mail::Returns(returns));
