@@ -269,7 +269,7 @@ impl Census {
                     register.sweep(now);
                 }
                 roll.cover(register);
-                register.to_return(now, self.rounds)
+                register.make_return(now, self.rounds)
             });
             for message in CensusMessage::returns(region, feeders) {
                 roll.controllers.iter().for_each(|to| out.send(*to, Message::Census(message.clone())));

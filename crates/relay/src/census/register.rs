@@ -193,7 +193,7 @@ impl Register {
         good.map(|&(cover, until)| Cover { life_ms: life_ms(now, until), ..cover }).collect()
     }
 
-    pub fn to_return(&mut self, now: Mono, round: u32) -> Return {
+    pub fn make_return(&mut self, now: Mono, round: u32) -> Return {
         let claims = self.encoded.get_or_insert_with(|| self.sums.into()).clone();
         Return { feeder: self.feeder, register: self.id, round, claims, covers: self.covers(now) }
     }
