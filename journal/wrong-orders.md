@@ -43,6 +43,7 @@ Starved gateways ack a backlog all the while, so by the old rule no device lacke
 | 24 | 2.8 s | 1.8 s |
 
 These four runs were void, with the simulator 22 to 68 ms late at p99. That is little beside seconds, but they are no pass.
+With the final rule, 24 loops gave 1.0 s. That run was void too, and left 577,000 readings unacked. The full heatwave has not been played since.
 
 ## Devices that return
 
@@ -55,6 +56,9 @@ These four runs were void, with the simulator 22 to 68 ms late at p99. That is l
 The hello says "joining", and the census keeps a running total of such claims. A sum of those now joining would miss a device that drops out twice between two hellos.
 Loads show the device later than the census does, so it is now missed only after the load's own age.
 Devices that were offline vote before they are counted. With loads 0.5 s late, their feeder is then between 81 and 118%, and over its limit for under 0.5 s.
+
+A drill with overloads through a blackout found a fault that the model could not: 7 s after the return, 299 of 12,000 devices fell to their defaults. A claim that owed a hello moved that hello to the claim's own time.
+The simulator dates claims just after the sample, so the hello was never due, and the one short ticket ran out. A claim now only brings a hello forward, and that drill passes.
 
 ## Devices that wait
 
