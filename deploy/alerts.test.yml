@@ -409,6 +409,24 @@ tests:
 
   - interval: 5s
     input_series:
+      # Region 3 has a takeover, and region 4 runs empty.
+      - { series: 'nordlicht_region_schedule_missed{region="3"}', values: 0x59 1 0x120 }
+      - { series: 'nordlicht_region_schedule_short{region="3"}', values: 0x59 1 0x120 }
+      - { series: 'nordlicht_region_schedule_missed{region="4"}', values: 0x59 1x48 0x72 }
+      - { series: 'nordlicht_region_schedule_short{region="4"}', values: 0x59 1x48 0x72 }
+      - { series: 'nordlicht_region_endurance_low{region="4"}', values: 0x59 1x48 0x72 }
+    promql_expr_test:
+      - { expr: 'ALERTS{region="3"}', eval_time: 5m20s, exp_samples: [] }
+      - expr: 'ALERTS{region!=""}'
+        eval_time: 8m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="ScheduleMissed",alertstate="firing",region="4",severity="critical"}', value: 1 }
+          - { labels: 'ALERTS{alertname="ScheduleShort",alertstate="firing",region="4",severity="warning"}', value: 1 }
+          - { labels: 'ALERTS{alertname="EnduranceLow",alertstate="firing",region="4",severity="warning"}', value: 1 }
+      - { expr: 'ALERTS{region!=""}', eval_time: 12m, exp_samples: [] }
+
+  - interval: 5s
+    input_series:
       - { series: 'nordlicht_region_capped_feeders{region="3"}', values: 0x59 2x60 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="FeedersCapped"}', eval_time: 4m, exp_samples: [] }

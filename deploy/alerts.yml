@@ -335,6 +335,30 @@ groups:
           summary: "Region {{ $labels.region }} doesn't deliver its dispatch"
           runbook: docs/runbook.md#dispatchmissed
 
+      - alert: ScheduleMissed
+        expr: max by (region) (avg_over_time(nordlicht_region_schedule_missed[30s])) > 0.5
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Region {{ $labels.region }} doesn't give what it has sold"
+          runbook: docs/runbook.md#schedulemissed
+
+      - alert: ScheduleShort
+        expr: max by (region) (avg_over_time(nordlicht_region_schedule_short[2m])) > 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Region {{ $labels.region }} has sold more than its reserve"
+          runbook: docs/runbook.md#scheduleshort
+
+      - alert: EnduranceLow
+        expr: max by (region) (nordlicht_region_endurance_low) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Region {{ $labels.region }} has energy for under 15 minutes of what it has sold"
+          runbook: docs/runbook.md#endurancelow
+
       - alert: FeedersCapped
         expr: max by (region) (nordlicht_region_capped_feeders) > 0
         for: 1m

@@ -14,7 +14,7 @@ streamed windows, since they revise older ones. It had no quality flags and no c
 | A dead cluster | Mark values when a call fails; let them age | They age. A paused aggregator fails no call for a second, and one whose window stands still fails none at all. So a value is as old as the first request that returned its window |
 | Partial windows | IV; NT | NT. The number is true of the devices that reported, and IV makes most displays hide it |
 | Redundancy groups | One for each client address; one | One. Two redundant links come from two addresses, so addresses can't tell a standby from a second control room. A second station costs a few megabytes |
-| A setpoint beyond the reserve | Refuse; clamp | Clamp to 98%, with a flag. Refusing left the older setpoint pushing, possibly the other way. This belongs in the cluster, beside a stream of setpoints that stays out of the audit log, and is in the station until that exists |
+| A setpoint beyond the reserve | Refuse; clamp | Clamp to 98%, with a flag. Refusing left the older setpoint pushing, possibly the other way. This belongs in the cluster, beside a stream of setpoints that stays out of the audit log, and has since [moved there](products.md#the-stream) |
 | When a resume was decided | At its execution; at its selection | At its selection. TCP can hold an execution for up to t1, and a stop from the console in that time must stand |
 
 `--direct-setpoints` saves one round trip for each setpoint, and serves controllers that can't select. It is off because a single stray frame would move a region.

@@ -135,6 +135,12 @@ impl Client {
         Ok(self.get_fresh("/v1/feeders", QUICK, stale)?.feeders)
     }
 
+    pub fn schedule(&self) -> Result<Schedule, Error> {
+        self.get_fresh("/v1/schedule", SLOW, |it: &Schedule| {
+            it.settings_stale || !it.unchecked_regions.is_empty()
+        })
+    }
+
     pub fn nodes(&self) -> Result<Nodes, Error> {
         self.get_fresh("/v1/nodes", QUICK, |_| false)
     }

@@ -6,6 +6,7 @@ mod failover;
 pub mod moment;
 pub mod reply;
 pub mod request;
+pub mod schedule;
 mod target;
 
 pub use target::{DEFAULT_DIR, Target};

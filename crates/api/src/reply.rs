@@ -1,5 +1,7 @@
 //! What the HTTP API answers. Times are milliseconds of cluster time since 1970.
 
+mod products;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -13,6 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
+pub use self::products::*;
 use crate::request::Droop;
 
 /// The newest windows of the command log may still grow, and are never called a gap.
@@ -379,6 +382,12 @@ pub struct Region {
     #[serde(default)]
     pub dispatch_missed: bool,
     pub dispatch: Option<Dispatched>,
+    /// Null if nothing is scheduled from now on.
+    #[serde(default)]
+    pub schedule: Option<RegionSchedule>,
+    /// Null while the region is not armed, or its commands are unknown.
+    #[serde(default)]
+    pub energy: Option<Energy>,
     /// A manual setpoint that has not ended. It is suspended while the region is not armed.
     #[serde(default)]
     pub setpoint: Option<ManualSetpoint>,
@@ -724,6 +733,12 @@ pub struct Dispatched {
     pub from: u64,
     pub until: u64,
     pub ramp_s: u32,
+    /// It is the newest setpoint of a stream.
+    #[serde(default)]
+    pub streamed: bool,
+    /// What is asked instead of `power_w`, while a stream's setpoint is beyond what the region can spare.
+    #[serde(default)]
+    pub clamped_to_w: Option<i64>,
 }
 
 /// An order has been agreed by the coordinators, and has entered the audit log.

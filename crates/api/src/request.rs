@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use nordlicht_core::products::Product;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -40,6 +41,61 @@ pub struct Dispatch {
     #[arg(long, default_value_t = 0)]
     #[serde(default)]
     pub ramp_s: u32,
+}
+
+/// One setpoint of a stream.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[group(skip)]
+#[serde(deny_unknown_fields)]
+pub struct Stream {
+    /// Megawatts. Positive raises the frequency. What the region can't spare is cut off.
+    #[arg(long, allow_negative_numbers = true, value_parser = finite)]
+    pub mw: f64,
+    /// It lapses after so many seconds, unless another follows.
+    #[arg(long, default_value_t = usual_hold_s())]
+    #[serde(default = "usual_hold_s")]
+    pub hold_s: u32,
+}
+
+pub const fn usual_hold_s() -> u32 {
+    60
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Commitments {
+    pub commitments: Vec<Commitment>,
+}
+
+/// Megawatts of one product that a region has sold for some quarters of an hour.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Commitment {
+    pub region: u16,
+    /// `fcr_n`, `fcr_d_up`, `fcr_d_down`, `ffr`, `droop`, `afrr_up` or `afrr_down`.
+    #[schema(value_type = String, example = "fcr_n")]
+    pub product: Product,
+    /// Milliseconds since 1970, on a quarter of an hour.
+    pub from: u64,
+    pub until: u64,
+    /// Never negative: the product gives the direction.
+    pub mw: f64,
+    /// For `ffr`: it fires at this frequency, 49.7 by default,
+    pub trigger_hz: Option<f64>,
+    /// and holds for so many seconds, 30 by default.
+    pub hold_s: Option<u16>,
+    /// For `droop`: no response within this of 50 Hz, 20 by default,
+    pub deadband_mhz: Option<u16>,
+    /// and the full one from this deviation on, 200 by default.
+    pub full_mhz: Option<u16>,
+}
+
+/// Milliseconds since 1970, on a quarter of an hour. Without them, the whole schedule goes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClearSchedule {
+    pub from: Option<u64>,
+    pub until: Option<u64>,
 }
 
 fn finite(text: &str) -> Result<f64, &'static str> {

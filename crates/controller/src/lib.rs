@@ -9,6 +9,7 @@ mod line;
 mod loads;
 mod logbook;
 pub mod pace;
+mod products;
 mod region;
 mod relays;
 pub mod steering;
@@ -131,11 +132,12 @@ impl Controller {
                 }
             }
             (Role::Controller, Message::Power(PowerMessage::Told(told))) => {
+                let (told, activations) = *told;
                 if let (Some(time), Some(region)) =
                     (self.member.sure_time(now), self.regions.get_mut(&told.region))
                     && self.holder.held(told.region, now).is_none()
                 {
-                    region.steering.on_told(now, time, &told);
+                    region.on_told(now, time, &told, activations);
                 }
             }
             (Role::Controller, Message::Power(PowerMessage::Learned { region, feeders })) => {

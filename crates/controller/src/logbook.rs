@@ -85,7 +85,10 @@ pub struct Logbook {
 }
 
 fn bytes_of(issued: &Issued) -> usize {
-    size_of::<Issued>() + size_of_val(&issued.limits[..]) + size_of_val(&issued.standing.capped[..])
+    size_of::<Issued>()
+        + size_of_val(&issued.limits[..])
+        + size_of_val(&issued.standing.capped[..])
+        + size_of_val(&issued.standing.products[..])
 }
 
 impl Logbook {
@@ -173,13 +176,23 @@ mod tests {
     #[test]
     fn a_record_of_version_1_is_read() {
         let (head, limits) = ([1, 2, 3, 4, 5, 6, 7, 16, 18, 20, 22, 15], [1, 2, 1, 2]);
-        let body = [&head[..], &limits, &[3, 1], &[2, 4, 6, 8, 10, 12, 14, 16], &[1, 9, 40]].concat();
+        let body = [
+            &head[..],
+            &limits,
+            &[3, 1],
+            &[2, 4, 6, 8, 10, 12, 14, 16],
+            &[1, 9, 40],
+            &[2, 4, 6, 8],
+            &[1, 3, 10, 8, 1],
+        ]
+        .concat();
         let (issued, rest): (Issued, _) = postcard::take_from_bytes(&body).unwrap();
         assert_eq!(
             (issued.fence.seq, issued.dispatch, issued.basis, rest),
             (5, (9, 10), Basis::EmergencyStop, &[][..])
         );
         assert_eq!((issued.standing.reserve[3].down_w, issued.standing.shortfall_w), (8, 20));
+        assert_eq!((issued.standing.products[0].asked_w, issued.standing.recharge_w), (4, -1));
     }
 
     #[test]

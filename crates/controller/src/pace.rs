@@ -22,6 +22,8 @@ const LEAST_CHANGE: u16 = 11;
 /// While the estimate moves this much inside the deadband, the true frequency may be ahead of it and outside.
 /// If that then steps back, devices are owed a command, though the activation never left zero.
 const STIR_MHZ: u16 = 6;
+/// Devices drop a response at 50 mHz from the frequency that it answers. Held FFR stays the same while that moves.
+const OUTDATED_MHZ: u16 = 25;
 /// A change is said again after this long, for the devices that lost it.
 const REPEAT: Duration = Duration::from_millis(40);
 /// In a region of fewer devices, those can be more than one in a hundred, so there it is said again at once.
@@ -38,6 +40,8 @@ pub struct Content {
     /// The response and the offset. A device that overrules gives the second alone, so they count apart too.
     pub parts: [i16; 2],
     pub frequency_mhz: u16,
+    /// The frequency against which devices check the response.
+    pub answers_mhz: u16,
     pub quota: u8,
 }
 
@@ -51,7 +55,8 @@ impl Content {
             new == 0 && (old != 0 || self.frequency_mhz.abs_diff(before.frequency_mhz) >= STIR_MHZ);
         let change =
             (0..2).map(|at| self.parts[at].abs_diff(before.parts[at])).fold(new.abs_diff(old), u16::max);
-        (change >= LEAST_CHANGE || is_stirred || self.quota != before.quota).then_some(change)
+        let is_outdated = self.parts[0] != 0 && self.answers_mhz.abs_diff(before.answers_mhz) >= OUTDATED_MHZ;
+        (change >= LEAST_CHANGE || is_stirred || is_outdated || self.quota != before.quota).then_some(change)
     }
 }
 
@@ -132,7 +137,8 @@ impl Pace {
 mod tests {
     use super::*;
 
-    const CALM: Content = Content { activation: Some(0), parts: [0; 2], frequency_mhz: 50_000, quota: 16 };
+    const CALM: Content =
+        Content { activation: Some(0), parts: [0; 2], frequency_mhz: 50_000, answers_mhz: 50_000, quota: 16 };
 
     /// The milliseconds at which commands go out in two seconds, after the first and its repeat.
     fn commands_of(devices: u32, content: impl Fn(u64) -> Content) -> Vec<u64> {

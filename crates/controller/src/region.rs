@@ -1,15 +1,17 @@
 //! One region's control: from its estimate to signed commands.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose};
-use nordlicht_core::message::power::PowerMessage;
-use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster, Settings};
+use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose, Standing};
+use nordlicht_core::message::power::{Activations, PowerMessage, Told};
+use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster};
 use nordlicht_lease::{Contact, Lease};
 use nordlicht_wire::{
-    Class, Command, CommandHead, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS, RegionId,
-    SigningKey, drift,
+    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS,
+    MAX_LIMITS, RegionId, SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
@@ -17,8 +19,12 @@ use crate::estimator::Estimator;
 use crate::line::Line;
 use crate::logbook::Logbook;
 use crate::pace::{self, Content, Pace, Reason};
+use crate::products::Call;
 use crate::relays::Relays;
 use crate::steering::{Asked, Steering};
+
+/// Each command brings the capacity up to date. A standby, which signs none, works it out this often.
+const CAPACITY_LASTS: Duration = Duration::from_millis(500);
 
 /// What every region needs from its controller.
 pub struct Context<'a> {
@@ -35,11 +41,11 @@ pub struct Context<'a> {
 struct Wanted {
     basis: Basis,
     response: i16,
-    /// The frequency nearest to 50 Hz for which the law gives `response`.
+    /// The frequency against which devices check `response`.
     answers_mhz: u16,
     offset: i16,
-    /// What a dispatch asks, for which `offset` stands.
-    dispatch_w: i64,
+    /// The watts for which `response` and `offset` stand.
+    call: Call,
 }
 
 impl Wanted {
@@ -57,6 +63,11 @@ pub struct Region {
     /// Until when the loads that aggregators have sent are fresh.
     pub informed_until: Mono,
     pace: Pace,
+    activations: Activations,
+    /// When the holder last told them.
+    activations_told: ClusterTime,
+    /// With the time until which it counts.
+    capacity: (Mono, Capacity),
     /// Each with the time until which it gets commands.
     relays: BTreeMap<u16, Mono>,
     /// The devices behind each pair of relays.
@@ -79,6 +90,9 @@ impl Region {
             steering,
             informed_until: Mono(0),
             pace,
+            activations: Activations::default(),
+            activations_told: ClusterTime(0),
+            capacity: Default::default(),
             relays,
             pairs: BTreeMap::new(),
             line: Line::default(),
@@ -108,12 +122,20 @@ impl Region {
         self.relays.iter().filter(move |(_, until)| now < **until).map(|(relay, _)| *relay)
     }
 
+    /// Takes the order of the controller that holds the lease.
+    pub fn on_told(&mut self, now: Mono, time: ClusterTime, told: &Told, activations: Activations) {
+        self.steering.on_told(now, time, told);
+        if told.time >= self.activations_told {
+            (self.activations, self.activations_told) = (activations, told.time.min(time));
+        }
+    }
+
     /// Keeps the steering in step.
     pub fn follow(&mut self, context: &Context<'_>) {
         let meters_of = |feeder| self.estimator.meters_of(feeder);
         self.steering.follow(context.now, self.estimator.meters(context.time), meters_of);
         let Some(frequency_mhz) = self.estimator.frequency_mhz(context.time) else { return };
-        let asked = self.wanted(&context.map.settings, context.time, frequency_mhz).asked();
+        let asked = self.wanted(context, frequency_mhz).asked();
         self.binds = asked.is_some_and(|asked| self.steering.binds(asked));
     }
 
@@ -121,13 +143,15 @@ impl Region {
     pub fn command(&mut self, context: &Context<'_>, lease: Lease, logbook: &mut Logbook, out: &mut Outbox) {
         let Context { now, time, map, .. } = *context;
         let Some(frequency_mhz) = self.estimator.frequency_mhz(time) else { return };
-        let parts @ Wanted { basis, response, answers_mhz, offset, dispatch_w } =
-            self.wanted(&map.settings, time, frequency_mhz);
+        let parts @ Wanted { basis, response, answers_mhz, offset, call } =
+            self.wanted(context, frequency_mhz);
+        let dispatch_w = call.offset_w().unwrap_or(0);
         let wanted = parts.asked();
         let quota = self.estimator.quota();
         let content = Content {
             activation: wanted.map(Asked::activation),
-            parts: [response, offset],
+            parts: [self.share_of_sold(response, &call), offset],
+            answers_mhz,
             frequency_mhz,
             quota,
         };
@@ -144,7 +168,7 @@ impl Region {
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
         let purpose = if changed { Purpose::Change } else { Purpose::Renewal };
-        let standing = wanted.map(|_| self.steering.standing(now, dispatch_w)).unwrap_or_default();
+        let standing = wanted.map(|_| self.standing(now, &call)).unwrap_or_default();
         let anchors = context.clocks.anchors(now, self.relays(now));
         assert!(now < lease.until, "a command is signed only within its lease");
 
@@ -209,7 +233,7 @@ impl Region {
         }
         let feeders = self.steering.share(now, &told);
         for &standby in &self.line.rivals {
-            out.send(standby, Message::Power(PowerMessage::Told(Box::new(told.clone()))));
+            out.send(standby, Message::Power(PowerMessage::Told(Box::new((told.clone(), self.activations)))));
             if !feeders.is_empty() {
                 let learned = PowerMessage::Learned { region: self.id, feeders: feeders.clone() };
                 out.send(standby, Message::Power(learned));
@@ -217,24 +241,49 @@ impl Region {
         }
     }
 
-    fn wanted(&mut self, settings: &Settings, time: ClusterTime, frequency_mhz: u16) -> Wanted {
-        let nothing = |basis| Wanted { basis, response: 0, answers_mhz: 50_000, offset: 0, dispatch_w: 0 };
-        if settings.emergency_stop {
-            return nothing(Basis::EmergencyStop);
-        }
-        let Some(region) = settings.regions.get(usize::from(self.id)).filter(|region| region.armed) else {
-            return nothing(Basis::Disarmed);
+    fn wanted(&mut self, context: &Context<'_>, frequency_mhz: u16) -> Wanted {
+        let (now, time, settings) = (context.now, context.time, &context.map.settings);
+        let overridden = match settings.regions.get(usize::from(self.id)).filter(|region| region.armed) {
+            _ if settings.emergency_stop => Some((Basis::EmergencyStop, 0)),
+            None => Some((Basis::Disarmed, 0)),
+            Some(region) => {
+                region.manual.filter(|it| time < it.until).map(|it| (Basis::Manual, it.activation))
+            }
         };
-        if let Some(manual) = region.manual.filter(|manual| time < manual.until) {
-            return Wanted { offset: manual.activation, ..nothing(Basis::Manual) };
+        if let Some((basis, offset)) = overridden {
+            self.activations = Activations::default();
+            return Wanted { basis, response: 0, answers_mhz: NOMINAL_MHZ, offset, call: Call::default() };
         }
-        let full_mhz = region.droop.full_mhz;
-        let answers_mhz =
-            frequency_mhz.clamp(50_000u16.saturating_sub(full_mhz), full_mhz.saturating_add(50_000));
-        let response = region.droop.activation(frequency_mhz);
-        let asked_w = region.dispatch.and_then(|dispatch| dispatch.asked_w(time));
-        let (offset, dispatch_w) = (self.steering.offset(asked_w), asked_w.unwrap_or(0));
-        Wanted { basis: Basis::Droop, response, answers_mhz, offset, dispatch_w }
+        let capacity = || {
+            if now >= self.capacity.0 {
+                self.capacity = (now + CAPACITY_LASTS, self.steering.standing(now, 0).capacity());
+            }
+            self.capacity.1
+        };
+        let call = Call::of((settings, self.id), time, frequency_mhz, &mut self.activations, capacity);
+        let response =
+            (call.droop + self.steering.response(call.response_w)).clamp(-FULL_ACTIVATION, FULL_ACTIVATION);
+        let offset = self.steering.offset(call.offset_w());
+        Wanted { basis: Basis::Droop, response, answers_mhz: call.answers_mhz, offset, call }
+    }
+
+    /// The response in thousandths of the most that it can be. By that measure a small product is answered as promptly
+    /// as one that takes all headroom.
+    fn share_of_sold(&self, response: i16, call: &Call) -> i16 {
+        match self.steering.response(call.full_response_w).abs() {
+            full if full > 0 && call.droop == 0 => {
+                (i32::from(response) * i32::from(FULL_ACTIVATION) / i32::from(full)) as i16
+            }
+            _ => response,
+        }
+    }
+
+    /// For the log of a command. A stream's setpoint is meant to be clamped, and a dispatch is not.
+    fn standing(&mut self, now: Mono, call: &Call) -> Standing {
+        let standing = self.steering.standing(now, call.offset_w().unwrap_or(0));
+        self.capacity = (now + CAPACITY_LASTS, standing.capacity());
+        let shortfall_w = standing.shortfall_w + if call.is_streamed { 0 } else { call.withheld_w };
+        Standing { shortfall_w, products: call.by_product(), recharge_w: call.recharge_w, ..standing }
     }
 }
 

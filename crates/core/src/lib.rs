@@ -14,6 +14,7 @@ pub mod message;
 pub mod node;
 pub mod panel;
 pub mod phase_table;
+pub mod products;
 pub mod ranges;
 pub mod roster;
 pub mod settings;

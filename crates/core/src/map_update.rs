@@ -5,8 +5,9 @@ use std::sync::Arc;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
+use crate::products::Schedules;
 use crate::roster::Roll;
-use crate::{ClusterMap, NodeId, NodeInfo, Owners, Placement, Roster, Settings};
+use crate::{ClusterMap, NodeId, NodeInfo, Owners, Placement, Role, Roster, Settings};
 
 /// A version alone could name two maps, if the coordinators have lost entries of their log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,12 +36,16 @@ pub struct MapUpdate {
     /// Without their tables.
     rolls: Vec<(FeederId, Roll)>,
     owners: Option<Vec<Owners>>,
+    /// Without the schedules, which are large and seldom change.
     settings: Option<Settings>,
+    /// Those that have changed.
+    schedules: Schedules,
 }
 
 impl MapUpdate {
-    /// See [`Roll::counts`] for `with_headcounts`.
-    pub fn between(old: Option<&Edition>, new: &Edition, with_headcounts: bool) -> Self {
+    /// For a node of this role. Only aggregators get [headcounts](Roll::counts), and gateways and relays no schedules.
+    pub fn between(old: Option<&Edition>, new: &Edition, role: Role) -> Self {
+        let with_headcounts = role == Role::Aggregator;
         let ClusterMap { version: _, nodes, placements, owners, roster_version, settings } = &*new.map;
         let old_map = old.map(|old| &*old.map);
         let changed =
@@ -49,6 +54,12 @@ impl MapUpdate {
         let moved = changes(old_map.map_or(&[], |it| &it.placements), placements, |it| *it);
         let old_rolls = old.map_or(&[][..], |old| old.roster.feeders());
         let recounted = changes(old_rolls, new.roster.feeders(), Roll::revision);
+        let apart = |settings: &Settings| {
+            let mut rest = settings.clone();
+            (std::mem::take(&mut rest.schedules), rest)
+        };
+        let (schedules, settings) = apart(settings);
+        let (old_schedules, old_settings) = old_map.map(|it| apart(&it.settings)).unzip();
         Self {
             base: old.map(|old| old.id),
             id: new.id,
@@ -59,7 +70,11 @@ impl MapUpdate {
             placements: moved.map(|(feeder, placement)| (feeder, *placement)).collect(),
             rolls: recounted.map(|(feeder, roll)| (feeder, roll.counts(with_headcounts))).collect(),
             owners: old_map.is_none_or(|it| it.owners != *owners).then(|| owners.clone()),
-            settings: old_map.is_none_or(|it| it.settings != *settings).then(|| settings.clone()),
+            settings: Some(settings).filter(|it| Some(it) != old_settings.as_ref()),
+            schedules: match role {
+                Role::Gateway | Role::Relay => Schedules::default(),
+                _ => schedules.changes_since(&old_schedules.unwrap_or_default()),
+            },
         }
     }
 
@@ -76,13 +91,15 @@ impl MapUpdate {
                 None => nodes.remove(&node),
             };
         }
+        let schedules = base.map(|base| base.map.settings.schedules.clone()).unwrap_or_default();
+        let settings = self.settings.or_else(|| Some(base?.map.settings.clone()))?;
         let map = ClusterMap {
             version: self.id.version,
             nodes,
             placements: patched(base.map_or(&[], |base| &base.map.placements), self.placements)?,
             owners: self.owners.or_else(|| Some(base?.map.owners.clone()))?,
             roster_version: self.roster_version,
-            settings: self.settings.or_else(|| Some(base?.map.settings.clone()))?,
+            settings: Settings { schedules: schedules.patched(self.schedules), ..settings },
         };
         let roster = match base.filter(|base| base.roster.version == self.roster_version) {
             Some(base) => base.roster.clone(),

@@ -1,12 +1,13 @@
 //! What operators set while the cluster runs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, RegionId, Switch, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
+use crate::products::{NOMINAL_MHZ, Schedules};
 use crate::ranges::overlap;
 
 /// The load aimed at, as a share of a feeder's limit. The margin is for a load that moves between two commands.
@@ -45,6 +46,9 @@ pub struct Settings {
     /// How many have been taken out of those, since they have expired.
     #[serde(default)]
     pub lapsed_tokens: usize,
+    /// Gateways and relays are not sent these.
+    #[serde(default)]
+    pub schedules: Schedules,
 }
 
 impl Settings {
@@ -66,6 +70,7 @@ impl Settings {
             feeder_limits_w: BTreeMap::new(),
             revoked_tokens: BTreeSet::new(),
             lapsed_tokens: 0,
+            schedules: Schedules::default(),
         }
     }
 
@@ -135,9 +140,16 @@ pub struct Dispatch {
     pub ramp_s: u32,
     /// The reserve when it was ordered. It is only a record.
     pub reserve_w: u64,
+    /// For a setpoint of a stream, the map version that it made. It is clamped to what the region can spare.
+    #[serde(default)]
+    pub streamed: Option<u64>,
 }
 
 impl Dispatch {
+    pub fn is_streamed(self) -> bool {
+        self.streamed.is_some()
+    }
+
     /// `None` once it has ended.
     pub fn asked_w(&self, time: ClusterTime) -> Option<i64> {
         let ramp_us = u64::from(self.ramp_s) * 1_000_000;
@@ -176,6 +188,11 @@ impl Default for Droop {
 }
 
 impl Droop {
+    /// Beyond these frequencies the activation grows no more.
+    pub fn span_mhz(&self) -> RangeInclusive<u16> {
+        NOMINAL_MHZ.saturating_sub(self.full_mhz)..=NOMINAL_MHZ.saturating_add(self.full_mhz)
+    }
+
     /// In thousandths, positive below 50 Hz.
     pub fn activation(&self, frequency_mhz: u16) -> i16 {
         let deviation = 50_000 - i32::from(frequency_mhz);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::reply::{Done, Region, Settings};
-use nordlicht_api::request::Dispatch;
+use nordlicht_api::request::Stream;
 use tokio::sync::mpsc::Sender;
 
 use crate::points::Control;
@@ -84,18 +84,14 @@ impl Cluster {
         let post =
             |path: &str, body: &[u8]| self.client.post_as(&order.ticket, path, "application/json", body);
         let region = format!("/v1/regions/{}", order.subject.1.unwrap_or_default());
-        let clear = || post(&format!("{region}/dispatch/clear"), b"");
         match (order.subject.0, order.value != 0.0) {
             (Control::Stop, true) => post("/v1/emergency-stop", b""),
             (Control::Stop, false) => post("/v1/resume", b""),
             (Control::Arm, true) => post(&format!("{region}/arm"), b""),
             (Control::Arm, false) => post(&format!("{region}/disarm"), b""),
-            (Control::Setpoint, false) => clear(),
-            (Control::Setpoint, true) => {
-                let dispatch = Dispatch { mw: order.value, for_s: self.hold_s, ramp_s: 0 };
-                let body = serde_json::to_vec(&dispatch).expect("numbers are JSON");
-                // The control room no longer wants the setpoint before this one, even if this one fails.
-                post(&format!("{region}/dispatch"), &body).or_else(|error| clear().and(Err(error)))
+            (Control::Setpoint, _) => {
+                let setpoint = Stream { mw: order.value, hold_s: self.hold_s };
+                post(&format!("{region}/stream"), &serde_json::to_vec(&setpoint).expect("numbers are JSON"))
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What the station knows of the cluster, and how far each value can be trusted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use nordlicht_api::reply::{Region, Settings};
@@ -53,8 +53,6 @@ pub struct Picture {
     settings: Option<Aged<Settings>>,
     /// The end of the newest window, which dates the values that have no window of their own.
     time_ms: Option<u64>,
-    /// The regions whose last setpoint was cut down to their reserve.
-    pub clamped: BTreeSet<u16>,
 }
 
 impl Picture {
@@ -92,7 +90,7 @@ impl Picture {
     }
 
     /// In the API's units and signs, but for power, which a control room counts as infeed.
-    pub fn measure(&self, now: Instant, id: u16, measure: Measure) -> Option<(f64, Quality)> {
+    fn measure(&self, now: Instant, id: u16, measure: Measure) -> Option<(f64, Quality)> {
         let (region, quality) = self.region(now, id)?;
         let window = &region.window;
         let megawatts =
@@ -106,8 +104,14 @@ impl Picture {
             Measure::Asked => megawatts(window.asked_w)?,
             Measure::Delivered => megawatts(window.delivered_w)?,
             Measure::Dispatch => {
-                (region.dispatch.map_or(0.0, |it| it.power_w as f64 / 1e6), region.settings_stale)
+                let watts = region.dispatch.map_or(0, |it| it.clamped_to_w.unwrap_or(it.power_w));
+                let may_be_clamped = region.commands_stale && region.dispatch.is_some_and(|it| it.streamed);
+                (watts as f64 / 1e6, region.settings_stale || may_be_clamped)
             }
+            Measure::EnergyUp => (region.energy?.up_wh as f64 / 1e6, window.partial),
+            Measure::EnergyDown => (region.energy?.down_wh as f64 / 1e6, window.partial),
+            Measure::EnduranceUp => (region.energy?.endurance_up_min, window.partial),
+            Measure::EnduranceDown => (region.energy?.endurance_down_min, window.partial),
         };
         Some((value, doubted(quality, is_doubtful)))
     }
@@ -127,8 +131,12 @@ impl Picture {
             }),
             Flag::Partial => state().map(|(it, quality)| (it.window.partial, quality)),
             Flag::Clamped => state().map(|(it, quality)| {
-                let is_clamped = it.dispatch.is_some() && self.clamped.contains(&it.window.id);
-                (is_clamped, doubted(quality, it.settings_stale))
+                let is_clamped = it.dispatch.is_some_and(|it| it.clamped_to_w.is_some());
+                (is_clamped, doubted(quality, it.commands_stale || it.settings_stale))
+            }),
+            Flag::ScheduleMissed => state().map(|(it, quality)| {
+                let is_missed = it.schedule.as_ref().is_some_and(|it| it.missed);
+                (is_missed, doubted(quality, it.commands_stale || it.settings_stale))
             }),
         }
     }

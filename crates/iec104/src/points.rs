@@ -22,6 +22,10 @@ pub enum Measure {
     Delivered,
     Dispatch,
     Coverage,
+    EnergyUp,
+    EnergyDown,
+    EnduranceUp,
+    EnduranceDown,
 }
 
 /// A yes or no that it sends. `Stopped` is the whole cluster's, and the others a region's.
@@ -31,6 +35,7 @@ pub enum Flag {
     Controlled,
     Partial,
     Clamped,
+    ScheduleMissed,
     Stopped,
 }
 
@@ -50,7 +55,7 @@ pub enum Signal {
 }
 
 /// Each signal's name, and its place in the default list. Control rooms are configured by these, so none may change.
-const SIGNALS: [(&str, u32, Signal); 16] = [
+const SIGNALS: [(&str, u32, Signal); 21] = [
     ("stopped", 21, Signal::Flag(Flag::Stopped)),
     ("stop", 51, Signal::Control(Control::Stop)),
     ("frequency_hz", 1, Signal::Measure(Measure::Frequency)),
@@ -61,10 +66,15 @@ const SIGNALS: [(&str, u32, Signal); 16] = [
     ("delivered_mw", 6, Signal::Measure(Measure::Delivered)),
     ("dispatch_mw", 7, Signal::Measure(Measure::Dispatch)),
     ("coverage_percent", 8, Signal::Measure(Measure::Coverage)),
+    ("endurance_up_min", 9, Signal::Measure(Measure::EnduranceUp)),
+    ("endurance_down_min", 10, Signal::Measure(Measure::EnduranceDown)),
+    ("energy_up_mwh", 11, Signal::Measure(Measure::EnergyUp)),
+    ("energy_down_mwh", 12, Signal::Measure(Measure::EnergyDown)),
     ("armed", 21, Signal::Flag(Flag::Armed)),
     ("controlled", 22, Signal::Flag(Flag::Controlled)),
     ("partial", 23, Signal::Flag(Flag::Partial)),
     ("clamped", 24, Signal::Flag(Flag::Clamped)),
+    ("schedule_missed", 25, Signal::Flag(Flag::ScheduleMissed)),
     ("setpoint_mw", 50, Signal::Control(Control::Setpoint)),
     ("arm", 51, Signal::Control(Control::Arm)),
 ];
@@ -174,7 +184,7 @@ mod tests {
         let points = Points::default_for([0, 1, u16::MAX]);
         let text = points.to_csv();
         assert!(text.contains("\n51,C_SC_NA_1,,stop\n101,M_ME_TF_1,0,frequency_hz\n"), "{text}");
-        assert_eq!(points.0.len(), 2 + 3 * 14);
+        assert_eq!(points.0.len(), 2 + 3 * 19);
         let saved = format!(
             "\u{feff}Points;;;\r\n\r\n{}",
             text.replace(',', ";").replace('\n', "\r\n").to_uppercase()

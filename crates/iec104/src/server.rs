@@ -50,7 +50,7 @@ pub async fn run(listener: TcpListener, tls: Option<TlsAcceptor>, station: Stati
             Some(news) = news.recv() => server.on_news(news),
             _ = ticks.tick() => {}
         }
-        while let Some(order) = server.station.next_order(now()) {
+        while let Some(order) = server.station.next_order() {
             cluster.give(order, &post_news);
         }
         server.flush();

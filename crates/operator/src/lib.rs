@@ -3,6 +3,7 @@
 mod direct;
 mod forgotten;
 mod orders;
+mod schedule;
 mod status;
 mod stop;
 
@@ -40,6 +41,9 @@ pub enum Command {
         #[arg(long, value_name = "SPAN", value_parser = expiry)]
         expires_in: Option<Expiry>,
     },
+    /// Load, show or clear what the regions have sold: FCR, FFR, droop and aFRR, by the quarter of an hour.
+    #[command(subcommand)]
+    Schedule(schedule::Command),
     #[command(flatten)]
     Order(orders::Command),
 }
@@ -87,6 +91,7 @@ impl Command {
                     expires_ms,
                 )?
             }
+            Self::Schedule(command) => command.run()?,
             Self::Order(order) => order.run()?,
         };
         match writeln!(std::io::stdout(), "{text}") {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nordlicht_api::client::{Client, Error};
-use nordlicht_api::reply::{AuditPage, Done, Enrolled};
-use nordlicht_api::request::{DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint};
+use nordlicht_api::reply::{AuditPage, Done, Enrolled, Granted};
+use nordlicht_api::request::{DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint, Stream};
 use nordlicht_api::{Target, moment};
 use nordlicht_core::NodeId;
 use nordlicht_core::message::admin::Order;
@@ -44,6 +44,15 @@ pub enum Command {
         region: u16,
         #[command(flatten)]
         dispatch: Dispatch,
+    },
+    /// Give one setpoint of a stream: clamped to what the region can spare, and ended unless another follows.
+    Stream {
+        #[command(flatten)]
+        cluster: Target,
+        /// A region's number.
+        region: u16,
+        #[command(flatten)]
+        setpoint: Stream,
     },
     /// End a dispatch at once.
     ClearDispatch(Region),
@@ -127,7 +136,7 @@ pub struct Force {
     // journal/orders.md.
     /// Carry it out even if it looks like a mistake.
     #[arg(long)]
-    force: bool,
+    pub force: bool,
 }
 
 /// As the end of a path.
@@ -182,12 +191,32 @@ fn give(client: &Client, path: &str, body: &impl Serialize) -> Result<String, Er
     Ok(in_words(done.map_version))
 }
 
-fn in_words(map_version: u64) -> String {
+/// For a dispatch or a stream's setpoint.
+fn give_power(cluster: &Target, path: &str, body: &impl Serialize) -> Result<String> {
+    let granted: Granted = cluster.client()?.post(
+        &format!("/v1/regions/{path}"),
+        "application/json",
+        &serde_json::to_vec(body)?,
+    )?;
+    let clamped = granted.power_w.filter(|_| granted.clamped == Some(true));
+    let lines = [
+        Some(in_words(granted.map_version)),
+        clamped.map(|watts| {
+            format!("CLAMPED to {} MW, which is all that the region can spare.", watts as f64 / 1e6)
+        }),
+        granted
+            .runs_out_in_s
+            .map(|seconds| format!("ENERGY RUNS OUT after about {seconds} s, before this ends.")),
+    ];
+    Ok(Vec::from_iter(lines.into_iter().flatten()).join("\n"))
+}
+
+pub fn in_words(map_version: u64) -> String {
     format!("Done, from map version {map_version}.")
 }
 
 impl Region {
-    fn give(&self, order: &str, body: &impl Serialize) -> Result<String> {
+    pub fn give(&self, order: &str, body: &impl Serialize) -> Result<String> {
         Ok(give(&self.cluster.client()?, &format!("regions/{}/{order}", self.region), body)?)
     }
 }
@@ -201,7 +230,10 @@ impl Command {
             Self::Setpoint { region, setpoint } => region.give("setpoint", &setpoint)?,
             Self::ClearSetpoint(region) => region.give("setpoint/clear", &())?,
             Self::Dispatch { cluster, region, dispatch } => {
-                give(&cluster.client()?, &format!("regions/{region}/dispatch"), &dispatch)?
+                give_power(&cluster, &format!("{region}/dispatch"), &dispatch)?
+            }
+            Self::Stream { cluster, region, setpoint } => {
+                give_power(&cluster, &format!("{region}/stream"), &setpoint)?
             }
             Self::ClearDispatch(region) => region.give("dispatch/clear", &())?,
             Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,

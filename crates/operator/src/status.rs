@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Basis, Node, Region, SiteLoss, Status};
+use nordlicht_core::products::LONGEST_ENDURANCE_MIN;
 use nordlicht_core::{NodeState, Role};
 
 /// Long enough for a cluster that has just been started to publish its first window.
@@ -36,6 +37,8 @@ pub fn render(status: &Status) -> String {
     lines.push("\nregion  reserve up  reserve down       asked   delivered  with headroom".to_owned());
     lines.extend(status.regions.iter().map(megawatts));
     lines.extend(status.regions.iter().flat_map(remarks));
+    lines.push("\nregion     energy up   energy down  lasts up  lasts down".to_owned());
+    lines.extend(status.regions.iter().map(energy));
     lines.push("\nnode            state         pid  work".to_owned());
     lines.extend(status.nodes.iter().map(node));
     if !status.nodes.iter().any(|node| node.leader) {
@@ -144,7 +147,12 @@ fn region(region: &Region) -> String {
         (Some(id), ..) if !region.armed => format!("controller:{id}, DISARMED"),
         (Some(id), Some(activation), Some(basis)) => {
             let with = if basis == Basis::Droop && region.dispatch.is_some() { " and dispatch" } else { "" };
-            format!("controller:{id}, {}{with} {activation:+.3}", basis.name())
+            let is_scheduled =
+                basis == Basis::Droop && region.schedule.as_ref().is_some_and(|it| it.in_force);
+            format!(
+                "controller:{id}, {}{with} {activation:+.3}",
+                if is_scheduled { "schedule" } else { basis.name() }
+            )
         }
         (Some(id), ..) => format!("controller:{id}"),
     };
@@ -154,6 +162,7 @@ fn region(region: &Region) -> String {
         (!region.limited_feeders.is_empty(), "  LIMITED"),
         (!region.capped_feeders.is_empty(), "  CAPPED"),
         (region.dispatch_missed, "  DISPATCH MISSED"),
+        (region.schedule.as_ref().is_some_and(|it| it.missed), "  SCHEDULE MISSED"),
         (region.unreachable, "  NO AGGREGATOR"),
         (region.commands_stale && !region.unreachable, "  COMMANDS UNKNOWN"),
         (window.time_unsure, "  TIME UNSURE"),
@@ -185,6 +194,21 @@ fn megawatts(Region { window, .. }: &Region) -> String {
     )
 }
 
+fn energy(region: &Region) -> String {
+    let [up, down, lasts_up, lasts_down] = region.energy.map_or(["-"; 4].map(String::from), |it| {
+        let mwh = |watt_hours| format!("{:.3} MWh", watt_hours as f64 / 1e6);
+        let lasts = |minutes: f64| {
+            if minutes < LONGEST_ENDURANCE_MIN {
+                format!("{} min", minutes.floor())
+            } else {
+                "a day".to_owned()
+            }
+        };
+        [mwh(it.up_wh), mwh(it.down_wh), lasts(it.endurance_up_min), lasts(it.endurance_down_min)]
+    });
+    format!("{:>6} {up:>13} {down:>13} {lasts_up:>9} {lasts_down:>11}", region.window.id)
+}
+
 /// Rounded down.
 fn percent(share: Option<f64>) -> String {
     let permille = share.map(|share| (share * 1e6).round() as u64 / 1000);
@@ -213,23 +237,31 @@ fn remarks(region: &Region) -> Vec<String> {
         }
         _ => "",
     };
-    let dispatch = region
-        .dispatch
-        .map(|it| format!("{} MW until {}{suspended}", it.power_w as f64 / 1e6, moment::text(it.until)));
+    let dispatch = region.dispatch.map(|it| {
+        let clamped = it
+            .clamped_to_w
+            .filter(|_| region.armed)
+            .map(|watts| format!(", CLAMPED to {} MW", watts as f64 / 1e6))
+            .unwrap_or_default();
+        format!("{} MW until {}{clamped}{suspended}", it.power_w as f64 / 1e6, moment::text(it.until))
+    });
+    let is_streamed = region.dispatch.is_some_and(|it| it.streamed);
     let setpoint = region.setpoint.map(|it| {
         let suspended = if region.armed { "" } else { suspended };
         format!("{:+.3} until {}{suspended}", it.activation, moment::text(it.until))
     });
     let remarks = [
         ("setpoint of ", setpoint.unwrap_or_default()),
-        ("dispatch of ", dispatch.unwrap_or_default()),
+        (if is_streamed { "streamed setpoint of " } else { "dispatch of " }, dispatch.unwrap_or_default()),
         ("", some_of(counts)),
         ("LIMITED feeders ", some_of(limited)),
         ("for want of a load, CAPPED feeders ", some_of(region.capped_feeders.iter().map(u16::to_string))),
         ("DISAGREEING feeders ", some_of(apart)),
     ];
     let remarks = remarks.into_iter().filter(|(_, list)| !list.is_empty());
-    remarks.map(|(title, list)| format!("Region {}: {title}{list}", region.window.id)).collect()
+    let products = region.schedule.iter().flat_map(crate::schedule::remarks);
+    let remarks = products.chain(remarks.map(|(title, list)| format!("{title}{list}")));
+    remarks.map(|remark| format!("Region {}: {remark}", region.window.id)).collect()
 }
 
 fn some_of(items: impl Iterator<Item = String>) -> String {

@@ -58,6 +58,18 @@ pub struct Sheet<T> {
     pub lines: Vec<u32>,
 }
 
+impl<T> Sheet<T> {
+    /// For faults that show only once all rows are read. Each comes with its row's index.
+    pub fn refuse(&self, mut faults: Vec<(usize, String)>) -> BadFile {
+        faults.sort();
+        let named = faults
+            .iter()
+            .take(MAX_NAMED_LINES)
+            .map(|(row, fault)| format!("line {}: {fault}", self.lines[*row]));
+        BadFile::of_lines(faults.len(), named.collect())
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub struct BadFile {
     pub cause: String,

@@ -24,10 +24,11 @@ pub const ROSTERS: Room = Room { most: 2, what: "copies of the roster" };
 pub const AUDITS: Room = Room { most: 4, what: "pages of the audit log" };
 pub const ORDERS: Room = Room { most: 256, what: "orders" };
 pub const STOPS: Room = Room { most: 32, what: "emergency stops" };
+pub const SCHEDULES: Room = Room { most: 2, what: "uploads of a schedule" };
 pub const ENROLMENTS: Room = Room { most: 1, what: "enrolment" };
 const _: () = {
     let reading = READS.most + QUERIES.most + STREAMS.most + ROSTERS.most + AUDITS.most;
-    assert!(reading + ORDERS.most + STOPS.most + ENROLMENTS.most < MAX_CONNECTIONS * 2 / 3);
+    assert!(reading + ORDERS.most + STOPS.most + SCHEDULES.most + ENROLMENTS.most < MAX_CONNECTIONS * 2 / 3);
 };
 
 /// A live stream ends when one event takes longer to be taken.

@@ -1,11 +1,14 @@
 //! The audit log.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::Query;
+use nordlicht_api::moment;
 use nordlicht_api::reply::{AuditEntry, AuditPage, activation};
 use nordlicht_core::message::admin::{MAX_AUDIT_PAGE, Order, Reply, Request};
+use nordlicht_core::products::{Booking, Quarter};
 use nordlicht_wire::RegionId;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -80,6 +83,24 @@ fn in_words(order: &Order) -> String {
             )
         }
         Order::ClearDispatch { region } => format!("clear the dispatch in {}", place(region)),
+        Order::Stream { region, power_w, hold_s } => format!(
+            "stream setpoints to region {region}, each held for {hold_s} s, from {} MW on",
+            *power_w as f64 / 1e6
+        ),
+        Order::Schedule { bookings } => {
+            let one = |Booking { region, product, quarters, watts, .. }: &Booking| {
+                format!(
+                    "{} MW of {} in region {region}{}",
+                    *watts as f64 / 1e6,
+                    product.name(),
+                    during(quarters)
+                )
+            };
+            format!("schedule {}", Vec::from_iter(bookings.iter().map(one)).join(", "))
+        }
+        Order::ClearSchedule { region, quarters } => {
+            format!("clear the schedule in {}{}", place(region), during(quarters))
+        }
         Order::Droop { region, droop: law } => {
             format!("droop from {} to {} mHz in {}", law.deadband_mhz, law.full_mhz, place(region))
         }
@@ -94,4 +115,10 @@ fn in_words(order: &Order) -> String {
         Order::DrainNode { node } => format!("drain {node}"),
         Order::RemoveNode { node } => format!("remove {node}"),
     }
+}
+
+fn during(quarters: &Range<Quarter>) -> String {
+    let ends = [("from", quarters.start, Quarter::ALL.start), ("until", quarters.end, Quarter::ALL.end)];
+    let named = ends.into_iter().filter(|(_, quarter, open)| quarter != open);
+    named.map(|(word, quarter, _)| format!(" {word} {}", moment::text(quarter.start_ms()))).collect()
 }

@@ -1,14 +1,18 @@
-//! Orders in megawatts. The coordinators don't know the reserve, so one beyond it is refused here.
+//! Orders in megawatts. The coordinators don't know the reserve, so a dispatch beyond it is refused here. A stream's
+//! setpoint is never refused for its size: the controller clamps it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::Path;
 use bytes::Bytes;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Dispatched, Done, Region};
-use nordlicht_api::request::Dispatch;
+use nordlicht_api::moment;
+use nordlicht_api::reply::{Dispatched, Done, Granted};
+use nordlicht_api::request::{Dispatch, Stream};
 use nordlicht_core::message::admin::{Order, Refusal, Request};
+use nordlicht_core::products::Capacity;
 use nordlicht_wire::RegionId;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -24,15 +28,14 @@ const SIGNED_WITHIN: u64 = 2;
 const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(dispatch)).routes(routes!(clear_dispatch))
+    Routes::new().routes(routes!(dispatch)).routes(routes!(clear_dispatch)).routes(routes!(stream))
 }
 
 /// Has a region deliver power on top of its droop law, in place of any earlier dispatch. Operator.
 #[utoipa::path(post, path = "/v1/regions/{id}/dispatch", request_body = Dispatch,
-    responses((status = OK, body = Done)))]
-async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
-    let region =
-        region(&id)?.ok_or_else(|| Failure::invalid("a dispatch is for one region; give its number"))?;
+    responses((status = OK, body = Granted)))]
+async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result<Json<Granted>, Failure> {
+    let region = one_region(&id)?;
     let api = caller.api.clone();
     give_dispatch(caller, region, &body).await.map_err(|failure| {
         let Some(Dispatched { power_w, .. }) = api.view().ok().and_then(|view| view.dispatch(region)) else {
@@ -45,17 +48,21 @@ async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outc
     })
 }
 
-async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Outcome {
+async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Result<Json<Granted>, Failure> {
     let Dispatch { mw, for_s, ramp_s } = json(body)?;
-    let order =
-        |reserve_w| Order::Dispatch { region, power_w: (mw * 1e6).round() as i64, for_s, ramp_s, reserve_w };
+    let power_w = (mw * 1e6).round() as i64;
+    let order = |reserve_w| Order::Dispatch { region, power_w, for_s, ramp_s, reserve_w };
     // The reserve differs from one retry to the next, so it is no part of the id.
     let id = caller.id_of(&Request::Order(order(0)));
     // The outer refusal is for a setting, and the inner one for the reserve.
     let check = async |view: &Arc<View>| {
         let present = Present::of(&caller.api, view, Scope::Regions, &[region]).await?.known()?;
-        let state = &present.regions(view)[0];
-        obstacle(view, state).map_or_else(|| reserve_w(state, mw).map(Ok), |cause| Ok(Err(cause)))
+        if let Some(cause) = obstacle(view, region) {
+            return Ok::<_, Failure>(Err(cause));
+        }
+        let capacity = capacity(&present, region).ok_or_else(|| unknown(region))?;
+        Ok(Ok(free_w(view, region, &capacity, power_w, for_s.saturating_add(ramp_s))
+            .map(|free_w| (free_w, capacity))))
     };
     // Another aggregator may just have taken an order, and the coordinators check none of those settings.
     let arrived = caller.view.time_at(caller.api.node.now());
@@ -71,7 +78,44 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Outco
         let later = timeout(WINDOW_PATIENCE, later).await.ok().and_then(|view| view.ok()?.clone());
         checked = check(&later.ok_or_else(|| unknown(region))?).await?;
     }
-    settle(caller, id, checked.flatten().map(order)).await
+    let checked = checked.flatten();
+    let runs_out_in_s =
+        checked.as_ref().ok().and_then(|(_, capacity)| runs_out_in_s(capacity, power_w, for_s));
+    let Json(Done { map_version }) = settle(caller, id, checked.map(|(free_w, _)| order(free_w))).await?;
+    Ok(Json(Granted { map_version, power_w: Some(power_w), clamped: Some(false), runs_out_in_s }))
+}
+
+/// Takes one setpoint of a stream, in place of the one before it or of a dispatch. Operator.
+///
+/// It is clamped to the region's band of aFRR, or without one to the reserve that is not committed. In a region that is
+/// disarmed, stopped or under a manual setpoint it is refused, and still ends the one before it.
+#[utoipa::path(post, path = "/v1/regions/{id}/stream", request_body = Stream,
+    responses((status = OK, body = Granted)))]
+async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result<Json<Granted>, Failure> {
+    let (region, Stream { mw, hold_s }) = (one_region(&id)?, json(&body)?);
+    let (asked_w, order) = ((mw * 1e6).round() as i64, |power_w| Order::Stream { region, power_w, hold_s });
+    let (id, api) = (caller.id_of(&Request::Order(order(asked_w))), caller.api.clone());
+    // Another aggregator may just have taken the order that lifts an obstacle.
+    let arrived = caller.view.time_at(api.node.now());
+    caller.see(|view| obstacle(view, region).is_none() || view.copies.current_at >= arrived).await;
+    let view = api.view()?;
+    if let Some(cause) = obstacle(&view, region).filter(|_| asked_w != 0) {
+        let id = caller.id_of(&Request::Order(order(0)));
+        settle(caller, id, Ok(order(0))).await.map(drop)?;
+        return Err(Failure::from(cause).if_refused("The setpoint before this one has ended"));
+    }
+    // The order doesn't wait for the reserve, which only the reply needs.
+    let ids = [region];
+    let (done, present) =
+        tokio::join!(settle(caller, id, Ok(order(asked_w))), Present::of(&api, &view, Scope::Regions, &ids));
+    let capacity = present.ok().and_then(|present| capacity(&present, region));
+    let power_w = capacity.map(|it| it.for_stream(&view.committed(region)).clamp(asked_w));
+    Ok(Json(Granted {
+        map_version: done?.map_version,
+        power_w,
+        clamped: power_w.map(|watts| watts != asked_w),
+        runs_out_in_s: capacity.zip(power_w).and_then(|(it, watts)| runs_out_in_s(&it, watts, hold_s)),
+    }))
 }
 
 /// Ends a dispatch at once. `id` may be `all`. Operator.
@@ -80,36 +124,50 @@ async fn clear_dispatch(caller: Operator, Path(id): Path<String>) -> Outcome {
     give(caller, Order::ClearDispatch { region: region(&id)? }).await
 }
 
+fn one_region(id: &str) -> Result<RegionId, Failure> {
+    region(id)?.ok_or_else(|| Failure::invalid("a dispatch is for one region; give its number"))
+}
+
 /// The setting that rules out any dispatch, if one does.
-fn obstacle(view: &View, region: &Region) -> Option<Refusal> {
-    let id = region.window.id;
-    let manual = view.map.settings.regions[usize::from(id)].manual;
-    let cause = if !region.armed {
+fn obstacle(view: &View, id: RegionId) -> Option<Refusal> {
+    let region = view.map.settings.regions.get(usize::from(id))?;
+    let cause = if !region.armed || view.map.settings.emergency_stop {
         format!("region {id} is disarmed or stopped, so it has no reserve; arm it or resume first")
     } else {
-        manual.filter(|manual| view.time < manual.until)?;
+        region.manual.filter(|manual| view.time < manual.until)?;
         format!("a setpoint fixes the activation of region {id}; clear it first")
     };
     Some(Refusal::Conflict(cause))
 }
 
-/// The region's reserve in the direction of `mw`, if it covers that.
-fn reserve_w(region: &Region, mw: f64) -> Result<Result<u64, Refusal>, Failure> {
-    let refuse = |cause: String| Ok(Err(Refusal::Conflict(cause)));
-    let id = region.window.id;
+fn capacity(present: &Present, region: RegionId) -> Option<Capacity> {
+    present.responses.get(&region)?.capacity()
+}
+
+/// What the region can spare in the direction of `power_w` throughout the next seconds, if that covers it.
+fn free_w(view: &View, id: RegionId, capacity: &Capacity, power_w: i64, for_s: u32) -> Result<u64, Refusal> {
+    let (asked_w, end_ms) = (power_w as f64, view.time.ms() + 1000 * u64::from(for_s));
+    let quarters =
+        view.map.settings.schedules.from(id, view.time).take_while(|(it, _)| it.start_ms() < end_ms);
+    let tightest = quarters.map(|(quarter, it)| (capacity.free(it).towards(asked_w) as u64, quarter)).min();
     let (reserve_w, way) =
-        if mw < 0.0 { (region.window.reserve_down_w, "down") } else { (region.window.reserve_up_w, "up") };
-    // A region without devices or without a controller can be asked for nothing.
-    match reserve_w.or(region.window.headroom_coverage.filter(|_| !region.commands_stale).map(|_| 0.0)) {
-        Some(reserve_w) if (mw.abs() * 1e6).round() <= reserve_w => Ok(Ok(reserve_w as u64)),
-        // Another aggregator may hear more.
-        Some(reserve_w) if !region.commands_stale => refuse(format!(
-            "{} MW is beyond the reserve of region {id}, which is {} MW {way}",
-            mw.abs(),
-            (reserve_w / 1e3).floor() / 1e3,
-        )),
-        _ => Err(unknown(id)),
-    }
+        (capacity.reserve.towards(asked_w) as u64, if power_w < 0 { "down" } else { "up" });
+    let (asked_mw, mw) = (asked_w.abs() / 1e6, |watts: u64| (watts / 1000) as f64 / 1e3);
+    Err(Refusal::Conflict(match tightest {
+        _ if power_w.unsigned_abs() > reserve_w => {
+            format!("{asked_mw} MW is beyond the reserve of region {id}, which is {} MW {way}", mw(reserve_w))
+        }
+        Some((free_w, quarter)) if power_w.unsigned_abs() > free_w => format!(
+            "{asked_mw} MW would take headroom that region {id} has committed; its schedule leaves {} MW {way} from {}",
+            mw(free_w),
+            moment::text(quarter.start_ms()),
+        ),
+        _ => return Ok(tightest.map_or(reserve_w, |(free_w, _)| free_w)),
+    }))
+}
+
+fn runs_out_in_s(capacity: &Capacity, power_w: i64, for_s: u32) -> Option<u32> {
+    Some((60.0 * capacity.endurance_min(power_w)) as u32).filter(|lasts_s| *lasts_s < for_s)
 }
 
 fn unknown(region: RegionId) -> Failure {

@@ -6,7 +6,7 @@ use std::fmt::{Display, Write};
 use axum::http::header;
 use axum::response::IntoResponse;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Basis, ByClass, Node, SiteLoss};
+use nordlicht_api::reply::{Basis, ByClass, Node, Region, SiteLoss};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_wire::Class;
 use utoipa_axum::routes;
@@ -16,6 +16,9 @@ use super::auth::Viewer;
 use super::present::Present;
 use super::sight::Sight;
 use crate::{Copies, View};
+/// So a shortfall tomorrow night is told today at noon.
+const SHORTFALL_NOTICE_MS: u64 = 36 * 3_600_000;
+const LOW_ENDURANCE_MIN: f64 = 15.0;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
@@ -234,6 +237,7 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
             region.not_following,
         );
         if !region.commands_stale {
+            of_products(view, &region, at, out);
             out.flag(
                 "region_manual",
                 "A setpoint replaces the droop law.",
@@ -265,6 +269,68 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
             at,
             region.disagreeing_feeders.len(),
         );
+    }
+}
+
+fn of_products(view: &View, region: &Region, at: &str, out: &mut Families) {
+    let schedule = region.schedule.clone().unwrap_or_default();
+    let is_short = schedule.next_shortfall.is_some_and(|it| it.from < view.time.ms() + SHORTFALL_NOTICE_MS);
+    let is_clamped = region.dispatch.is_some_and(|it| it.clamped_to_w.is_some());
+    let committed = view.committed(region.window.id).lasting();
+    let is_low = region.energy.is_some_and(|it| {
+        let ways = [(committed.up_w, it.endurance_up_min), (committed.down_w, it.endurance_down_min)];
+        ways.iter().any(|&(watts, minutes)| watts > 0 && minutes < LOW_ENDURANCE_MIN)
+    });
+    out.flag("region_schedule_missed", "What is committed now is not given.", at, schedule.missed);
+    out.flag(
+        "region_schedule_short",
+        "The reserve would not cover a commitment of the next 36 hours.",
+        at,
+        is_short,
+    );
+    out.flag("region_endurance_low", "What is committed would last under 15 minutes.", at, is_low);
+    out.flag(
+        "region_stream_clamped",
+        "A stream's setpoint is beyond what the region can spare.",
+        at,
+        is_clamped,
+    );
+    out.add(
+        "region_recharge_watts",
+        "The shift of the baseline that restores the charge.",
+        at,
+        schedule.recharge_w,
+    );
+    for product in &schedule.products {
+        let at = &format!("{{region=\"{}\",product=\"{}\"}}", region.window.id, product.product.name());
+        out.add(
+            "region_product_committed_watts",
+            "What is sold for this quarter of an hour.",
+            at,
+            product.committed_w,
+        );
+        product
+            .asked_w
+            .inspect(|watts| out.add("region_product_asked_watts", "What a product asks now.", at, watts));
+    }
+    if let Some(energy) = region.energy {
+        for (way, watt_hours, minutes) in [
+            ("up", energy.up_wh, energy.endurance_up_min),
+            ("down", energy.down_wh, energy.endurance_down_min),
+        ] {
+            out.add(
+                &format!("region_energy_{way}_joules"),
+                "What devices of limited energy have left.",
+                at,
+                3600 * watt_hours,
+            );
+            out.add(
+                &format!("region_endurance_{way}_seconds"),
+                "How long full activation would last.",
+                at,
+                60.0 * minutes,
+            );
+        }
     }
 }
 

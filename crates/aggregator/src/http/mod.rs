@@ -22,6 +22,7 @@ mod plausible;
 mod present;
 mod readings;
 mod roster;
+mod schedule;
 mod server;
 mod sight;
 mod strict;
@@ -164,6 +165,7 @@ fn router(api: Arc<Api>) -> Router {
         orders::routes,
         audit::routes,
         dispatch::routes,
+        schedule::routes,
         enrol::routes,
         metrics::routes,
     ];

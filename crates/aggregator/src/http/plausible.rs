@@ -17,7 +17,7 @@ const FAR: f64 = 10.0;
 /// A feeder's load may be near zero for the moment, since homes draw and feed in.
 const LEAST_W_PER_DEVICE: u64 = 40;
 /// What a device is taken to draw at most while its load is unknown: a charger on three phases.
-const UNKNOWN_W_PER_DEVICE: f64 = 11_000.0;
+pub const UNKNOWN_W_PER_DEVICE: f64 = 11_000.0;
 /// From before a failover, however long that has taken.
 const EARLIER_WINDOWS: [u64; 3] = [10, 25, 50];
 const MOST_W_PER_DEVICE: u32 = 1_000_000;

@@ -394,8 +394,11 @@ pub struct Response {
     pub not_following: bool,
     pub disagreeing_feeders: Vec<FeederFrequency>,
     pub limited_feeders: Vec<FeederOrder>,
-    pub capped_feeders: Vec<FeederId>,
+    /// That of `command`.
+    pub standing: Standing,
     pub dispatch_missed: bool,
+    /// The devices are measured not to give what the products ask.
+    pub products_missed: bool,
     /// Feeders with devices whose coverage is below 90%.
     pub partial_feeders: usize,
 }

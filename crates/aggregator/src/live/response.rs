@@ -14,7 +14,7 @@ use crate::window::chunk::{Logged, Row};
 /// A state must last this many windows, or a second, to be shown. A step or an arming reaches devices unevenly.
 const LASTING: u64 = 5;
 /// A dispatch is met within this share,
-const TOLERANCE: f64 = 0.05;
+pub const TOLERANCE: f64 = 0.05;
 /// in at least half of the last so many windows. So a step has 2.5 s to settle, and ringing doesn't pass by its mean.
 const JUDGED: u64 = 25;
 
@@ -30,6 +30,7 @@ impl RegionView {
             let enrolled = self.roster.feeders()[usize::from(**feeder)].enrolled(window);
             enrolled > 0 && is_partial(devices.into(), enrolled.into())
         };
+        let sold_w: i64 = self.standing.products.iter().map(|it| it.committed_w).sum();
         Response {
             epoch: self.newest.as_ref().map_or(0, |(_, command)| command.fence.epoch.0),
             command: command.map(Logged::to_reply),
@@ -37,8 +38,9 @@ impl RegionView {
             not_following: self.is_not_following(),
             disagreeing_feeders: self.disagreeing_feeders(),
             limited_feeders: command.map(|command| self.limited_feeders(command)).unwrap_or_default(),
-            capped_feeders: command.map(|_| self.standing.capped.clone()).unwrap_or_default(),
+            standing: command.map(|_| (*self.standing).clone()).unwrap_or_default(),
             dispatch_missed: command.is_some_and(|command| self.misses(command.dispatch_w as f64)),
+            products_missed: command.is_some() && sold_w > 0 && self.strays(sold_w as f64),
             partial_feeders: self.feeders.iter().enumerate().filter(is_partial).count(),
         }
     }
@@ -66,19 +68,24 @@ impl RegionView {
 
     /// Whether the controller knows that the devices can't give this dispatch, or their readings show that they don't.
     fn misses(&self, dispatch_w: f64) -> bool {
+        dispatch_w != 0.0
+            && (self.standing.shortfall_w as f64 > TOLERANCE * dispatch_w.abs() || self.strays(dispatch_w))
+    }
+
+    /// Whether what is delivered has mostly been beyond the tolerance of these watts, or of what was asked if that is more.
+    fn strays(&self, ordered_w: f64) -> bool {
         let is_off = |row: &Row| {
             let balance = row.balance?;
             let all = balance.mean(balance.total())?;
             // What devices deliver between two reports is not known, and is no miss.
             let heard: u64 = row.cells.iter().map(|cell| 8 * u64::from(cell.devices)).sum();
             let unknown = heard.saturating_sub(balance.eighths) as f64 / heard.max(1) as f64;
-            let allowed_w = (TOLERANCE + unknown) * dispatch_w.abs().max(all.asked_w?.abs());
+            let allowed_w = (TOLERANCE + unknown) * ordered_w.abs().max(all.asked_w?.abs());
             Some((all.delivered_w - all.asked_w?).abs() > allowed_w)
         };
         let rows = (0..JUDGED).filter_map(|back| self.held(self.current.minus(back)));
         let off = rows.filter(|row| is_off(row) == Some(true)).count() as u64;
-        dispatch_w != 0.0
-            && (self.standing.shortfall_w as f64 > TOLERANCE * dispatch_w.abs() || 2 * off > JUDGED)
+        2 * off > JUDGED
     }
 
     /// The feeders whose median has been far from their region's in each of the last windows.

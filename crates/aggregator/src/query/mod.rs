@@ -3,6 +3,7 @@
 pub(crate) mod access;
 pub(crate) mod asking;
 pub(crate) mod marks;
+mod products;
 mod question;
 pub(crate) mod reader;
 pub(crate) mod silence;

@@ -57,6 +57,18 @@ impl View {
     /// Without a `response`, no owner was in reach.
     pub fn region(&self, window: Aggregate, response: Option<Response>) -> Region {
         let (lease, unreachable) = (self.lease(window.id), response.is_none());
+        let schedule = self.schedule(window.id, response.as_ref());
+        let energy = response.as_ref().and_then(|it| self.energy(window.id, it));
+        let room = response
+            .as_ref()
+            .and_then(Response::capacity)
+            .map(|it| it.for_stream(&self.committed(window.id)));
+        let dispatch = self.dispatch(window.id).map(|it| Dispatched {
+            clamped_to_w: room
+                .map(|room| room.clamp(it.power_w))
+                .filter(|watts| it.streamed && *watts != it.power_w),
+            ..it
+        });
         let Response {
             epoch,
             command,
@@ -64,7 +76,7 @@ impl View {
             not_following,
             disagreeing_feeders,
             limited_feeders,
-            capped_feeders,
+            standing,
             dispatch_missed,
             ..
         } = response.unwrap_or_default();
@@ -89,9 +101,11 @@ impl View {
             not_following: armed && not_following,
             disagreeing_feeders,
             limited_feeders,
-            capped_feeders,
-            dispatch: self.dispatch(window.id),
-            dispatch_missed,
+            capped_feeders: standing.capped,
+            dispatch,
+            dispatch_missed: dispatch_missed && dispatch.is_some(),
+            schedule,
+            energy,
             setpoint: self.setpoint(window.id),
             held_devices: self.held(Some(window.id)).filter(|_| armed).map(|it| it.devices).sum(),
             aggregators: self.map.owners(window.id).serving.clone(),
@@ -137,6 +151,8 @@ impl View {
             from: from.ms(),
             until: until.ms(),
             ramp_s,
+            streamed: dispatch.is_streamed(),
+            clamped_to_w: None,
         })
     }
 

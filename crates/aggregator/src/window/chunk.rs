@@ -6,6 +6,7 @@ use std::sync::Arc;
 use nordlicht_api::reply::{Basis, Command, FeederOrder, Step, activation};
 use nordlicht_core::message::control::Issued;
 use nordlicht_core::message::history::ChunkSummary;
+use nordlicht_core::products::Activated;
 use nordlicht_core::{NodeId, Totals};
 use nordlicht_wire::{FeederId, Fence, RegionId, Window};
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,10 @@ pub struct Logged {
     pub dispatch_w: i64,
     /// The watts up and down that the controller's bounds allowed of each class. Before release 0.5 it didn't say.
     pub reserve: Option<[[i64; 2]; 4]>,
+    /// What each product had committed and was asked, for settlement.
+    pub products: Arc<[Activated]>,
+    /// The part of `dispatch_w` that restored the batteries' charge.
+    pub recharge_w: i64,
 }
 
 impl Logged {
@@ -77,6 +82,8 @@ impl Logged {
             dispatch: issued.dispatch.0,
             dispatch_w: issued.dispatch.1,
             reserve: Some(issued.standing.reserve.map(|class| [class.up_w, class.down_w])),
+            products: issued.standing.products[..].into(),
+            recharge_w: issued.standing.recharge_w,
         }
     }
 

@@ -555,7 +555,7 @@ impl World {
                     let id = MapId { version: self.map.version, checksum: 0 };
                     let edition =
                         Edition { id, map: self.map.clone(), roster: Arc::new(self.roster.clone()) };
-                    MemberMessage::Map(Box::new(MapUpdate::between(None, &edition, true)))
+                    MemberMessage::Map(Box::new(MapUpdate::between(None, &edition, Role::Aggregator)))
                 }
                 Message::Windows(WindowsMessage::Refill { region, id, from })
                     if !self.cuts.contains(&(to.index, index)) =>

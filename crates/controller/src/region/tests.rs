@@ -6,8 +6,9 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::power::Headroom;
+use nordlicht_core::products::{Booking, Product, Quarter};
 use nordlicht_core::settings::{Droop, Manual};
-use nordlicht_core::{Lane, Placement, Roster};
+use nordlicht_core::{Lane, Placement, Roster, Settings};
 use nordlicht_wire::{Epoch, Seat, phase_ms};
 
 use super::*;
@@ -198,4 +199,67 @@ fn a_command_counts_exactly_the_tickets_for_which_its_push_is_sized() {
         seen.extend(command.counted().map(|it| (it.up_to, command.order_for(0))));
     }
     assert!(seen.iter().all(|&(seats, order)| order == -1940 / seats as i16) && seen.len() > 1, "{seen:?}");
+}
+
+impl Bench {
+    /// With 10 MW each way, and these kilowatts sold in the quarter that begins a second from now.
+    fn selling(products: &[(Product, i64)]) -> Self {
+        let mut bench = Self { ms: 2 * Quarter::MS - 1000, ..Self::new(2) };
+        let book = |&(product, kw): &(Product, i64)| Booking {
+            region: 0,
+            product,
+            quarters: Quarter(2)..Quarter(3),
+            watts: 1000 * kw,
+            trigger: None,
+            droop: None,
+        };
+        let settings = &mut bench.map.settings;
+        settings.schedules =
+            settings.schedules.clone().with(Quarter(1), &Vec::from_iter(products.iter().map(book))).unwrap();
+        settings.feeder_limits_w.insert(0, 20_000_000);
+        bench.region.configure(Mono(0), &Roster::numbered(&[10; FEEDERS as usize], 1), &bench.map);
+        let mut claims = Claims { seats: 10, ..Claims::default() };
+        claims.headroom[0] = Headroom { up_w: 10_000_000, down_w: 10_000_000 };
+        let covers = vec![Cover { roll: 7, feeders: 1, up_to: 10, life_ms: 60_000 }];
+        let returns =
+            vec![Return { register: 1, round: 0, feeder: 0, claims: claims.into(), covers: covers.into() }];
+        bench.region.steering.on_returns(Mono(bench.ms * 1000), 0, returns);
+        bench
+    }
+
+    /// The milliseconds at this deviation until a command has this response, for a frequency within 25 mHz.
+    fn ms_until(&mut self, deviation_mhz: i16, response: i16) -> Option<u64> {
+        let is_it = |(_, signed): &(u16, Bytes)| {
+            let head = Command::parse(signed).unwrap().head;
+            head.response == response
+                && head.frequency_mhz.abs_diff(50_000_u16.wrapping_add_signed(deviation_mhz)) < 25
+        };
+        (1..2000).find(|_| self.run(1, Some(deviation_mhz)).iter().any(is_it))
+    }
+}
+
+#[test]
+fn a_schedule_begins_on_its_quarter_and_a_small_product_is_answered_as_soon_as_a_large_one() {
+    let mut bench = Bench::selling(&[(Product::FcrN, 200)]);
+    bench.run(900, Some(-50));
+    assert_eq!(bench.ms_until(-50, 10), Some(100));
+    for (deviation_mhz, response) in [(-70, 14), (-50, 10), (-70, 14)] {
+        bench.run(700, Some(-120 - deviation_mhz));
+        assert!(bench.ms_until(deviation_mhz, response).is_some_and(|ms| ms <= 30));
+    }
+}
+
+#[test]
+fn held_ffr_is_signed_anew_as_the_frequency_recovers_and_a_successor_goes_on_with_it() {
+    let [mut holder, mut successor] = [(); 2].map(|()| Bench::selling(&[(Product::Ffr, 3000)]));
+    holder.run(1500, Some(0));
+    for deviation_mhz in [-300, -200, -100, 0] {
+        assert!(holder.ms_until(deviation_mhz, 300).is_some_and(|ms| ms <= 30), "{deviation_mhz}");
+        holder.run(500, Some(deviation_mhz));
+    }
+    successor.run(holder.ms - successor.ms, Some(0));
+    let (now, time) = (Mono(holder.ms * 1000), ClusterTime(holder.ms * 1000));
+    let told = holder.region.steering.order(now, time, Some(Asked { response: 300, offset: 0 }));
+    successor.region.on_told(now, time, &told, holder.region.activations);
+    assert!(successor.ms_until(0, 300).is_some_and(|ms| ms <= 30));
 }

@@ -16,6 +16,7 @@ use nordlicht_core::census::Census;
 use nordlicht_core::message::census::Return;
 use nordlicht_core::message::control::{Load, Standing};
 use nordlicht_core::message::power::{Learned, Told};
+use nordlicht_core::products::Energy;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::{Counted, FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
 
@@ -198,6 +199,11 @@ impl Steering {
         self.dispatcher.offset(asked_w.map(|watts| self.order_for(watts as f32)))
     }
 
+    /// The response that gives these watts.
+    pub fn response(&self, watts: i64) -> i16 {
+        (FULL * self.order_for(watts as f32).clamp(-1.0, 1.0)).round() as i16
+    }
+
     /// Whether any feeder may be unable to follow this.
     pub fn binds(&self, asked: Asked) -> bool {
         self.binds_at(asked.activation()) || self.binds_at(asked.offset)
@@ -228,12 +234,18 @@ impl Steering {
     /// at full activation, within their feeders' bounds and beyond any relief that they give anyway.
     pub fn standing(&self, now: Mono, dispatch_w: i64) -> Standing {
         let mut classes = [Swing::default(); 4];
+        let (mut stored, mut stored_wh) = (Swing::default(), Swing::default());
         for feeder in &self.feeders {
             let obeying =
                 if self.is_ignored { feeder.seen_obeying(now).into_iter().sum() } else { feeder.obeying };
             let (free, counted) = (feeder.free(), feeder.turnout.counted());
             let up = free.up * obeying.up / counted.up.max(1.0);
             let down = free.down * obeying.down / counted.down.max(1.0);
+            let claims = &feeder.turnout.claims;
+            stored = stored
+                + Swing { up: up * claims.stored.up_w as f32, down: down * claims.stored.down_w as f32 };
+            let claimed_wh = Swing { up: claims.energy_up_wh as f32, down: claims.energy_down_wh as f32 };
+            stored_wh = stored_wh + claimed_wh * (obeying.size() / counted.size().max(1.0));
             for (sum, class) in classes.iter_mut().zip(feeder.turnout.claims.headroom.map(Swing::from)) {
                 *sum = *sum + Swing { up: up * class.up, down: down * class.down };
             }
@@ -243,6 +255,12 @@ impl Steering {
             reserve: classes.map(Swing::into),
             capped: self.feeders.iter().filter(|it| it.is_capped(now)).map(|it| it.id).collect(),
             shortfall_w: (dispatch_w.abs() - reserve_w).max(0),
+            energy: Energy {
+                up_wh: stored_wh.up as i64,
+                down_wh: stored_wh.down as i64,
+                reserve: stored.into(),
+            },
+            ..Standing::default()
         }
     }
 

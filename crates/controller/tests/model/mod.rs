@@ -157,6 +157,7 @@ impl World {
             let now = Mono(ms * 1000);
             let lease = Lease { epoch: Epoch(1), until: now + TERM };
             let content = Content {
+                answers_mhz: 50_000,
                 activation: Some(law(mhz)),
                 parts: [0; 2],
                 frequency_mhz: (50_000 + mhz) as u16,

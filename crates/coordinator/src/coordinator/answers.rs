@@ -7,7 +7,7 @@ use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::roster::{
     DEVICES_IN_A_QUESTION, RosterAnswer, RosterQuestion, SEATS_IN_AN_ANSWER,
 };
-use nordlicht_core::{NodeId, Role, Roster};
+use nordlicht_core::{NodeId, Roster};
 
 use crate::state::Cluster;
 
@@ -36,7 +36,7 @@ impl Maps {
 
     pub fn update(&self, node: NodeId, held: Option<MapId>) -> Option<MapUpdate> {
         let base = self.0.iter().find(|old| Some(old.id) == held);
-        Some(MapUpdate::between(base, self.0.back()?, node.role == Role::Aggregator))
+        Some(MapUpdate::between(base, self.0.back()?, node.role))
     }
 }
 

@@ -9,6 +9,7 @@ mod redundancy;
 mod restore;
 mod step;
 mod stops;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,7 +17,9 @@ use std::sync::Arc;
 pub use epochs::Epochs;
 pub use history::{Beginning, History};
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
-use nordlicht_core::message::admin::{AuditEntry, FORCED_TWIN, Order, Precondition, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{
+    AUDITED_BOOKINGS, AuditEntry, FORCED_TWIN, Order, Precondition, Refusal, Reply, Row,
+};
 use nordlicht_core::message::member::Place;
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
@@ -33,6 +36,7 @@ use crate::placement;
 
 /// How many requests are remembered, so that a retry takes no second effect.
 const OUTCOMES_KEPT: usize = 4096;
+const STREAM_OUTCOMES_KEPT: usize = 1024;
 const AUDIT_KEPT: usize = 100_000;
 
 type Outcome = Result<Reply, Refusal>;
@@ -249,6 +253,9 @@ pub struct State {
     /// Every aggregator knows of the nodes that were added and removed up to this version.
     #[serde(default)]
     pub nodes_known: u64,
+    /// Those of streamed setpoints, which would soon push out all others.
+    #[serde(default)]
+    stream_outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -356,7 +363,7 @@ impl State {
         &mut self,
         index: u64,
         at: ClusterTime,
-        Signed { id, token, who, order, precondition }: Signed,
+        Signed { id, token, who, mut order, precondition }: Signed,
         always_keeps_sites: bool,
     ) {
         // It is not remembered, since its sender may try again.
@@ -372,12 +379,22 @@ impl State {
             precondition,
             always_keeps_sites,
         );
-        if let Ok((_, note)) = &outcome {
+        let is_streamed = order.is_streamed();
+        if let Ok((_, note)) = &outcome
+            && !self.continues_stream(&order, &who, at)
+        {
+            if let Order::Schedule { bookings } = &mut order {
+                *bookings = bookings.iter().take(AUDITED_BOOKINGS).cloned().collect();
+            }
             let note = [note.as_str(), if precondition.force { "forced" } else { "" }].join("; ");
             let note = note.trim_matches([';', ' ']).to_owned();
             self.enter(AuditEntry { number: 0, at, token, who, order, version: index, note });
         }
-        self.remember(id, outcome.map(|(reply, _)| reply));
+        let outcome = outcome.map(|(reply, _)| reply);
+        match is_streamed {
+            true => push_bounded(&mut self.stream_outcomes, (id, Arc::new(outcome)), STREAM_OUTCOMES_KEPT),
+            false => self.remember(id, outcome),
+        }
     }
 
     /// As a snapshot has it.
@@ -391,7 +408,8 @@ impl State {
 
     /// What became of an operator's request.
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
-        let mut outcomes = self.outcomes.iter().rev().map(|(known, outcome)| (*known, &**outcome));
+        let outcomes = self.stream_outcomes.iter().chain(&*self.outcomes);
+        let mut outcomes = outcomes.rev().map(|(known, outcome)| (*known, &**outcome));
         outcomes
             .find(|(known, it)| *known == id || *known == id ^ FORCED_TWIN && it.is_ok())
             .map(|(_, it)| it)

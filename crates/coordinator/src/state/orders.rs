@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::lease::Voters;
+use nordlicht_core::products::Quarter;
 use nordlicht_core::settings::{Dispatch, Manual, RegionSettings};
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
@@ -67,6 +68,9 @@ pub fn obey(
         _ => {
             let map = Arc::make_mut(&mut cluster.map);
             change_settings(map, at, order)?;
+            if let Order::Schedule { bookings } = order {
+                done.1 = format!("{} in all", bookings.len());
+            }
             if let Some(before) = state.cluster.as_ref().filter(|_| state.format >= Format::V4) {
                 stops::stamp(&before.map.settings, &mut map.settings, order, at, precondition.held);
             }
@@ -109,8 +113,37 @@ fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Resu
             let until = ClusterTime(at.0 + u64::from(for_s) * 1_000_000);
             for region in regions(settings, Some(region))? {
                 let earlier_w = region.dispatch.and_then(|earlier| earlier.asked_w(at)).unwrap_or(0);
-                region.dispatch = Some(Dispatch { power_w, earlier_w, from: at, until, ramp_s, reserve_w });
+                region.dispatch =
+                    Some(Dispatch { power_w, earlier_w, from: at, until, ramp_s, reserve_w, streamed: None });
             }
+        }
+        Order::Stream { region, power_w, hold_s } => {
+            require((1..=MAX_MANUAL_S).contains(&hold_s), || {
+                format!("a setpoint holds for 1 to {MAX_MANUAL_S} s")
+            })?;
+            let dispatch = Dispatch {
+                power_w: power_w.clamp(-(1 << 40), 1 << 40),
+                earlier_w: 0,
+                from: at,
+                until: ClusterTime(at.0 + u64::from(hold_s) * 1_000_000),
+                ramp_s: 0,
+                reserve_w: 0,
+                streamed: Some(map.version),
+            };
+            regions(settings, Some(region))?.for_each(|region| region.dispatch = Some(dispatch));
+        }
+        Order::Schedule { ref bookings } => {
+            let (now, count) = (Quarter::of(at), settings.regions.len());
+            bookings.iter().try_for_each(|it| it.check(now, count)).map_err(Refusal::Invalid)?;
+            require(bookings.iter().any(|it| it.quarters.end > now), || {
+                "the schedule has nothing that is not past; check its dates".into()
+            })?;
+            settings.schedules = settings.schedules.clone().with(now, bookings).map_err(Refusal::Invalid)?;
+        }
+        Order::ClearSchedule { region, ref quarters } => {
+            regions(settings, region).map(drop)?;
+            require(!quarters.is_empty(), || "the end is not after the start".into())?;
+            settings.schedules.clear(region, quarters);
         }
         Order::ClearDispatch { region } => {
             regions(settings, region)?.for_each(|region| region.dispatch = None)

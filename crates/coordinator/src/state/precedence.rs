@@ -23,6 +23,7 @@ impl State {
         let mut since = self.audit.iter().rev().take_while(|entry| entry.version > seen);
         self.oldest_of_many().is_some_and(|oldest| oldest.version > seen)
             || since.any(|entry| entry.order.overlaps(order))
+            || self.has_streamed_since(order, seen)
     }
 
     /// Whether an order that `order` yields to may have been given since `given`.

@@ -10,6 +10,7 @@ mod owners;
 mod pairs;
 mod placement;
 mod precedence;
+mod products;
 mod restores;
 mod retention;
 mod sealing;

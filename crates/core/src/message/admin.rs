@@ -1,9 +1,12 @@
 //! Aggregators and coordinators: operators' orders, enrolment and the audit log.
 
+use std::ops::Range;
+
 use nordlicht_wire::{DeviceId, Epoch, FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::lease::Voters;
+use crate::products::{Booking, Quarter};
 use crate::settings::Droop;
 use crate::token::TokenRole;
 use crate::vouching::Changes;
@@ -87,6 +90,7 @@ pub const FORCED_TWIN: u64 = 1 << 63;
 pub const MAX_ROWS_PER_PART: usize = 50_000;
 pub const MAX_ROWS_PER_ENROLMENT: usize = 20_000_000;
 pub const MAX_AUDIT_PAGE: u32 = 1000;
+pub const AUDITED_BOOKINGS: usize = 8;
 pub const MAX_MANUAL_S: u32 = 86_400;
 
 /// Where `region` is None, the order is for every region.
@@ -152,6 +156,20 @@ pub enum Order {
     ClearDispatch {
         region: Option<RegionId>,
     },
+    /// Books all, or none. The audit log keeps the first [`AUDITED_BOOKINGS`].
+    Schedule {
+        bookings: Vec<Booking>,
+    },
+    ClearSchedule {
+        region: Option<RegionId>,
+        quarters: Range<Quarter>,
+    },
+    /// One setpoint of a stream. It takes the place of the region's dispatch, for 1 to [`MAX_MANUAL_S`] seconds.
+    Stream {
+        region: RegionId,
+        power_w: i64,
+        hold_s: u32,
+    },
 }
 
 /// What an order sets.
@@ -162,6 +180,7 @@ enum Subject {
     Region(Option<RegionId>),
     Feeder(FeederId),
     Token(u64),
+    Schedules,
     Roster,
     Nodes,
 }
@@ -175,6 +194,10 @@ impl Order {
             (Subject::Region(None), Subject::Region(_)) | (Subject::Region(_), Subject::Region(None)) => true,
             (one, other) => one == other,
         }
+    }
+
+    pub fn is_streamed(&self) -> bool {
+        matches!(self, Self::Stream { .. })
     }
 
     /// Whether it is a resume or an arming.
@@ -199,7 +222,8 @@ impl Order {
             | Self::ClearManual { region }
             | Self::ClearDispatch { region }
             | Self::Droop { region, .. } => Subject::Region(region),
-            Self::Dispatch { region, .. } => Subject::Region(Some(region)),
+            Self::Dispatch { region, .. } | Self::Stream { region, .. } => Subject::Region(Some(region)),
+            Self::Schedule { .. } | Self::ClearSchedule { .. } => Subject::Schedules,
             Self::DefaultLimit { .. } => Subject::Region(None),
             Self::FeederLimit { feeder, .. } => Subject::Feeder(feeder),
             Self::RevokeToken { id } => Subject::Token(id),

@@ -13,6 +13,7 @@ use super::Lane;
 use super::digest::Digest;
 use super::packed::Packed;
 use super::power::Headroom;
+use crate::products::{Activated, Capacity, Energy};
 use crate::{ClusterTime, Mono};
 
 /// A command holds for so many windows, and the next follows within them.
@@ -159,6 +160,17 @@ pub struct Standing {
     pub capped: Vec<FeederId>,
     /// What the devices can't give of the dispatch. It is never negative.
     pub shortfall_w: i64,
+    pub energy: Energy,
+    /// Empty without a schedule.
+    pub products: Vec<Activated>,
+    /// The part of the command's dispatch that restores the batteries' charge.
+    pub recharge_w: i64,
+}
+
+impl Standing {
+    pub fn capacity(&self) -> Capacity {
+        Capacity::new(self.reserve, self.energy)
+    }
 }
 
 /// A command that a controller has signed and sent. Controllers store it in this form.

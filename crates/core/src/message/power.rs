@@ -18,7 +18,7 @@ pub enum PowerMessage {
     /// The answer.
     Repeated { region: RegionId, windows: Range<Window>, feeders: Vec<FeederPower> },
     /// A region's holder to its standbys, with each command.
-    Told(Box<Told>),
+    Told(Box<(Told, Activations)>),
     /// The same, a few times a second: what it has learned that a standby which has just started can't know.
     Learned { region: RegionId, feeders: Vec<Learned> },
 }
@@ -29,8 +29,8 @@ impl PowerMessage {
             Self::Feeders(_) | Self::Repeat { .. } | Self::Repeated { .. } | Self::Learned { .. } => {
                 Lane::Bulk
             }
-            // A limit takes at most 9 bytes, and the rest 50.
-            Self::Told(told) if 9 * told.limits.len() + 50 > Lane::URGENT_BYTES => Lane::Bulk,
+            // A limit takes at most 9 bytes, and the rest 90.
+            Self::Told(told) if 9 * told.0.limits.len() + 90 > Lane::URGENT_BYTES => Lane::Bulk,
             Self::Told(_) => Lane::Urgent,
         }
     }
@@ -66,6 +66,11 @@ impl Headroom {
     /// The side that an order of this sign draws on.
     pub fn towards(self, order: f64) -> f64 {
         (if order < 0.0 { self.down_w } else { self.up_w }) as f64
+    }
+
+    /// As much of these watts as it has room for.
+    pub fn clamp(self, watts: i64) -> i64 {
+        watts.min(self.up_w).max(-self.down_w)
     }
 
     /// What an activation from -1 to 1 gives.
@@ -121,4 +126,29 @@ pub struct Dispatching {
     pub lead: f32,
     /// The least and the most order that devices may still be giving. Both near the order as the slowest devices do.
     pub reach: [f32; 2],
+}
+
+/// What a region's products have under way, so that a successor goes on with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activations {
+    pub ffr: Ffr,
+    pub recharge: Recharge,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ffr {
+    #[default]
+    Ready,
+    Fired(ClusterTime),
+    /// It has let go, and the frequency has yet to recover.
+    Spent,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recharge {
+    /// -1 while batteries need charge, 1 while they need room, and otherwise 0.
+    pub way: i8,
+    /// How far the baseline had moved `at` that time, from -1 to 1.
+    pub share: f64,
+    pub at: Option<ClusterTime>,
 }

@@ -8,13 +8,10 @@ use nordlicht_api::client::Ticket;
 
 use super::Now;
 use crate::asdu::{Command, Request};
-use crate::picture::{Picture, Quality};
-use crate::points::{Control, Measure, Point, Signal};
+use crate::points::{Control, Point, Signal};
 
 /// How long a selection lasts.
 pub const SELECTION: Duration = Duration::from_secs(10);
-/// A setpoint beyond the reserve gets this part of it, since the reserve moves while the order is on its way.
-pub const CLAMPED_SHARE: f64 = 0.98;
 
 /// What an order changes, and in which region.
 pub type Subject = (Control, Option<u16>);
@@ -47,8 +44,7 @@ pub struct Commands {
     selections: BTreeMap<u32, Selection>,
     /// A newer one takes its place.
     waiting: BTreeMap<Subject, (Request, Order)>,
-    /// With whether it was clamped.
-    running: BTreeMap<Subject, (Request, bool)>,
+    running: BTreeMap<Subject, Request>,
 }
 
 impl Commands {
@@ -103,32 +99,17 @@ impl Commands {
         Ok(Vec::from_iter(replaced.map(|(request, _)| request.answer(Cot::ActivationConfirmation, false))))
     }
 
-    pub fn next_order(&mut self, now: Instant, picture: &Picture) -> Option<Order> {
+    pub fn next_order(&mut self) -> Option<Order> {
         let subject = *self.waiting.keys().find(|subject| !self.running.contains_key(subject))?;
-        let (request, mut order) = self.waiting.remove(&subject)?;
-        let asked = order.value;
-        if let (Control::Setpoint, Some(region)) = subject {
-            let way = if asked < 0.0 { Measure::ReserveDown } else { Measure::ReserveUp };
-            let reserve =
-                picture.measure(now, region, way).filter(|(_, quality)| *quality != Quality::Invalid);
-            if let Some((reserve, _)) =
-                reserve.filter(|(reserve, _)| *reserve > 0.0 && asked.abs() > *reserve)
-            {
-                order.value = (reserve * CLAMPED_SHARE).copysign(asked);
-            }
-        }
-        self.running.insert(subject, (request, order.value != asked));
+        let (request, order) = self.waiting.remove(&subject)?;
+        self.running.insert(subject, request);
         Some(order)
     }
 
-    pub fn on_outcome(&mut self, subject: Subject, outcome: Outcome, picture: &mut Picture) -> Vec<Vec<u8>> {
-        let (request, is_clamped) = self.running.remove(&subject).expect("the order is running");
+    pub fn on_outcome(&mut self, subject: Subject, outcome: Outcome) -> Vec<Vec<u8>> {
+        let request = self.running.remove(&subject).expect("the order is running");
         if outcome == Outcome::Failed {
             return vec![request.answer(Cot::ActivationConfirmation, false)];
-        }
-        if let (Control::Setpoint, Some(region)) = subject {
-            picture.clamped.remove(&region);
-            picture.clamped.extend(is_clamped.then_some(region));
         }
         [Cot::ActivationConfirmation, Cot::ActivationTermination]
             .map(|cause| request.answer(cause, true))

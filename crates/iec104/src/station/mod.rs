@@ -113,12 +113,12 @@ impl Station {
     }
 
     /// The next to carry out. Each needs its [`Self::on_outcome`].
-    pub fn next_order(&mut self, now: Now) -> Option<Order> {
-        self.commands.next_order(now.steady, &self.picture)
+    pub fn next_order(&mut self) -> Option<Order> {
+        self.commands.next_order()
     }
 
     pub fn on_outcome(&mut self, subject: Subject, outcome: Outcome) {
-        let answers = self.commands.on_outcome(subject, outcome, &mut self.picture);
+        let answers = self.commands.on_outcome(subject, outcome);
         self.answers.extend(answers.into_iter().map(Answer::Ready));
     }
 

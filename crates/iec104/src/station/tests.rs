@@ -1,10 +1,10 @@
 //! A controlling station in bytes, against the state machine and a clock of the test's own.
 
-use nordlicht_api::reply::{Aggregate, Region};
+use nordlicht_api::reply::{Aggregate, Dispatched, Region};
 use proptest::prelude::*;
 use serde_json::json;
 
-use super::commands::{CLAMPED_SHARE, SELECTION};
+use super::commands::SELECTION;
 use super::*;
 use crate::link::*;
 use crate::picture::{TOPICAL, VALID};
@@ -117,7 +117,7 @@ impl Bench {
     }
 
     fn order(&mut self) -> Option<(Subject, f64)> {
-        self.station.next_order(self.now).map(|order| (order.subject, order.value))
+        self.station.next_order().map(|order| (order.subject, order.value))
     }
 
     /// Regions 0 to 19 have a whole window that ends now, but for the edit.
@@ -233,11 +233,11 @@ fn an_interrogation_of_every_station_is_answered_as_this_one() {
     bench.send(0, &asdu).unwrap();
     let asdus = bench.drain(0);
     let (asdus, timed) = asdus.split_at(1 + asdus.iter().rposition(|it| it[0] == 100).unwrap());
-    assert_eq!(floats(timed).len(), 20 * 8);
+    assert_eq!(floats(timed).len(), 20 * 12);
     assert_eq!([&asdus[0], asdus.last().unwrap()], [&request(100, 7, 0, &[20]), &request(100, 10, 0, &[20])]);
     let values = &asdus[1..asdus.len() - 1];
     assert!(values.iter().all(|it| it[2..6] == [20, 0, 1, 0]));
-    assert_eq!(values.iter().map(|it| usize::from(it[1])).sum::<usize>(), 1 + 20 * 12);
+    assert_eq!(values.iter().map(|it| usize::from(it[1])).sum::<usize>(), 1 + 20 * 17);
     assert!(floats(values).values().all(|(_, quality)| *quality == IV));
 }
 
@@ -355,7 +355,7 @@ fn only_what_was_just_selected_is_executed() {
 }
 
 #[test]
-fn direct_setpoints_keep_their_order_and_are_clamped_to_the_reserve() {
+fn direct_setpoints_keep_their_order_and_the_cluster_says_what_it_has_clamped() {
     let (mut bench, subject) = (Bench::with(Points::default_for([0]), true), (Control::Setpoint, Some(0)));
     bench.window(|_| ());
     assert_eq!(bench.ask(&request(45, 6, ARM, &[1])), [7 | NEGATIVE]);
@@ -364,10 +364,17 @@ fn direct_setpoints_keep_their_order_and_are_clamped_to_the_reserve() {
     bench.ask(&setpoint(2.0, 0));
     assert_eq!((bench.ask(&setpoint(-3.5, 0)), bench.order()), (vec![7 | NEGATIVE], None));
     bench.station.on_outcome(subject, Outcome::Done);
-    assert!(bench.station.picture.clamped.is_empty());
-    assert_eq!(bench.order(), Some((subject, -3.0 * CLAMPED_SHARE)));
+    assert_eq!(bench.order(), Some((subject, -3.5)));
     bench.station.on_outcome(subject, Outcome::Done);
-    assert!(bench.station.picture.clamped.contains(&0));
+    for (clamped_to_w, expected) in [(None, [-3.5, 0.0]), (Some(-3_000_000), [-3.0, 1.0])] {
+        bench.now.wall_ms += 200;
+        let dispatch =
+            Dispatched { power_w: -3_500_000, from: 0, until: 0, ramp_s: 0, streamed: true, clamped_to_w };
+        bench.window(|region| region.dispatch = Some(dispatch));
+        let sample =
+            |address| bench.station.picture.sample(bench.now.steady, &Points::default_for([0]).0[&address]);
+        assert_eq!([107, 124].map(|address| sample(address).unwrap().value), expected);
+    }
 }
 
 #[test]

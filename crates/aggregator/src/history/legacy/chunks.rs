@@ -101,6 +101,8 @@ fn command((old, limits, dispatch, dispatch_w): Command) -> Logged {
         dispatch,
         dispatch_w,
         reserve: None,
+        products: Default::default(),
+        recharge_w: 0,
     }
 }
 

@@ -1,0 +1,100 @@
+//! A schedule as a spreadsheet saves it.
+
+use std::collections::BTreeMap;
+
+use jiff::tz::TimeZone;
+use nordlicht_sheet::{BadFile, Fields, Form, Sheet, clipped, number};
+
+use super::MAX_ROWS;
+use super::local_time::{self, Period};
+use crate::request::Commitment;
+
+const FORM: Form<(Commitment, Period), 13> = Form {
+    columns: [
+        "region",
+        "product",
+        "mw",
+        "from",
+        "start",
+        "until",
+        "end",
+        "to",
+        "date",
+        "triggerhz",
+        "holds",
+        "deadbandmhz",
+        "fullmhz",
+    ],
+    is_header: |[region, product, mw, from, start, ..]| region && product && mw && (from || start),
+    remedy: "write `region,product,from,until,mw`",
+    max_rows: MAX_ROWS,
+    row,
+};
+
+/// Times without an offset are in `zone`, such as `Europe/Oslo`.
+pub fn from_csv(bytes: &[u8], zone: Option<&str>) -> Result<Sheet<Commitment>, BadFile> {
+    let unknown =
+        |name| format!("there is no time zone {:?}; write one such as Europe/Oslo or UTC", clipped(name));
+    let zone = zone.map(|name| TimeZone::get(name).map_err(|_| unknown(name))).transpose()?;
+    let Sheet { mut rows, lines } = nordlicht_sheet::read(bytes, &FORM)?;
+    if zone.is_none()
+        && let Some(index) = rows.iter().position(|(_, period)| period.is_local())
+    {
+        let remedy = "name its zone with --zone, or with ?zone= in the API, such as Europe/Oslo or UTC";
+        return Err(format!("line {} has a time without an offset; {remedy}", lines[index]).into());
+    }
+    let (zone, mut series, mut faults) =
+        (zone.unwrap_or(TimeZone::UTC), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (index, (commitment, _)) in rows.iter().enumerate() {
+        series.entry((commitment.region, commitment.product)).or_default().push(index);
+    }
+    for indices in series.into_values() {
+        let periods = Vec::from_iter(indices.iter().map(|index| rows[*index].1));
+        for (index, times) in indices.into_iter().zip(local_time::resolve(&periods, &zone)) {
+            match times {
+                Ok(ms) => (rows[index].0.from, rows[index].0.until) = (ms.start, ms.end),
+                Err(fault) => faults.push((index, fault)),
+            }
+        }
+    }
+    let sheet = Sheet { rows: rows.into_iter().map(|(commitment, _)| commitment).collect(), lines };
+    if faults.is_empty() { Ok(sheet) } else { Err(sheet.refuse(faults)) }
+}
+
+/// The commitment has no times yet, since those can depend on other rows.
+fn row(fields: &Fields<13>) -> Result<(Commitment, Period), String> {
+    let [region, product, mw, from, start, until, end, to, date, trigger_hz, hold_s, deadband_mhz, full_mhz] =
+        fields.named();
+    let commitment = Commitment {
+        region: number("region", &region, u16::MAX)?.ok_or("it has no region")?,
+        product: product.parse().map_err(|cause| format!("the product {:?} {cause}", clipped(&product)))?,
+        from: 0,
+        until: 0,
+        mw: decimal("mw", &mw)?.ok_or("it has no mw; write 0 if none are sold")?,
+        trigger_hz: decimal("trigger_hz", &trigger_hz)?,
+        hold_s: number("hold_s", &hold_s, u16::MAX)?,
+        deadband_mhz: number("deadband_mhz", &deadband_mhz, u16::MAX)?,
+        full_mhz: number("full_mhz", &full_mhz, u16::MAX)?,
+    };
+    let (start, end) = (one_of(&[&from, &start])?.ok_or("it has no start")?, one_of(&[&until, &end, &to])?);
+    if end.is_none() && (5..=7).any(|column| fields.has_column(column)) {
+        return Err("it has no end".into());
+    }
+    Ok((commitment, Period::parse(date.trim(), start, end)?))
+}
+
+/// Of columns that mean the same, the one that is filled.
+fn one_of<'a>(fields: &[&'a str]) -> Result<Option<&'a str>, String> {
+    let mut filled = fields.iter().map(|it| it.trim()).filter(|it| !it.is_empty());
+    match (filled.next(), filled.next()) {
+        (one, None) => Ok(one),
+        _ => Err("it has two starts or two ends".into()),
+    }
+}
+
+/// With a point or a comma, and never with a separator of thousands.
+fn decimal(name: &str, text: &str) -> Result<Option<f64>, String> {
+    let parse = |text: &str| text.replace(',', ".").parse().ok().filter(|it: &f64| it.is_finite());
+    let refuse = || format!("the {name} {:?} is not a number such as 2.5", clipped(text));
+    Some(text.trim()).filter(|it| !it.is_empty()).map(|it| parse(it).ok_or_else(refuse)).transpose()
+}

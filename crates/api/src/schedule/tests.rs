@@ -1,0 +1,113 @@
+use nordlicht_core::products::Schedules;
+
+use super::*;
+
+const HEADER: &str = "region,product,from,until,mw\n";
+
+/// Each row's start and end in UTC without the year, or the faults.
+fn times(file: &str) -> Result<Vec<String>, String> {
+    let sheet = from_csv(file.as_bytes(), Some("Europe/Oslo"))
+        .map_err(|bad| format!("{} {:?}", bad.cause, bad.lines))?;
+    let text =
+        |it: &Commitment| format!("{} {}", &moment::text(it.from)[5..16], &moment::text(it.until)[11..16]);
+    Ok(sheet.rows.iter().map(text).collect())
+}
+
+fn one(from: &str, until: &str) -> Result<String, String> {
+    times(&format!("{HEADER}0,fcr_n,{from},{until},1\n")).map(|rows| rows.concat())
+}
+
+#[test]
+fn times_are_read_as_spreadsheets_write_them() {
+    for (from, until) in [
+        ("2027-01-09 23:00", "2027-01-10 00:00"),
+        ("2027-01-09T23:00:00", "2027-01-10"),
+        ("09.01.2027 23:00", "24:00"),
+        ("9.1.2027 23.00", "0:00"),
+        ("09.01.27 23:00", "09.01.27 24:00"),
+        ("2027/01/09 11:00 PM", "12:00 AM"),
+        ("2027-01-09T22:00Z", "2027-01-10 00:00+01:00"),
+    ] {
+        assert_eq!(one(from, until).as_deref(), Ok("01-09T22:00 23:00"), "{from}");
+    }
+    let german = "Plan KW 1\r\nDate;Start;Region ID;Product;MW;Trigger (Hz);Note\r\n09.01.2027;18:15;3;FFR;2,5;49,6;x\r\n";
+    let row = from_csv(german.as_bytes(), Some("UTC")).unwrap().rows[0];
+    assert_eq!((row.region, row.mw, row.trigger_hz, row.until - row.from), (3, 2.5, Some(49.6), Quarter::MS));
+    for doubtful in ["01/09/2027 23:00", "46396.958", "23:00", "2027-02-30 10:00", "2027-01-09 25:00"] {
+        assert!(one(doubtful, "24:00").unwrap_err().contains("line 2: "), "{doubtful}");
+    }
+    assert!(from_csv(german.as_bytes(), None).unwrap_err().cause.contains("--zone"));
+    assert!(from_csv(german.as_bytes(), Some("Oslo")).unwrap_err().cause.contains("no time zone"));
+}
+
+/// Whole days, as a program would write them from the true times.
+#[test]
+fn the_days_on_which_the_clocks_change_have_92_and_100_quarters_in_every_layout() {
+    let zone = jiff::tz::TimeZone::get("Europe/Oslo").unwrap();
+    for (midnight, quarters) in [("2027-03-27T23:00Z", 92), ("2027-10-30T22:00Z", 100)] {
+        let first = midnight.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
+        let local = |ms: u64| zone.to_datetime(jiff::Timestamp::from_millisecond(ms as i64).unwrap());
+        for (step, ends_by_old_clock, is_reversed) in
+            (0..8).map(|it| ([1, 4][it & 1], it & 2 > 0, it & 4 > 0))
+        {
+            let length = step * Quarter::MS;
+            let mut starts = Vec::from_iter((0..quarters / step).map(|it| first + it * length));
+            if is_reversed {
+                starts.reverse();
+            }
+            let end = |ms| match ends_by_old_clock {
+                true => local(ms) + std::time::Duration::from_millis(length),
+                false => local(ms + length),
+            };
+            let rows: String =
+                starts.iter().map(|&ms| format!("0,fcr_n,{},{},1\n", local(ms), end(ms))).collect();
+            let read = from_csv(format!("{HEADER}{rows}").as_bytes(), Some("Europe/Oslo")).unwrap().rows;
+            let expected = Vec::from_iter(starts.iter().map(|ms| (*ms, ms + length)));
+            assert_eq!(Vec::from_iter(read.iter().map(|it| (it.from, it.until))), expected);
+        }
+    }
+}
+
+#[test]
+fn a_time_that_comes_twice_or_never_is_not_guessed() {
+    assert!(one("2027-10-31 02:15", "02:30").unwrap_err().contains("comes twice"));
+    assert!(one("2027-10-31 00:00", "02:30").unwrap_err().contains("comes twice"));
+    assert!(one("2027-03-28 02:15", "04:00").unwrap_err().contains("clocks go forward"));
+    assert!(one("2027-03-28 01:00", "02:30").unwrap_err().contains("clocks go forward"));
+    assert_eq!(one("2027-10-31 02:15+01", "2027-10-31 03:00").as_deref(), Ok("10-31T01:15 02:00"));
+    assert_eq!(one("2027-10-31 00:00", "03:00").as_deref(), Ok("10-30T22:00 02:00"));
+}
+
+#[test]
+fn every_bad_commitment_is_named_and_good_ones_come_back_as_they_were() {
+    let file = "region,product,from,until,mw,hold_s\n\
+        0,FCR-N,2027-01-09 10:00,11:00,1.5,\n\
+        0,ffr,2027-01-09 10:30,12:00,2,5\n\
+        0,droop,2027-01-09 13:00,14:00,0,\n\
+        0,fcr_n,2027-01-09 09:00,10:15,1,\n\
+        2,fcr_n,2027-01-09 10:00,11:00,1,\n\
+        1,fcr_n,2027-01-09 10:10,11:00,1,\n\
+        1,aFRR down,2027-01-09 10:00,11:00,-1,\n\
+        1,fcr_d_up,2027-01-09 10:00,09:00,1,\n\
+        1,fcr_d_down,2027-01-09 10:00,11:00,1,30\n\
+        1,ffr,2072-01-09 10:00,11:00,1,\n";
+    let rows = from_csv(file.as_bytes(), Some("UTC")).unwrap().rows;
+    let now = quarter(rows[3].from).unwrap();
+    let faults = bookings(&rows, now, 2).unwrap_err();
+    let causes = [
+        "an earlier one",
+        "no region 2",
+        "not on a quarter",
+        "direction",
+        "not after",
+        "only ffr",
+        "400 days",
+    ];
+    assert_eq!(Vec::from_iter(faults.iter().map(|it| it.0)), Vec::from_iter(3..10));
+    assert!(faults.iter().zip(causes).all(|(fault, cause)| fault.1.contains(cause)), "{faults:?}");
+
+    let booked = bookings(&rows[..3], now, 2).unwrap();
+    let schedules = Schedules::default().with(now, &booked).unwrap();
+    let shown = commitments(0, &Vec::from_iter(schedules.from(0, Default::default())));
+    assert_eq!(bookings(&shown, now, 2), Ok(booked));
+}

@@ -1,0 +1,113 @@
+//! What a region is asked for at one frequency: by its products or its own droop, and by its dispatch.
+//!
+//! Whatever answers the frequency goes into a command's `response`, which a device drops if its own meter disagrees.
+//! Setpoints and recharging go into the `offset`, which it keeps. Nothing here looks at a feeder.
+
+mod ffr;
+mod recharge;
+
+use nordlicht_core::message::power::Activations;
+use nordlicht_core::products::{Activated, Capacity, Committed, NOMINAL_MHZ, Product};
+use nordlicht_core::settings::{Dispatch, RegionSettings};
+use nordlicht_core::{ClusterTime, Settings};
+use nordlicht_wire::RegionId;
+
+/// Powers are positive if they raise the frequency.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Call {
+    committed: Committed,
+    frequency_mhz: u16,
+    /// What the region's own droop asks, in thousandths of all headroom. It is 0 under a schedule.
+    pub droop: i16,
+    /// What to order for the products that answer the frequency, and the most that this can be on the same side.
+    pub response_w: i64,
+    pub full_response_w: i64,
+    /// The frequency against which devices check the response.
+    pub answers_mhz: u16,
+    /// FFR that has fired and still gives.
+    ffr: Option<Activated>,
+    /// The dispatch or the stream's setpoint, as far as there is room for it, and the size of the rest.
+    dispatch_w: Option<i64>,
+    pub withheld_w: i64,
+    pub is_streamed: bool,
+    pub recharge_w: i64,
+}
+
+impl Call {
+    /// For an armed region. It moves `state` on to `time`. `capacity` is called only under a schedule or a stream.
+    pub fn of(
+        (settings, region): (&Settings, RegionId),
+        time: ClusterTime,
+        frequency_mhz: u16,
+        state: &mut Activations,
+        capacity: impl FnOnce() -> Capacity,
+    ) -> Self {
+        let RegionSettings { droop, dispatch, .. } = settings.regions[usize::from(region)];
+        let committed_at = |time| settings.schedules.at(region, time);
+        let scheduled = committed_at(time);
+        let ffr = ffr::follow(&mut state.ffr, time, frequency_mhz, committed_at);
+        let asked_w = dispatch.and_then(|it| it.asked_w(time));
+        let is_streamed = asked_w.is_some() && dispatch.is_some_and(Dispatch::is_streamed);
+        let needs_capacity = scheduled.is_some() || ffr.is_some() || is_streamed;
+        let capacity = if needs_capacity { capacity() } else { Capacity::default() };
+        let committed = scheduled.copied().unwrap_or_default();
+
+        let room = match is_streamed {
+            true => Some(capacity.for_stream(&committed)),
+            false => scheduled.map(|it| capacity.free(it)),
+        };
+        let dispatch_w = asked_w.map(|watts| room.map_or(watts, |room| room.clamp(watts)));
+
+        let (mut lowest_mhz, mut highest_mhz) =
+            scheduled.map_or_else(|| droop.span_mhz(), Committed::span_mhz).into_inner();
+        let droop = if scheduled.is_some() { 0 } else { droop.activation(frequency_mhz) };
+        let mut response_w = committed.response_w(frequency_mhz);
+        let mut most_up_w = committed.response_w(0);
+        if let Some((ffr, trigger)) = ffr {
+            response_w += capacity.ffr_order_w(ffr.asked_w);
+            most_up_w += capacity.ffr_order_w(ffr.committed_w);
+            // A hold answers the frequency as it recovers. So devices keep it, unless their own meters never fell.
+            lowest_mhz = lowest_mhz.min(trigger.at_mhz);
+            highest_mhz = if response_w > 0 { NOMINAL_MHZ } else { highest_mhz };
+        }
+        Self {
+            committed,
+            frequency_mhz,
+            droop,
+            response_w,
+            full_response_w: if response_w < 0 { committed.response_w(u16::MAX) } else { most_up_w },
+            answers_mhz: frequency_mhz.clamp(lowest_mhz, highest_mhz),
+            ffr: ffr.map(|(ffr, _)| ffr),
+            dispatch_w,
+            withheld_w: (asked_w.unwrap_or(0) - dispatch_w.unwrap_or(0)).abs(),
+            is_streamed,
+            recharge_w: recharge::follow(&mut state.recharge, time, frequency_mhz, &committed, &capacity),
+        }
+    }
+
+    /// What is asked whatever the frequency, if anything is.
+    pub fn offset_w(&self) -> Option<i64> {
+        (self.dispatch_w.is_some() || self.recharge_w != 0)
+            .then(|| self.dispatch_w.unwrap_or(0) + self.recharge_w)
+    }
+
+    /// For the command log.
+    pub fn by_product(&self) -> Vec<Activated> {
+        let streamed_w = self.dispatch_w.filter(|_| self.is_streamed).unwrap_or(0);
+        let asked_w = |product| match product {
+            Product::AfrrUp => streamed_w.max(0),
+            Product::AfrrDown => streamed_w.min(0),
+            _ => self.committed.asked_w(product, self.frequency_mhz),
+        };
+        let others = self.committed.products().filter(|it| it.0 != Product::Ffr || self.ffr.is_none());
+        let others = others.map(|(product, committed_w)| Activated {
+            product,
+            committed_w,
+            asked_w: asked_w(product),
+        });
+        others.chain(self.ffr).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,118 @@
+//! Schedules and streams of setpoints in the coordinators' state.
+
+use nordlicht_coordinator::state::{Command, State};
+use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
+use nordlicht_core::message::admin::{AUDITED_BOOKINGS, Order, Precondition, Refusal};
+use nordlicht_core::products::{Booking, Product, Quarter};
+use nordlicht_core::{ClusterTime, Role};
+
+use crate::restores::Backup;
+use crate::world::{World, founding};
+
+fn stream(region: u16, power_w: i64) -> Order {
+    Order::Stream { region, power_w, hold_s: 60 }
+}
+
+fn give(state: &mut State, who: &str, second: u64, order: Order) {
+    let (index, at) = (state.map_version() + 1, ClusterTime(second * 1_000_000));
+    state.apply(index, &Command::of_order(index, at, (1, who.into()), order, Precondition::default()));
+}
+
+/// Two days of region 1, each quarter with other watts.
+fn days(state: &State) -> Vec<Booking> {
+    let now = Quarter::of(state.cluster.as_ref().unwrap().catalogue.founded).0;
+    let book = |it| {
+        let quarters = Quarter(now + it)..Quarter(now + it + 1);
+        Booking {
+            region: 1,
+            product: Product::FcrN,
+            quarters,
+            watts: 1_000_000 + i64::from(it),
+            trigger: None,
+            droop: None,
+        }
+    };
+    (0..192).map(book).collect()
+}
+
+#[test]
+fn streams_take_one_entry_a_day_for_each_sender_and_push_out_no_outcome() {
+    let mut state = (*World::start(founding(2, 2, 4, 2)).state).clone();
+    give(&mut state, "anna", 0, Order::DefaultLimit { w_per_device: 9000 });
+    let first = state.map_version();
+    for second in (0..86_400).step_by(40) {
+        give(&mut state, ["scada", "spare"][(second / 40 % 2) as usize], second, stream(0, 1));
+        give(&mut state, "scada", second, stream(1, 1));
+    }
+    assert_eq!((state.audit.len(), state.outcome(first).is_some()), (4, true));
+    give(&mut state, "scada", 86_400, stream(1, 1));
+    give(&mut state, "anna", 86_401, Order::ClearDispatch { region: None });
+    give(&mut state, "scada", 86_402, stream(1, 7));
+    assert_eq!((state.audit.len(), &state.audit[6].order), (7, &stream(1, 7)));
+}
+
+#[test]
+fn a_setpoint_that_was_held_up_replaces_no_later_one_and_a_stream_holds_up_no_other_order() {
+    let mut state = (*World::start(founding(2, 2, 4, 2)).state).clone();
+    give(&mut state, "scada", 0, stream(0, 1));
+    let seen = Precondition { seen: state.map_version(), ..Precondition::default() };
+    give(&mut state, "scada", 4, stream(0, 2));
+    let disarm = Order::Arm { region: Some(0), armed: false };
+    let late = [stream(0, 3), Order::ClearDispatch { region: None }, stream(1, 3), disarm];
+    assert_eq!(late.map(|order| state.voids(&order, &seen).is_some()), [true, true, false, false]);
+}
+
+#[test]
+fn a_schedule_is_booked_whole_or_not_at_all_and_outlasts_a_restore() {
+    let mut world = World::start(founding(2, 2, 4, 2));
+    let bookings = days(&world.state);
+    let bad = [&bookings[..], &[Booking { region: 2, ..bookings[0].clone() }]].concat();
+    assert!(matches!(world.order(Order::Schedule { bookings: bad }), Err(Refusal::Invalid(_))));
+    assert!(world.map().settings.schedules.is_empty());
+    world.order(Order::Schedule { bookings: bookings.clone() }).unwrap();
+    let (entry, schedules) = (world.state.audit[0].clone(), world.map().settings.schedules.clone());
+    assert_eq!(
+        (&entry.order, &entry.note[..]),
+        (&Order::Schedule { bookings: bookings[..AUDITED_BOOKINGS].into() }, "192 in all; forced")
+    );
+    assert_eq!(schedules.from(1, ClusterTime(0)).count(), 192);
+
+    let backup = Backup::of(&mut world);
+    world.order(Order::ClearSchedule { region: Some(1), quarters: Quarter::ALL }).unwrap();
+    assert!(world.map().settings.schedules.is_empty());
+    backup.restore(&mut world, &[]);
+    assert_eq!(world.map().settings.schedules, schedules);
+}
+
+#[test]
+fn a_schedule_travels_once_and_only_to_the_roles_that_need_it() {
+    let edition = |state: &State| {
+        let cluster = state.cluster.clone().unwrap();
+        Edition {
+            id: MapId { version: cluster.map.version, checksum: 0 },
+            map: cluster.map,
+            roster: cluster.roster,
+        }
+    };
+    let mut world = World::start(founding(2, 2, 4, 2));
+    let mut editions = vec![edition(&world.state)];
+    for order in [Order::Schedule { bookings: days(&world.state) }, stream(1, 5)] {
+        world.order(order).unwrap();
+        editions.push(edition(&world.state));
+    }
+    for (role, needs_it) in
+        [(Role::Gateway, false), (Role::Relay, false), (Role::Controller, true), (Role::Aggregator, true)]
+    {
+        let updates = [0, 1].map(|at| MapUpdate::between(Some(&editions[at]), &editions[at + 1], role));
+        assert_eq!(
+            updates.each_ref().map(|it| postcard::to_stdvec(it).unwrap().len() > 200),
+            [needs_it, false]
+        );
+        let held =
+            updates.into_iter().fold(editions[0].clone(), |held, update| update.apply(Some(&held)).unwrap());
+        assert_eq!(
+            (held.map == editions[2].map, held.map.settings.schedules.is_empty()),
+            (needs_it, !needs_it)
+        );
+    }
+}
