@@ -1,11 +1,11 @@
 //! Turns what an intake has taken since its last commit into drafts of acks.
 
-use std::net::SocketAddr;
-
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_at;
 use nordlicht_store::Row;
-use nordlicht_wire::{Ack, Credit, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window};
+use nordlicht_wire::{
+    Ack, Credit, Interval, ReadingHead, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window,
+};
 
 use super::summaries::{Ask, Table, print};
 use super::{Intake, LOOK_AHEAD, SeatState};
@@ -24,6 +24,34 @@ pub struct Note {
     fingerprint: u32,
 }
 
+/// A reading's place in the live ack of its seat.
+pub struct LiveBit {
+    pub dense: bool,
+    /// Zero if it has none.
+    pub bit: u32,
+}
+
+impl LiveBit {
+    /// A dense one also has room for retries, and for a commit that is late. Older readings may have to wait for their ack.
+    const WINDOWS_BEFORE: u64 = 8;
+
+    /// `first` is the intake's.
+    #[inline]
+    pub fn of(first: Window, head: &ReadingHead) -> Self {
+        let (dense, step) = (head.interval == Interval::Ms200, head.window().0.wrapping_sub(first.0));
+        let step = if dense { step.wrapping_add(Self::WINDOWS_BEFORE) } else { step };
+        Self { dense, bit: bit(dense, step, head.slot()) }
+    }
+
+    /// The first window and the slots of an ack with these bits.
+    #[inline]
+    fn named(first: Window, dense: bool, bits: u32) -> (Window, u32) {
+        let before = if dense { Self::WINDOWS_BEFORE } else { 0 };
+        let unused = before.min(bits.trailing_zeros().into());
+        (first.minus(before - unused), bits >> unused)
+    }
+}
+
 impl Intake {
     /// Drafts the acks for everything taken since the last commit, and starts the next. `ledger` must have counted the rows.
     #[inline(never)]
@@ -34,7 +62,7 @@ impl Intake {
         credit: Credit,
         unique: &mut u64,
     ) -> Receipts {
-        let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::WINDOWS)));
+        let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
         self.summaries.add(&self.rows, self.seat_states.len(), floor);
         let fingerprints = self.fingerprints();
@@ -59,11 +87,14 @@ impl Intake {
         for (seat, fingerprint) in (0..).zip(fingerprints) {
             prefetch_at(&self.seat_states, seat as usize + LOOK_AHEAD);
             let seat_state = &mut self.seat_states[seat as usize];
-            let SeatState { source, slots, key, .. } = *seat_state;
+            let SeatState { source, slots, dense, key, .. } = *seat_state;
             (seat_state.slots, seat_state.quota) = (0, Quota::default());
-            if slots != 0 {
+            if slots == 0 {
+                seat_state.sender = None;
+            } else {
                 self.contacts.on_heard(seat);
-                let note = Note { seat, source, first: self.first, slots, dense: false, fingerprint };
+                let (first, slots) = LiveBit::named(self.first, dense, slots);
+                let note = Note { seat, source, first, slots, dense, fingerprint };
                 receipts.acks.push(draft(note, Verdict::Saved, summaries(&mut tables, &note), key));
             }
         }
@@ -103,17 +134,12 @@ impl Intake {
 
     /// Notes an ack that has only summaries, unless the seat's live ack will have the one that it asks for.
     fn answer(&mut self, Ask { stretch, seat, from }: Ask, live: [Stretch; 2]) {
-        let live_source = self.live_source(seat, from);
+        let SeatState { source, slots, .. } = self.seat_states[seat as usize];
+        let live_source = (slots != 0 && self.sources[source as usize] == from).then_some(source);
         if live_source.is_none() || !live.contains(&stretch) {
             let source = live_source.unwrap_or_else(|| self.source(from, true));
             self.late.push(Note { seat, source, first: stretch.windows().start, ..Note::default() });
         }
-    }
-
-    /// The source of the seat's next live ack, if it has one that goes to `from`.
-    pub(super) fn live_source(&self, seat: SeatId, from: SocketAddr) -> Option<u32> {
-        let SeatState { source, slots, .. } = self.seat_states[seat as usize];
-        (slots != 0 && self.sources[source as usize] == from).then_some(source)
     }
 
     /// By seat, that of its new rows which no note covers.
@@ -132,30 +158,23 @@ fn summaries([older, newer]: &mut [Table<'_>; 2], note: &Note) -> [Summary; 2] {
     [older.summary(note.seat, note.first), newer.summary(note.seat, note.first)]
 }
 
+/// The bit of a slot so many windows after an ack's first, or 0 if that is too far.
 #[inline]
-pub const fn bit(step: u64, slot: u8) -> u32 {
-    1 << (8 * step as u8 + slot)
+fn bit(dense: bool, step: u64, slot: u8) -> u32 {
+    let (windows, slots) = if dense { (Ack::DENSE_WINDOWS, 1) } else { (Ack::WINDOWS, 8) };
+    if step < windows { 1 << (step as u8 * slots + slot) } else { 0 }
 }
 
 /// Adds a reading to the last note if it fits there. A device resends its oldest readings first. Only a reading in its
 /// window's first slot can be noted `dense`.
 pub fn note(notes: &mut Vec<Note>, row: &Row, source: u32, dense: bool) {
-    let (windows, slots) = if dense { (Ack::DENSE_WINDOWS, 1) } else { (Ack::WINDOWS, 8) };
-    let bit = |step: u64| 1 << (step as u8 * slots + row.slot());
-    let last =
-        notes.last_mut().filter(|last| (last.seat, last.source, last.dense) == (row.seat, source, dense));
-    match last.map(|last| (row.window.0.wrapping_sub(last.first.0), last)) {
-        Some((step, last)) if step < windows && last.slots & bit(step) == 0 => {
-            (last.slots, last.fingerprint) =
-                (last.slots | bit(step), last.fingerprint.wrapping_add(print(row)));
-        }
-        _ => notes.push(Note {
-            seat: row.seat,
-            source,
-            first: row.window,
-            slots: bit(0),
-            dense,
-            fingerprint: print(row),
-        }),
+    if let Some(last) =
+        notes.last_mut().filter(|last| (last.seat, last.source, last.dense) == (row.seat, source, dense))
+        && let new @ 1.. = bit(dense, row.window.0.wrapping_sub(last.first.0), row.slot()) & !last.slots
+    {
+        (last.slots, last.fingerprint) = (last.slots | new, last.fingerprint.wrapping_add(print(row)));
+    } else {
+        let (slots, fingerprint) = (bit(dense, 0, row.slot()), print(row));
+        notes.push(Note { seat: row.seat, source, first: row.window, slots, dense, fingerprint });
     }
 }

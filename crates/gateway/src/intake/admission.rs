@@ -2,7 +2,7 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::SeatTable;
-use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
+use nordlicht_wire::{Ack, HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Stretch, Verdict, WINDOW_MS};
 
 use crate::budget::{Class, LIVE_FOR_EACH_OLD};
 use crate::counters::Counters;
@@ -13,6 +13,8 @@ use crate::intake::seats::vouching::Vouched;
 const LIVE_MS: u64 = 1000;
 /// Duplicates in frames of their own, for one seat in one commit. A device that lacks more acks sends a batch.
 const MOST_DUPLICATES: u8 = 4;
+/// Every live ack summarises at least this much.
+const REPEATED_MS: u64 = (Stretch::WINDOWS - Ack::WINDOWS) * WINDOW_MS;
 /// A reading further ahead is refused. One between this and `MAX_AHEAD_MS` is left for its retry.
 const FUTURE_MS: u64 = 5000;
 /// Refusals for one seat in one commit.
@@ -115,6 +117,12 @@ impl<'a> Admission<'a> {
     #[inline(always)]
     pub fn is_live(&self, head: &ReadingHead) -> bool {
         head.time_ms + LIVE_MS > self.now_ms
+    }
+
+    /// Whether the next live ack of its seat would answer a duplicate anyway. One in a batch may be disputed.
+    #[inline(always)]
+    pub fn is_repeated_anyway(&self, head: &ReadingHead) -> bool {
+        head.time_ms + REPEATED_MS > self.now_ms && self.wanted.duplicates <= MOST_DUPLICATES.into()
     }
 
     /// `None` sheds the frame unopened. A seat is `limited` unless it is known to be enrolled at that time.

@@ -11,7 +11,8 @@ pub mod summaries;
 #[cfg(test)]
 mod tests;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::query::Cause;
@@ -43,15 +44,33 @@ const LOOK_AHEAD: usize = 12;
 #[repr(C, align(32))]
 struct SeatState {
     key: Key,
-    /// The slots to ack to `source`, from the intake's `first` window on.
+    /// The slots to ack to `source`: see [`acks::LiveBit`].
     slots: u32,
     source: u32,
+    dense: bool,
+    /// Where its last live ack goes, or went in the commit before.
+    sender: Option<Sender>,
     quota: Quota,
     /// Its enrolment ends, so each reading's window has to be checked against it.
     ends: bool,
 }
 
 const _: () = assert!(size_of::<SeatState>() == 32);
+
+/// A hash of an address. If two devices with one id share it, the one that loses every slot hears of that 5 s later.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Sender(NonZeroU16);
+
+impl Sender {
+    fn of(from: SocketAddr) -> Self {
+        let ip = match from.ip() {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => (ip.to_bits() ^ ip.to_bits() >> 64) as u64,
+        };
+        let hash = (ip.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 48) as u16 ^ from.port();
+        Self(NonZeroU16::new(hash).unwrap_or(NonZeroU16::MAX))
+    }
+}
 
 /// What one source has sent for one feeder in one piece.
 pub struct Run<'a> {
@@ -150,8 +169,8 @@ impl Intake {
                     continue;
                 }
                 let key = master.device_key(device);
-                let (slots, source, quota) = Default::default();
-                self.seat_states.push(SeatState { key, slots, source, quota, ends });
+                let (slots, source, dense, sender, quota) = Default::default();
+                self.seat_states.push(SeatState { key, slots, source, dense, sender, quota, ends });
             }
         }
     }

@@ -4,11 +4,11 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Ack, Batch, Interval, Key, Kind, Reading, ReadingHead, Refusal, Rejected, Values, Verdict, Window,
+    Batch, Interval, Key, Kind, Reading, ReadingHead, Refusal, Rejected, Values, Verdict, Window,
 };
 
-use super::acks::{bit, note};
-use super::{Context, Frames, Intake, LOOK_AHEAD, Run};
+use super::acks::{LiveBit, note};
+use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::{Bit, Ledger};
 use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
 
@@ -24,7 +24,7 @@ enum Stop {
 }
 
 /// A reading as it has come: in a frame of its own, or out of a batch that has been opened.
-trait Offered {
+trait Offered: PartialEq {
     fn head(&self) -> ReadingHead;
     fn is_reading_at(&self, interval: Interval) -> bool;
     fn open(&self, key: &Key) -> Result<Values, Rejected>;
@@ -111,7 +111,8 @@ impl Intake {
             Admission::new(context.time, context.time_is_sure, wanted, context.table, context.vouched);
         let taken_before = Ration::taken(&context.worker.counters);
         let (rows_before, sources_before) = (self.rows.len(), self.sources.len());
-        let (source, mut answered) = (self.source(run.from, run.frames.count() > 1), false);
+        let (source, mut answered) =
+            ((self.source(run.from, run.frames.count() > 1), Sender::of(run.from)), false);
         match run.frames {
             Frames::Single(mut frames) => {
                 while let Some(frame) = frames.first() {
@@ -160,7 +161,7 @@ impl Intake {
         &mut self,
         frames: &[impl Offered],
         admission: &Admission<'_>,
-        source: u32,
+        source: (u32, Sender),
         context: &mut Context<'_>,
         answered: &mut bool,
     ) -> usize {
@@ -172,7 +173,7 @@ impl Intake {
                 taken
             }
             Some(Stop::NotNew(sort, values)) => {
-                self.turn_away(&Reading { head: frames[taken].head(), values }, sort, source, context);
+                self.turn_away(&Reading { head: frames[taken].head(), values }, sort, source.0, context);
                 *answered = true;
                 taken + 1
             }
@@ -188,18 +189,19 @@ impl Intake {
         &mut self,
         frames: &[impl Offered],
         admission: &Admission<'_>,
-        source: u32,
+        (source, sender): (u32, Sender),
         Context { time, vouched, ledger, worker, .. }: &mut Context<'_>,
     ) -> (usize, Option<Stop>) {
         let first = frames[0].head();
         let (window, slot, interval) = (first.window(), first.slot(), first.interval);
         let (window_ms, slot_ms) = (window.start_ms(), window.start_ms() + u64::from(slot * interval.ms()));
         let (bits, mut intervals) = ledger.slot(window, slot);
-        let step = window.0.wrapping_sub(self.first.0);
+        let LiveBit { dense, bit } = LiveBit::of(self.first, &first);
         let is_unsure = window < self.all_enrolled_from || !vouched.covers_all(window);
         let mut power = self.headrooms.counter(window, interval, time.window(), self.seat_states.len());
         let seat_states = &mut self.seat_states[..];
-        for (index, frame) in frames.iter().enumerate() {
+        let mut rest = frames.iter().enumerate();
+        while let Some((index, frame)) = rest.next() {
             let head = ReadingHead { interval, ..frame.head() };
             if !frame.is_reading_at(interval) || head.time_ms.wrapping_sub(slot_ms) >= interval.ms().into() {
                 return (index, None);
@@ -217,6 +219,12 @@ impl Intake {
             };
             let found = Bit::find(bits, seat);
             let held = found.as_ref().is_some_and(Bit::is_set);
+            if held && seat_state.sender == Some(sender) && admission.is_repeated_anyway(&head) {
+                let copies = frames[index + 1..].iter().take_while(|it| *it == frame).count();
+                copies.checked_sub(1).and_then(|last| rest.nth(last));
+                worker.counters.shed_duplicates += 1 + copies as u64;
+                continue;
+            }
             let limited = || is_unsure || seat_state.ends;
             let Some(sort) = admission.sort(&head, held, &seat_state.quota, limited, &mut worker.counters)
             else {
@@ -249,12 +257,14 @@ impl Intake {
             power.add(&head, &values);
             // Each of two devices with one id must get only the acks of its own readings.
             let is_alone = seat_state.slots == 0
-                || seat_state.source == source
-                || self.sources[seat_state.source as usize] == self.sources[source as usize];
-            if step < Ack::WINDOWS && is_alone {
-                (seat_state.slots, seat_state.source) = (seat_state.slots | bit(step, slot), source);
+                || seat_state.dense == dense
+                    && (seat_state.source == source
+                        || self.sources[seat_state.source as usize] == self.sources[source as usize]);
+            if bit != 0 && is_alone {
+                (seat_state.slots, seat_state.dense) = (seat_state.slots | bit, dense);
+                (seat_state.source, seat_state.sender) = (source, Some(sender));
             } else {
-                note(&mut self.late, &row, source, interval == Interval::Ms200);
+                note(&mut self.late, &row, source, dense);
             }
             worker.counters.backlog_accepted += u64::from(sort == Sort::Old);
         }

@@ -4,7 +4,7 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, SeatId, Values, Verdict};
 
 use super::acks::note;
-use super::{Context, Intake, row};
+use super::{Context, Intake, Sender, row};
 use crate::counters::Counters;
 use crate::disk::recall::{Dispute, Recall};
 use crate::intake::admission::{MOST_REFUSALS, Sort};
@@ -38,7 +38,7 @@ impl Intake {
         let (row, from) = (row(head, values), self.sources[source as usize]);
         if head.time_ms + ACK_DUE_MS <= context.time.ms() {
             self.summaries.on_duplicate(row, from, self.seat_states.len());
-        } else if self.live_source(row.seat, from).is_none() {
+        } else if self.seat_states[row.seat as usize].sender != Some(Sender::of(from)) {
             // It is no retry, and no link has doubled it. A device that loses every slot would hear nothing otherwise.
             self.summaries.dispute(row, from);
         }

@@ -359,6 +359,25 @@ fn a_twin_that_loses_a_live_slot_is_refused_without_a_retry_and_a_doubled_frame_
 }
 
 #[test]
+fn replays_that_the_next_live_ack_covers_are_shed_unopened_until_the_device_falls_silent() {
+    let mut bench = bench();
+    let (own, _) = report(&mut bench, Interval::Ms200, 5);
+    bench.take(&[sealed(own[5]); 40]);
+    assert_eq!((bench.worker.counters.frames_opened, bench.worker.counters.shed_duplicates), (10, 40));
+    bench.commit();
+    assert!(summarised(&bench.retry(&[own[5]]), &own).contains(&own[5]));
+}
+
+#[test]
+fn a_retry_and_a_late_commit_cost_no_ack_of_their_own() {
+    let (mut bench, ages_ms) = (bench(), (-3000..=1400).step_by(200));
+    bench.now_ms += 3000;
+    let all = Vec::from_iter(itertools::iproduct!(ages_ms, 0..2).map(|(age_ms, seat)| reading(seat, age_ms)));
+    let acks = bench.retry(&all);
+    assert!(acks.len() == 2 && all.iter().all(|it| verdicts(&acks, 1, *it) == [Verdict::Saved]));
+}
+
+#[test]
 fn two_devices_with_one_id_are_each_acked_only_for_the_slots_that_they_won() {
     let mut bench = bench();
     let readings = [reading(0, 200), reading(0, 0)];
@@ -432,13 +451,13 @@ fn each_class_is_opened_only_while_it_is_afforded_but_for_the_feeders_ration() {
 
 #[test]
 fn one_devices_replays_do_not_crowd_out_anothers_duplicate() {
-    let (mut bench, frames) = (bench(), [0, 9].map(|seat| sealed(reading(seat, 1200))));
+    let (mut bench, frames) = (bench(), [0, 9].map(|seat| sealed(reading(seat, 6000))));
     bench.take(&frames);
     bench.commit();
     bench.take(&[frames[0]; 100]);
     bench.take(&[frames[1]]);
     assert_eq!((bench.worker.counters.duplicates_accepted, bench.worker.counters.shed_duplicates), (5, 96));
-    assert_eq!(summarised(&bench.acks(), &[reading(9, 1200)]).len(), 1);
+    assert_eq!(summarised(&bench.acks(), &[reading(9, 6000)]).len(), 1);
 }
 
 #[test]
