@@ -86,6 +86,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Moves that cost nothing, and the tail of the drain](moves.md)
 - [Overload, slow disks, and how many copies](overload.md)
 - [Acks go first](acks-first.md)
+- [Acks that repeat](repeated-acks.md)
 - [Overload in the deterministic simulation](simulated-overload.md)
 - [Waiting for the dead, and for the log](dead-neighbours.md)
 

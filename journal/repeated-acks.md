@@ -1,0 +1,44 @@
+# Acks that repeat
+
+## The problem
+
+An ack named the two readings of one commit, and nothing else. So a lost ack caused a retry, and the gateway had to find that very reading in its log before it could ack it again,
+since a second device with the same id may have filled the slot. In calm 0.2% of readings came again, but nearly every commit had one, and decoding its blocks took a ninth of a gateway's time.
+In `drills/storm.toml`, 3 s of lost acks made 4.5 million duplicates. They queued for searches that rested nine times as long as they ran, and the readings that were really lost waited behind them.
+
+Whatever a comparison finds, the device forgets the reading. It only decides between "saved" and "refused". And the device has the values, so it can do the comparing.
+
+## The options
+
+Memory is for each device of a gateway's own. Only the last was built; the second had been prototyped.
+
+| Option | Memory | Verdict |
+|---|---|---|
+| Save a duplicate again, since a feeder's readings are a set | None | Uniting is a search of the log, on the thread that commits, and on two gateways. Without uniting, a log has readings twice and a twin doubles its power for good |
+| Each ack repeats the last 32 windows, from a ring of prints | 128 bytes, and 1 kB on a feeder with one device at 25 ms | The device needs the same ring. It covers only 0.8 s at 25 ms, and an older duplicate still needs the log |
+| A print of every reading of the horizon | 12 kB | 3.6 GB for 300,000 devices |
+| A cache of prints, loaded from the log on demand | Bounded | Cheap only if a feeder's devices resend in step. A lone device makes it decode 1,700 readings for each of its own |
+| A short print of each window in the ack | 64 bytes | Needs no state on the device. But at 16 bits a twin gets a false ack every 4 hours |
+| **One sum for each seat and fixed stretch of 25 windows** | 512 bytes for the whole horizon, and up to 384 more after a flood of duplicates of every age | Chosen |
+
+Fixed bounds are what makes it cheap. The gateway's sum only ever grows. And readings leave a device's backlog in order, so the library needs one sum for those that have left: 5 bytes, which fitted into padding.
+An ack has two stretches, so that it reaches at least 5 s back. Their bits are not stored at all. A commit transposes them from the ledger, 64 seats at a time.
+
+## What had to be settled
+
+- **The ack keeps its exact part,** and so grew from 42 to 58 bytes. A rebooted device can't match a stretch that has readings of its earlier boot, and neither of two twins can.
+  A device takes over any summary that covers nothing which it still awaits, so after one ack it can match the rest.
+- **The log can't go entirely.** I first hoped that a device could call an unmatched reading refused. But a device that reboots and loses its first ack would then report saved readings as refused. So a reading that comes
+  again after its summary is looked up. A flag from the device was weighed for that. Counting on the gateway needs no rule in firmware, and keeps firmware that ignores summaries working.
+- **Two disks.** A window is known to be on two disks if its published total has all of the ledger's readings, so that needs no new state. The others' marks go with the commit. Acks used to be sealed at the commit, and now are as they leave, so that a summary can still be taken out.
+- **The hold on a backlog's first acks** would have been undone by the next live ack. Withholding that stretch from the whole feeder was simpler, but in a storm every feeder has a device with a late reading, just when the summaries matter. It is withheld by seat.
+- **A new owner** reads its sums from the log. Having the copy keep them would cost it a decode of every block, or 2 more bytes a reading between sites, where a reading takes 2.9.
+- **Under 200 ms,** a bit stands for a whole window. If a reading is missing there the fingerprint differs, and the device resends. A bit for each slot would take 50 bytes.
+
+## What failed
+
+**No retries in the first 5 s of a silence starved twins.** A device that loses every slot to its twin hears nothing, since its live readings were dropped unopened. It had lived on the probes that began after 1.2 s.
+Ten of the simulation's 13 tests of twins failed. Now a duplicate from another address is looked up at once, a seat that has had a rival skips the summary's round, and a device that has stopped sampling sends an old reading in the place of each new one.
+The first of those alone mended none of the ten.
+
+**Saving the credit up for batches slowed duplicates down.** At a credit of 1 a device sends 16 readings every 3.2 s, and one answer settled only 50. So every four duplicates now earn two more stretches.
