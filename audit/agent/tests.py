@@ -80,6 +80,9 @@ class Agent(unittest.TestCase):
         windows = home.cluster.pages("/v1/feeders/windows?ids=1&", "windows", start_ms, start_ms + 3000)
         # Five meters refresh three times. One at an edge may fall on either side.
         self.assertAlmostEqual(sum(it["devices"] for it in windows), 15, delta=5)
+        region = home.cluster.get("/v1/regions/0")
+        self.assertEqual((region["heard_within_ms"], region["slow_devices"]), (1700, 6))
+        wait_for("25 of 26", lambda: home.cluster.get("/v1/regions/0")["heard_coverage"] == 0.961538, 5)
         for name, plant in home.plants.items():
             rows = home.readings(name, start_ms, start_ms + 3000)
             expected = {(round(plant.power_w), 50.3, name in STEERED)} if plant is not frozen else set()

@@ -395,6 +395,16 @@ pub struct Region {
     /// A resume lifts it.
     #[serde(default)]
     pub held_devices: u32,
+    /// The share of its enrolled devices with a reading in the last `heard_within_ms`, saved or not. Unlike a window's
+    /// coverage, it counts in full a meter that refreshes once a second.
+    #[serde(default)]
+    pub heard_coverage: f64,
+    #[serde(default)]
+    pub heard_within_ms: u64,
+    /// So many devices say that they take over 100 ms to act, as all behind an agent do. Null while both relays of
+    /// one of its feeders are silent.
+    #[serde(default)]
+    pub slow_devices: Option<u64>,
     /// Its owners.
     pub aggregators: Vec<u16>,
     /// None of them answered. The window is then `stale` and empty, and nothing is known of commands.

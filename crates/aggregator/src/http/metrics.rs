@@ -164,6 +164,15 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
         if !region.settings_stale {
             out.flag("region_armed", "Devices are told to follow commands.", at, region.armed);
         }
+        out.add(
+            "region_heard_coverage_ratio",
+            "Devices heard in 1.7 s over devices enrolled.",
+            at,
+            region.heard_coverage,
+        );
+        if let Some(slow) = region.slow_devices {
+            out.add("region_slow_devices", "Devices that take over 100 ms to act.", at, slow);
+        }
         out.add("region_held_devices", "Devices that hold a stop which was lost.", at, region.held_devices);
         let is_up = |it: &&u16| view.report(Role::Aggregator.node(**it)).is_some();
         out.add(

@@ -378,7 +378,7 @@ fn add_balance(aggregate: &mut Aggregate, balance: &Balance) {
 }
 
 /// Rounded down to millionths. 0 of nothing.
-fn share(part: u64, whole: u64) -> f64 {
+pub(crate) fn share(part: u64, whole: u64) -> f64 {
     (part.min(whole) * 1_000_000).checked_div(whole).unwrap_or(0) as f64 / 1e6
 }
 

@@ -7,6 +7,7 @@ mod products;
 mod question;
 pub(crate) mod reader;
 pub(crate) mod silence;
+mod slow;
 pub(crate) mod sources;
 mod status;
 mod survival;

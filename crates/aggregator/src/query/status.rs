@@ -8,6 +8,7 @@ use nordlicht_api::reply::{
 };
 use nordlicht_core::catalogue::Holdings;
 use nordlicht_core::message::admin::{HeldLease, Overview};
+use nordlicht_core::message::control::Load;
 use nordlicht_core::message::member::{FeederReport, Held, Report};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{NodeId, NodeState, Placement, Role};
@@ -107,6 +108,9 @@ impl View {
             schedule,
             energy,
             setpoint: self.setpoint(window.id),
+            heard_coverage: self.heard_coverage(window.id),
+            heard_within_ms: Load::HEARD_MS,
+            slow_devices: self.slow_devices(window.id),
             held_devices: self.held(Some(window.id)).filter(|_| armed).map(|it| it.devices).sum(),
             aggregators: self.map.owners(window.id).serving.clone(),
             unreachable,

@@ -374,3 +374,18 @@ fn a_stream_gets_the_revisions_that_an_owner_could_not_give_just_after_its_start
     }
     assert_eq!(revisions, [10]);
 }
+
+#[test]
+fn devices_that_two_gateways_have_heard_count_once_and_only_while_those_report() {
+    let mut world = world();
+    world.run_s(1.0);
+    for (gateway, heard) in [(0, [(0, 10), (1, 10)]), (1, [(0, 7), (2, 10)])] {
+        let mut report = Report::default();
+        report.reached.heard = heard.into();
+        world.deliver(Role::Gateway.node(gateway), 0, Message::Member(MemberMessage::Report(report)));
+    }
+    let region = world.view(0).region(Default::default(), None);
+    assert_eq!((region.heard_coverage, region.slow_devices), (0.666_666, None));
+    world.run_s(3.0);
+    assert_eq!(world.view(0).region(Default::default(), None).heard_coverage, 0.0);
+}

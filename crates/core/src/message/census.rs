@@ -103,6 +103,7 @@ pub struct Claims {
     pub headroom: [Headroom; 4],
     /// The part of that from devices which say that they act slowly.
     pub slow: Headroom,
+    pub slow_seats: u32,
     /// The parts of it from devices that wait, for each [`nordlicht_wire::Wait`] but the first.
     pub waiting: [Waiting; 3],
     /// A running total of the claims with which devices have joined. Its rise is about to obey, whatever loads show.
@@ -159,6 +160,7 @@ impl std::ops::AddAssign for Claims {
         self.unacked_baseline_w += other.unacked_baseline_w;
         self.headroom.iter_mut().zip(other.headroom).for_each(|(mine, theirs)| *mine += theirs);
         self.slow += other.slow;
+        self.slow_seats += other.slow_seats;
         self.stored += other.stored;
         for (mine, theirs) in self.waiting.iter_mut().zip(other.waiting) {
             mine.headroom_w += theirs.headroom_w;
@@ -199,6 +201,7 @@ mod tests {
             unacked_baseline_w: most,
             headroom: [headroom; 4],
             slow: headroom,
+            slow_seats: u32::MAX,
             stored: headroom,
             waiting: [Waiting { headroom_w: most, watt_ms: most }; 3],
             joined: headroom,

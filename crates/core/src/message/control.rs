@@ -118,6 +118,11 @@ pub struct Load {
     pub silent: Silent,
 }
 
+impl Load {
+    /// A device is heard while its newest reading is younger than this.
+    pub const HEARD_MS: u64 = 1700;
+}
+
 /// Devices that hold a command.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {

@@ -220,7 +220,7 @@ pub struct Report {
     pub relays: Box<[(u16, bool)]>,
     /// A controller's or coordinator's: the coordinators that it has not heard for [`Self::UNHEARD_AFTER`].
     pub unheard_coordinators: Box<[u16]>,
-    /// A relay's.
+    /// A relay's or a gateway's.
     pub reached: Box<Reached>,
 }
 
@@ -232,6 +232,10 @@ pub struct Reached {
     /// Those of them, in rising order, on which most devices get no answer from it.
     pub unreached: Vec<FeederId>,
     pub held: Vec<Held>,
+    /// The feeders with devices which say that they act slowly, and how many those are.
+    pub slow: Vec<(FeederId, u32)>,
+    /// A gateway fills only this: for each of its feeders, the `devices` of its last [`super::control::Load`].
+    pub heard: Box<[(FeederId, u32)]>,
 }
 
 /// Devices of one feeder that obey no command, since they have saved a stop that is later than its arming.

@@ -110,6 +110,7 @@ impl Gateway {
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };
+        report.reached.heard = self.live.heard[..].into();
         report.counters.insert("gateway_damaged_blocks".to_owned(), self.files.stamp.damaged);
         report.counters.insert("gateway_copied_bytes".to_owned(), self.files.copied_bytes());
         self.counters.add_to(&mut report);

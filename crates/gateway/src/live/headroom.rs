@@ -22,7 +22,7 @@ const SWEEP_WINDOWS: u64 = 50;
 const SWEEPS_KEPT: u8 = 7;
 /// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
 /// overload may last.
-const HEARD_MS: u64 = 1700;
+const HEARD_MS: u64 = Load::HEARD_MS;
 /// It is then silent, up to this age.
 const SILENT_MS: u64 = 600_000;
 const EMPTY: u8 = 0;

@@ -14,7 +14,7 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_store::Span;
-use nordlicht_wire::{RegionId, Window};
+use nordlicht_wire::{FeederId, RegionId, Window};
 pub use power_files::{PowerFiles, PowerJob};
 use power_log::PowerLog;
 
@@ -24,6 +24,8 @@ pub struct LiveView {
     regions: Vec<RegionId>,
     aggregators: Receivers,
     loads_due: Mono,
+    /// The devices of each of the last loads.
+    pub heard: Vec<(FeederId, u32)>,
     sent: PowerLog,
     /// `None` if no disk keeps the windows of power.
     jobs: Option<Vec<PowerJob>>,
@@ -36,6 +38,7 @@ impl LiveView {
             regions: Vec::new(),
             aggregators: Receivers::new(),
             loads_due: Mono(0),
+            heard: Vec::new(),
             sent: PowerLog::default(),
             jobs: None,
             pruned: Span(0),
@@ -87,6 +90,8 @@ impl LiveView {
     pub fn send_loads(&mut self, now: Mono, loads: impl Iterator<Item = Load>, out: &mut Outbox) {
         if now >= self.loads_due {
             self.loads_due = now + LOADS_EVERY;
+            self.heard.clear();
+            let loads = loads.inspect(|load| self.heard.push((load.feeder, load.devices)));
             let placed = loads.filter_map(|load| Some((*self.regions.get(usize::from(load.feeder))?, load)));
             send_loads(&Vec::from_iter(placed), &self.aggregators, out);
         }

@@ -286,7 +286,8 @@ impl Census {
         let known = || self.feeders.all.iter().filter(|it| it.register.sums().seats > 0);
         let mut unreached = Vec::from_iter(known().filter(|it| it.register.is_unreached).map(|it| it.id));
         unreached.sort_unstable();
-        Reached { feeders: known().count() as u32, unreached, ..Reached::default() }
+        let slow = known().map(|it| (it.id, it.register.sums().slow_seats)).filter(|it| it.1 > 0).collect();
+        Reached { feeders: known().count() as u32, unreached, slow, ..Reached::default() }
     }
 
     /// The seats that hold a ticket.

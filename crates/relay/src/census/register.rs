@@ -91,6 +91,7 @@ fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) 
         sums.unacked_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
     }
     sums.headroom[claim.class as usize] += headroom;
+    sums.slow_seats = sums.slow_seats.strict_add_signed(sign * i32::from(claim.is_slow()));
     sums.slow += if claim.is_slow() { headroom } else { Headroom::default() };
     sums.add_waiting(claim, headroom);
     if claim.up_wh < Claim::UNLIMITED_WH {
