@@ -51,6 +51,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Export](export.md)
 - [The console](console.md)
 - [The IEC 104 station](iec104.md)
+- [The agent](agent.md)
 - [Products, schedules, the stream of setpoints and energy](products.md)
 
 ## Control

@@ -1,0 +1,58 @@
+# The agent
+
+No appliance that people own could join: it needed new firmware. The agent runs the device library in the home, and speaks SunSpec or MQTT.
+
+## Meters that refresh once a second
+
+| Option | Verdict |
+|---|---|
+| Repeat the value in each window | It invents four readings in five |
+| The reserved slow reading, which covers several windows | Not built. The pace would have to enter the stored blocks, the totals and the recount, and a window's revision would no longer be its own readings. It stays reserved |
+| An ordinary reading, only where the meter has refreshed | Chosen. No frame or stored format changes, and no work is added for a reading |
+
+A window's coverage is then true, but it reads 20% for a healthy fleet. A gateway's load already counts the distinct devices of the last 1.7 s, and a relay's register knows which
+claims are slow. Both now go into the nodes' reports, and give a region's `heard_coverage` and `slow_devices`. Taking the first from the loads in the aggregator was the first idea,
+but aggregators pass those on unread. The price remains that a window's watts have only a fifth of such a device, and that the two new figures have no history.
+
+## What counts as a new value
+
+A configured refresh time was the first idea. Set too short, it invents readings, and it never notices a frozen meter. So a poll counts only if some register of the meter's model has changed.
+A sample votes only if the one before it is under 250 ms old, since that is the only bound on its age. `Host::may_vote` and `Host::can_follow` are constants for every other host.
+
+## Writes
+
+- Each write first reads the control model, which costs a round trip. In return, nothing about the scale factor, mode or timer is remembered, so nothing can be out of date.
+- The timer is 3 s. One of 2 s, counted in whole seconds, could end before a renewal after 1 s.
+- Model 124 sets the battery's power, and the meter shows the inverter's. With solar strings the two differ by an unknown amount, so such hybrids only report. Reading model 160 would lift that.
+- The `sunspec` crate neither scales nor finds "not implemented" in mandatory points, so only its offsets would have been used. The agent has a table of its own, and the test inverter is laid out from `pysunspec2`'s definitions, which checks it.
+
+## The boot count
+
+It is the higher of the saved count plus one, and the seconds since 2026. The file alone repeats nonces when an SD card is restored, and the clock alone when a computer has no battery.
+
+## Real register dumps
+
+Nine dumps from SolarNetwork's `nifty-sunspec` were served by `pymodbus` 3.17, and read by `--probe` and by `pysunspec2` 1.3.7. Every value that the probe printed agreed.
+
+| Dump | Both read | Steering |
+|---|---|---|
+| Fronius IG+ | 45 W, 60.00 Hz, rated 11,400 W | By 123 |
+| Fronius Symo | 70 W, 50.05 Hz, rated 3,000 W | By 123 |
+| SolarEdge, three | 0, 24,767 and 2,490 W, at 59.99, 59.99 and 60.00 Hz | No control model |
+| SMA, two | 14,470 W at 49.95 Hz, and 11,860 W at 49.96 Hz | 123 has no timer |
+| OutBack | 0 W, 60.000 Hz, 100% | 704 has no timer |
+| A synthetic 802 | 87.3% | It has no frequency, so it can't be a device. The agent doesn't read its DC power |
+
+Only two of nine can be steered safely, and the one real 704 is not among them, which was not expected.
+
+## Cost
+
+[The manual](../docs/agent.md#what-it-costs) has the figures. The aim of 20 MB was met in one run of three: 20.3, 20.5 and 18.6 MB. Of those, 11 to 15 MB are mapped pages of the one binary that has
+every role. The lowest came after the file was dropped from the page cache. The agent turns huge pages off, whose gain was not measured alone. A binary of its own would probably save most of
+the file's pages, and was not tried.
+
+## Mistakes
+
+- An error in the second `[[appliance]]` named line 1, since serde's `try_from` loses a table's place. Files saved in other ways showed it, and `Spanned` mends it.
+- A Modbus answer that waited through a pause would have been dated at the wake. A change now counts only if the poll before it was recent.
+- The first test of a cut dropped one of the agent's six ports, and so cut off one device.
