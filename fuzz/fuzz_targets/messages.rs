@@ -3,6 +3,7 @@
 #![no_main]
 
 use nordlicht_core::Message;
+use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::RosterAnswer;
@@ -15,6 +16,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     match message {
         Message::Control(ControlMessage::Digest(digest)) => {
             assert!(digest.votes().filter(|vote| vote.arrived <= digest.time).count() <= bytes.len());
+        }
+        Message::Control(ControlMessage::Loads { loads, .. }) => assert!(loads.iter().count() <= bytes.len()),
+        Message::Census(CensusMessage::Returns { feeders, .. }) => {
+            feeders.iter().for_each(|it| _ = it.claims.decode());
         }
         Message::Member(MemberMessage::Map(update)) => drop(update.apply(None)),
         Message::Member(MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. }) => {

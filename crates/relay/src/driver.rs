@@ -181,21 +181,17 @@ impl Shared {
             let [earliest, latest] =
                 if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
                     reception.configure(&map, &roster);
-                    let (began, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
-                    detours.into_iter().for_each(|detour| reception.on_detour(began, detour));
+                    let (now, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
+                    detours.into_iter().for_each(|detour| reception.on_detour(now, detour));
                     for (region, mhz) in std::mem::take(&mut *lock(&self.estimates)) {
                         reception.on_estimate(region, mhz);
                     }
-                    let (now, time) = loop {
-                        self.socket.recv(&mut arrived);
+                    let read_clocks = || {
                         let now = self.node.now();
-                        let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
-                        let votes = take_batch(&mut reception, now, time, &arrived, &mut replies);
-                        if votes < LANE_SLOTS || now.since(began) >= LONGEST_ROUND {
-                            break (now, time);
-                        }
-                        self.socket.send(&mut replies);
+                        (now, ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64))
                     };
+                    let (now, time) =
+                        take_round(&self.socket, &mut reception, read_clocks, &mut arrived, &mut replies);
                     reception.digest(now, time, &mut out);
                     self.node.flush(&mut out);
                     let found = std::mem::take(&mut *lock(&self.found));
@@ -233,6 +229,27 @@ impl Shared {
     }
 }
 
+/// Reads until no vote waits, and returns when that was. The last replies are left to send, after the digest.
+fn take_round(
+    socket: &DeviceSocket,
+    reception: &mut Reception,
+    mut read_clocks: impl FnMut() -> (Mono, ClusterTime),
+    arrived: &mut RecvBatch,
+    replies: &mut SendBatch,
+) -> (Mono, ClusterTime) {
+    let (began, _) = read_clocks();
+    loop {
+        socket.recv(arrived);
+        let (now, time) = read_clocks();
+        if take_batch(reception, now, time, arrived, replies) < LANE_SLOTS
+            || now.since(began) >= LONGEST_ROUND
+        {
+            return (now, time);
+        }
+        socket.send(replies);
+    }
+}
+
 /// Returns how many of the datagrams were votes. The others are taken by source, so that the welcomes for one
 /// concentrator leave together.
 fn take_batch(
@@ -257,4 +274,28 @@ fn take_batch(
         reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
     }
     arrived.len() - others.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::Role;
+    use nordlicht_wire::MasterKey;
+
+    use super::*;
+
+    #[test]
+    fn a_round_leaves_no_vote_behind_its_digest_unless_it_runs_out_of_time() {
+        for (batch_time, left) in [(Duration::ZERO, 0), (LONGEST_ROUND, 9)] {
+            let socket = DeviceSocket::bind(([127, 0, 0, 1], 0).into()).unwrap().sorted(LANES).unwrap();
+            socket.send_to_many(&[Vote::CALM; Vote::LEN], [socket.local_addr(); LANE_SLOTS + 9]);
+            let mut reception = Reception::new(Role::Relay.node(0), 1, MasterKey([1; 32]));
+            let (mut arrived, mut now) = (RecvBatch::new(3 * LANE_SLOTS), Mono(0));
+            let read_clocks = || {
+                now = now + batch_time;
+                (now, ClusterTime(now.0))
+            };
+            take_round(&socket, &mut reception, read_clocks, &mut arrived, &mut SendBatch::default());
+            assert_eq!(socket.recv(&mut arrived), left);
+        }
+    }
 }

@@ -59,3 +59,23 @@ impl Doubts {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_doubt_that_moves_or_ends_changes_no_window_before_its_start() {
+        let unheard = |from| (StaleCause::GatewayUnheard, Window(from)..Window::NEVER);
+        let lost = (StaleCause::Lost, Window(3)..Window(5));
+        let before = Doubts(vec![lost.clone(), unheard(20)]);
+        for (after, first) in [
+            (before.0.clone(), Window::NEVER),
+            (vec![unheard(21), lost], Window(20)),
+            (vec![unheard(20)], Window(3)),
+        ] {
+            let after = Doubts(after);
+            assert_eq!([before.first_difference(&after), after.first_difference(&before)], [first; 2]);
+        }
+    }
+}
