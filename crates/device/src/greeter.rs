@@ -128,13 +128,6 @@ impl Greeter {
         now.plus(period - (now.0 + offset(seat)) % period)
     }
 
-    /// Chooses the relay of a routine greeting. Neighbours that greet together choose the same, so that their hellos and
-    /// welcomes take half as many datagrams. The next tenth chooses the other.
-    pub fn take_turn(&mut self, seat: Seat, now: Window) {
-        let round = (now.0 + offset(seat)) / u64::from(self.routine);
-        self.next_relay = ((round + u64::from(phase_ms(seat) / 20)) % 2) as u8;
-    }
-
     /// One direct answer may only mean that the servers are back. Between two, the concentrator has failed.
     pub fn has_concentrator_failed(&self) -> bool {
         self.direct_answers > 1

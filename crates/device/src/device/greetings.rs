@@ -36,10 +36,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             // However long its hellos have been shed, it must try the direct way before its order lapses.
             greeter.hurry_from(silent_from);
         }
-        if let Some(seat) = situation.seat.filter(|_| situation.need == Need::Routine && now >= *next_routine)
-        {
-            greeter.take_turn(seat, window);
-        }
         if greeter.is_due(now, window, &situation) || is_back || now >= *next_routine {
             self.greet(now, host);
         } else {
