@@ -12,6 +12,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Transport](transport.md)
 - [Priority separation](priority-separation.md)
 - [A relay's fan-out](fan-out.md)
+- [The cost of relays, controllers, coordinators and aggregators](control-cost.md)
 - [0.5 against 0.4](0.5-against-0.4.md)
 - [A quicker build](build.md)
 
