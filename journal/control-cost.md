@@ -89,6 +89,6 @@ Missing votes count against a move, so that could only delay small steps and ram
   The likely cause is that members which are due together were left in the order of their phases, and so of their delays. That was not proven, and the former order is back.
 - **Calm votes in every other window** would halve the relay's largest cost. It is 2,500 members for every change under 25 mHz, with worse odds against liars, so it was not built.
 - **Bundling votes** in a concentrator needs a wait of 16 ms for each further vote, and the estimator counts a late vote as missing.
-- **Neighbours that choose the same relay** (TURNHASH) were to halve the datagrams of hellos. One held 7.6 hellos in place of 6.4, which is under 1% of what a relay receives. That is not worth a rule in firmware.
+- **Neighbours that choose the same relay** (f25fe2d5) were to halve the datagrams of hellos. One held 7.6 hellos in place of 6.4, which is under 1% of what a relay receives. That is not worth a rule in firmware.
 - **Rarer hellos** loosen a device's bound on the relays' clocks, which drift takes from each command's life.
 - **Gateways that send loads straight to controllers** would spare the aggregators 7% more. But a controller would have one way to hear each gateway, and be woken by all of them.
