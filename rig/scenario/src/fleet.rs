@@ -24,6 +24,8 @@ pub struct Fleet {
     pub duplicate: f64,
     /// The share of frames held [`Fleet::REORDER_US`] longer.
     pub reorder: f64,
+    /// What each battery holds when it is full.
+    pub battery_wh: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,11 +95,13 @@ impl Meter {
     #[inline]
     pub fn show(&self, end_ms: i64, mean_hz: f64) -> u16 {
         let MeterKind { step_mhz, noise_mhz, bias_mhz, .. } = self.kind;
-        let bias = bias_mhz * (2.0 * self.draws.unit(u64::MAX - 2) as f32 - 1.0);
+        let bias =
+            if bias_mhz == 0.0 { 0.0 } else { bias_mhz * (2.0 * self.draws.unit(u64::MAX - 2) as f32 - 1.0) };
         // Shifted, so that times before 0 stay clear of the two draws above.
         let noise = noise_mhz * Gaussian::shared().draw(self.draws.bits((end_ms + (1 << 60)) as u64));
-        let steps = ((mean_hz * 1000.0) as f32 + bias + noise) / step_mhz;
-        ((steps + 0.5) as u32 as f32 * step_mhz + 0.5) as u16
+        let mhz = (mean_hz * 1000.0) as f32 + bias + noise;
+        let stepped_mhz = if step_mhz == 1.0 { mhz } else { (mhz / step_mhz + 0.5) as u32 as f32 * step_mhz };
+        (stepped_mhz + 0.5) as u16
     }
 }
 

@@ -1,7 +1,7 @@
 //! The scenario's clock and true frequency, as one shard sees them.
 
 use nordlicht_record::{Law, Truth};
-use nordlicht_scenario::{Grid, Meter, NOMINAL_HZ, Scenario, Shape, Step, Zone};
+use nordlicht_scenario::{Draws, Grid, Meter, MeterKind, NOMINAL_HZ, Scenario, Shape, Step, Zone};
 use nordlicht_wire::RegionId;
 
 /// A device that is late still takes the samples of this many milliseconds back.
@@ -31,6 +31,7 @@ pub fn law(scenario: &Scenario, region: RegionId) -> Law {
 
 pub struct TrueGrid {
     grid: Grid,
+    meters: Vec<MeterKind>,
     duration_us: u64,
     endless: bool,
     pub has_island: bool,
@@ -56,6 +57,7 @@ impl TrueGrid {
         Self {
             grid: scenario.grid.clone(),
             duration_us: ((scenario.duration_s * 1e6).round() as u64).max(1),
+            meters: scenario.fleet.meters.iter().map(|&(_, kind)| kind).collect(),
             endless,
             has_island: scenario.grid.entries.iter().any(|entry| matches!(entry.shape, Shape::Island { .. })),
             zero_us: u64::MAX,
@@ -81,22 +83,28 @@ impl TrueGrid {
 
     /// The true frequency, which holds still within each millisecond, and what the meter shows in mHz.
     #[inline(always)]
-    pub fn measure(&mut self, zone: Zone, at_us: u64, meter: &Meter) -> (f32, u16) {
+    pub fn measure(&mut self, zone: Zone, at_us: u64, (kind, draws): (u8, Draws)) -> (f32, u16) {
+        let meter = Meter { kind: self.meters[usize::from(kind)], draws };
         // Until time 0 is known, it lies far ahead.
         let ms = (at_us as i64 - self.zero_us.min(1 << 60) as i64).div_euclid(1000);
-        let (span, hz) = (meter.span(ms), self.mean_hz(zone, ms, ms));
+        let (span, hz) = (meter.span(ms), NOMINAL_HZ + self.above_uhz(zone, ms, ms) as f64 * 1e-6);
         let mean_hz = if *span.start() == ms { hz } else { self.mean_hz(zone, *span.start(), *span.end()) };
         (hz as f32, meter.show(*span.end(), mean_hz))
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn mean_hz(&mut self, zone: Zone, first_ms: i64, last_ms: i64) -> f64 {
+        NOMINAL_HZ + self.above_uhz(zone, first_ms, last_ms) as f64 / (1e6 * (last_ms - first_ms + 1) as f64)
+    }
+
+    /// Summed over the milliseconds.
+    #[inline(always)]
+    fn above_uhz(&mut self, zone: Zone, first_ms: i64, last_ms: i64) -> i64 {
         if last_ms >= self.past[usize::from(zone)].next_ms {
             self.extend(zone, last_ms);
         }
         let past = &self.past[usize::from(zone)];
-        NOMINAL_HZ
-            + (past.sum(last_ms) - past.sum(first_ms - 1)) as f64 / (1e6 * (last_ms - first_ms + 1) as f64)
+        past.sum(last_ms) - past.sum(first_ms - 1)
     }
 
     #[inline(never)]

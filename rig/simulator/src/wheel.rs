@@ -18,6 +18,28 @@ pub const fn tick_after(us: u64) -> Tick {
     us.saturating_sub(1) / TICK_US + 1
 }
 
+/// The low bits of a tick that is less than 16 s away.
+#[derive(Clone, Copy, Default)]
+pub struct ShortTick(u16);
+
+impl ShortTick {
+    #[inline(always)]
+    pub const fn of(tick: Tick) -> Self {
+        Self(tick as u16)
+    }
+
+    #[inline(always)]
+    pub fn near(self, now: Tick) -> Tick {
+        now.wrapping_add_signed(self.0.wrapping_sub(now as u16).cast_signed().into())
+    }
+
+    /// The whole tick, if it is not after `now`.
+    #[inline(always)]
+    pub fn passed(self, now: Tick) -> Option<Tick> {
+        Some(self.near(now)).filter(|&tick| tick <= now)
+    }
+}
+
 /// A tick's entries, as places in the wheel's store. It is empty if `end` is 0.
 #[derive(Clone, Copy, Default)]
 struct Slot {

@@ -10,7 +10,6 @@ mod retries;
 use core::borrow::BorrowMut;
 use core::mem::offset_of;
 use core::net::{Ipv4Addr, SocketAddr};
-use core::ops::Range;
 
 use nordlicht_wire::{
     Ack, Claim, Command, Credit, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected,
@@ -78,6 +77,7 @@ pub struct Device<B, C = Contacts> {
     last_command: DeviceTime,
     /// Until then no greeting is due, unless acks or commands stop.
     greet_at: DeviceTime,
+    contacts: C,
     rank: u8,
     bundled: bool,
     /// The oldest reading was lost: a newer one has been acked.
@@ -96,7 +96,6 @@ pub struct Device<B, C = Contacts> {
     way: Way,
     gone: acks::Gone,
     last_ack: DeviceTime,
-    contacts: C,
     backlog: B,
 }
 
@@ -108,10 +107,8 @@ impl<B: Backlog> Device<B> {
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
-    /// The bytes that a command usually touches, and a sample or an ack with [`Self::order`]. A host of many
-    /// devices can prefetch them.
-    pub const COMMAND_BYTES: Range<usize> = 0..offset_of!(Self, telemetry_key);
-    pub const SAMPLE_BYTES: Range<usize> = offset_of!(Orders, order.hold_until)..size_of::<Self>();
+    /// A command usually touches only so many of the first bytes. A host of many devices can prefetch them.
+    pub const COMMAND_BYTES: usize = offset_of!(Self, telemetry_key);
 
     /// [`Device::boot`] for a host of many devices, which gains from keeping their [`Contacts`] elsewhere:
     /// `keep` may be `Box::new`.
@@ -179,6 +176,23 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.next()
     }
 
+    /// Whether it will send only to gateways until then, and only through its concentrator, unless it hears news. A
+    /// host of many devices may work out such wakes afterwards.
+    #[inline(always)]
+    pub fn is_quiet_until(&self, until: DeviceTime) -> bool {
+        self.schedule.synced
+            && self.way == Way::Usual
+            && self.order(until).is_some()
+            && !self.is_active(until)
+            && !self.must_seek(until, self.schedule.time_ms(until))
+    }
+
+    /// Whether a command has given it cause to vote or greet. It touches only [`Self::COMMAND_BYTES`].
+    #[inline(always)]
+    pub fn turns_to_relays(&self, now: DeviceTime) -> bool {
+        self.is_active(now) || now >= self.greet_at
+    }
+
     /// It takes effect with the next window that has not been scheduled.
     pub fn set_interval(&mut self, interval: Interval) {
         self.schedule.wanted = interval;
@@ -225,8 +239,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if slot.leads && (unacked || self.way == Way::Bypass) {
             self.try_other_way(now, Window::of_ms(slot.time_ms), host);
         }
-        let silent = unacked || now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
-        if slot.leads && (silent || now >= self.greet_at || self.is_unheard(slot.time_ms, ACK_SILENCE_MS)) {
+        if slot.leads && self.must_seek(now, slot.time_ms) {
             self.seek(now, Window::of_ms(slot.time_ms), host);
         }
     }
@@ -295,6 +308,15 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
+    /// Whether a gateway or the relays have gone silent, or a greeting may be due.
+    #[inline(always)]
+    fn must_seek(&self, now: DeviceTime, time_ms: u64) -> bool {
+        now >= self.last_ack.plus_ms(ACK_SILENCE_MS)
+            || now >= self.last_command.plus_ms(COMMAND_SILENCE_MS)
+            || now >= self.greet_at
+            || self.is_unheard(time_ms, ACK_SILENCE_MS)
+    }
+
     #[inline]
     fn votes(&self, now: DeviceTime) -> bool {
         self.rank < self.orders.quota(now)
@@ -312,8 +334,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         *counter
     }
 
+    /// For a host of many devices to prefetch.
     #[inline]
-    fn contacts(&self) -> &Contacts {
+    pub fn contacts(&self) -> &Contacts {
         self.contacts.borrow()
     }
 

@@ -168,3 +168,22 @@ fn it_subscribes_and_votes_past_a_concentrator_that_reaches_its_gateway_and_no_r
         assert!(bench.wires.sent.iter().all(|(_, bundled, _)| *bundled));
     }
 }
+
+#[test]
+fn a_device_that_says_it_will_be_quiet_sends_only_to_gateways() {
+    for (rank, served) in
+        [(u8::MAX, [true; 2]), (u8::MAX, [false, true]), (u8::MAX, [true, false]), (0, [true; 2])]
+    {
+        let (mut bench, mut windows) = (Bench::served(SEAT, rank), [0; 2]);
+        for _ in 0..250 {
+            let is_quiet = bench.device.is_quiet_until(bench.device.next_wake());
+            bench.hellos(1, served);
+            let is_for_relay = |first: u8| [Kind::Hello as u8, Kind::Vote as u8].contains(&(first & 0xF0));
+            let speaks =
+                bench.wires.sent.iter().any(|(_, bundled, frame)| !bundled || is_for_relay(frame[0]));
+            assert!(!(is_quiet && speaks), "{rank}, {served:?}");
+            windows = [windows[0] + u32::from(is_quiet), windows[1] + u32::from(speaks)];
+        }
+        assert!(windows[1] > 0 && (windows[0] > 230) == (rank > 0 && served == [true; 2]), "{windows:?}");
+    }
+}

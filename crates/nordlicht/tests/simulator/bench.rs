@@ -10,6 +10,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use nordlicht_record::Part;
 use nordlicht_runtime::{DeviceSocket, RecvBatch, true_monotonic_us};
@@ -28,6 +29,8 @@ const CLUSTER_US: u64 = 1_800_000_000_000_000;
 pub struct Seen {
     /// By sample time.
     pub readings: BTreeMap<u64, Reading>,
+    /// By window: when its first reading came.
+    pub arrivals_us: BTreeMap<u64, u64>,
     pub repeats: u32,
     pub joins: u32,
     pub source: Option<SocketAddr>,
@@ -123,11 +126,16 @@ impl Bench {
     }
 
     /// Stops the simulator, serves nobody for so long, and lets it go on.
-    pub fn stall(&self, span: Duration) {
+    /// Returns a time in which it surely stood still.
+    pub fn stall(&self, span: Duration) -> Range<i64> {
         let pid = Pid::from_raw(self.child.id().cast_signed());
         kill(pid, Signal::SIGSTOP).unwrap();
+        waitpid(pid, Some(WaitPidFlag::WUNTRACED)).unwrap();
+        let from_us = true_monotonic_us() as i64;
         std::thread::sleep(span);
+        let until_us = true_monotonic_us() as i64;
         kill(pid, Signal::SIGCONT).unwrap();
+        from_us..until_us
     }
 
     /// Starts a fault, whose id is its first device.
@@ -267,6 +275,7 @@ impl Bench {
                 };
                 seen.source = Some(from);
                 let ack = |reading: Reading| {
+                    seen.arrivals_us.entry(reading.head.window().0).or_insert_with(true_monotonic_us);
                     if let Some(earlier) = seen.readings.insert(reading.head.time_ms, reading) {
                         assert_eq!(
                             (earlier.head.seat, earlier.head.boot, earlier.print()),

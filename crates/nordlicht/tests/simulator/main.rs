@@ -7,11 +7,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_record::Part;
-use nordlicht_record::devices::FeederWindow;
+use nordlicht_record::devices::{FeederWindow, Wait};
 use nordlicht_runtime::true_monotonic_us;
 use nordlicht_scenario::{DeviceEffect, Direction};
 use nordlicht_simulator::protocol::{ConcentratorFault, Event, Fault, Order};
-use nordlicht_wire::Interval;
+use nordlicht_wire::{Interval, Seat, phase_ms};
 use tempfile::tempdir;
 
 use self::bench::{Bench, DEVICES, Seen};
@@ -62,6 +62,61 @@ fn bundled_devices_see_the_grid_and_obey_over_a_disorderly_link() {
     let part = bench.finish();
     assert!(bench.seen.iter().any(|seen| seen.repeats > 0));
     assert_agree(&bench, &part);
+}
+
+#[test]
+fn readings_that_are_worked_out_with_their_bundle_keep_their_schedule_and_their_links_delay() {
+    let dir = tempdir().unwrap();
+    let mut bench = Bench::start(dir.path(), LOOPBACK, "");
+    bench.until("reported for a while", |bench| bench.all(ALL, |seen| seen.readings.len() > 12));
+    let (part, fleet) = (bench.finish(), &bench.plan.scenario.fleet);
+    assert!(part.readings.len() > 500);
+    for listed in &part.readings {
+        let seat = Seat { feeder: listed.feeder, index: listed.seat };
+        let (seen, link) = (&bench.seen[fleet.device(seat) as usize], fleet.link(fleet.device(seat)));
+        let took_us = seen.arrivals_us[&listed.window] as i64 - listed.sampled_us;
+        // The record dates a sample by its device's newest clock, which a welcome may have moved since.
+        assert!(
+            took_us + i64::from(link.jitter_us()) + 2000 >= link.delay_us().into(),
+            "{listed:?}: {took_us}"
+        );
+        assert_eq!(seen.last().head.offset_ms(), phase_ms(seat));
+    }
+}
+
+#[test]
+fn a_stall_shows_in_the_lag_and_in_when_a_new_order_is_applied() {
+    let dir = tempdir().unwrap();
+    let mut bench = Bench::start(dir.path(), LOOPBACK, "");
+    bench.until("seen to follow", |bench| bench.all(ALL, follows));
+    let before_us = bench.commanded_us;
+    bench.activation = 1;
+    bench.until("commanded", |bench| bench.commanded_us > before_us);
+    let stalled_us = bench.stall(Duration::from_millis(300));
+    bench.until("renewed", |bench| bench.commanded_us > stalled_us.end as u64 + 600_000);
+    let part = bench.finish();
+    let mut changed = BTreeMap::new();
+    for event in part.events.iter().filter(|event| event.activation == Some(1)) {
+        changed.entry((event.feeder, event.seat)).or_insert(event.at_us);
+    }
+    assert!(!changed.is_empty() && changed.values().all(|at_us| !stalled_us.contains(at_us)));
+    let late = part.delays.iter().filter(|row| row.wait == Wait::Lag && row.up_to_us > 50_000);
+    assert!(late.map(|row| row.count).sum::<u64>() >= DEVICES.into());
+}
+
+#[test]
+fn batteries_give_nothing_once_they_are_empty() {
+    let dir = tempdir().unwrap();
+    let mut bench = Bench::start(
+        dir.path(),
+        LOOPBACK,
+        "mix = { battery = 1 }\nbattery_wh = 2\n[[grid]]\nat = 0\nhz = 49.7",
+    );
+    let before_w = power_w(&bench, ALL);
+    bench.activation = 1000;
+    bench.until("gave power", |bench| power_w(bench, ALL) < before_w - 200_000);
+    bench.until("ran empty", |bench| power_w(bench, ALL) > before_w - 3000 && bench.all(ALL, follows));
+    assert!(bench.all(ALL, |seen| seen.last().values.state.charge() == 0));
 }
 
 #[test]

@@ -131,6 +131,7 @@ impl Commands {
         command.applied += u64::from(devices);
         command.out_of_order += u64::from(!rising) * u64::from(devices);
         command.received_us = command.received_us.min(applied.received_us as Micros);
+        command.first_applied_us = command.first_applied_us.min(now);
         command.last_applied_us = command.last_applied_us.max(now);
         command.last_followed_us = command.last_followed_us.max(now);
         watch.obedience.order = applied.order;

@@ -1,7 +1,8 @@
 //! Watches one simulator thread's devices from outside the device library, and boils what they do down
 //! to a [`Part`]. It counts and times; what any of it means is left to the judge.
 //!
-//! `device` is always an index into [`Setup::devices`], and times are the host's monotonic microseconds.
+//! `device` is always an index into [`Setup::devices`], and times are the host's monotonic microseconds. Each
+//! device's calls come in the order of their times, but those of different devices need not.
 
 mod commands;
 mod histogram;
@@ -211,12 +212,6 @@ impl Recorder {
         &self.wrong_ways.devices
     }
 
-    /// The cache lines that the next samples and acks will probably touch, beside their devices' own.
-    #[inline]
-    pub fn prefetch_sums(&self, prefetch: impl Fn(&u64)) {
-        self.readings.windows.prefetch(prefetch);
-    }
-
     /// Names the scenario's time 0 and its end, before they come. Record from the first sample on all the same.
     pub fn begin(&mut self, zero_us: u64, end_us: u64) {
         self.wrong_ways.end = end_us.min(Micros::MAX as u64) as Micros;
@@ -286,10 +281,11 @@ impl Recorder {
         if sample.arrives_us.is_some() {
             if counted && reading.values.is_valid() {
                 let eighths = reading.head.interval.eighths();
-                self.census.heard(region, (self.zero, scheduled), sound, eighths, &mut self.part);
+                self.census.heard(region, (self.zero, scheduled), sound, eighths);
             }
             match &mut self.heard[usize::from(region)] {
                 Some(heard) if scheduled - heard.until_us <= SILENCE => {
+                    heard.from_us = heard.from_us.min(scheduled);
                     heard.until_us = heard.until_us.max(scheduled);
                 }
                 heard => self.part.heard.extend(heard.replace(Heard {
@@ -308,7 +304,7 @@ impl Recorder {
     }
 
     /// Each of the devices applied the same command in the same way.
-    #[inline]
+    #[inline(always)]
     pub fn applied(&mut self, mut devices: &[u32], applied: Applied<'_>) {
         let now = applied.now_us as Micros;
         self.part.summary.applied += devices.len() as u64;
@@ -399,7 +395,7 @@ impl Recorder {
         self.readings.finish(&mut part);
         self.commands.finish(&mut part);
         self.steps.finish(&mut part);
-        self.census.finish(&mut part);
+        self.census.finish(self.zero, &mut part);
         self.wrong_ways.finish(&mut part, &self.watches);
         part
     }

@@ -40,34 +40,34 @@ impl Truth {
     }
 }
 
-/// By region: the row of [`Meters`] that is being counted.
-pub(super) struct Census(Vec<Meters>);
+/// By region and by [`Meters::STEP`] from time 0: the eighths that are heard, and the misleading ones.
+pub(super) struct Census(Vec<Vec<[u32; 2]>>);
 
 impl Census {
     pub fn new(regions: RegionId) -> Self {
-        Self((0..regions).map(|region| Meters { region, ..Meters::default() }).collect())
+        Self(vec![Vec::new(); regions.into()])
     }
 
     /// A valid sample, scheduled at or after `zero`, will cross its link.
     #[inline(always)]
-    pub fn heard(
-        &mut self,
-        region: RegionId,
-        (zero, at): (Micros, Micros),
-        sound: bool,
-        eighths: u8,
-        part: &mut Part,
-    ) {
-        let row = &mut self.0[usize::from(region)];
-        if at >= row.from_us + Meters::STEP {
-            let next = Meters { region, from_us: at - (at - zero) % Meters::STEP, ..Meters::default() };
-            part.meters.extend(Some(std::mem::replace(row, next)).filter(|row| row.eighths > 0));
+    pub fn heard(&mut self, region: RegionId, (zero, at): (Micros, Micros), sound: bool, eighths: u8) {
+        let (steps, step) = (&mut self.0[usize::from(region)], (at - zero) as usize / Meters::STEP as usize);
+        if step >= steps.len() {
+            steps.resize(step + 1, [0; 2]);
         }
-        row.eighths += u64::from(eighths);
-        row.misleading_eighths += u64::from(eighths) * u64::from(!sound);
+        steps[step][0] += u32::from(eighths);
+        steps[step][1] += u32::from(eighths) * u32::from(!sound);
     }
 
-    pub fn finish(self, part: &mut Part) {
-        part.meters.extend(self.0.into_iter().filter(|row| row.eighths > 0));
+    pub fn finish(self, zero: Micros, part: &mut Part) {
+        for (region, steps) in (0..).zip(self.0) {
+            let used = (0..).zip(steps).filter(|(_, [eighths, _])| *eighths > 0);
+            part.meters.extend(used.map(|(step, [eighths, misleading])| Meters {
+                region,
+                from_us: zero + step * Meters::STEP,
+                eighths: eighths.into(),
+                misleading_eighths: misleading.into(),
+            }));
+        }
     }
 }

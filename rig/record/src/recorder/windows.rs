@@ -1,7 +1,7 @@
 //! Tallies every reading by feeder and window.
 //!
 //! The rows are too many to stay in the cache. So each feeder's newest windows are summed up in a small table
-//! first, where all feeders' sums for one window lie side by side.
+//! first.
 
 use std::collections::BTreeMap;
 
@@ -12,8 +12,6 @@ use crate::{Entry, Micros, Tally};
 
 /// How many windows the table has room for.
 const RECENT: usize = 64;
-/// Most acks are for one of so many windows before the newest.
-const ACKED_WITHIN: u64 = 4;
 
 /// A window in the high bits, and a feeder in the low 16.
 type Key = u64;
@@ -92,12 +90,9 @@ impl Rows {
 /// A `feeder` is its number among the recorder's own. It only picks a place in the table.
 #[derive(Default)]
 pub struct Windows {
-    feeders: usize,
     sampled: Vec<Sampled>,
     acked: Vec<Acked>,
     rows: Rows,
-    /// The key of the sums that a sample last began.
-    newest: Key,
     /// The start of the first sample's window. It keeps the sums of starts small.
     origin: Option<Micros>,
 }
@@ -106,33 +101,23 @@ impl Windows {
     pub fn new(feeders: usize) -> Self {
         let (sampled, acked) =
             (vec![Sampled::default(); RECENT * feeders], vec![Acked::default(); RECENT * feeders]);
-        Self { feeders, sampled, acked, ..Self::default() }
+        Self { sampled, acked, ..Self::default() }
     }
 
     #[inline(always)]
-    fn place(&self, feeder: u16, key: Key) -> usize {
-        (key >> FeederId::BITS) as usize % RECENT * self.feeders + usize::from(feeder)
-    }
-
-    #[inline]
-    pub fn prefetch(&self, prefetch: impl Fn(&u64)) {
-        let row = |back: u64| {
-            let first = self.place(0, self.newest.wrapping_sub(back << FeederId::BITS));
-            first..first + self.feeders
-        };
-        self.sampled[row(0)].iter().for_each(|sums| prefetch(&sums.key));
-        (1..=ACKED_WITHIN).flat_map(|back| &self.acked[row(back)]).for_each(|sums| prefetch(&sums.key));
+    fn place(feeder: u16, key: Key) -> usize {
+        usize::from(feeder) * RECENT + (key >> FeederId::BITS) as usize % RECENT
     }
 
     /// Counts a reading whose window, by its device's clock, began at `start`. The caller adds the rest.
     #[inline(always)]
     pub fn sampled(&mut self, feeder: u16, reading: &Reading, start: Micros) -> &mut Sampled {
         let (key, tally) = (key(reading), Tally::of(&Entry::of(reading)));
-        let place = self.place(feeder, key);
+        let place = Self::place(feeder, key);
         let sums = &mut self.sampled[place];
         if sums.key != key {
             self.rows.add_sampled(sums);
-            (*sums, self.newest) = (Sampled { key, ..Sampled::default() }, key);
+            *sums = Sampled { key, ..Sampled::default() };
         }
         sums.readings += 1;
         sums.watt_eighths += tally.watt_eighths;
@@ -144,7 +129,7 @@ impl Windows {
 
     #[inline(always)]
     pub fn acked(&mut self, feeder: u16, reading: &Reading, now: Micros, age: Micros) {
-        let (key, place) = (key(reading), self.place(feeder, key(reading)));
+        let (key, place) = (key(reading), Self::place(feeder, key(reading)));
         let sums = &mut self.acked[place];
         if sums.key != key {
             self.rows.add_acked(sums);

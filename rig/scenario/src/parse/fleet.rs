@@ -21,6 +21,7 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         "links",
         "duplicate",
         "reorder",
+        "battery_wh",
     ])?;
     let devices = table.need_within("devices", 1..=MAX_DEVICES)?;
     let feeder_count = table.need_within("feeders", 1..=u16::MAX)?;
@@ -45,6 +46,7 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         access: table.get("access")?.unwrap_or_default(),
         duplicate: table.within("duplicate", 0.0..=1.0)?.unwrap_or(0.0),
         reorder: table.within("reorder", 0.0..=1.0)?.unwrap_or(0.0),
+        battery_wh: table.within("battery_wh", 1.0..=1e6)?.unwrap_or(9000.0),
     })
 }
 

@@ -4,6 +4,7 @@ use fastrand::Rng;
 use nordlicht_wire::{Claim, Class, FULL_ACTIVATION, Wait};
 
 use super::WINDOW_US;
+use super::battery::{Battery, Spent};
 
 /// The time constants of the response, in the order of [`Class::ALL`].
 pub const LAG_US: [f32; 4] = [100e3, 20e6, 2e6, 400e3];
@@ -11,7 +12,6 @@ pub const LAG_US: [f32; 4] = [100e3, 20e6, 2e6, 400e3];
 const LEAST_GAP_W: f32 = 0.25;
 /// A battery that has lost its commands idles this long before it returns to self-consumption.
 const IDLE_MS: u16 = 60_000;
-const BATTERY_WH: u32 = 9000;
 const CHARGER_DEFAULT_W: f32 = 4200.0;
 const CHARGER_LEAST_W: f32 = 4100.0;
 /// Without commands, an inverter sheds this share of its output for each hertz above `CUT_FROM_HZ`.
@@ -47,8 +47,7 @@ pub struct Appliance {
     take_w: u16,
     idle_ms: u16,
     pub class: Class,
-    /// In fifteenths.
-    pub charge: u8,
+    pub(super) spent: Spent,
 }
 
 impl Appliance {
@@ -74,7 +73,7 @@ impl Appliance {
             take_w: take_w as u16,
             idle_ms: IDLE_MS,
             class,
-            charge: if class == Class::Battery { rng.u8(4..12) } else { 0 },
+            spent: Spent::No,
         }
     }
 
@@ -88,18 +87,18 @@ impl Appliance {
     }
 
     /// `extra_w` is what its home draws on top.
-    pub fn claim(&self, extra_w: f32) -> Claim {
-        let stored_wh = BATTERY_WH * u32::from(self.charge) / 15;
+    pub(super) fn claim(&self, extra_w: f32, battery: &Battery, capacity_wh: f32) -> Claim {
+        let stored_wh = battery.stored_wh(capacity_wh);
         let [up_wh, down_wh] = if self.class == Class::Battery {
-            [stored_wh, BATTERY_WH - stored_wh]
+            [stored_wh, (capacity_wh as u32).saturating_sub(stored_wh)]
         } else {
             [Claim::UNLIMITED_WH; 2]
         };
         Claim {
             class: self.class,
             baseline_w: (self.schedule_w + extra_w).round() as i32,
-            up_w: self.shed_w.into(),
-            down_w: self.take_w.into(),
+            up_w: self.headroom_w(true).into(),
+            down_w: self.headroom_w(false).into(),
             up_wh,
             down_wh,
             delay_ms: (LAG_US[self.class as usize] / 1000.0) as u16,
@@ -108,8 +107,22 @@ impl Appliance {
     }
 
     #[inline(always)]
+    fn headroom_w(&self, sheds: bool) -> u16 {
+        let (headroom_w, end) =
+            std::hint::select_unpredictable(sheds, (self.shed_w, Spent::Empty), (self.take_w, Spent::Full));
+        headroom_w * u16::from(self.spent != end)
+    }
+
+    /// What goes into its battery, if it has one. Its own schedule is taken to even out.
+    #[inline(always)]
+    pub fn charging_w(&self) -> f32 {
+        const STORES: [f32; 4] = [1.0, 0.0, 0.0, 0.0];
+        self.response_w * STORES[self.class as usize]
+    }
+
+    #[inline(always)]
     pub fn follow(&mut self, now_us: u64, activation: i16) {
-        let headroom_w = std::hint::select_unpredictable(activation > 0, self.shed_w, self.take_w);
+        let headroom_w = self.headroom_w(activation > 0);
         self.idle_ms = IDLE_MS;
         self.aim(now_us, -f32::from(activation) * f32::from(headroom_w) / f32::from(FULL_ACTIVATION));
     }

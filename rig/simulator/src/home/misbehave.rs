@@ -41,7 +41,6 @@ impl Home {
     /// Sends `frames` validly sealed frames at once, whatever its credit: a tenth joins, then retries of what it
     /// holds for up to a third of them, then replays of a reading that has been acked.
     pub fn flood(&mut self, world: &mut World, index: u32, now_us: u64, frames: usize, round: u32) {
-        self.read_mail(world, index, now_us);
         let Papers { telemetry_key, boot, replay, .. } = world.papers[index as usize];
         let Some((seat, path)) = self.device.attachment().filter(|_| self.household.powered) else { return };
         let garbles = world.network.lines[index as usize].faults & fault::GARBLE != 0;

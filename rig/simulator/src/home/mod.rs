@@ -2,31 +2,34 @@
 
 mod appliance;
 mod backlog;
+mod battery;
 mod clock;
 mod misbehave;
 mod visit;
+mod waking;
 
 use std::collections::VecDeque;
 use std::mem::offset_of;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
-use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
 use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision, Stop};
 use nordlicht_record::{Outcome, Recorder};
-use nordlicht_scenario::{Gaussian, Meter, Zone};
+use nordlicht_runtime::prefetch_all;
+use nordlicht_scenario::{Draws, Gaussian, Zone};
 use nordlicht_wire::{Claim, Class, DeviceId, Key, MasterKey, Reading};
 
 pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
+use self::battery::Battery;
 use self::clock::Clock;
 pub use self::visit::Obeyed;
 use crate::grid::TrueGrid;
-use crate::network::{Line, Mailbox, NO_CONCENTRATOR, Network, Verifier, fault};
+use crate::network::{Line, NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
-use crate::wheel::{Wheel, tick_after};
+use crate::wheel::Wheel;
 
 pub const WINDOW_US: u64 = nordlicht_wire::WINDOW_MS * 1000;
 /// Activations that may wait to be acted on. Further ones are lost.
@@ -35,9 +38,6 @@ const TOLD_STEP_US: u64 = 16;
 /// A device's clock starts anywhere below this: about a month.
 const MAX_CLOCK_START_US: u64 = 1 << 41;
 
-/// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
-const LONGEST_ALARM_US: i64 = 2_000_000;
-
 /// What gives devices their keys.
 pub struct Factory {
     pub telemetry: MasterKey,
@@ -45,6 +45,8 @@ pub struct Factory {
     pub relays: Vec<SocketAddr>,
     /// The count for a device that boots now.
     pub boot: u32,
+    /// What each battery holds when it is full.
+    pub battery_wh: f32,
 }
 
 impl Factory {
@@ -79,6 +81,8 @@ pub struct World {
     /// The devices that are on and have no seat.
     pub unseated: u32,
     pub sample_until_us: u64,
+    /// While a nap is made up for: how far the time that its device is given lies behind the real one.
+    pub behind_us: u64,
     /// By the shard's own numbering of feeders: what each overloaded home draws on top.
     pub overload_w: Vec<f32>,
 }
@@ -120,7 +124,7 @@ impl World {
     pub fn set_faults(&mut self, home: u32, faults: u8) {
         let held = self.network.lines[home as usize].held.cast_signed();
         self.hold(home, -held);
-        self.network.change_line(home, |line| line.faults = faults);
+        self.network.lines[home as usize].faults = faults;
         self.hold(home, held);
     }
 }
@@ -222,48 +226,44 @@ pub struct Papers {
 pub struct Home {
     pub household: Household,
     device: Firmware,
-    pub meter: Meter,
+    battery: Battery,
+    meter_draws: Draws,
+    /// Its place among the fleet's kinds.
+    pub meter_kind: u8,
 }
 
 type Firmware = Device<ShortBacklog, Box<Contacts>>;
 
 // Every cache line more is felt in a large fleet's cost.
-const _: () = assert!(size_of::<Household>() == 64 && size_of::<Home>() <= 8 * 64);
+const _: () = assert!(size_of::<Household>() == 64 && size_of::<Home>() <= 8 * 64 && COMMAND_BYTES <= 5 * 64);
 
 /// What to prefetch for one kind of visit.
-pub struct Footprint {
-    /// Beside the household.
-    pub bytes: Range<usize>,
-    /// Whether it looks at the line and the backlog.
-    pub readings: bool,
-    /// Whether the recorder is likely to be told of a new order.
-    pub orders: bool,
+#[derive(Clone, Copy, PartialEq)]
+pub enum Footprint {
+    Command,
+    /// The whole home and its mail.
+    Quiet,
+    /// Its contacts too.
+    All,
 }
 
-pub const FOR_READINGS: Footprint = Footprint {
-    bytes: in_home(Firmware::SAMPLE_BYTES).start..size_of::<Home>(),
-    readings: true,
-    orders: false,
-};
-pub const FOR_COMMAND: Footprint =
-    Footprint { bytes: in_home(Firmware::COMMAND_BYTES), readings: false, orders: true };
-pub const FOR_ALL: Footprint =
-    Footprint { bytes: size_of::<Household>()..size_of::<Home>(), readings: true, orders: false };
-
-const fn in_home(device: Range<usize>) -> Range<usize> {
-    offset_of!(Home, device) + device.start..offset_of!(Home, device) + device.end
-}
+/// How much of a home a command touches.
+pub const COMMAND_BYTES: usize = offset_of!(Home, device) + Firmware::COMMAND_BYTES;
 
 impl Home {
-    /// It starts without power.
+    /// It starts without power. `charge` is in fifteenths, and counts for a battery.
     pub fn new(
         id: DeviceId,
         feeder: (u16, u16),
         zone: Zone,
-        (appliance, meter): (Appliance, Meter),
+        (appliance, charge): (Appliance, u8),
+        (meter_kind, meter_draws): (u8, Draws),
         factory: &Factory,
     ) -> (Self, Papers) {
-        let provision = factory.provision(id, false, appliance.claim(0.0), Stop::default());
+        let battery =
+            if appliance.class == Class::Battery { Battery::new(charge) } else { Battery::default() };
+        let provision =
+            factory.provision(id, false, appliance.claim(0.0, &battery, factory.battery_wh), Stop::default());
         let household = Household {
             appliance,
             clock: Clock::new(0, DeviceTime(0), 0),
@@ -285,7 +285,7 @@ impl Home {
             id,
             feeder: feeder.0,
         };
-        (Self { household, device, meter }, papers)
+        (Self { household, device, battery, meter_draws, meter_kind }, papers)
     }
 
     pub fn power_on(&mut self, world: &mut World, index: u32, now_us: u64) {
@@ -294,7 +294,7 @@ impl Home {
             return;
         }
         line.set_gateway(None);
-        let claim = self.household.appliance.claim(0.0);
+        let claim = self.household.appliance.claim(0.0, &self.battery, world.factory.battery_wh);
         let provision =
             world.factory.provision(papers.id, line.concentrator != NO_CONCENTRATOR, claim, papers.stop);
         let start = DeviceTime(world.rng.u64(..MAX_CLOCK_START_US));
@@ -309,7 +309,6 @@ impl Home {
     }
 
     pub fn power_off(&mut self, world: &mut World, index: u32, now_us: u64) {
-        self.read_mail(world, index, now_us);
         if !std::mem::take(&mut self.household.powered) {
             return;
         }
@@ -323,7 +322,7 @@ impl Home {
         household.untold.1 = None;
         household.steer(world, Appliance::switch_off);
         world.papers[index as usize].replay = None;
-        world.network.lines[index as usize].mailbox = Mailbox::default();
+        world.network.power_off(index);
         if let Some(recorder) = &mut world.recorder {
             recorder.powered_off(index as usize, now_us);
         }
@@ -331,23 +330,25 @@ impl Home {
 
     /// Records what it still holds at the end.
     pub fn finish(&mut self, world: &mut World, index: u32, now_us: u64) {
-        self.read_mail(world, index, now_us);
+        self.read_acks(world, index, now_us);
         if self.household.powered {
             let reachable = world.network.lines[index as usize].faults & fault::UNREACHABLE == 0;
             self.give_up(world, index, now_us, if reachable { Outcome::Held } else { Outcome::Unreachable });
         }
     }
 
-    /// An overload has raised its demand, or has ended.
+    /// An overload has raised its demand or has ended, or the level of its battery has moved.
     #[inline(never)]
-    pub fn update_headroom(&mut self, world: &World, index: u32, now_us: u64) {
+    pub fn update_claim(&mut self, world: &World, index: u32, now_us: u64) {
         let is_overloaded = world.network.lines[index as usize].faults & fault::OVERLOAD != 0;
         let extra_w = if is_overloaded { world.overload_w[usize::from(self.household.feeder)] } else { 0.0 };
-        self.device.set_claim(self.household.clock.read(now_us), self.household.appliance.claim(extra_w));
+        self.device.set_claim(
+            self.household.clock.read(now_us),
+            self.household.appliance.claim(extra_w, &self.battery, world.factory.battery_wh),
+        );
     }
 
     pub fn set_drift(&mut self, world: &mut World, index: u32, now_us: u64, ppm: i32) {
-        self.read_mail(world, index, now_us);
         self.household.clock = Clock::new(now_us, self.household.clock.read(now_us), ppm);
         if self.household.powered {
             self.set_alarm(world, index, now_us);
@@ -364,6 +365,11 @@ impl Home {
         self.device.backlog().prefetch(|| if line.mailbox.is_empty() { 0 } else { 32 });
     }
 
+    #[inline]
+    pub fn prefetch_contacts(&self) {
+        prefetch_all(self.device.contacts());
+    }
+
     /// Acts on an activation that it accepted earlier.
     pub fn act(&mut self, world: &mut World, now_us: u64, activation: i16) {
         if self.household.following {
@@ -373,13 +379,5 @@ impl Home {
 
     fn give_up(&self, world: &mut World, index: u32, now_us: u64, outcome: Outcome) {
         self.device.unacked().for_each(|reading| world.settle(index, now_us, &reading, outcome));
-    }
-
-    #[inline(always)]
-    fn set_alarm(&mut self, world: &mut World, index: u32, now_us: u64) {
-        self.household.alarm = self.household.alarm.wrapping_add(1);
-        let wait_us = self.household.clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
-        let due_us = now_us.saturating_add_signed(wait_us);
-        world.alarms.push(tick_after(due_us), (index, self.household.alarm));
     }
 }

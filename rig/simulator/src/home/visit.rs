@@ -4,27 +4,26 @@ use std::net::SocketAddr;
 
 use nordlicht_device::{DeviceTime, Event, Host, Order, Path, Stop};
 use nordlicht_record::{Applied, Outcome, Sample};
-use nordlicht_scenario::Meter;
-use nordlicht_wire::{Command, Key, Reading, State, Values};
+use nordlicht_runtime::true_monotonic_us;
+use nordlicht_scenario::Draws;
+use nordlicht_wire::{Command, Key, Kind, Reading, State, Values};
 
-use super::{Home, Household, WINDOW_US, World, misbehave};
+use super::{Home, Household, World, misbehave};
 use crate::network::{Parsed, fault};
 use crate::status::Work;
 
 const POWER_NOISE_W: f32 = 21.0;
-/// A device that is later than this skips the windows that it has missed, or a stall would never end.
-/// So does one whose cluster time has leapt.
-const MAX_CATCH_UP_US: i64 = 1_000_000;
 
 /// A device while it samples.
 struct Sampling<'a> {
     world: &'a mut World,
     household: &'a mut Household,
-    meter: &'a Meter,
+    meter: (u8, Draws),
     index: u32,
     /// The real time, and the time for which the sample was scheduled.
     now_us: u64,
     due_us: u64,
+    charge: u8,
     true_power_w: i32,
     /// The next reading that it sends is one that it has just taken.
     fresh: bool,
@@ -64,11 +63,17 @@ impl Host for Sampling<'_> {
         Some(Values {
             power_w: (power_w + POWER_NOISE_W * world.gaussian.draw(random >> 24)) as i32,
             frequency_mhz: mhz,
-            state: State::new(household.appliance.class, false, household.appliance.charge),
+            state: State::new(household.appliance.class, false, self.charge),
         })
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        if self.world.behind_us > 0
+            && (!path.bundled || [Kind::Hello as u8, Kind::Vote as u8].contains(&(frame[0] & 0xF0)))
+        {
+            // Something that it heard in its nap has made it speak up.
+            self.world.late(Work::FramesUp, self.world.behind_us + self.now_us - self.due_us, 1);
+        }
         if self.world.network.lines[self.index as usize].faults & fault::GARBLE == 0 {
             self.world.network.send(self.due_us, self.index, path, frame);
         } else {
@@ -198,6 +203,21 @@ impl Host for Hearing<'_> {
     }
 }
 
+/// What a home and the record need of an order.
+#[derive(Clone, Copy)]
+struct Acting {
+    activation: i16,
+    response: i16,
+    acted_on: i16,
+}
+
+impl Acting {
+    #[inline(always)]
+    fn of(order: &Order) -> Self {
+        Self { activation: order.activation(), response: order.response, acted_on: order.response_acted_on() }
+    }
+}
+
 /// How a device came to apply a command.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Obeyed {
@@ -209,6 +229,7 @@ pub struct Obeyed {
 
 impl World {
     /// Notes that the `homes` have applied a command.
+    #[inline(always)]
     pub fn obeyed(
         &mut self,
         homes: &[u32],
@@ -247,59 +268,48 @@ impl World {
 }
 
 impl Home {
-    /// `late_us` is how late the alarm is.
+    /// Wakes the device at `due` on its own clock. It is `now_us` by then.
     #[inline(always)]
-    pub fn wake(&mut self, world: &mut World, (index, alarm): (u32, u32), now_us: u64, late_us: u64) {
-        if self.household.alarm != alarm {
-            return;
-        }
-        self.read_mail(world, index, now_us);
-        if world.network.lines[index as usize].faults & fault::OVERLOAD != 0 {
-            self.update_headroom(world, index, now_us);
-        }
-        let Self { household, device, meter } = self;
-        let (mut due, clock) = (device.next_wake(), household.clock);
-        // Its drill is over. Commands stop with the readings, and the whole fleet would ask the relays why.
-        if now_us > world.sample_until_us.saturating_add(WINDOW_US + late_us)
-            && world.network.lines[index as usize].held == 0
-        {
-            return;
-        }
-        let warming_up = now_us < world.grid.zero_us;
-        match clock.until(now_us, due) {
-            1.. => return self.set_alarm(world, index, now_us),
-            early_us if early_us <= if warming_up { -(WINDOW_US as i64) } else { -MAX_CATCH_UP_US } => {
-                world.late(Work::Samples, late_us, 1);
-                due.0 = due.0.wrapping_add(early_us.unsigned_abs() / WINDOW_US * WINDOW_US);
-            }
-            _ => {}
-        }
+    pub(super) fn sample(&mut self, world: &mut World, index: u32, now_us: u64, due: DeviceTime) {
+        let Self { household, device, battery, .. } = self;
+        let meter = (self.meter_kind, self.meter_draws);
+        let (clock, interval) = (household.clock, world.network.lines[index as usize].interval);
         household.set_following(world, device.order(clock.read(now_us)).is_some());
-        device.set_interval(world.network.lines[index as usize].interval);
-        let due_us = now_us.saturating_add_signed(clock.until(now_us, due));
+        device.set_interval(interval);
+        let (due_us, charge) = (now_us.saturating_add_signed(clock.until(now_us, due)), battery.fifteenths());
         device.wake(
             due,
-            &mut Sampling { world, household, meter, index, now_us, due_us, true_power_w: 0, fresh: false },
+            &mut Sampling {
+                world,
+                household,
+                meter,
+                index,
+                now_us,
+                due_us,
+                charge,
+                true_power_w: 0,
+                fresh: false,
+            },
         );
-        self.set_alarm(world, index, now_us);
-    }
-
-    /// Gives the device the acks in its mailbox that have arrived. Whatever looks at the readings that it
-    /// holds, or gives it another frame about them, does this first.
-    #[inline(always)]
-    pub(super) fn read_mail(&mut self, world: &mut World, index: u32, now_us: u64) {
-        while let Some((arrived_us, ack)) = world.network.lines[index as usize].mailbox.take(now_us) {
-            self.take_ack(world, index, arrived_us, &ack);
+        if battery.take_in(household.appliance.charging_w(), interval.ms(), world.factory.battery_wh) {
+            self.move_level(world, index, due_us);
         }
     }
 
-    pub fn hear_ack(&mut self, world: &mut World, index: u32, now_us: u64, frame: &[u8]) {
-        self.read_mail(world, index, now_us);
-        self.take_ack(world, index, now_us, frame);
+    #[cold]
+    fn move_level(&mut self, world: &mut World, index: u32, now_us: u64) {
+        let before = self.household.appliance.spent;
+        self.household.appliance.spent = self.battery.move_level(world.factory.battery_wh, before);
+        self.update_claim(world, index, now_us);
+        if self.household.appliance.spent != before
+            && let Some(order) = self.device.order(self.household.clock.read(now_us))
+        {
+            self.household.obey(world, index, now_us, order);
+        }
     }
 
-    #[inline(never)]
-    fn take_ack(&mut self, world: &mut World, index: u32, now_us: u64, frame: &[u8]) {
+    #[inline(always)]
+    pub fn hear_ack(&mut self, world: &mut World, index: u32, now_us: u64, frame: &[u8]) {
         if !self.household.powered {
             return;
         }
@@ -319,12 +329,11 @@ impl Home {
         if !self.household.powered {
             return;
         }
-        self.read_mail(world, index, now_us);
         world.network.lines[index as usize].set_gateway(None);
         let planned = self.device.next_wake();
         let now = self.household.clock.read(now_us);
         self.device.receive(now, frame, &mut Hearing::new(world, index, (now_us, now), None));
-        if self.device.next_wake() != planned {
+        if self.device.next_wake() != planned || world.network.naps.has(index) {
             self.set_alarm(world, index, now_us);
         }
         if !self.household.seated && self.device.attachment().is_some() {
@@ -347,6 +356,18 @@ impl Home {
         }
     }
 
+    /// Takes a command that was expected to change nothing. If it does change what the law asks of the device, it
+    /// counts as applied at the real time, like any other.
+    #[inline(never)]
+    pub(super) fn hear_renewal(&mut self, world: &mut World, index: u32, arrived_us: u64, parsed: &Parsed) {
+        let order = self.device.order(self.household.clock.read(arrived_us));
+        let renews = order.is_some_and(|order| order.response == parsed.command.head.response);
+        let at_us = if renews { arrived_us } else { true_monotonic_us() };
+        if let Some(obeyed) = self.hear_command(world, index, at_us, parsed) {
+            world.obeyed(&[index], at_us, parsed, obeyed);
+        }
+    }
+
     /// Returns what the device did, if it applied the command. The caller must tell [`World::obeyed`].
     #[inline(always)]
     pub fn hear_command(
@@ -356,12 +377,24 @@ impl Home {
         now_us: u64,
         parsed: &Parsed,
     ) -> Option<Obeyed> {
-        let Self { household, device, .. } = self;
-        if !household.powered {
+        if !self.household.powered {
             return None;
         }
+        let obeyed = self.obey(world, index, now_us, parsed);
+        if obeyed.is_none() {
+            world.network.lines[index as usize].is_current = false;
+        }
+        if obeyed.is_none() || self.device.turns_to_relays(self.household.clock.read(now_us)) {
+            self.reconsider_nap(world, index, now_us);
+        }
+        obeyed
+    }
+
+    #[inline(always)]
+    fn obey(&mut self, world: &mut World, index: u32, now_us: u64, parsed: &Parsed) -> Option<Obeyed> {
+        let Self { household, device, .. } = self;
         let now = household.clock.read(now_us);
-        let before = device.order(now).copied();
+        let before = device.order(now).map(Acting::of);
         let mut hearing = Hearing::new(world, index, (now_us, now), Some(parsed));
         device.receive_command(&parsed.command, &mut hearing);
         let Some(order) = hearing.applied else {
@@ -372,16 +405,17 @@ impl Home {
             }
             return None;
         };
+        let after = Acting::of(&order);
         // A renewal changes nothing in the home.
-        if before.is_none_or(|before| before.activation() != order.activation()) {
+        if before.is_none_or(|before| before.activation != after.activation) {
             if before.is_none() {
                 household.set_following(world, true);
             }
-            household.obey(world, index, now_us, &order);
+            household.activate(world, index, now_us, after.activation);
         }
-        if before.is_none_or(|before| before.response_acted_on() != order.response_acted_on()) {
-            world.acts(index, now_us, order.response_acted_on());
+        if before.is_none_or(|before| before.acted_on != after.acted_on) {
+            world.acts(index, now_us, after.acted_on);
         }
-        Some(Obeyed { order: order.activation(), asked_before: before.map(|before| before.response) })
+        Some(Obeyed { order: after.activation, asked_before: before.map(|before| before.response) })
     }
 }

@@ -4,14 +4,13 @@ use std::net::SocketAddr;
 
 use nordlicht_concentrator::{Bundler, READING_LINGER};
 use nordlicht_core::Mono;
-use nordlicht_wire::{Hello, Kind, Reading, frames};
+use nordlicht_wire::{Hello, Kind, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
-use super::inflow::Queued;
-use super::offered::is_for_gateway;
+use super::inflow::{Buffer, Lane};
 use super::ports::Ports;
-use super::{Frame, Network, Offered};
-use crate::wheel::{TICK_US, Tick};
+use super::{Frame, Network, Offered, fault};
+use crate::wheel::{TICK_US, Tick, tick_after};
 
 /// When the bundle leaves that a reading opens.
 #[inline]
@@ -38,13 +37,20 @@ impl Outlet<'_> {
     }
 }
 
-/// Room for the readings of one bundle.
+/// What every sweep uses in the place of its concentrator's own, since these are in the cache.
 #[derive(Default)]
 pub struct Scratch {
-    arrived: Vec<Queued>,
-    frames: Vec<[u8; Reading::LEN]>,
-    /// Lent to a concentrator whose own is empty and would be so again at once. This one is in the cache.
+    buffer: Buffer,
     bundler: Bundler,
+}
+
+/// A concentrator's bundle of readings is due. Its devices must end their naps before [`Network::end_sweep`].
+pub struct Sweep {
+    concentrator: u16,
+    pub now_us: u64,
+    pub late_us: u64,
+    /// When the first of the naps is over that this sweep leaves.
+    next_nap: Option<Tick>,
 }
 
 impl Concentrator {
@@ -68,11 +74,7 @@ impl Network {
         // A broken frame would take the rest of its bundle with it.
         let Some(Ok((kind, bytes))) = frames(frame.bytes()).next() else { return };
         if frame.news {
-            self.change_line(frame.home, |line| line.heard_at = Some(frame.address));
-        }
-        if is_for_gateway(bytes[0]) {
-            // It must not overtake the readings before it.
-            self.collect(now_us, frame.concentrator);
+            self.lines[frame.home as usize].set_heard_at(Some(frame.address));
         }
         let server = *self.up.server(frame);
         self.at_concentrator(now_us, frame.concentrator, |concentrator, outlet| {
@@ -87,66 +89,90 @@ impl Network {
         });
     }
 
-    /// Hands a concentrator's bundler the readings that have arrived, and returns how many they are.
-    pub(super) fn collect(&mut self, now_us: u64, index: u16) -> usize {
-        let now = now_us / TICK_US;
-        let first = self.exchange.concentrators[usize::from(index)].inflow.first();
-        let Some(first) = first.filter(|&first| first <= now) else { return 0 };
-        let (mut scratch, servers) =
-            (std::mem::take(&mut self.up.scratch), std::mem::take(&mut self.up.servers));
-        let mut count = 0;
-        self.at_concentrator(now_us, index, |concentrator, outlet| {
-            let Scratch { arrived, frames, bundler } = &mut scratch;
-            let arrived = concentrator.inflow.take(now, arrived);
-            count = arrived.len();
-            // The cipher would stall on bytes that have just been written.
-            frames.resize(frames.len().max(count), [0; Reading::LEN]);
-            frames.iter_mut().zip(arrived).for_each(|(frame, queued)| queued.reading().draft_into(frame));
-            for (frame, queued) in frames.iter_mut().zip(arrived) {
-                Reading::seal_draft(frame, &queued.key);
-                let home = concentrator.directory.homes.start + u32::from(queued.link);
-                concentrator.directory.learn_seat(home, queued.reading().head.seat);
-            }
-            let lent = leaves_us(first) <= now_us && concentrator.bundler.next_due().is_none();
-            if lent {
-                std::mem::swap(bundler, &mut concentrator.bundler);
-            }
-            let mut frames = &frames[..];
-            for run in
-                arrived.chunk_by(|one, next| (one.server, one.copies()) == (next.server, next.copies()))
-            {
-                let (server, sealed) = (servers[usize::from(run[0].server)], frames.split_off(..run.len()));
-                for _ in 0..run[0].copies() {
-                    concentrator.push(
-                        first * TICK_US,
-                        server,
-                        (sealed.unwrap_or_default().as_flattened(), Reading::LEN),
-                        outlet,
-                    );
-                }
-            }
-            if lent {
-                concentrator.flush(now_us, outlet);
-                std::mem::swap(bundler, &mut concentrator.bundler);
-            }
-        });
-        (self.up.scratch, self.up.servers) = (scratch, servers);
-        count
+    /// Lets a device nap through its sample at `due_us`, unless its link or its concentrator needs it on time.
+    #[inline(always)]
+    pub fn nap(&mut self, home: u32, due_us: u64) -> bool {
+        let line = &self.lines[home as usize];
+        let shows = tick_after(due_us) + self.trips.least(line.link);
+        let is_plain =
+            line.faults & (fault::GARBLE | fault::HOLD | fault::OFFLINE_IN) == 0 && self.flows_in(home);
+        is_plain && self.naps.begin(home, shows) && {
+            let index = usize::from(line.concentrator);
+            let leaves_us = leaves_us(shows.max(self.exchange.concentrators[index].inflow.swept));
+            self.exchange.sweep_us[index] = self.exchange.sweep_us[index].min(leaves_us);
+            true
+        }
     }
 
-    /// Closes the bundles that have waited long enough, and tells `late` of the readings in them.
-    pub fn close_bundles(&mut self, now_us: u64, mut late: impl FnMut(u64, usize)) {
-        self.up.now = now_us / TICK_US;
-        for index in 0..self.exchange.due_us.len() as u16 {
-            let Some(late_us) = now_us.checked_sub(self.exchange.due_us[usize::from(index)]) else {
-                continue;
+    /// When the sample of a napping device was due, if that is not after `until_us`.
+    #[inline(always)]
+    pub fn nap_over(&self, home: u32, until_us: u64) -> Option<u64> {
+        let least = self.trips.least(self.lines[home as usize].link);
+        self.naps.over(home, until_us / TICK_US + least).map(|shows| (shows - least) * TICK_US)
+    }
+
+    /// The latest time at which a device can have sent something that reaches its concentrator by `now_us`.
+    #[inline(always)]
+    pub fn last_sent_us(&self, home: u32, now_us: u64) -> u64 {
+        now_us - self.trips.least(self.lines[home as usize].link) * TICK_US
+    }
+
+    /// The sweep that is most overdue, if any is due. It lists in `napping` the homes whose readings can have arrived.
+    pub fn begin_sweep(&mut self, now_us: u64, napping: &mut Vec<u32>) -> Option<Sweep> {
+        let due_us = self.exchange.sweep_us.iter().copied().min()?;
+        let late_us = now_us.checked_sub(due_us)?;
+        let index = self.exchange.sweep_us.iter().position(|&it| it == due_us)?;
+        let concentrator = &mut self.exchange.concentrators[index];
+        self.exchange.sweep_us[index] = u64::MAX;
+        concentrator.inflow.trade_memory(&mut self.up.scratch.buffer);
+        napping.clear();
+        let next_nap = self.naps.list_over(concentrator.directory.homes.clone(), now_us / TICK_US, napping);
+        Some(Sweep { concentrator: index as u16, now_us, late_us, next_nap })
+    }
+
+    /// Sends the bundles that have waited long enough. Returns how late they are, and how many frames they have.
+    pub fn end_sweep(
+        &mut self,
+        Sweep { concentrator: index, now_us, late_us, next_nap }: Sweep,
+    ) -> (u64, usize) {
+        let Self { exchange, ports, up, .. } = self;
+        let Concentrator { inflow, directory, .. } = &mut exchange.concentrators[usize::from(index)];
+        let (Scratch { buffer, bundler }, offered, mut count) = (&mut up.scratch, &mut exchange.offered, 0);
+        let is_due = |lane: &&mut Lane| lane.first().is_some_and(|first| leaves_us(first) <= now_us);
+        for lane in inflow.lanes.iter_mut().filter(is_due) {
+            let server = up.servers[usize::from(lane.server)];
+            let mut send = |to, datagram: &[u8]| {
+                offered.datagrams += 1;
+                ports.send_as_concentrator(index, to, datagram);
             };
-            if !self.exchange.concentrators[usize::from(index)].is_running() {
-                continue;
+            lane.take(now_us / TICK_US, |run, bytes| {
+                let (len, copies) = (usize::from(run[0].len), run[0].copies);
+                for (frame, bytes) in run.iter().zip(bytes.chunks_exact(len)) {
+                    // All frames for gateways name their seat as a reading does.
+                    directory.learn(directory.homes.start + u32::from(frame.link), Kind::Reading, bytes);
+                }
+                (0..copies).for_each(|_| bundler.push_all(Mono(0), server, bytes, len, &mut send));
+                count += run.len();
+                offered.frames += run.len() as u64 * u64::from(copies);
+            });
+            bundler.flush(Mono(now_us), send);
+        }
+        inflow.trade_memory(buffer);
+        let put_off = inflow.end_sweep(now_us / TICK_US);
+        let firsts = inflow.lanes.iter().filter_map(Lane::first).chain(next_nap);
+        let sweep_us = &mut exchange.sweep_us[usize::from(index)];
+        *sweep_us = firsts.map(leaves_us).fold(*sweep_us, u64::min);
+        (late_us + put_off * TICK_US, count)
+    }
+
+    /// Closes the other bundles that have waited long enough, which are mostly of hellos.
+    pub fn close_bundles(&mut self, now_us: u64) {
+        for index in 0..self.exchange.due_us.len() {
+            if self.exchange.due_us[index] <= now_us && self.exchange.concentrators[index].is_running() {
+                self.at_concentrator(now_us, index as u16, |concentrator, outlet| {
+                    concentrator.flush(now_us, outlet)
+                });
             }
-            let put_off = std::mem::take(&mut self.exchange.concentrators[usize::from(index)].inflow.put_off);
-            late(late_us + put_off * TICK_US, self.collect(now_us, index));
-            self.at_concentrator(now_us, index, |concentrator, outlet| concentrator.flush(now_us, outlet));
         }
     }
 
@@ -162,9 +188,7 @@ impl Network {
         let concentrator = &mut exchange.concentrators[usize::from(index)];
         let mut outlet = Outlet { index, ports, offered: &mut exchange.offered, held_up: Vec::new() };
         work(concentrator, &mut outlet);
-        let bundle_us = concentrator.bundler.next_due().map_or(u64::MAX, |due| due.0);
-        exchange.due_us[usize::from(index)] =
-            bundle_us.min(concentrator.inflow.first().map_or(u64::MAX, leaves_us));
+        exchange.due_us[usize::from(index)] = concentrator.bundler.next_due().map_or(u64::MAX, |due| due.0);
         for (fate, packet) in outlet.held_up {
             exchange.hold_up(now_us, index, fate, || packet);
         }

@@ -3,9 +3,10 @@
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
+use std::num::NonZeroU16;
 use std::sync::{Mutex, MutexGuard};
 
-use nordlicht_wire::{Command, VerifyingKey};
+use nordlicht_wire::{Command, CommandHead, FeederId, Fence, VerifyingKey};
 
 /// Commands kept at most. A held or replayed command that has been pushed out is lost.
 const MAX_KEPT: usize = 200_000;
@@ -29,6 +30,40 @@ impl Parsed<'_> {
     #[inline]
     pub fn is_signed(&self, verifier: &Verifier) -> bool {
         *self.received.signed.get_or_init(|| verifier.is_signed(self))
+    }
+}
+
+/// What a command tells the devices of one feeder to do. A renewal has the gist of the command before it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Gist(CommandHead, [i16; 2]);
+
+impl Gist {
+    pub fn of(command: &Command, feeder: FeederId) -> Self {
+        let fence = Fence { seq: 0, ..command.head.fence };
+        let orders = [command.order_for(feeder), command.overruled_order_for(feeder)];
+        Self(CommandHead { fence, accept_us: 0, boost: 0, ..command.head }, orders)
+    }
+}
+
+/// Parses a command once for a run of devices.
+pub struct Reader<'a> {
+    all: &'a Commands,
+    last: Option<(CommandId, Parsed<'a>)>,
+}
+
+impl<'a> Reader<'a> {
+    /// As [`Commands::recent`].
+    #[inline(always)]
+    pub fn get_recent(&mut self, low_bits: NonZeroU16) -> Option<&Parsed<'a>> {
+        if self.last.as_ref().is_none_or(|(id, _)| *id as u16 != low_bits.get()) {
+            self.parse(self.all.recent(low_bits));
+        }
+        self.last.as_ref().map(|(_, parsed)| parsed)
+    }
+
+    #[inline(never)]
+    fn parse(&mut self, id: CommandId) {
+        self.last = self.all.get(id).map(|parsed| (id, parsed));
     }
 }
 
@@ -89,6 +124,16 @@ impl Commands {
     pub fn get(&self, id: CommandId) -> Option<Parsed<'_>> {
         let received = self.kept.get(id.wrapping_sub(self.first) as usize)?;
         Some(Parsed { command: Command::parse(&received.bytes).ok()?, received })
+    }
+
+    /// The newest id with these low bits.
+    pub fn recent(&self, low_bits: NonZeroU16) -> CommandId {
+        let next = self.first.wrapping_add(self.kept.len() as CommandId);
+        next.wrapping_sub((next as u16).wrapping_sub(low_bits.get()).into())
+    }
+
+    pub fn reader(&self) -> Reader<'_> {
+        Reader { all: self, last: None }
     }
 
     /// Oldest first.

@@ -6,7 +6,7 @@ use nordlicht_concentrator::{Bundler, CommandQueue, FanOut};
 use nordlicht_device::LONGEST_FRAME;
 
 use super::Frame;
-use super::commands::CommandId;
+use super::commands::{CommandId, Gist};
 use super::directory::Directory;
 use super::inflow::Inflow;
 use crate::protocol::ConcentratorFault;
@@ -46,6 +46,8 @@ pub struct Concentrator {
     pub fan_out: FanOut,
     /// Each with the time when it came. A fan-out that has begun is not cut short, as a real one can be.
     pub queued: CommandQueue<(CommandId, u64)>,
+    /// That of the last command that it fanned out.
+    pub gist: Option<Gist>,
     pub busy_until_us: u64,
     pub parked: Vec<Packet>,
 }
@@ -57,6 +59,7 @@ impl Concentrator {
             bundler: Bundler::new(),
             fan_out: FanOut::new(directory.homes.len() as u16),
             queued: CommandQueue::default(),
+            gist: None,
             busy_until_us: 0,
             faults: Vec::new(),
             parked: Vec::new(),

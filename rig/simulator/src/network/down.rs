@@ -1,14 +1,23 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
-use nordlicht_runtime::prefetch;
-use nordlicht_wire::{Ack, Kind, frames};
+use std::num::NonZeroU16;
 
+use nordlicht_runtime::prefetch;
+use nordlicht_wire::{Ack, Kind, MAX_DATAGRAM, frames};
+
+use super::commands::Gist;
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
-use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Line, Network, Trips, WayDown, fault};
-use crate::wheel::{Tick, Wheel};
+use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Network, Trips, fault};
+use crate::wheel::{ShortTick, TICK_US, Tick, Wheel};
 
 const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
+
+pub(super) struct Links<'a> {
+    pub lines: &'a mut [Line],
+    pub letters: &'a mut Letters,
+    pub trips: &'a mut Trips,
+}
 
 /// What is on its way to the devices. Each kind has its own wheel, so that commands can go first.
 pub struct Downlinks {
@@ -40,14 +49,16 @@ impl Downlinks {
     }
 
     #[inline(always)]
-    fn command(&mut self, sent_us: u64, home: u32, way: &mut WayDown, id: CommandId, trips: &mut Trips) {
-        trips.cross(
-            way.link,
-            &mut way.last,
-            sent_us,
-            #[inline(always)]
-            |tick| self.commands.push(tick + (tick ^ self.wakes_at) % 2, (home, id)),
-        );
+    fn command(&mut self, tick: Tick, home: u32, id: CommandId) {
+        self.commands.push(tick + (tick ^ self.wakes_at) % 2, (home, id));
+    }
+
+    /// Has a renewal that is still on a link delivered on the real clock, where a fault may meet it.
+    pub fn single_out(&mut self, now_us: u64, home: u32, line: &mut Line) {
+        line.is_current = false;
+        if let Some((id, arrives)) = line.renewal.take() {
+            self.command(arrives.near(now_us / TICK_US), home, self.known.recent(id));
+        }
     }
 
     #[inline(always)]
@@ -55,10 +66,10 @@ impl Downlinks {
         &mut self,
         sent_us: u64,
         home: u32,
-        (line, way): (&mut Line, &mut WayDown),
         (kind, bytes): (Kind, &[u8]),
-        trips: &mut Trips,
+        Links { lines, letters, trips }: &mut Links,
     ) {
+        let line = &mut lines[home as usize];
         let lost_under =
             fault::OFF | fault::OFFLINE_IN | if kind == Kind::Ack { fault::DROP_ACKS } else { 0 };
         if line.faults & lost_under != 0 {
@@ -67,11 +78,11 @@ impl Downlinks {
         let saved = bytes.as_array().filter(|frame| Ack::saves(frame));
         trips.cross(
             line.link,
-            &mut way.last,
+            &mut line.last_down,
             sent_us,
             #[inline(always)]
             |tick| match kind {
-                Kind::Ack if saved.is_some_and(|ack| line.mailbox.put(tick, ack)) => {}
+                Kind::Ack if saved.is_some_and(|ack| letters.put(&mut line.mailbox, tick, ack)) => {}
                 Kind::Ack => self.acks.push(tick, Frame::new(home, bytes)),
                 _ => self.notices.push(tick, Frame::new(home, bytes)),
             },
@@ -84,17 +95,23 @@ impl Downlinks {
         now_us: u64,
         concentrator: &mut Concentrator,
         datagram: &[u8],
-        (lines, ways): (&mut [Line], &mut [WayDown]),
-        trips: &mut Trips,
+        mut links: Links,
     ) {
         let sent_us = leaves_at(now_us, concentrator);
-        for ack in datagram.as_chunks::<ACK_BYTES>().0.iter().take_while(|ack| Ack::saves(ack)) {
-            concentrator.directory.addressee(Kind::Ack, ack).into_iter().for_each(|home| {
-                prefetch(&lines[home as usize]);
-                prefetch(&ways[home as usize]);
-            });
+        // Nearly every datagram has nothing but acks. Their lines are fetched before any is needed.
+        let (acks, mut homes) = (datagram.as_chunks::<ACK_BYTES>().0, [None; MAX_DATAGRAM / ACK_BYTES]);
+        let count = acks.iter().take(homes.len()).take_while(|ack| Ack::saves(ack)).count();
+        for (home, ack) in homes.iter_mut().zip(&acks[..count]) {
+            *home = concentrator.directory.addressee(Kind::Ack, ack);
+            home.iter().for_each(|&home| prefetch(&links.lines[home as usize]));
         }
-        for (kind, bytes) in frames(datagram).flatten() {
+        let is_heard = |home: &u32, links: &Links| links.lines[*home as usize].is_heard();
+        for (home, ack) in homes.into_iter().zip(&acks[..count]) {
+            if let (Some(home), Some(sent_us)) = (home.filter(|home| is_heard(home, &links)), sent_us) {
+                self.frame(sent_us, home, (Kind::Ack, ack), &mut links);
+            }
+        }
+        for (kind, bytes) in frames(&datagram[count * ACK_BYTES..]).flatten() {
             if kind == Kind::Command {
                 if let Some(head) = concentrator.fan_out.admit(bytes)
                     && let Some(id) = self.known.add(now_us, bytes)
@@ -103,11 +120,9 @@ impl Downlinks {
                 }
             } else if let (Some(home), Some(sent_us)) =
                 (concentrator.directory.addressee(kind, bytes), sent_us)
+                && is_heard(&home, &links)
             {
-                let line = &mut lines[home as usize];
-                if line.is_heard() {
-                    self.frame(sent_us, home, (line, &mut ways[home as usize]), (kind, bytes), trips);
-                }
+                self.frame(sent_us, home, (kind, bytes), &mut links);
             }
         }
     }
@@ -125,13 +140,15 @@ fn leaves_at(sent_us: u64, concentrator: &Concentrator) -> Option<u64> {
 impl Network {
     /// Puts what has reached the sockets on the links, and says whether more may be waiting.
     pub fn receive(&mut self, mut clock: impl FnMut() -> u64, down: &mut Downlinks) -> bool {
-        let Self { lines, ways, trips, exchange, ports, .. } = self;
+        let Self { lines, letters, trips, exchange, ports, .. } = self;
         ports.receive(|addressee, from, datagram| {
             let now_us = clock();
             if let Addressee::Concentrator(index) = addressee {
                 let Some(concentrator) = exchange.concentrators.get_mut(usize::from(index)) else { return };
                 return match fate(&concentrator.faults, Peer::Server(from), false) {
-                    Fate::Passes => down.through(now_us, concentrator, datagram, (lines, ways), trips),
+                    Fate::Passes => {
+                        down.through(now_us, concentrator, datagram, Links { lines, letters, trips })
+                    }
                     fate => exchange.hold_up(now_us, index, fate, || Packet::FromServer(datagram.into())),
                 };
             }
@@ -157,12 +174,15 @@ impl Network {
                     else {
                         continue;
                     };
-                    let way = &mut ways[home as usize];
                     match id {
                         Some(_) if !line.takes_commands() || group.is_some() && !line.greeted_directly => {}
-                        Some(id) => down.command(now_us, home, way, id, trips),
+                        Some(id) => {
+                            trips.cross(line.link, &mut line.last_down, now_us, |tick| {
+                                down.command(tick, home, id)
+                            });
+                        }
                         None if kind != Kind::Command => {
-                            down.frame(now_us, home, (line, way), (kind, bytes), trips)
+                            down.frame(now_us, home, (kind, bytes), &mut Links { lines, letters, trips })
                         }
                         None => {}
                     }
@@ -187,19 +207,39 @@ impl Network {
             }
             let Some((id, came_us)) = concentrator.queued.pop() else { continue };
             let homes = concentrator.directory.homes.clone();
-            let ways = &mut self.ways[homes.start as usize..homes.end as usize];
+            let lines = &mut self.lines[homes.start as usize..homes.end as usize];
             let start_us = came_us.max(concentrator.busy_until_us);
-            most = most.saturating_sub(ways.len());
-            concentrator.busy_until_us = start_us + FAN_OUT_US * ways.len() as u64;
+            most = most.saturating_sub(lines.len());
+            concentrator.busy_until_us = start_us + FAN_OUT_US * lines.len() as u64;
+            let gist = down.known.get(id).map(|it| Gist::of(&it.command, concentrator.directory.feeder));
+            // What a concentrator sends under a fault may reach nobody.
+            let gist = gist.filter(|_| concentrator.faults.is_empty());
+            let renews = std::mem::replace(&mut concentrator.gist, gist) == gist && gist.is_some();
+            let renewal = NonZeroU16::new(id as u16).filter(|_| renews);
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
-            down.places.resize(ways.len(), 0);
+            down.places.resize(lines.len(), 0);
             (1..)
                 .zip(concentrator.fan_out.order())
                 .for_each(|(place, &link)| down.places[usize::from(link)] = place);
-            for (link, (home, way)) in homes.zip(ways).enumerate().filter(|(_, (_, way))| way.open) {
+            for (link, (home, line)) in homes.zip(lines).enumerate() {
+                line.is_current &= renews;
+                if !(line.is_heard() && line.takes_commands()) {
+                    continue;
+                }
+                let may_wait = renewal.filter(|_| line.is_current && self.naps.has(home));
                 let copied_us = sent_us + FAN_OUT_US * u64::from(down.places[link]);
-                down.command(copied_us, home, way, id, &mut self.trips);
+                let crossed = self.trips.cross(
+                    line.link,
+                    &mut line.last_down,
+                    copied_us,
+                    #[inline(always)]
+                    |tick| match may_wait {
+                        Some(id) if line.renewal.is_none() => line.renewal = Some((id, ShortTick::of(tick))),
+                        _ => down.command(tick, home, id),
+                    },
+                );
+                line.is_current |= crossed.is_some();
             }
         }
         false

@@ -1,167 +1,204 @@
-//! The readings that are on their way to one concentrator, or have reached it and wait for their bundle.
+//! The frames for gateways that are on their way to one concentrator, or have reached it and wait for their bundle.
 //!
-//! Nobody sees a reading before its bundle leaves. So they are sealed and handed to the bundler only then, all
-//! at once, which costs a fraction of doing so for each as it arrives.
+//! Nobody sees them before their bundle leaves. So they are handed to the bundler only then, and the readings among
+//! them are sealed, all at once. That costs a fraction of doing so for each as it arrives.
 
-use nordlicht_runtime::prefetch_bytes;
-use nordlicht_wire::{Interval, Key, Reading, ReadingHead, Seat, State, Values};
+use nordlicht_wire::{Key, Reading};
 
 use crate::wheel::Tick;
 
-/// Further readings travel on the wheel.
+/// Between two sweeps. Further frames travel on the wheel.
 const MAX_QUEUED: usize = 1 << 16;
-const READ_AHEAD: usize = 16 * 64;
 
-/// A reading in three words, with what else is needed to send it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Queued {
-    /// The key that its device gave with it.
-    pub key: Key,
-    words: [u64; 3],
     /// The low bits of the tick at which it has crossed.
     arrives: u32,
     /// Which of the concentrator's links it is on.
     pub link: u16,
-    pub server: u16,
-}
-
-impl Queued {
-    #[inline(always)]
-    pub fn new(
-        (Reading { head, values }, &key): (&Reading, &Key),
-        link: u16,
-        server: u16,
-        copies: u8,
-    ) -> Self {
-        let words = [
-            head.time_ms << 16 | u64::from(head.seat.feeder),
-            u64::from(head.boot) << 32
-                | u64::from(head.seat.index << 8)
-                | u64::from(head.report << 2)
-                | head.interval as u64,
-            u64::from(values.power_w.cast_unsigned()) << 32
-                | u64::from(values.frequency_mhz) << 16
-                | u64::from(values.state.0) << 8
-                | u64::from(copies),
-        ];
-        Self { key, words, arrives: 0, link, server }
-    }
-
-    #[inline(always)]
-    pub fn reading(&self) -> Reading {
-        let [when, who, what] = self.words;
-        let (seat, interval) =
-            (Seat { feeder: when as u16, index: who as u32 >> 8 }, Interval::from_bits(who as u8));
-        let (power_w, frequency_mhz, state) =
-            ((what >> 32) as i32, (what >> 16) as u16, State((what >> 8) as u8));
-        Reading {
-            head: ReadingHead {
-                seat,
-                time_ms: when >> 16,
-                interval,
-                boot: (who >> 32) as u32,
-                report: who as u8 >> 2,
-            },
-            values: Values { power_w, frequency_mhz, state },
-        }
-    }
-
+    pub len: u16,
     /// How many times it is sent, back to back.
-    #[inline]
-    pub fn copies(&self) -> u8 {
-        self.words[2] as u8
-    }
+    pub copies: u8,
+    /// It is a reading in the clear, with its device's key in the place of its tag.
+    is_draft: bool,
 }
 
-pub struct Inflow {
-    /// In the order of sending.
-    queued: Vec<Queued>,
+#[derive(Clone, Copy)]
+pub enum Sent<'a> {
+    Reading(&'a Reading, &'a Key),
+    Sealed(&'a [u8]),
+}
+
+/// Frames end to end, in the order of sending.
+#[derive(Default)]
+pub struct Buffer {
+    bytes: Vec<u8>,
+    frames: Vec<Queued>,
+}
+
+/// The frames for one gateway.
+pub struct Lane {
+    pub server: u16,
     /// The earliest arrival among them.
     first: Tick,
-    /// The most by which an arrival has been put off since the last bundle left, because its sample was late.
-    pub put_off: Tick,
+    buffer: Buffer,
 }
 
-impl Default for Inflow {
-    fn default() -> Self {
-        Self { queued: Vec::new(), first: Tick::MAX, put_off: 0 }
-    }
+#[derive(Default)]
+pub struct Inflow {
+    /// The first is the one that has been in use the longest.
+    pub lanes: Vec<Lane>,
+    /// When bundles last left. A frame that would have been among them, had it been sent on time, arrives then.
+    pub swept: Tick,
+    /// The most by which that has put off an arrival since.
+    put_off: Tick,
+    pushed: usize,
 }
 
 impl Inflow {
-    #[inline]
+    #[inline(always)]
     pub fn has_room(&self) -> bool {
-        self.queued.len() < MAX_QUEUED
+        self.pushed < MAX_QUEUED
     }
 
+    /// Returns when it arrives.
+    #[inline(always)]
+    pub fn push(&mut self, tick: Tick, (link, server): (u16, u16), sent: Sent, copies: u8) -> Tick {
+        self.put_off = self.put_off.max(self.swept.saturating_sub(tick));
+        self.pushed += 1;
+        let tick = tick.max(self.swept);
+        let place =
+            self.lanes.iter().position(|lane| lane.server == server).unwrap_or_else(|| self.open(server));
+        let Lane { first, buffer: Buffer { bytes, frames }, .. } = &mut self.lanes[place];
+        let start = bytes.len();
+        match sent {
+            Sent::Sealed(frame) => bytes.extend_from_slice(frame),
+            Sent::Reading(reading, key) => {
+                bytes.extend_from_slice(&[0; Reading::LEN]);
+                let frame = bytes.last_chunk_mut().expect("it has just been added");
+                reading.draft_into(frame);
+                *frame.last_chunk_mut().expect("a tag is as long as a key") = key.0;
+            }
+        }
+        let (len, is_draft) = ((bytes.len() - start) as u16, matches!(sent, Sent::Reading(..)));
+        frames.push(Queued { arrives: tick as u32, link, len, copies, is_draft });
+        *first = tick.min(*first);
+        tick
+    }
+
+    #[cold]
+    fn open(&mut self, server: u16) -> usize {
+        self.lanes.push(Lane { server, first: Tick::MAX, buffer: Buffer::default() });
+        self.lanes.len() - 1
+    }
+
+    /// Moves the first lane's frames into the memory of `other`, which gets the lane's. A sweep thereby fills a buffer
+    /// that is in the cache, and a second call gives that back.
+    pub fn trade_memory(&mut self, other: &mut Buffer) {
+        let Some(Lane { buffer, .. }) = self.lanes.first_mut() else { return };
+        other.bytes.clone_from(&buffer.bytes);
+        other.frames.clone_from(&buffer.frames);
+        std::mem::swap(buffer, other);
+    }
+
+    /// Returns the most by which an arrival was put off, and forgets the gateways that devices no longer send to.
+    pub fn end_sweep(&mut self, now: Tick) -> Tick {
+        if self.lanes.len() > 1 {
+            self.lanes.retain(|lane| lane.first().is_some());
+        }
+        (self.swept, self.pushed) = (now, 0);
+        std::mem::take(&mut self.put_off)
+    }
+}
+
+impl Lane {
     #[inline]
     pub fn first(&self) -> Option<Tick> {
-        (!self.queued.is_empty()).then_some(self.first)
-    }
-
-    #[inline]
-    pub fn prefetch(&self) {
-        self.queued.last().into_iter().for_each(|last| prefetch_bytes(last, 0..3 * 64));
+        (!self.buffer.frames.is_empty()).then_some(self.first)
     }
 
     #[inline(always)]
-    pub fn push(&mut self, tick: Tick, reading: Queued) {
-        self.first = self.first.min(tick);
-        self.queued.push(Queued { arrives: tick as u32, ..reading });
-        prefetch_bytes(&self.queued[self.queued.len() - 1], 3 * 64..3 * 64 + 1);
+    fn arrival(first: Tick, frame: &Queued) -> Tick {
+        first + Tick::from(frame.arrives.wrapping_sub(first as u32))
     }
 
-    /// Moves the readings that have arrived by `now` into `room`, and returns them.
-    pub fn take<'a>(&mut self, now: Tick, room: &'a mut Vec<Queued>) -> &'a [Queued] {
-        if room.len() < self.queued.len() {
-            room.clone_from(&self.queued);
+    /// Gives up the frames that have arrived by `now`, sealed, in runs that are alike in length and copies.
+    #[inline]
+    pub fn take(&mut self, now: Tick, mut arrived: impl FnMut(&[Queued], &[u8])) {
+        let (Buffer { bytes, frames }, first) =
+            (&mut self.buffer, std::mem::replace(&mut self.first, Tick::MAX));
+        let (mut next, mut start, mut kept, mut kept_bytes) = (0, 0, 0, 0);
+        while let Some(&one) = frames.get(next) {
+            let len = usize::from(one.len);
+            let joins = |it: &&Queued| {
+                Self::arrival(first, it) <= now && (it.len, it.copies) == (one.len, one.copies)
+            };
+            let count = frames[next..].iter().take_while(joins).count();
+            if count == 0 {
+                self.first = self.first.min(Self::arrival(first, &one));
+                bytes.copy_within(start..start + len, kept_bytes);
+                (frames[kept], kept, kept_bytes) = (one, kept + 1, kept_bytes + len);
+            } else {
+                let (run, bytes) = (&frames[next..next + count], &mut bytes[start..start + count * len]);
+                run.iter().zip(bytes.chunks_exact_mut(len)).for_each(|(frame, bytes)| seal(frame, bytes));
+                arrived(run, bytes);
+            }
+            (next, start) = (next + count.max(1), start + count.max(1) * len);
         }
-        self.queued.first().into_iter().for_each(|first| prefetch_bytes(first, 0..READ_AHEAD));
-        let (mut taken, mut left, mut next) = (0, 0, i32::MAX);
-        // Which way a reading goes is a toss-up, so it is written to both places and not branched on.
-        for index in 0..self.queued.len() {
-            prefetch_bytes(&self.queued[index], READ_AHEAD..READ_AHEAD + 1);
-            let reading = self.queued[index];
-            let wait = reading.arrives.wrapping_sub(now as u32).cast_signed();
-            (room[taken], self.queued[left]) = (reading, reading);
-            (taken, left) = (taken + usize::from(wait <= 0), left + usize::from(wait > 0));
-            next = next.min(std::hint::select_unpredictable(wait > 0, wait, i32::MAX));
-        }
-        self.queued.truncate(left);
-        self.first = now + next as Tick;
-        &room[..taken]
+        frames.truncate(kept);
+        bytes.truncate(kept_bytes);
     }
 
-    /// Gives up every reading, each with the tick of its arrival.
-    pub fn drain(&mut self) -> impl Iterator<Item = (Tick, Queued)> {
-        let first = std::mem::replace(&mut self.first, Tick::MAX);
-        let tick = move |reading: &Queued| first + Tick::from(reading.arrives.wrapping_sub(first as u32));
-        self.queued.drain(..).map(move |reading| (tick(&reading), reading))
+    /// Gives up every frame, sealed, with the tick of its arrival.
+    pub fn drain(mut self, mut each: impl FnMut(Tick, &Queued, &[u8])) {
+        let mut rest = &mut self.buffer.bytes[..];
+        for frame in &self.buffer.frames {
+            let bytes = rest.split_off_mut(..frame.len.into()).expect("every frame has its bytes");
+            seal(frame, bytes);
+            each(Self::arrival(self.first, frame), frame, bytes);
+        }
+    }
+}
+
+#[inline(always)]
+fn seal(frame: &Queued, bytes: &mut [u8]) {
+    if let Some(draft) = bytes.as_mut_array::<{ Reading::LEN }>().filter(|_| frame.is_draft) {
+        let key = Key(*draft.last_chunk().expect("a tag is as long as a key"));
+        Reading::seal_draft(draft, &key);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_wire::{State, Values};
+
     use super::*;
 
     #[test]
-    fn readings_come_out_in_order_and_never_early() {
-        let (mut inflow, mut arrived, start) = (Inflow::default(), Vec::new(), u64::from(u32::MAX) - 10);
+    fn frames_come_out_sealed_in_order_and_never_early() {
+        let (mut inflow, start, key) = (Inflow::default(), u64::from(u32::MAX) - 10, Key([5; 16]));
         let head = Reading::head_of(&std::array::from_fn(|index| 0xF0 - index as u8));
         let reading =
             Reading { head, values: Values { power_w: -7, frequency_mhz: 50_001, state: State(0x84) } };
+        let expected = |link: u16| if link % 3 == 1 { vec![9; 32] } else { reading.seal(&key).to_vec() };
         for (link, after) in (0..).zip([20, 9, 70, 8, 21]) {
-            let queued = Queued::new((&reading, &Key([0; 16])), link, 0, 200);
-            assert_eq!((queued.reading(), queued.copies()), (reading, 200));
-            inflow.push(start + after, queued);
+            let sent = if link % 3 == 1 { Sent::Sealed(&[9; 32]) } else { Sent::Reading(&reading, &key) };
+            inflow.push(start + after, (link, 0), sent, 1);
         }
+        inflow.trade_memory(&mut Buffer::default());
+        let mut lane = inflow.lanes.remove(0);
         let mut take = |after| {
-            let links = inflow.take(start + after, &mut arrived).iter().map(|reading| reading.link).collect();
-            (links, inflow.first().map(|tick| tick - start))
+            let mut links = Vec::new();
+            lane.take(start + after, |run, bytes| {
+                assert_eq!(bytes, run.iter().flat_map(|frame| expected(frame.link)).collect::<Vec<_>>());
+                links.extend(run.iter().map(|frame| frame.link));
+            });
+            (links, lane.first().map(|tick| tick - start))
         };
         assert_eq!(take(7), (vec![], Some(8)));
         assert_eq!(take(20), (vec![0, 1, 3], Some(21)));
-        let rest: Vec<_> = inflow.drain().map(|(tick, reading)| (tick - start, reading.link)).collect();
-        assert_eq!((rest, inflow.first()), (vec![(70, 2), (21, 4)], None));
+        let mut rest = Vec::new();
+        lane.drain(|tick, _, bytes| rest.push((tick - start, bytes.to_vec())));
+        assert_eq!(rest, [(70, expected(2)), (21, expected(4))]);
     }
 }

@@ -1,11 +1,13 @@
 //! One device's link: its delay and loss, and the faults that are on it.
 
+use std::num::NonZeroU16;
+
 use fastrand::Rng;
 use nordlicht_scenario::{Fleet, Link};
 use nordlicht_wire::Interval;
 
 use super::Mailbox;
-use crate::wheel::{TICK_US, Tick, tick_after};
+use crate::wheel::{ShortTick, TICK_US, Tick, tick_after};
 
 /// The faults on one device, as bits.
 pub mod fault {
@@ -24,22 +26,20 @@ pub mod fault {
 pub const NO_CONCENTRATOR: u16 = u16::MAX;
 const NO_SERVER: u16 = u16::MAX;
 
-/// All that a fan-out needs of a line. It sweeps over thousands, so these are kept apart and small.
-#[derive(Clone, Copy)]
-pub struct WayDown {
-    /// The low bits of the tick at which the last frame arrives.
-    pub last: u32,
-    pub link: Link,
-    /// Whether a command from its concentrator gets onto the link. See [`super::Network::change_line`].
-    pub open: bool,
-}
+const UNHEARD: u8 = u8::MAX;
 
-/// Kept apart from the device itself, since a gateway's acks and a fault sweep over thousands at once.
-#[repr(align(16))]
+/// Kept apart from the device itself and small, since a gateway's acks and a fan-out sweep over thousands at once.
+#[repr(align(32))]
 pub struct Line {
-    /// The low bits of the tick at which the last frame arrives, on the way up.
+    /// The low bits of the ticks at which the last frames arrive, on the way up and down.
     pub last_up: u32,
+    pub last_down: u32,
     pub mailbox: Mailbox,
+    /// A command that only renews the last, and waits like the acks in the mailbox: the low bits of its id, and
+    /// its arrival.
+    pub renewal: Option<(NonZeroU16, ShortTick)>,
+    /// Whether the device has got, or is about to get, what its concentrator's last command says.
+    pub is_current: bool,
     /// Readings without a verdict, plus one while the device is on and has no seat.
     pub held: u16,
     pub concentrator: u16,
@@ -53,19 +53,22 @@ pub struct Line {
     pub address: u8,
     /// The address from which its concentrator last heard it. It is the concentrator's knowledge, kept
     /// here because this is in the cache whenever it is needed.
-    pub heard_at: Option<u8>,
+    heard_at: u8,
     /// Whether its last hello went past its concentrator, so that relays send it commands themselves.
     pub greeted_directly: bool,
     pub floods: bool,
 }
 
-const _: () = assert!(size_of::<Line>() == 96);
+const _: () = assert!(size_of::<Line>() == 32);
 
 impl Line {
     pub fn new(link: Link, concentrator: u16, now_us: u64) -> Self {
         let now = (now_us / TICK_US) as u32;
         Self {
             last_up: now,
+            last_down: now,
+            renewal: None,
+            is_current: false,
             held: 0,
             concentrator,
             gateway: NO_SERVER,
@@ -75,7 +78,7 @@ impl Line {
             faults: 0,
             interval: Interval::default(),
             address: 0,
-            heard_at: None,
+            heard_at: UNHEARD,
             greeted_directly: false,
             floods: false,
         }
@@ -99,7 +102,20 @@ impl Line {
     /// Whether its concentrator knows the address that it has now.
     #[inline]
     pub fn is_heard(&self) -> bool {
-        self.heard_at == Some(self.address)
+        self.heard_at == self.address
+    }
+
+    pub fn set_heard_at(&mut self, address: Option<u8>) {
+        self.heard_at = address.unwrap_or(UNHEARD);
+    }
+
+    /// The renewal with the tick of its arrival, if that has come.
+    #[inline(always)]
+    pub fn take_renewal(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
+        let (id, arrives) = self.renewal?;
+        let arrived = arrives.passed(now)?;
+        self.renewal = None;
+        Some((arrived, id))
     }
 }
 
@@ -108,6 +124,7 @@ pub struct Trips {
     rng: Rng,
     /// By link: its loss, its least delay and its jitter.
     links: [(u32, u32, u32); 4],
+    least: [u8; 4],
     /// These two, and a loss, are shares of 2^32.
     duplicate: u64,
     reorder: u64,
@@ -117,7 +134,14 @@ impl Trips {
     pub fn new(rng: Rng, duplicate: f64, reorder: f64) -> Self {
         let share = |share: f64| (share * 2f64.powi(32)) as u64;
         let links = Link::ALL.map(|link| (share(link.loss()) as u32, link.delay_us(), link.jitter_us()));
-        Self { rng, links, duplicate: share(duplicate), reorder: share(reorder) }
+        let least = links.map(|(_, least_us, _)| (u64::from(least_us) / TICK_US) as u8);
+        Self { rng, links, least, duplicate: share(duplicate), reorder: share(reorder) }
+    }
+
+    /// The whole ticks that any trip takes at least.
+    #[inline(always)]
+    pub fn least(&self, link: Link) -> Tick {
+        self.least[link as usize].into()
     }
 
     /// The delay of one trip, or `None` if the frame is lost.

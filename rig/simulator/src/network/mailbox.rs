@@ -3,77 +3,109 @@
 //! Such an ack only changes what a device holds, which shows no sooner than its next sample. It is given to the
 //! device then, with the time of its arrival, and so costs no visit of its own.
 
-use std::collections::VecDeque;
+use nordlicht_runtime::{advise_huge_pages, prefetch_at};
 
 use super::ACK_BYTES;
-use crate::wheel::{TICK_US, Tick};
+use crate::wheel::{ShortTick, Tick};
 
-const MAX_LATER: usize = 255;
+/// Further acks travel on the wheel.
+const MAX_LETTERS: usize = 1 << 22;
+/// How many acks ahead a free letter is fetched.
+const AHEAD: usize = 16;
 
 #[derive(Clone, Copy)]
+#[repr(align(64))]
 struct Letter {
     ack: [u8; ACK_BYTES],
-    /// The low bits of the tick at which it has crossed the link.
-    arrives: u32,
+    arrives: ShortTick,
+    /// A mailbox's letters form a ring, so the newest leads to the oldest.
+    next: u32,
 }
 
-impl Default for Letter {
-    fn default() -> Self {
-        Self { ack: [0; ACK_BYTES], arrives: 0 }
-    }
-}
+const _: () = assert!(size_of::<Letter>() == 64, "an ack should take one cache line");
 
-/// It is packed, so that a line stays small.
+/// The place of one device's newest letter, or 0.
 #[derive(Default)]
-#[repr(Rust, packed(4))]
-pub struct Mailbox {
-    /// Its first byte is 0 if there is none.
-    first: Letter,
-    #[expect(clippy::box_collection, reason = "it is seldom there, and must be small")]
-    later: Option<Box<VecDeque<Letter>>>,
-}
+pub struct Mailbox(u32);
 
 impl Mailbox {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.first.ack[0] == 0
+        self.0 == 0
+    }
+}
+
+/// The letters of all of a shard's mailboxes. Two in three are empty at any time.
+pub struct Letters {
+    all: Vec<Letter>,
+    spare: Vec<u32>,
+}
+
+impl Letters {
+    pub fn with_room(count: u32) -> Self {
+        let mut all = Vec::with_capacity(count as usize + 1);
+        advise_huge_pages(all.spare_capacity_mut());
+        all.resize(count as usize + 1, Letter { ack: [0; ACK_BYTES], arrives: ShortTick::of(0), next: 0 });
+        Self { all, spare: (1..=count).rev().collect() }
     }
 
-    /// False if it is full, or this ack overtakes another.
-    #[inline]
-    pub fn put(&mut self, arrives: Tick, ack: &[u8; ACK_BYTES]) -> bool {
-        let letter = Letter { ack: *ack, arrives: arrives as u32 };
-        if self.is_empty() {
-            self.first = letter;
-            return true;
+    #[inline(always)]
+    pub fn prefetch(&self, mailbox: &Mailbox) {
+        prefetch_at(&self.all, mailbox.0 as usize);
+    }
+
+    /// False if there is no room, or this ack overtakes another.
+    #[inline(always)]
+    pub fn put(&mut self, mailbox: &mut Mailbox, arrives: Tick, ack: &[u8; ACK_BYTES]) -> bool {
+        let newest = mailbox.0 as usize;
+        if newest != 0 && self.all[newest].arrives.passed(arrives).is_none() {
+            return false;
         }
-        self.put_later(letter)
-    }
-
-    #[inline(never)]
-    fn put_later(&mut self, letter: Letter) -> bool {
-        let Self { first, later } = std::mem::take(self);
-        let mut later = later.unwrap_or_default();
-        let in_order = letter.arrives.wrapping_sub(later.back().unwrap_or(&first).arrives).cast_signed() >= 0;
-        let fits = in_order && later.len() < MAX_LATER;
-        later.extend(fits.then_some(letter));
-        *self = Self { first, later: Some(later) };
-        fits
-    }
-
-    /// The oldest ack and the time of its arrival, if that has come.
-    #[inline]
-    pub fn take(&mut self, now_us: u64) -> Option<(u64, [u8; ACK_BYTES])> {
-        let (now, Letter { ack, arrives }) = (now_us / TICK_US, self.first);
-        let ago = u32::try_from((now as u32).wrapping_sub(arrives).cast_signed())
-            .ok()
-            .filter(|_| !self.is_empty())?;
-        if let Some(mut later) = std::mem::take(self).later
-            && let Some(first) = later.pop_front()
-        {
-            *self = Self { first, later: Some(later) };
+        let Some(place) = self.spare.pop().or_else(|| self.grow()) else { return false };
+        if let Some(&later) = self.spare.get(self.spare.len().wrapping_sub(AHEAD)) {
+            prefetch_at(&self.all, later as usize);
         }
-        Some(((now - Tick::from(ago)) * TICK_US, ack))
+        let next = if newest == 0 { place } else { std::mem::replace(&mut self.all[newest].next, place) };
+        self.all[place as usize] = Letter { ack: *ack, arrives: ShortTick::of(arrives), next };
+        mailbox.0 = place;
+        true
+    }
+
+    #[cold]
+    fn grow(&mut self) -> Option<u32> {
+        (self.all.len() < MAX_LETTERS).then(|| {
+            self.all.push(self.all[0]);
+            self.all.len() as u32 - 1
+        })
+    }
+
+    /// The oldest ack and the tick of its arrival, if that has come.
+    #[inline(always)]
+    pub fn take(&mut self, mailbox: &mut Mailbox, now: Tick) -> Option<(Tick, &[u8; ACK_BYTES])> {
+        if mailbox.is_empty() {
+            return None;
+        }
+        let oldest = self.all[mailbox.0 as usize].next as usize;
+        let arrived = self.all[oldest].arrives.passed(now)?;
+        self.drop_oldest(mailbox);
+        Some((arrived, &self.all[oldest].ack))
+    }
+
+    pub fn empty(&mut self, mailbox: &mut Mailbox) {
+        while !mailbox.is_empty() {
+            self.drop_oldest(mailbox);
+        }
+    }
+
+    #[inline(always)]
+    fn drop_oldest(&mut self, mailbox: &mut Mailbox) {
+        let oldest = self.all[mailbox.0 as usize].next;
+        if oldest == mailbox.0 {
+            mailbox.0 = 0;
+        } else {
+            self.all[mailbox.0 as usize].next = self.all[oldest as usize].next;
+        }
+        self.spare.push(oldest);
     }
 }
 
@@ -83,16 +115,21 @@ mod tests {
 
     #[test]
     fn acks_come_out_once_and_in_order_with_the_times_of_their_arrival() {
-        let (mut mailbox, arrives) = (Mailbox::default(), (1 << 32) - 1);
-        assert_eq!(mailbox.take(9 * TICK_US), None);
-        assert!(mailbox.put(arrives, &[0x20; ACK_BYTES]) && mailbox.put(arrives + 9, &[0x21; ACK_BYTES]));
-        assert!(!mailbox.put(arrives + 8, &[0x22; ACK_BYTES]));
-        assert_eq!(mailbox.take(arrives * TICK_US - 1), None);
-        assert_eq!(mailbox.take((arrives + 8) * TICK_US), Some((arrives * TICK_US, [0x20; ACK_BYTES])));
-        assert_eq!(mailbox.take((arrives + 8) * TICK_US), None);
-        let later_us = (arrives + 400) * TICK_US;
-        assert_eq!(mailbox.take(later_us), Some(((arrives + 9) * TICK_US, [0x21; ACK_BYTES])));
-        assert_eq!(mailbox.take(later_us), None);
-        assert_eq!((0..1000).filter(|_| mailbox.put(arrives, &[0x20; ACK_BYTES])).count(), 1 + MAX_LATER);
+        let (mut letters, arrives) = (Letters::with_room(1), (1 << 32) - 1);
+        let (mut own, mut other) = (Mailbox::default(), Mailbox::default());
+        assert_eq!(letters.take(&mut own, 9), None);
+        assert!(letters.put(&mut own, arrives, &[1; ACK_BYTES]));
+        assert!(letters.put(&mut other, arrives, &[7; ACK_BYTES]));
+        assert!([2, 3].iter().all(|&ack| letters.put(&mut own, arrives + 9, &[ack; ACK_BYTES])));
+        assert!(!letters.put(&mut own, arrives + 8, &[4; ACK_BYTES]));
+        assert_eq!(letters.take(&mut own, arrives - 1), None);
+        assert_eq!(letters.take(&mut own, arrives + 8), Some((arrives, &[1; ACK_BYTES])));
+        assert_eq!(letters.take(&mut own, arrives + 8), None);
+        for ack in [2, 3] {
+            assert_eq!(letters.take(&mut own, arrives + 400), Some((arrives + 9, &[ack; ACK_BYTES])));
+        }
+        assert_eq!(letters.take(&mut own, arrives + 400), None);
+        letters.empty(&mut other);
+        assert_eq!((letters.spare.len(), letters.take(&mut other, arrives)), (4, None));
     }
 }

@@ -8,6 +8,7 @@ mod down;
 mod inflow;
 mod line;
 mod mailbox;
+mod naps;
 mod offered;
 mod ports;
 mod up;
@@ -20,16 +21,19 @@ use anyhow::ensure;
 use nordlicht_wire::{Ack, Hello, Welcome};
 pub use offered::Offered;
 
-pub use self::commands::{CommandId, Commands, Parsed, Verifier};
+pub use self::commands::{CommandId, Commands, Parsed, Reader, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
 pub use self::down::Downlinks;
-pub use self::line::{Line, NO_CONCENTRATOR, Trips, WayDown, fault};
-pub use self::mailbox::Mailbox;
+use self::down::Links;
+pub use self::line::{Line, NO_CONCENTRATOR, Trips, fault};
+pub use self::mailbox::{Letters, Mailbox};
+pub use self::naps::Naps;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
 pub use self::up::Uplinks;
 use crate::protocol::ConcentratorFault;
+use crate::wheel::Tick;
 
 /// The longest frame on the way up, but for batches, and down.
 pub const UP_BYTES: usize = Hello::LEN;
@@ -91,8 +95,9 @@ impl<const N: usize> Frame<N> {
 /// The far ends of the links.
 pub struct Exchange {
     concentrators: Vec<Concentrator>,
-    /// By concentrator: when its next bundle leaves.
+    /// By concentrator: when its bundler next has work, and the earliest time at which its inflow can.
     due_us: Vec<u64>,
+    sweep_us: Vec<u64>,
     /// The devices that share each socket. Empty on loopback.
     neighbours: Vec<Directory>,
     /// By due time and serial number: a packet and its concentrator.
@@ -119,7 +124,8 @@ impl Exchange {
 
 pub struct Network {
     pub lines: Vec<Line>,
-    ways: Vec<WayDown>,
+    pub letters: Letters,
+    pub naps: Naps,
     pub trips: Trips,
     pub up: Uplinks,
     pub exchange: Exchange,
@@ -153,6 +159,7 @@ impl Network {
         let ports = Ports::open(relays, concentrators.len(), devices, neighbours.len())?;
         let exchange = Exchange {
             due_us: vec![u64::MAX; concentrators.len()],
+            sweep_us: vec![u64::MAX; concentrators.len()],
             concentrators: concentrators.into_iter().map(Concentrator::new).collect(),
             neighbours,
             delayed: BTreeMap::new(),
@@ -160,35 +167,45 @@ impl Network {
             overflows: 0,
             offered: Offered::default(),
         };
-        let ways =
-            lines.iter().map(|line| WayDown { last: line.last_up, link: line.link, open: false }).collect();
-        Ok(Self { lines, ways, trips, up: Uplinks::new(now_us, devices as usize), exchange, ports })
+        let (letters, naps) = (Letters::with_room(devices), Naps::new(lines.len()));
+        Ok(Self { lines, letters, naps, trips, up: Uplinks::new(now_us, devices as usize), exchange, ports })
     }
 
-    /// Starts a fault on a concentrator, and returns the devices behind it.
-    pub fn begin(
-        &mut self,
-        now_us: u64,
-        concentrator: u16,
-        id: u32,
-        fault: &ConcentratorFault,
-    ) -> Range<u32> {
+    pub fn homes_behind(&self, concentrator: u16) -> Range<u32> {
+        self.exchange.concentrators[usize::from(concentrator)].directory.homes.clone()
+    }
+
+    /// Starts a fault on a concentrator.
+    pub fn begin(&mut self, now_us: u64, concentrator: u16, id: u32, fault: &ConcentratorFault) {
         self.single_out(now_us, concentrator);
         let concentrator = &mut self.exchange.concentrators[usize::from(concentrator)];
         concentrator.faults.push((id, fault.clone()));
-        let homes = concentrator.directory.homes.clone();
         if *fault == ConcentratorFault::Down {
             concentrator.crash();
-            homes.clone().for_each(|home| self.change_line(home, |line| line.heard_at = None));
+            concentrator
+                .directory
+                .homes
+                .clone()
+                .for_each(|home| self.lines[home as usize].set_heard_at(None));
         }
-        homes
     }
 
-    /// Changes a line's faults or addresses.
-    pub fn change_line(&mut self, home: u32, change: impl FnOnce(&mut Line)) {
+    /// Has every concentrator's next command applied on the real clock, even if it changes nothing.
+    pub fn expect_change(&mut self) {
+        self.exchange.concentrators.iter_mut().for_each(|concentrator| concentrator.gist = None);
+    }
+
+    #[inline(always)]
+    pub fn take_ack(&mut self, home: u32, now: Tick) -> Option<(Tick, &[u8; ACK_BYTES])> {
+        self.letters.take(&mut self.lines[home as usize].mailbox, now)
+    }
+
+    /// Loses what waits for a device.
+    pub fn power_off(&mut self, home: u32) {
         let line = &mut self.lines[home as usize];
-        change(line);
-        self.ways[home as usize].open = line.is_heard() && line.takes_commands();
+        self.letters.empty(&mut line.mailbox);
+        (line.renewal, line.is_current) = (None, false);
+        self.naps.end(home);
     }
 
     pub fn end(&mut self, now_us: u64, index: u16, id: u32) {
@@ -203,7 +220,7 @@ impl Network {
     pub fn release(&mut self, now_us: u64, down: &mut Downlinks) {
         while let Some(due) = self.exchange.delayed.first_entry().filter(|first| first.key().0 <= now_us) {
             let (index, packet) = due.remove();
-            let Self { lines, ways, trips, exchange, ports, .. } = self;
+            let Self { lines, letters, trips, exchange, ports, .. } = self;
             let concentrator = &exchange.concentrators[usize::from(index)];
             match packet {
                 Packet::ToServer(to, datagram) => {
@@ -220,8 +237,7 @@ impl Network {
                         now_us,
                         &mut exchange.concentrators[usize::from(index)],
                         &datagram,
-                        (lines, ways),
-                        trips,
+                        Links { lines, letters, trips },
                     );
                 }
             }

@@ -3,20 +3,17 @@
 use std::net::SocketAddr;
 
 use nordlicht_device::{LONGEST_FRAME, Path};
-use nordlicht_runtime::prefetch;
 use nordlicht_wire::{Key, Kind, Reading, frames};
 
 use super::bundling::{Scratch, leaves_us};
 use super::concentrator::{Fate, Packet, Peer, fate};
-use super::inflow::Queued;
+use super::inflow::Sent;
 use super::offered::is_for_gateway;
 use super::ports::Ports;
 use super::{Exchange, Frame, NO_CONCENTRATOR, Network, UP_BYTES, fault};
-use crate::wheel::{Tick, Wheel};
+use crate::wheel::{TICK_US, Tick, Wheel};
 
 pub struct Uplinks {
-    /// When bundles were last closed.
-    pub(super) now: Tick,
     /// All frames but those in a concentrator's inflow.
     wheel: Wheel<Frame<UP_BYTES>>,
     /// Those that are too long for it.
@@ -34,7 +31,7 @@ impl Uplinks {
     pub fn new(now_us: u64, devices: usize) -> Self {
         let (crossed, scratch, servers, gateways) = Default::default();
         let wheel = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
-        Self { now: 0, wheel, batches: Wheel::new(now_us), crossed, scratch, servers, gateways }
+        Self { wheel, batches: Wheel::new(now_us), crossed, scratch, servers, gateways }
     }
 
     pub(super) fn server<const N: usize>(&self, frame: &Frame<N>) -> &SocketAddr {
@@ -43,6 +40,15 @@ impl Uplinks {
 
     pub(super) fn overflows(&self) -> u64 {
         self.wheel.overflows + self.batches.overflows
+    }
+
+    #[inline(always)]
+    fn push(&mut self, tick: Tick, way: &Frame<0>, bytes: &[u8]) {
+        if bytes.len() <= UP_BYTES {
+            self.wheel.push(tick, way.with(bytes))
+        } else {
+            self.batches.push(tick, way.with(bytes))
+        }
     }
 
     fn number(&mut self, server: SocketAddr, frame: &[u8]) -> u16 {
@@ -72,33 +78,57 @@ impl Network {
         (reading, key): (&Reading, &Key),
         copies: u8,
     ) -> Option<u64> {
-        let line = &mut self.lines[home as usize];
-        if path.bundled
-            && let Some(server) = line.gateway()
-            && line.faults & fault::OFFLINE_OUT == 0
-            && line.is_heard()
-            && let Some(concentrator) = self.exchange.concentrators.get_mut(usize::from(line.concentrator))
-            && concentrator.faults.is_empty()
-            && concentrator.inflow.has_room()
+        if let Some(server) = self.lines[home as usize].gateway()
+            && path.bundled
+            && self.flows_in(home)
         {
             debug_assert_eq!(&self.up.servers[usize::from(server)], path.server);
-            let link = (home - concentrator.directory.homes.start) as u16;
-            let due_us = &mut self.exchange.due_us[usize::from(line.concentrator)];
-            let (queued, now) = (Queued::new((reading, key), link, server, copies), self.up.now);
-            return self.trips.cross(
-                line.link,
-                &mut line.last_up,
-                sent_us,
-                #[inline(always)]
-                |tick| {
-                    // If a shard that is behind sent such bundles at once, they would be small, and it would stay behind.
-                    concentrator.inflow.put_off = concentrator.inflow.put_off.max(now.saturating_sub(tick));
-                    concentrator.inflow.push(tick.max(now), queued);
-                    *due_us = leaves_us(tick.max(now)).min(*due_us);
-                },
-            );
+            return self.flow_in(sent_us, home, server, Sent::Reading(reading, key), copies);
         }
+        self.seal_and_send(sent_us, home, path, (*reading, key), copies)
+    }
+
+    #[inline(never)]
+    fn seal_and_send(
+        &mut self,
+        sent_us: u64,
+        home: u32,
+        path: Path<'_>,
+        (reading, key): (Reading, &Key),
+        copies: u8,
+    ) -> Option<u64> {
         self.send_copies(sent_us, home, path, &reading.seal(key), copies)
+    }
+
+    /// Whether what a device sends to gateways through its concentrator may go into that one's inflow.
+    #[inline(always)]
+    pub(super) fn flows_in(&self, home: u32) -> bool {
+        let line = &self.lines[home as usize];
+        let Some(concentrator) = self.exchange.concentrators.get(usize::from(line.concentrator)) else {
+            return false;
+        };
+        line.faults & fault::OFFLINE_OUT == 0
+            && line.is_heard()
+            && concentrator.faults.is_empty()
+            && concentrator.inflow.has_room()
+    }
+
+    #[inline(always)]
+    fn flow_in(&mut self, sent_us: u64, home: u32, server: u16, sent: Sent, copies: u8) -> Option<u64> {
+        let line = &mut self.lines[home as usize];
+        let concentrator = &mut self.exchange.concentrators[usize::from(line.concentrator)];
+        let sweep_us = &mut self.exchange.sweep_us[usize::from(line.concentrator)];
+        let link = (home - concentrator.directory.homes.start) as u16;
+        self.trips.cross(
+            line.link,
+            &mut line.last_up,
+            sent_us,
+            #[inline(always)]
+            |tick| {
+                *sweep_us =
+                    leaves_us(concentrator.inflow.push(tick, (link, server), sent, copies)).min(*sweep_us)
+            },
+        )
     }
 
     /// Sends a frame several times, back to back. The copies share one draw of the link's delay and loss.
@@ -123,43 +153,39 @@ impl Network {
         } else if is(Kind::Hello) {
             line.greeted_directly = !path.bundled;
         }
+        if path.bundled && is_for_gateway(bytes[0]) && self.flows_in(home) {
+            return self.flow_in(sent_us, home, server, Sent::Sealed(bytes), copies);
+        }
+        let line = &mut self.lines[home as usize];
         let concentrator = if path.bundled { line.concentrator } else { NO_CONCENTRATOR };
         let (address, news) = (line.address, !line.is_heard());
-        self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| {
-            let empty = Frame::<0> { server, concentrator, address, news, copies, ..Frame::new(home, &[]) };
-            if bytes.len() <= UP_BYTES {
-                self.up.wheel.push(tick, empty.with(bytes))
-            } else {
-                self.up.batches.push(tick, empty.with(bytes))
-            }
-        })
+        let way = Frame { server, concentrator, address, news, copies, ..Frame::new(home, &[]) };
+        self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| self.up.push(tick, &way, bytes))
     }
 
-    /// Starts loading what sending a reading touches of each concentrator.
-    pub fn prefetch_inflows(&self) {
-        self.exchange.concentrators.iter().for_each(|concentrator| {
-            concentrator.inflow.prefetch();
-            prefetch(&concentrator.directory);
-        });
-    }
-
-    /// Puts the readings that are on their way to a concentrator on the wheel, where each meets its own fate.
+    /// Empties a concentrator's inflow: into its bundler, and onto the wheel, where each frame meets its own fate.
     pub(super) fn single_out(&mut self, now_us: u64, index: u16) {
-        self.collect(now_us, index);
         let concentrator = &mut self.exchange.concentrators[usize::from(index)];
-        for (tick, queued @ Queued { link, server, .. }) in concentrator.inflow.drain() {
-            let (sealed, copies) = (queued.reading().seal(&queued.key), queued.copies());
-            let home = concentrator.directory.homes.start + u32::from(link);
-            let address = self.lines[home as usize].address;
-            let frame = Frame {
-                server,
-                concentrator: index,
-                address,
-                news: true,
-                copies,
-                ..Frame::new(home, &sealed)
-            };
-            self.up.wheel.push(tick, frame);
+        let first_home = concentrator.directory.homes.start;
+        for lane in std::mem::take(&mut concentrator.inflow.lanes) {
+            let server = lane.server;
+            lane.drain(|tick, queued, bytes| {
+                let home = first_home + u32::from(queued.link);
+                let (address, copies) = (self.lines[home as usize].address, queued.copies);
+                let way = Frame {
+                    server,
+                    concentrator: index,
+                    address,
+                    news: true,
+                    copies,
+                    ..Frame::new(home, &[])
+                };
+                if tick <= now_us / TICK_US {
+                    self.bundle(tick * TICK_US, &way.with::<LONGEST_FRAME>(bytes));
+                } else {
+                    self.up.push(tick, &way, bytes);
+                }
+            });
         }
     }
 

@@ -9,7 +9,7 @@ use nordlicht_wire::{Interval, WINDOW_MS};
 
 use super::work::visit;
 use super::{Feeder, Shard};
-use crate::home::{FOR_ALL, Home, Obeyed, World};
+use crate::home::{Footprint, Home, Obeyed, World};
 use crate::network::{ADDRESSES, CommandId, Parsed, fault};
 use crate::protocol::Fault;
 use crate::status::Work;
@@ -84,6 +84,12 @@ fn disturbs(effect: Option<DeviceEffect>) -> bool {
     matches!(effect, None | Some(Off { .. } | Offline { .. } | Hold | Garble))
 }
 
+/// Whether it leaves a device's clock, power and commands alone, and lets it nap on.
+fn spares_naps(effect: Option<DeviceEffect>) -> bool {
+    use DeviceEffect::{DropAcks, Flood, Overload, Rate, Stuck};
+    matches!(effect, Some(DropAcks | Flood { .. } | Overload { .. } | Rate { .. } | Stuck { .. }))
+}
+
 impl Shard {
     /// Returns how many of the shard's devices it strikes.
     pub(super) fn begin(&mut self, now_us: u64, id: u32, fault: &Fault) -> u32 {
@@ -97,14 +103,20 @@ impl Shard {
                 let struck = |feeder| devices.within(whole(feeder)).map(|range| range.len()).sum();
                 active.struck = self.feeders.iter().map(struck).collect();
                 active.effect = Some(*effect);
+                self.catch_up(now_us, &active.homes, active.effect);
             }
             Fault::Concentrators { concentrators, effect } => {
                 for (local, _) in
                     (0..).zip(&self.concentrators).filter(|(_, index)| concentrators.contains(index))
                 {
-                    active.homes.extend(self.world.network.begin(now_us, local, id, effect));
+                    active.homes.extend(self.world.network.homes_behind(local));
                     active.concentrators.push(local);
                 }
+                self.catch_up(now_us, &active.homes, None);
+                active
+                    .concentrators
+                    .iter()
+                    .for_each(|&local| self.world.network.begin(now_us, local, id, effect));
             }
         }
         let (homes, effect) = (active.homes.clone(), active.effect);
@@ -131,6 +143,7 @@ impl Shard {
     pub(super) fn end(&mut self, now_us: u64, id: u32) {
         let Some(place) = self.faults.active.iter().position(|active| active.id == id) else { return };
         let Active { homes, effect, concentrators, .. } = self.faults.active.remove(place);
+        self.catch_up(now_us, &homes, effect);
         concentrators.into_iter().for_each(|concentrator| self.world.network.end(now_us, concentrator, id));
         self.update(now_us, &homes, effect);
         if let Some(DeviceEffect::Off { spread_s }) = effect {
@@ -144,6 +157,20 @@ impl Shard {
         if effect == Some(DeviceEffect::Hold) {
             let (Faults { held, released, .. }, lines) = (&mut self.faults, &self.world.network.lines);
             released.extend(held.extract_if(.., |(home, _)| lines[*home as usize].faults & fault::HOLD == 0));
+        }
+    }
+
+    /// Has `homes` do what has waited and a fault would bear on, before that begins or ends.
+    fn catch_up(&mut self, now_us: u64, struck: &[u32], effect: Option<DeviceEffect>) {
+        let Self { homes, world, down, .. } = self;
+        let waits = |&home: &u32| !spares_naps(effect) || world.network.nap_over(home, now_us).is_some();
+        let (waiting, known) =
+            (Vec::from_iter(struck.iter().copied().filter(waits)), &mut down.known.reader());
+        visit(homes, world, &waiting, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
+            home.catch_up(world, known, index, now_us);
+        });
+        for &home in struck.iter().filter(|_| !spares_naps(effect)) {
+            down.single_out(now_us, home, &mut world.network.lines[home as usize]);
         }
     }
 
@@ -202,7 +229,7 @@ impl Shard {
                     self.homes[home as usize].set_drift(world, home, now_us, drift_ppm)
                 }
                 Some(DeviceEffect::Readdress) => {
-                    world.network.change_line(home, |line| line.address = (line.address + 1) % ADDRESSES);
+                    line.address = (line.address + 1) % ADDRESSES;
                     if let Some(recorder) = &mut world.recorder {
                         recorder.disturb(home as usize, now_us, self.homes[home as usize].follows(now_us));
                         recorder.undisturb(home as usize, now_us);
@@ -221,7 +248,9 @@ impl Shard {
             }
             world.set_faults(home, faults);
             if matches!(effect, Some(DeviceEffect::Overload { .. })) {
-                self.homes[home as usize].update_headroom(world, home, now_us);
+                self.homes[home as usize].update_claim(world, home, now_us);
+            } else if !spares_naps(effect) {
+                self.homes[home as usize].reconsider_nap(world, home, now_us);
             }
         }
     }
@@ -292,6 +321,7 @@ impl Shard {
     fn deliver_again(&mut self, now_us: u64, home: u32, id: CommandId) {
         let Self { homes, world, down, faults, .. } = self;
         let Some(parsed) = down.known.get(id) else { return };
+        homes[home as usize].catch_up_on_orders(world, &mut down.known.reader(), home, now_us);
         if let Some(obeyed) = faults.deliver(&mut homes[home as usize], world, &parsed, (home, id), now_us) {
             world.obeyed(&[home], now_us, &parsed, obeyed);
         }
@@ -299,8 +329,8 @@ impl Shard {
 
     /// Takes one turn at each flood, and says whether any is behind.
     pub(super) fn flood(&mut self) -> bool {
-        let Self { homes, world, faults, .. } = self;
-        let mut behind = false;
+        let Self { homes, world, faults, down, .. } = self;
+        let (mut behind, known) = (false, &mut down.known.reader());
         for fault in faults.active.iter_mut().filter(|fault| !fault.homes.is_empty()) {
             let Some(DeviceEffect::Flood { factor }) = fault.effect else { continue };
             let (count, elapsed_us) = (fault.homes.len() as u64, true_monotonic_us() - fault.since_us);
@@ -312,9 +342,10 @@ impl Shard {
                 .min(count - first)
                 .min((FLOOD_TURN / FLOOD_ROUND_WINDOWS / factor.max(1.0)).ceil() as u64);
             let flooding = &fault.homes[first as usize..(first + bursts) as usize];
-            visit(homes, world, flooding, (|&home| home, FOR_ALL), |home, world, &index, now_us| {
+            visit(homes, world, flooding, (|&home| home, Footprint::All), |home, world, &index, now_us| {
                 let own = 8 / world.network.lines[index as usize].interval.eighths();
                 let frames = (FLOOD_ROUND_WINDOWS * (factor - f64::from(own)) + world.rng.f64()) as usize;
+                home.catch_up(world, known, index, now_us);
                 home.flood(world, index, now_us, frames, round);
             });
             world.late(

@@ -13,7 +13,7 @@ use nordlicht_wire::{Class, DeviceId};
 
 use self::faults::Faults;
 pub use self::running::{Instruction, Report, Running};
-use crate::home::{Home, LAG_US, World};
+use crate::home::{Home, LAG_US, WINDOW_US, World};
 use crate::network::{Directory, Downlinks};
 use crate::plan::Plan;
 use crate::protocol::Order;
@@ -46,10 +46,9 @@ pub struct Shard {
     boots: Wheel<(u32, bool)>,
     faults: Faults,
     rests_until_us: u64,
-    /// When a command last changed what the law asks of a device.
-    changed_us: u64,
-    /// Room for the alarms that are due.
+    /// Room for the alarms that are due, and for the homes of a sweep.
     waking: Vec<(u32, u32)>,
+    napping: Vec<u32>,
     /// Touched memory that goes back to the allocator once all shards are built, for whatever grows later.
     reserve: Vec<Vec<u8>>,
 }
@@ -108,7 +107,7 @@ impl Shard {
         published.batteries.clone_from(&status.batteries);
         published.overflows = status.overflows + overflows;
         // The margin lets the last samples be taken.
-        published.sampling_stopped = now_us.saturating_sub(PUBLISH_US) >= self.world.sample_until_us;
+        published.sampling_stopped = now_us.saturating_sub(WINDOW_US) >= self.world.sample_until_us;
     }
 
     fn finish(mut self, now_us: u64) -> anyhow::Result<String> {

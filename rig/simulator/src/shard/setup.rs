@@ -8,7 +8,7 @@ use fastrand::Rng;
 use nordlicht_core::Settings;
 use nordlicht_record::{Recorder, Setup, Watched, trace_one_in};
 use nordlicht_runtime::{advise_huge_pages, true_monotonic_us};
-use nordlicht_scenario::{Draws, Fleet, Gaussian, MeterKind, Scenario};
+use nordlicht_scenario::{Draws, Fleet, Gaussian, Meter, MeterKind, Scenario};
 use nordlicht_wire::{Class, DeviceId, MasterKey, Seat, phase_ms};
 
 use super::faults::Faults;
@@ -61,7 +61,13 @@ impl Shard {
         let seed = Draws::new(scenario.seed, "shard").fork(plan.index.into()).bits(number as u64);
         let mut rng = Rng::with_seed(seed);
         let (telemetry, control) = (MasterKey(plan.keys.telemetry), MasterKey(plan.keys.control));
-        let factory = Factory { telemetry, control, relays: plan.relays.clone(), boot };
+        let factory = Factory {
+            telemetry,
+            control,
+            relays: plan.relays.clone(),
+            boot,
+            battery_wh: fleet.battery_wh as f32,
+        };
         let count = pieces.iter().map(|piece| piece.devices.len()).sum();
 
         let (mut homes, mut lines, built_us) = (huge(count), huge(count), true_monotonic_us());
@@ -103,7 +109,7 @@ impl Shard {
                 seat,
                 zone: homes[home as usize].household.zone,
                 trip_us: trip_us(line).unwrap_or(0) as u32,
-                settling_ms: homes[home as usize].meter.kind.settling_ms(),
+                settling_ms: fleet.meters[usize::from(homes[home as usize].meter_kind)].1.settling_ms(),
             };
             let mut recorder = Recorder::new(Setup {
                 name: name.clone(),
@@ -137,6 +143,7 @@ impl Shard {
             deferred: VecDeque::new(),
             unseated: 0,
             sample_until_us: u64::MAX,
+            behind_us: 0,
             overload_w: vec![0.0; feeders.len()],
         };
 
@@ -155,7 +162,7 @@ impl Shard {
             boots,
             faults,
             rests_until_us: 0,
-            changed_us: 0,
+            napping: Vec::new(),
             waking,
             reserve,
         })
@@ -203,14 +210,24 @@ fn build(
         (fleet.devices_on(piece.feeder), homes.len(), Draws::new(fleet.seed, "appliance"));
     let appliance =
         |id: DeviceId| Appliance::new(fleet.class(id), &mut Rng::with_seed(draws.bits(id.into())));
+    let charges = Draws::new(fleet.seed, "charge");
+    let charge = |id: DeviceId| 4 + charges.below(id.into(), 8) as u8;
+    let meter =
+        |id: DeviceId| (Meter::kind_drawn(&fleet.meters, fleet.seed, id.into()) as u8, fleet.meter(id).draws);
     let limit_w = Settings::DEFAULT_LIMIT_W_PER_DEVICE as f32 * all.len() as f32;
     let load_w = all.clone().map(|id| f64::from(appliance(id).schedule_w)).sum::<f64>() as f32;
     let (share, mut by_seat) = ((NORMAL_LOAD * limit_w / load_w.abs()).min(1.0), vec![u32::MAX; all.len()]);
     let zone = grid.zone(piece.feeder);
     for &id in devices {
         by_seat[(id - all.start) as usize] = homes.len() as u32;
-        let (mut home, own) =
-            Home::new(fleet.id(id), (piece.feeder, local), zone, (appliance(id), fleet.meter(id)), factory);
+        let (mut home, own) = Home::new(
+            fleet.id(id),
+            (piece.feeder, local),
+            zone,
+            (appliance(id), charge(id)),
+            meter(id),
+            factory,
+        );
         home.household.appliance.scale(share);
         homes.push(home);
         papers.push(own);

@@ -1,10 +1,10 @@
 //! A shard's work, in short turns, so that nothing waits long behind something less urgent.
 
-use nordlicht_runtime::{prefetch, prefetch_bytes, true_monotonic_us};
+use nordlicht_runtime::{prefetch_at, prefetch_bytes, true_monotonic_us};
 
 use super::Shard;
 use crate::grid::law;
-use crate::home::{self, Footprint, Home, Obeyed, WINDOW_US, World};
+use crate::home::{COMMAND_BYTES, Footprint, Home, Obeyed, WINDOW_US, World};
 use crate::network::{Downlinks, Parsed};
 use crate::status::{Edge, Work};
 use crate::wheel::TICK_US;
@@ -18,8 +18,8 @@ const FRAMES_UP: usize = 4096;
 const NOTICES: usize = 1024;
 const ACKS: usize = 1024;
 const BOOTS: usize = 256;
-/// How many homes ahead the loop fetches, and how many share one reading of the clock.
-const AHEAD: usize = 12;
+/// How many homes ahead the loop fetches, or twice that for commands, and how many share one reading of the clock.
+const AHEAD: usize = 6;
 const BATCH: usize = 32;
 /// Until time 0, no device boots while this many of the shard's wait for their seats.
 const MAX_UNSEATED: u32 = 2000;
@@ -28,21 +28,40 @@ const MAX_UNSEATED: u32 = 2000;
 /// catch up. None boots for as long again.
 const MAX_WARM_UP_LAG_US: u64 = 25_000;
 const REST_US: u64 = 100_000;
-/// For so long after one device has changed its order, others are expected to. Most commands only renew one.
-const CHANGE_US: u64 = 50_000;
 
 #[inline(always)]
-fn fetch(homes: &[Home], world: &World, index: usize, footprint: &Footprint) {
-    prefetch(&homes[index].household);
-    prefetch_bytes(&homes[index], footprint.bytes.clone());
-    if footprint.readings {
-        prefetch(&world.network.lines[index]);
-    }
+fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
+    prefetch_bytes(
+        &homes[index],
+        0..if footprint == Footprint::Command { COMMAND_BYTES } else { size_of::<Home>() },
+    );
+    prefetch_at(&world.network.lines, index);
     if let Some(recorder) = &world.recorder {
-        prefetch(&recorder.states()[index]);
-        if footprint.orders {
-            prefetch(&recorder.orders()[index]);
+        prefetch_at(recorder.states(), index);
+        if footprint == Footprint::Command {
+            prefetch_at(recorder.orders(), index);
         }
+    }
+}
+
+/// Fetches what only a home and its line can point to.
+#[inline(always)]
+fn fetch_more(
+    homes: &[Home],
+    World { network, .. }: &World,
+    (index, now_us): (u32, u64),
+    footprint: Footprint,
+) {
+    let (home, line) = (&homes[index as usize], &network.lines[index as usize]);
+    if footprint != Footprint::Command {
+        network.letters.prefetch(&line.mailbox);
+        home.prefetch_backlog(line);
+    } else if network.nap_over(index, now_us).is_some() {
+        network.letters.prefetch(&line.mailbox);
+        prefetch_bytes(home, COMMAND_BYTES..size_of::<Home>());
+    }
+    if footprint == Footprint::All {
+        home.prefetch_contacts();
     }
 }
 
@@ -56,21 +75,24 @@ pub fn visit<T>(
     (index, footprint): (impl Fn(&T) -> u32, Footprint),
     mut work: impl FnMut(&mut Home, &mut World, &T, u64),
 ) {
-    for entry in entries.iter().take(AHEAD) {
-        fetch(homes, world, index(entry) as usize, &footprint);
-    }
-    let mut now_us = 0;
+    let ahead = if footprint == Footprint::Command { 2 * AHEAD } else { AHEAD };
+    let mut now_us = true_monotonic_us();
+    entries.iter().take(ahead).for_each(|entry| fetch(homes, world, index(entry) as usize, footprint));
+    entries
+        .iter()
+        .take(ahead / 2)
+        .for_each(|entry| fetch_more(homes, world, (index(entry), now_us), footprint));
     for (place, entry) in entries.iter().enumerate() {
-        if place % BATCH == 0 {
-            now_us = true_monotonic_us();
+        if let Some(next) = entries.get(place + ahead) {
+            fetch(homes, world, index(next) as usize, footprint);
         }
-        if let Some(next) = entries.get(place + AHEAD) {
-            fetch(homes, world, index(next) as usize, &footprint);
-        }
-        if let Some(next) = entries.get(place + AHEAD / 2).filter(|_| footprint.readings) {
-            homes[index(next) as usize].prefetch_backlog(&world.network.lines[index(next) as usize]);
+        if let Some(next) = entries.get(place + ahead / 2) {
+            fetch_more(homes, world, (index(next), now_us), footprint);
         }
         work(&mut homes[index(entry) as usize], world, entry, now_us);
+        if place % BATCH == BATCH - 1 {
+            now_us = true_monotonic_us();
+        }
     }
 }
 
@@ -82,6 +104,7 @@ struct Run {
 }
 
 impl Run {
+    #[inline(never)]
     fn end(&mut self, world: &mut World, command: Option<&Parsed>) {
         if let (len @ 1.., Some(command)) = (std::mem::take(&mut self.len), command) {
             world.obeyed(&self.homes[..len], self.of.0, command, self.of.1);
@@ -103,6 +126,7 @@ impl Shard {
     fn take_steps(&mut self, now_us: u64) {
         let Self { plan, world, feeders, .. } = self;
         while let Some((at_us, step)) = world.grid.take_step(now_us) {
+            world.network.expect_change();
             let in_region = feeders
                 .iter()
                 .filter(|feeder| plan.scenario.fleet.region(feeder.directory.feeder) == step.region);
@@ -140,12 +164,10 @@ impl Shard {
                 .map(|(late_us, count)| self.world.late(Work::FramesUp, late_us, count))
         });
         if new_tick {
-            let World { network, status, recorder, .. } = &mut self.world;
-            network.close_bundles(true_monotonic_us(), |late_us, count| {
-                status.lag.add(Work::FramesUp, late_us, count);
-                recorder.iter_mut().for_each(|recorder| recorder.lag(late_us, count as u64));
-            });
+            self.world.network.close_bundles(true_monotonic_us());
         }
+        self.world.network.flush();
+        busy |= turn(samples, |now_us, _| self.sweep(now_us));
         self.world.network.flush();
         busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
@@ -157,47 +179,68 @@ impl Shard {
         busy || self.replay_commands() | self.flood()
     }
 
+    /// Whether samples are skipped, now that some are this late.
+    fn rests(&mut self, now_us: u64, late_us: u64, count: usize) -> bool {
+        let warming_up = self.world.grid.zero_us == u64::MAX;
+        if warming_up && late_us > MAX_WARM_UP_LAG_US && now_us >= self.rests_until_us {
+            self.rests_until_us = now_us + REST_US;
+            self.world.status.lag.add(Work::Samples, late_us, count);
+        }
+        warming_up && now_us < self.rests_until_us
+    }
+
+    #[inline(never)]
     fn sample(&mut self, now_us: u64, most: usize) -> Option<usize> {
         self.take_steps(now_us);
         let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
-        let due = &mut self.waking;
-        alarms.clone_into(due);
-        if self.world.grid.zero_us == u64::MAX {
-            if late_us > MAX_WARM_UP_LAG_US && now_us >= self.rests_until_us {
-                self.rests_until_us = now_us + REST_US;
-                self.world.status.lag.add(Work::Samples, late_us, due.len());
-            }
-            if now_us < self.rests_until_us {
-                let next = (now_us - late_us + WINDOW_US) / TICK_US;
-                due.iter().for_each(|&alarm| self.world.alarms.push(next, alarm));
-                return Some(due.len());
-            }
+        alarms.clone_into(&mut self.waking);
+        if self.rests(now_us, late_us, self.waking.len()) {
+            let next = (now_us - late_us + WINDOW_US) / TICK_US;
+            self.waking.iter().for_each(|&alarm| self.world.alarms.push(next, alarm));
+            return Some(self.waking.len());
         }
-        // A few samples would use few of these.
-        if due.len() > self.feeders.len() {
-            self.world.network.prefetch_inflows();
-            self.world.recorder.iter().for_each(|recorder| recorder.prefetch_sums(prefetch));
-        }
-        let fetch = (|alarm: &(u32, u32)| alarm.0, home::FOR_READINGS);
-        visit(&mut self.homes, &mut self.world, due, fetch, |home, world, &alarm, now_us| {
-            home.wake(world, alarm, now_us, late_us)
+        let Self { homes, world, down, waking, .. } = self;
+        let known = &mut down.known.reader();
+        visit(homes, world, waking, (|alarm| alarm.0, Footprint::All), |home, world, &alarm, now_us| {
+            home.hear_alarm(world, known, alarm, now_us, late_us)
         });
         // The recorder counts each sample's lag itself.
-        self.world.status.lag.add(Work::Samples, late_us, due.len());
-        Some(due.len())
+        world.status.lag.add(Work::Samples, late_us, waking.len());
+        Some(waking.len())
     }
 
+    /// Takes the samples for one concentrator's bundle, and sends that.
+    #[inline(never)]
+    fn sweep(&mut self, now_us: u64) -> Option<usize> {
+        let sweep = self.world.network.begin_sweep(now_us, &mut self.napping)?;
+        self.take_steps(now_us);
+        let rests = self.rests(now_us, sweep.late_us, self.napping.len());
+        let Self { homes, world, down, napping, .. } = self;
+        if rests {
+            napping.retain(|&home| !world.network.nap(home, now_us + WINDOW_US));
+        }
+        let known = &mut down.known.reader();
+        visit(homes, world, napping, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
+            let until_us = world.network.last_sent_us(index, now_us);
+            home.end_nap(world, known, index, until_us, (now_us, sweep.late_us));
+        });
+        world.status.lag.add(Work::Samples, sweep.late_us, napping.len());
+        let (late_us, frames) = world.network.end_sweep(sweep);
+        Some(1 + napping.len().max(world.late(Work::FramesUp, late_us, frames) / 4))
+    }
+
+    #[inline(never)]
     fn deliver_commands(&mut self, now_us: u64, most: usize) -> Option<usize> {
-        let Self { homes, world, down: Downlinks { known, commands, .. }, faults, changed_us, .. } = self;
+        let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
         let (late_us, due) = commands.take(now_us, most)?;
-        let orders = now_us < *changed_us + CHANGE_US;
+        let (arrived_us, renewals) = (now_us - late_us, &mut known.reader());
         let mut run = Run { homes: [0; BATCH], len: 0, of: Default::default() };
         let mut parsed = (due[0].1, known.get(due[0].1));
         visit(
             homes,
             world,
             due,
-            (|entry| entry.0, Footprint { orders, ..home::FOR_COMMAND }),
+            (|entry| entry.0, Footprint::Command),
             #[inline(always)]
             |home, world, &entry, now_us| {
                 if parsed.0 != entry.1 {
@@ -205,13 +248,11 @@ impl Shard {
                     parsed = (entry.1, known.get(entry.1));
                 }
                 let Some(command) = &parsed.1 else { return };
+                home.catch_up_on_orders(world, renewals, entry.0, arrived_us - TICK_US);
                 let Some(obeyed) = faults.deliver(home, world, command, entry, now_us) else { return };
                 if run.of != (now_us, obeyed) || run.len == BATCH {
                     run.end(world, Some(command));
                     run.of = (now_us, obeyed);
-                    if obeyed.asked_before != Some(command.command.head.response) {
-                        *changed_us = now_us;
-                    }
                 }
                 (run.homes[run.len], run.len) = (entry.0, run.len + 1);
             },
@@ -223,13 +264,16 @@ impl Shard {
 
     fn deliver_acks(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (late_us, due) = self.down.acks.take(now_us, most)?;
+        let known = &mut self.down.known.reader();
         visit(
             &mut self.homes,
             &mut self.world,
             due,
-            (|ack| ack.home, home::FOR_READINGS),
+            (|ack| ack.home, Footprint::Quiet),
             |home, world, ack, now_us| {
+                home.catch_up(world, known, ack.home, now_us);
                 home.hear_ack(world, ack.home, now_us, ack.bytes());
+                home.reconsider_nap(world, ack.home, now_us);
             },
         );
         Some(self.world.late(Work::Acks, late_us, due.len()))
@@ -237,12 +281,14 @@ impl Shard {
 
     fn deliver_notices(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (late_us, due) = self.down.notices.take(now_us, most)?;
+        let known = &mut self.down.known.reader();
         visit(
             &mut self.homes,
             &mut self.world,
             due,
-            (|frame| frame.home, home::FOR_ALL),
+            (|frame| frame.home, Footprint::All),
             |home, world, frame, now_us| {
+                home.catch_up(world, known, frame.home, now_us);
                 home.hear_notice(world, frame.home, now_us, frame.bytes());
             },
         );
