@@ -7,8 +7,7 @@ const QUANTILES: usize = 4096;
 const PARTS: f32 = 8192.0;
 
 /// Evenly spaced quantiles of the standard normal distribution. The outermost are 3.67 deviations out.
-/// Only the positive ones are kept, so that they stay in the cache.
-pub struct Gaussian([i16; QUANTILES / 2]);
+pub struct Gaussian([i16; QUANTILES]);
 
 impl Gaussian {
     /// All threads share one table, so that it stays in the cache.
@@ -21,14 +20,14 @@ impl Gaussian {
     fn new() -> Self {
         const STEP: f64 = 1e-5;
         let density = |x: f64| (-x * x / 2.0).exp() / std::f64::consts::TAU.sqrt();
-        let mut table = [0; QUANTILES / 2];
+        let mut table = [0; QUANTILES];
         let (mut x, mut mass) = (0.0, 0.0);
-        for (rank, quantile) in table.iter_mut().enumerate() {
+        for (rank, pair) in table.as_chunks_mut().0.iter_mut().enumerate() {
             while mass < (rank as f64 + 0.5) / QUANTILES as f64 {
                 mass += density(x + STEP / 2.0) * STEP;
                 x += STEP;
             }
-            *quantile = (x as f32 * PARTS).round() as i16;
+            *pair = [x, -x].map(|x| (x as f32 * PARTS).round() as i16);
         }
         Self(table)
     }
@@ -36,7 +35,7 @@ impl Gaussian {
     /// Uses the low 12 bits of `random`.
     #[inline(always)]
     pub fn draw(&self, random: u64) -> f32 {
-        f32::from(self.0[random as usize % QUANTILES / 2] * (1 - 2 * (random & 1) as i16)) / PARTS
+        f32::from(self.0[random as usize % QUANTILES]) / PARTS
     }
 }
 

@@ -131,13 +131,21 @@ impl TrueGrid {
 
     /// The next step that is due, with its time.
     pub fn take_step(&mut self, now_us: u64) -> Option<(u64, Step)> {
-        let round = self.steps_taken.checked_div(self.steps.len() as u64)?;
-        let step = self.steps[self.steps_taken as usize % self.steps.len()];
-        let at_us = self.zero_us.saturating_add(round * self.duration_us + (step.at * 1e6).round() as u64);
-        (at_us <= now_us && (self.endless || round == 0)).then(|| {
-            self.steps_taken += 1;
-            (at_us, step)
-        })
+        self.step(self.steps_taken).filter(|&(at_us, _)| at_us <= now_us).inspect(|_| self.steps_taken += 1)
+    }
+
+    /// Whether a step comes within the first of these times, or came within the second.
+    pub fn steps_within(&self, now_us: u64, (ahead_us, ago_us): (u64, u64)) -> bool {
+        let mut around =
+            (self.steps_taken.saturating_sub(1)..=self.steps_taken).filter_map(|it| self.step(it));
+        around.any(|(at_us, _)| (now_us.saturating_sub(ago_us)..now_us + ahead_us).contains(&at_us))
+    }
+
+    fn step(&self, number: u64) -> Option<(u64, Step)> {
+        let round =
+            number.checked_div(self.steps.len() as u64).filter(|&round| self.endless || round == 0)?;
+        let step = self.steps[number as usize % self.steps.len()];
+        Some((self.zero_us.saturating_add(round * self.duration_us + (step.at * 1e6).round() as u64), step))
     }
 
     /// Moves on by one millisecond of the scenario, if that is due. Returns its time, and fills in `zones`.

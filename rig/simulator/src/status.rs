@@ -127,7 +127,9 @@ impl Edge {
     /// Some devices went from one activation of their region to another.
     #[inline]
     pub fn shift(&mut self, now_us: u64, region: u16, from: i16, to: i16, devices: usize) {
-        let Some(&Some((before, after))) = self.asked.get(usize::from(region)) else { return };
+        let Some(&Some((before, after))) = self.asked.get(usize::from(region)).filter(|_| from != to) else {
+            return;
+        };
         let makes_half =
             |activation| (f64::from(activation) - before.midpoint(after)) * (after - before) >= 0.0;
         if !makes_half(from) && makes_half(to) {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use nordlicht_concentrator::{Bundler, READING_LINGER};
 use nordlicht_core::Mono;
+use nordlicht_scenario::Link;
 use nordlicht_wire::{Hello, Kind, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
@@ -115,6 +116,14 @@ impl Network {
     #[inline(always)]
     pub fn last_sent_us(&self, home: u32, now_us: u64) -> u64 {
         now_us - self.trips.least(self.lines[home as usize].link) * TICK_US
+    }
+
+    /// Lists all homes that have napped through a sample.
+    pub fn list_napping(&self, now_us: u64, napping: &mut Vec<u32>) {
+        let longest = Link::ALL.map(|link| self.trips.least(link)).into_iter().fold(0, Tick::max);
+        napping.clear();
+        self.naps.list_over(0..self.lines.len() as u32, now_us / TICK_US + longest, napping);
+        napping.retain(|&home| self.nap_over(home, now_us).is_some());
     }
 
     /// The sweep that is most overdue, if any is due. It lists in `napping` the homes whose readings can have arrived.

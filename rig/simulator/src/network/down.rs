@@ -194,7 +194,13 @@ impl Network {
     /// Starts the fan-outs that are due, to about `most` devices, and says whether more are waiting.
     ///
     /// Each is worked out at once, with the time at which its turn would come for each device.
-    pub fn fan_out(&mut self, now_us: u64, mut most: usize, down: &mut Downlinks) -> bool {
+    pub fn fan_out(
+        &mut self,
+        now_us: u64,
+        mut most: usize,
+        renewals_wait: bool,
+        down: &mut Downlinks,
+    ) -> bool {
         for concentrator in &mut self.exchange.concentrators {
             if concentrator.queued.is_empty()
                 || concentrator.busy_until_us > now_us
@@ -215,7 +221,7 @@ impl Network {
             // What a concentrator sends under a fault may reach nobody.
             let gist = gist.filter(|_| concentrator.faults.is_empty());
             let renews = std::mem::replace(&mut concentrator.gist, gist) == gist && gist.is_some();
-            let renewal = NonZeroU16::new(id as u16).filter(|_| renews);
+            let renewal = NonZeroU16::new(id as u16).filter(|_| renews && renewals_wait);
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
             down.places.resize(lines.len(), 0);

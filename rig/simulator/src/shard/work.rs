@@ -1,11 +1,11 @@
 //! A shard's work, in short turns, so that nothing waits long behind something less urgent.
 
-use nordlicht_runtime::{prefetch_at, prefetch_bytes, true_monotonic_us};
+use nordlicht_runtime::{prefetch_all, prefetch_at, prefetch_bytes, true_monotonic_us};
 
 use super::Shard;
 use crate::grid::law;
 use crate::home::{COMMAND_BYTES, Footprint, Home, Obeyed, WINDOW_US, World};
-use crate::network::{Downlinks, Parsed};
+use crate::network::{Downlinks, Parsed, fault};
 use crate::status::{Edge, Work};
 use crate::wheel::TICK_US;
 
@@ -28,6 +28,10 @@ const MAX_UNSEATED: u32 = 2000;
 /// catch up. None boots for as long again.
 const MAX_WARM_UP_LAG_US: u64 = 25_000;
 const REST_US: u64 = 100_000;
+/// An edge's burst of commands takes every core, and a device must catch up before it gets one. So nothing is left
+/// waiting for so long before and after a step: no renewal, and no sample.
+const PROMPT_RENEWALS_US: (u64, u64) = (250_000, 30_000);
+const PROMPT_SAMPLES_US: (u64, u64) = (5_000, 40_000);
 
 #[inline(always)]
 fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
@@ -48,7 +52,7 @@ fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
 #[inline(always)]
 fn fetch_more(
     homes: &[Home],
-    World { network, .. }: &World,
+    World { network, papers, .. }: &World,
     (index, now_us): (u32, u64),
     footprint: Footprint,
 ) {
@@ -60,8 +64,11 @@ fn fetch_more(
         network.letters.prefetch(&line.mailbox);
         prefetch_bytes(home, COMMAND_BYTES..size_of::<Home>());
     }
-    if footprint == Footprint::All {
+    if footprint == Footprint::All || footprint == Footprint::Quiet && line.faults & fault::OVERLOAD != 0 {
         home.prefetch_contacts();
+    }
+    if footprint != Footprint::Command && line.floods {
+        prefetch_all(&papers[index as usize]);
     }
 }
 
@@ -149,8 +156,10 @@ impl Shard {
     pub(super) fn work(&mut self, new_tick: bool) -> bool {
         let mut busy = self.world.network.receive(true_monotonic_us, &mut self.down);
         let now_us = true_monotonic_us();
+        self.take_steps(now_us);
         self.world.network.release(now_us, &mut self.down);
-        busy |= self.world.network.fan_out(now_us, FAN_OUT, &mut self.down);
+        let renewals_wait = !self.world.grid.steps_within(now_us, PROMPT_RENEWALS_US);
+        busy |= self.world.network.fan_out(now_us, FAN_OUT, renewals_wait, &mut self.down);
         let commanding = turn(COMMANDS, |now_us, most| {
             self.release_held(now_us, most).or_else(|| self.deliver_commands(now_us, most))
         });
@@ -171,6 +180,9 @@ impl Shard {
         self.world.network.flush();
         busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
+        if new_tick && !busy && self.world.grid.steps_within(now_us, PROMPT_SAMPLES_US) {
+            self.end_naps(now_us);
+        }
         // Until time 0, devices boot only as fast as the shard can attach them.
         let rested = now_us >= self.rests_until_us + REST_US;
         if !busy && rested && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
@@ -227,6 +239,15 @@ impl Shard {
         world.status.lag.add(Work::Samples, sweep.late_us, napping.len());
         let (late_us, frames) = world.network.end_sweep(sweep);
         Some(1 + napping.len().max(world.late(Work::FramesUp, late_us, frames) / 4))
+    }
+
+    fn end_naps(&mut self, now_us: u64) {
+        let Self { homes, world, down, napping, .. } = self;
+        world.network.list_napping(now_us, napping);
+        let known = &mut down.known.reader();
+        visit(homes, world, napping, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
+            home.end_nap(world, known, index, now_us, (now_us, 0));
+        });
     }
 
     #[inline(never)]
