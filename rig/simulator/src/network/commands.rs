@@ -41,7 +41,9 @@ impl Gist {
     pub fn of(command: &Command, feeder: FeederId) -> Self {
         let fence = Fence { seq: 0, ..command.head.fence };
         let orders = [command.order_for(feeder), command.overruled_order_for(feeder)];
-        Self(CommandHead { fence, accept_us: 0, boost: 0, ..command.head }, orders)
+        // No meter can contradict a response of 0, whatever frequency it answers.
+        let frequency_mhz = if command.head.response == 0 { 0 } else { command.head.frequency_mhz };
+        Self(CommandHead { fence, frequency_mhz, accept_us: 0, boost: 0, ..command.head }, orders)
     }
 }
 

@@ -27,10 +27,12 @@ impl Naps {
         Self(vec![AWAKE; homes])
     }
 
-    /// False for the one tick in 33 s that can't be noted.
+    /// False for the one tick in 33 s that can't be noted. Nothing changes then.
     #[inline(always)]
     pub fn begin(&mut self, home: u32, shows: Tick) -> bool {
-        self.0[home as usize] = shows as u16;
+        if shows as u16 != AWAKE {
+            self.0[home as usize] = shows as u16;
+        }
         shows as u16 != AWAKE
     }
 
@@ -86,7 +88,7 @@ mod tests {
         for (home, shows) in [(1, now - 1), (5, now - 3), (6, now + 9), (70, now + 4), (98, now - 1)] {
             assert!(naps.begin(home, shows));
         }
-        assert!(!naps.begin(7, now) && !naps.has(7));
+        assert!(!naps.begin(7, now) && !naps.has(7) && !naps.begin(6, now) && naps.has(6));
         assert_eq!((naps.list_over(2..99, now, &mut over), &over[..]), (Some(now + 4), &[5, 98][..]));
         assert_eq!([5, 6, 8].map(|home| naps.over(home, now)), [Some(now - 3), None, None]);
         assert_eq!(naps.list_over(10..60, now, &mut over), None);

@@ -229,7 +229,10 @@ impl Shard {
         let rests = self.rests(now_us, sweep.late_us, self.napping.len());
         let Self { homes, world, down, napping, .. } = self;
         if rests {
-            napping.retain(|&home| !world.network.nap(home, now_us + WINDOW_US));
+            let (network, skipped_us) = (&mut world.network, (sweep.late_us / WINDOW_US + 1) * WINDOW_US);
+            napping.retain(|&home| {
+                network.nap_over(home, now_us).is_some_and(|due_us| !network.nap(home, due_us + skipped_us))
+            });
         }
         let known = &mut down.known.reader();
         visit(homes, world, napping, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
