@@ -103,6 +103,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 ## Testing
 
 - [The simulator](simulator.md)
+- [One visit for a sample, its acks and its renewal](simulator-sweeps.md)
 - [Simulating real meters, and timing the loop with them](meters.md)
 - [Playing scenarios on real processes](drills.md)
 - [Drills that can't hide a failure](honest-drills.md)

@@ -1,0 +1,83 @@
+# One visit for a sample, its acks and its renewal
+
+## The problem
+
+The aim was 0.54 of 0.4.0's simulator time for each reading, so that all 4 million devices fit one machine of 32 cores. Protocol 3 had gone
+the other way. With tickets, headroom reports and longer acks, the simulator took 1,363 ns a reading against 1,105 for 0.4.0, with 2 million devices.
+
+**The aim is missed.** The design below wins most of that loss back and no more: 1,340 ns against 1,243 in one pair of runs on a slower host, or 1.08 of 0.4.0. The whole
+fleet still does not become steady on 32 virtual cores of Zen 3.
+
+"Idle" below is such a machine with `fleet.toml` at half size. "Crowded" is 333,000 devices in one region, with their servers, on four virtual cores of a Zen 5 machine
+whose other cores were compiling. There the same binary cost between 820 and 930 ns within a quarter of an hour. All are single runs.
+
+## What the profile showed
+
+Earlier entries call the profile flat. By inlined function and line it was not (crowded, 927 ns):
+
+| Share | Where | Cause |
+|---|---|---|
+| 14% | The first look at a device's line | The line had grown from 64 to 80 bytes, and only its first cache line was prefetched |
+| 7% | One load in `Orders::apply` | I take it for the pointer to the tickets, which lay outside the bytes that are prefetched for a command. It went once that had moved |
+| 15% | `sendmmsg` | By count, four in five are votes, each in a datagram of its own |
+| 4% | Waking once a millisecond | |
+
+I counted 16 cache lines for a reading, with its shares of an ack and of a renewal, and concluded that memory was the limit. **That was the wrong guess.**
+
+## The design
+
+A device that only reports is *quiet*, and the library says when. Nobody can see its sample before its concentrator's next bundle leaves. So it gets no alarm. When the
+bundle is due, one sweep takes the samples that can be in it, about 300 neighbours in memory. Each device first gets the acks and the renewal that had arrived by then, as of their arrivals.
+That is ten cache lines a reading, nearly all in sequence. `docs/simulator.md` has the rules.
+
+| Change | Its own gain, from the crowded profiles before and after |
+|---|---|
+| A line of 32 bytes, with acks in a shared pool of whole cache lines | The 14% of stalls are gone. Taking acks off the socket went from 39 to 16 ns |
+| Renewals wait for the next sample, and the pointer moved | All commands went from 122 to 72 ns a reading. The stall was 66 of those, so **waiting gained no time by itself.** It takes the repeat of each change out of the edge's burst |
+| Sweeps in place of alarms | **None that I can show.** Sampling without the stalls took about 155 ns, and takes about 180 with the scan for naps and the test for quiet |
+| Headroom reports, joins and batches go through the inflow too, as bytes, into a buffer that stays in the cache | Bundling went from about 35 ns to 10. Each report used to empty the inflow early |
+| The scan for naps in 16 bits, written so that it vectorises | From 3.0% to 1.2% |
+| Nothing is left waiting around a step | At the edges, the p90 of the commands' lag went from 29 to 26 ms, and the p99 of the samples' from 17 to 9. That is within the noise |
+| A response of 0 renews whatever frequency it names | Each return to 50 Hz had three commands a device on the real clock, of which one changed an order |
+| Prefetches for overloaded and flooding homes, a full table of noise, and no bias or rounding for meters that have none | Not measured apart |
+
+The gain is largest after an outage. With 150,000 devices on two cores, and all gateways paused for 3 s, the simulator took 2,250 ns a reading and ran 2.1 s late.
+It then took 1,630 and ran 0.13 s late. Repeated acks came in between the two runs, so they have a part in that.
+
+## Why it is no cheaper
+
+The simulator is bound by instructions. The hot blocks of a sample have about 1,100 of them, those of an ack 950, and those of a command 840, with no line above 3% of a sample.
+A renewal takes 160 ns on the idle machine with every byte already in the cache, which is more than 0.4.0 took with its misses. Two virtual cores also seem to share a real one, so a stall of
+one is time for the other, and removing stalls gains less than a profile promises.
+
+| Idle, share of 1,340 ns | |
+|---|---|
+| Kernel | 29% |
+| A sample: library, appliance, meter, link and record | 19% |
+| Acks, without the cipher | 11% |
+| Commands | 11% |
+| AEGIS, and copies | 9% |
+| Sweeps, alarms and bundling | 7% |
+| All else | 14% |
+
+Cipher and kernel alone are 0.41 of 0.4.0. The aim would leave 160 ns for the rest, which takes 830.
+
+## What stops the whole fleet
+
+Both `fleet.toml` and `worst-day.toml` end before time 0. The simulator gets through 12 million samples a second of the 20, runs 25 ms late, rests, and so on. Twice the half
+fleet's figures are about 25 cores for it and 12 for the servers.
+
+The half fleet keeps up between edges, with a p90 of 1.5 ms. It was void because of its edges: a command on the real clock takes 230 ns with its catching up, so a thread's 62,000 take
+14 ms, and half of them arrive within 5. That run was before the change about a response of 0.
+
+The lag is also stricter now. Readings that were bundled early counted in no lag, and by then that was over half of them. All count now. Renewals, which were on time and diluted the
+percentile, no longer do.
+
+## What is left to try
+
+Only doing fewer things for each reading can halve the cost, and those are changes of the product:
+
+- Batched live readings, and an ack each second.
+- Fewer or bundled votes. They don't shrink with the fleet, so they weigh twice as much at half size.
+- A concentrator that keeps frames of one length together. After an outage, batches among the readings make datagrams of unequal length, which can't be sent as one
+  train. The kernel's share was then 44%.
