@@ -34,6 +34,13 @@ Fading it out between 50.02 and 50.05 Hz was considered, and is a droop steep en
 
 A setpoint goes into `offset` like a dispatch, and FCR into `response`. `boost` already made their watts add up where they are opposed.
 
+Sized for all headroom, FFR would have given what full activation was measured to give after a second, 82%. So it is sized for the quick devices. Going by class was a wrong guess: a battery behind a gateway that polls it is as late as a charger.
+
+## A false alarm
+
+A schedule first counted as missed when delivery was 5% of the sold megawatts off. In `nordlicht up`, regions of 500 devices showed 9 to 12 kW as delivered while nothing was asked, which would have marked any schedule under 0.2 MW.
+So a difference under 1% of the reserve, up and down together, is no miss. The same goes for a stream: setpoints of 10 kW had all four regions marked `DISPATCH MISSED`.
+
 ## Where schedules live
 
 They are part of the settings, so leases are tied to them, and backups, the archive and a rebuild needed no new code. An update of the map carries only the regions whose schedule has changed, and none to gateways and relays.
@@ -41,6 +48,9 @@ Putting only the next quarters into the map would have needed a timer in the lea
 
 A list of intervals for each product was the first design. Finding the first shortfall, which every `/v1/regions` does, then needs a sweep over seven lists, and a booking has to split and join them. One entry for each quarter makes both a loop.
 The audit log keeps 8 bookings of an order, since it is bounded by entries and not by bytes. What was committed and asked of each product is in every logged command, for settlement.
+
+The largest schedules were tried on `nordlicht up --devices 1000`, in the dev profile on four idle cores, once. A file of 34,720 rows loaded in 1.7 s. With 37,600 quarters booked, `nordlicht stream` took
+0.09 to 0.19 s against 0.08 s with none, no lease changed hands, and the schedule outlasted a restart of every node.
 
 ## The stream
 

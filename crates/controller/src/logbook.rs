@@ -22,7 +22,7 @@ const VERSION: u8 = 1;
 
 /// Work for [`LogbookFiles`].
 pub enum LogbookJob {
-    Save(Issued),
+    Save(Box<Issued>),
     /// No more commands of earlier windows are to come.
     Close(Window),
     /// Answers an aggregator with what the disk has, and with what memory has.
@@ -100,7 +100,7 @@ impl Logbook {
                 Message::Control(ControlMessage::Issued(issued.clone())),
             );
         }
-        self.jobs.iter_mut().for_each(|jobs| jobs.push(LogbookJob::Save(issued.clone())));
+        self.jobs.iter_mut().for_each(|jobs| jobs.push(LogbookJob::Save(Box::new(issued.clone()))));
         self.keep(issued);
     }
 
@@ -181,7 +181,7 @@ mod tests {
             &limits,
             &[3, 1],
             &[2, 4, 6, 8, 10, 12, 14, 16],
-            &[1, 9, 40],
+            &[1, 9, 40, 2],
             &[2, 4, 6, 8],
             &[1, 3, 10, 8, 1],
         ]

@@ -16,8 +16,6 @@ use super::auth::Viewer;
 use super::present::Present;
 use super::sight::Sight;
 use crate::{Copies, View};
-/// So a shortfall tomorrow night is told today at noon.
-const SHORTFALL_NOTICE_MS: u64 = 36 * 3_600_000;
 const LOW_ENDURANCE_MIN: f64 = 15.0;
 
 pub fn routes() -> Routes {
@@ -283,7 +281,7 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
 
 fn of_products(view: &View, region: &Region, at: &str, out: &mut Families) {
     let schedule = region.schedule.clone().unwrap_or_default();
-    let is_short = schedule.next_shortfall.is_some_and(|it| it.from < view.time.ms() + SHORTFALL_NOTICE_MS);
+    let is_short = schedule.next_shortfall.is_some();
     let is_clamped = region.dispatch.is_some_and(|it| it.clamped_to_w.is_some());
     let committed = view.committed(region.window.id).lasting();
     let is_low = region.energy.is_some_and(|it| {

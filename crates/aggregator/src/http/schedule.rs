@@ -44,7 +44,7 @@ async fn show_schedule(caller: Viewer) -> Result<axum::response::Response, Failu
             let quarters = Vec::from_iter(view.map.settings.schedules.from(region, view.time));
             reply.commitments.extend(schedule::commitments(region, &quarters));
             match capacities.get(&region) {
-                Some(capacity) => reply.shortfalls.extend(view.shortfalls(region, *capacity)),
+                Some(capacity) => reply.shortfalls.extend(view.shortfalls(region, *capacity, u64::MAX)),
                 None => reply.unchecked_regions.extend(quarters.first().map(|_| region)),
             }
         }

@@ -397,7 +397,7 @@ pub struct Response {
     /// That of `command`.
     pub standing: Standing,
     pub dispatch_missed: bool,
-    /// The devices are measured not to give what the products ask.
+    /// The devices are measured not to give what the products and a stream ask, beyond the errors of their baselines.
     pub products_missed: bool,
     /// Feeders with devices whose coverage is below 90%.
     pub partial_feeders: usize,

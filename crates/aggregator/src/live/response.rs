@@ -17,6 +17,8 @@ const LASTING: u64 = 5;
 pub const TOLERANCE: f64 = 0.05;
 /// in at least half of the last so many windows. So a step has 2.5 s to settle, and ringing doesn't pass by its mean.
 const JUDGED: u64 = 25;
+/// Errors of the baselines look like delivery of up to this share of the reserve, up and down together.
+const BLUR: f64 = 0.01;
 
 impl RegionView {
     pub fn response(&self, window: Window) -> Response {
@@ -31,6 +33,8 @@ impl RegionView {
             enrolled > 0 && is_partial(devices.into(), enrolled.into())
         };
         let sold_w: i64 = self.standing.products.iter().map(|it| it.committed_w).sum();
+        let reserve = self.standing.capacity().reserve;
+        let blur_w = BLUR * (reserve.up_w + reserve.down_w) as f64;
         Response {
             epoch: self.newest.as_ref().map_or(0, |(_, command)| command.fence.epoch.0),
             command: command.map(Logged::to_reply),
@@ -40,7 +44,8 @@ impl RegionView {
             limited_feeders: command.map(|command| self.limited_feeders(command)).unwrap_or_default(),
             standing: command.map(|_| (*self.standing).clone()).unwrap_or_default(),
             dispatch_missed: command.is_some_and(|command| self.misses(command.dispatch_w as f64)),
-            products_missed: command.is_some() && sold_w > 0 && self.strays(sold_w as f64),
+            products_missed: command.is_some_and(|it| sold_w > 0 || it.dispatch_w != 0)
+                && self.strays((sold_w as f64).max(blur_w / TOLERANCE)),
             partial_feeders: self.feeders.iter().enumerate().filter(is_partial).count(),
         }
     }

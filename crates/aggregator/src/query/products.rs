@@ -10,6 +10,9 @@ use crate::View;
 use crate::live::region_view::Response;
 use crate::live::response::TOLERANCE;
 
+/// So a shortfall tomorrow night is told today at noon.
+const NOTICE_MS: u64 = 36 * 3_600_000;
+
 impl Response {
     /// None if it is unknown. A region without commands has none.
     pub fn capacity(&self) -> Option<Capacity> {
@@ -48,12 +51,18 @@ impl View {
             products: committed.products().map(active).collect(),
             recharge_w: response.map_or(0, |it| it.standing.recharge_w),
             missed: committed.products().count() > 0 && response.zip(capacity).is_some_and(is_missed),
-            next_shortfall: capacity.and_then(|it| self.shortfalls(region, it).next()),
+            next_shortfall: capacity
+                .and_then(|it| self.shortfalls(region, it, self.time.ms() + NOTICE_MS).next()),
         })
     }
 
     /// From this quarter on, if the capacity stays as it is.
-    pub(crate) fn shortfalls(&self, region: RegionId, capacity: Capacity) -> impl Iterator<Item = Shortfall> {
+    pub(crate) fn shortfalls(
+        &self,
+        region: RegionId,
+        capacity: Capacity,
+        until_ms: u64,
+    ) -> impl Iterator<Item = Shortfall> {
         let of_quarter = move |(quarter, committed): (Quarter, &Committed)| {
             let (Headroom { up_w, down_w }, from) = (capacity.shortfall(committed), quarter.start_ms());
             (up_w > 0 || down_w > 0).then_some(Shortfall {
@@ -64,8 +73,14 @@ impl View {
                 down_w,
             })
         };
-        let mut quarters =
-            self.map.settings.schedules.from(region, self.time).filter_map(of_quarter).peekable();
+        let mut quarters = self
+            .map
+            .settings
+            .schedules
+            .from(region, self.time)
+            .take_while(move |(it, _)| it.start_ms() < until_ms)
+            .filter_map(of_quarter)
+            .peekable();
         std::iter::from_fn(move || {
             let mut run = quarters.next()?;
             while let Some(next) = quarters.next_if(|next| next.from == run.until) {

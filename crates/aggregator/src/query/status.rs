@@ -79,6 +79,7 @@ impl View {
             limited_feeders,
             standing,
             dispatch_missed,
+            products_missed,
             ..
         } = response.unwrap_or_default();
         let settings = &self.map.settings;
@@ -104,7 +105,9 @@ impl View {
             limited_feeders,
             capped_feeders: standing.capped,
             dispatch,
-            dispatch_missed: dispatch_missed && dispatch.is_some(),
+            // A stream passes through 0 all day, and no meter can confirm 5% of next to nothing.
+            dispatch_missed: dispatch
+                .is_some_and(|it| if it.streamed { products_missed } else { dispatch_missed }),
             schedule,
             energy,
             setpoint: self.setpoint(window.id),

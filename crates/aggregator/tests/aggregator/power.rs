@@ -8,6 +8,7 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::message::power::{ClassPower, FeederPower, Headroom, PowerMessage};
+use nordlicht_core::products::{Activated, Product};
 use nordlicht_core::{Message, NodeState, Role};
 
 use crate::history::set_state;
@@ -189,6 +190,24 @@ fn a_dispatch_is_marked_if_the_controller_foresees_a_shortfall_or_the_meters_sho
     assert!(is_missed(650_000, 0, 4));
     assert!(is_missed(300_000, 0, 6), "too much is no better");
     assert!(!is_missed(0, 0, 1));
+}
+
+#[test]
+fn products_are_missed_by_a_twentieth_of_what_is_sold_and_never_by_the_blur_of_the_baselines() {
+    let mut world = World::after(2.0);
+    (world.holder, world.reporting[1], world.reporting[3]) = (Some(0), 0, SIZES[3] / 2);
+    // The devices deliver 390 kW, and a thousandth asks 1 kW.
+    for (committed_w, activation, is_missed) in
+        [(400_000, 368, false), (400_000, 360, true), (800_000, 420, false), (800_000, 440, true)]
+    {
+        world.activation = activation;
+        world.standing.products =
+            vec![Activated { product: Product::FcrN, committed_w, asked_w: 1000 * i64::from(activation) }];
+        run_s(&mut world, 4);
+        let question = Question::Window(world.view(0).current);
+        let part = world.ask(0, (Scope::Regions, &[1]), &question, None).unwrap().remove(0);
+        assert_eq!(part.response.unwrap().products_missed, is_missed, "{activation}");
+    }
 }
 
 /// All but `asked_w` and the reserve, which need the commands.

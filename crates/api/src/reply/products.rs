@@ -16,7 +16,7 @@ pub struct RegionSchedule {
     pub recharge_w: i64,
     /// Something is committed now, and the region can't give 95% of it, or is measured not to give what is asked.
     pub missed: bool,
-    /// The first time, from this quarter on, that the present reserve would not cover.
+    /// The first time within 36 hours that the present reserve would not cover.
     pub next_shortfall: Option<Shortfall>,
 }
 

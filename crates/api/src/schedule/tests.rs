@@ -108,6 +108,8 @@ fn every_bad_commitment_is_named_and_good_ones_come_back_as_they_were() {
 
     let booked = bookings(&rows[..3], now, 2).unwrap();
     let schedules = Schedules::default().with(now, &booked).unwrap();
+    // As the archive keeps them.
+    let schedules: Schedules = serde_json::from_slice(&serde_json::to_vec(&schedules).unwrap()).unwrap();
     let shown = commitments(0, &Vec::from_iter(schedules.from(0, Default::default())));
     assert_eq!(bookings(&shown, now, 2), Ok(booked));
 }

@@ -218,13 +218,19 @@ impl Bench {
             settings.schedules.clone().with(Quarter(1), &Vec::from_iter(products.iter().map(book))).unwrap();
         settings.feeder_limits_w.insert(0, 20_000_000);
         bench.region.configure(Mono(0), &Roster::numbered(&[10; FEEDERS as usize], 1), &bench.map);
+        bench.claim(0, |_| ());
+        bench
+    }
+
+    /// Feeder 0 has batteries of 10 MW, but for the edit.
+    fn claim(&mut self, round: u32, edit: fn(&mut Claims)) {
         let mut claims = Claims { seats: 10, ..Claims::default() };
         claims.headroom[0] = Headroom { up_w: 10_000_000, down_w: 10_000_000 };
+        edit(&mut claims);
         let covers = vec![Cover { roll: 7, feeders: 1, up_to: 10, life_ms: 60_000 }];
         let returns =
-            vec![Return { register: 1, round: 0, feeder: 0, claims: claims.into(), covers: covers.into() }];
-        bench.region.steering.on_returns(Mono(bench.ms * 1000), 0, returns);
-        bench
+            vec![Return { register: 1, round, feeder: 0, claims: claims.into(), covers: covers.into() }];
+        self.region.steering.on_returns(Mono(self.ms * 1000), 0, returns);
     }
 
     /// The milliseconds at this deviation until a command has this response, for a frequency within 25 mHz.
@@ -262,4 +268,16 @@ fn held_ffr_is_signed_anew_as_the_frequency_recovers_and_a_successor_goes_on_wit
     let told = holder.region.steering.order(now, time, Some(Asked { response: 300, offset: 0 }));
     successor.region.on_told(now, time, &told, holder.region.activations);
     assert!(successor.ms_until(0, 300).is_some_and(|ms| ms <= 30));
+}
+
+#[test]
+fn batteries_that_wait_before_they_act_count_for_energy_and_not_for_ffr() {
+    let mut bench = Bench::selling(&[(Product::Ffr, 4000)]);
+    bench.claim(1, |claims| {
+        (claims.waiting[1].headroom_w, claims.stored, claims.energy_up_wh) =
+            (4_000_000, claims.headroom[0], 5_000_000);
+    });
+    bench.run(1500, Some(0));
+    assert!(bench.ms_until(-300, 500).is_some());
+    assert_eq!(bench.region.capacity.1.endurance_min(10_000_000), 30.0);
 }

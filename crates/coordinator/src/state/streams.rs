@@ -24,7 +24,9 @@ impl State {
             _ => return false,
         };
         let all = (0..).zip(self.cluster.iter().flat_map(|it| &it.map.settings.regions));
-        all.filter(|(id, _)| region.is_none_or(|it| it == *id))
-            .any(|(_, settings)| settings.dispatch.and_then(|it| it.streamed) > Some(seen))
+        let concerned = all.filter(|(id, _)| region.is_none_or(|it| it == *id));
+        let mut versions = concerned.filter_map(|(_, settings)| settings.dispatch?.streamed);
+        // A cluster that was rebuilt from its archive may have one from a history with higher versions.
+        versions.any(|version| seen < version && version <= self.map_version())
     }
 }

@@ -4,6 +4,7 @@ use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AUDITED_BOOKINGS, Order, Precondition, Refusal};
 use nordlicht_core::products::{Booking, Product, Quarter};
+use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterTime, Role};
 
 use crate::restores::Backup;
@@ -115,4 +116,21 @@ fn a_schedule_travels_once_and_only_to_the_roles_that_need_it() {
             (needs_it, !needs_it)
         );
     }
+}
+
+#[test]
+fn a_setpoint_from_before_a_rebuild_holds_up_no_new_one() {
+    let (mut rebuilt, at) = (founding(2, 2, 4, 2), ClusterTime(0));
+    std::sync::Arc::make_mut(&mut rebuilt).settings.regions[0].dispatch = Some(Dispatch {
+        power_w: 1,
+        earlier_w: 0,
+        from: at,
+        until: at,
+        ramp_s: 0,
+        reserve_w: 0,
+        streamed: Some(1 << 60),
+    });
+    let state = World::start(rebuilt).state.clone();
+    let seen = Precondition { seen: state.map_version(), ..Precondition::default() };
+    assert_eq!(state.voids(&stream(0, 2), &seen), None);
 }

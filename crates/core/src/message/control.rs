@@ -165,6 +165,8 @@ pub struct Standing {
     pub capped: Vec<FeederId>,
     /// What the devices can't give of the dispatch. It is never negative.
     pub shortfall_w: i64,
+    /// The part of the reserve up from devices that say that they wait before they act.
+    pub waiting_w: i64,
     pub energy: Energy,
     /// Empty without a schedule.
     pub products: Vec<Activated>,
@@ -174,7 +176,7 @@ pub struct Standing {
 
 impl Standing {
     pub fn capacity(&self) -> Capacity {
-        Capacity::new(self.reserve, self.energy)
+        Capacity::new(self.reserve, self.waiting_w, self.energy)
     }
 }
 

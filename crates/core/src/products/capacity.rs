@@ -32,9 +32,10 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    /// `classes` are in the order of [`Class::ALL`].
-    pub fn new(classes: [Headroom; 4], energy: Energy) -> Self {
-        let quick_w = classes[Class::Battery as usize].up_w + classes[Class::Solar as usize].up_w;
+    /// `classes` are in the order of [`Class::ALL`]. Devices that wait before they act are taken to be of the quick ones.
+    pub fn new(classes: [Headroom; 4], waiting_w: i64, energy: Energy) -> Self {
+        let quick_w =
+            (classes[Class::Battery as usize].up_w + classes[Class::Solar as usize].up_w - waiting_w).max(0);
         Self { reserve: classes.into_iter().sum(), quick_w, energy }
     }
 

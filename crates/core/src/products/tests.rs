@@ -33,7 +33,7 @@ fn both(up_mw: f64, down_mw: f64) -> Headroom {
 fn fleet(battery_mw: f64, hours: f64, heat_pump_mw: f64) -> Capacity {
     let (reserve, wh) = (both(battery_mw, battery_mw), (battery_mw * hours * 1e6) as i64);
     let classes = [reserve, both(heat_pump_mw, heat_pump_mw), both(0.0, 0.0), both(0.0, 0.0)];
-    Capacity::new(classes, Energy { up_wh: wh, down_wh: wh, reserve })
+    Capacity::new(classes, 0, Energy { up_wh: wh, down_wh: wh, reserve })
 }
 
 #[test]
