@@ -151,11 +151,15 @@ impl<'a> Holders<'a> {
     /// are so again, in time for the next restart. So this waits for no rest, nor for the copies that the failover began.
     pub fn bring_home(&mut self, order: &[usize], placements: &mut [Placement]) {
         let mut round = self.round(order, placements);
-        for &feeder in order {
+        // The feeders that will change owners come first, since only those take load off the heirs.
+        let mut away =
+            Vec::from_iter(order.iter().filter_map(|&it| Some((it, self.conditions.feeders[it].home?))));
+        away.sort_by_key(|(feeder, home)| placements[*feeder].owner == home[0]);
+        for (feeder, home) in away {
             let (Placement { owner, copy, .. }, it) = (placements[feeder], self.conditions.feeders[feeder]);
-            let Some(home) = it.home.filter(|_| round.swaps > 0) else { continue };
             let back = if home[0] == owner { home[1] } else { home[0] };
-            if !self.may_take(back)
+            if round.swaps == 0
+                || !self.may_take(back)
                 || self.are_apart(owner, back)
                 || self.condition(owner).readiness >= Readiness::Unsure
             {
@@ -166,6 +170,7 @@ impl<'a> Holders<'a> {
                 [owner, back]
             } else if home[0] == copy
                 && it.two_copies
+                && !it.is_copy_unproven
                 && it.shunned != Some(back)
                 && self.fits([owner, back], cost, &round)
             {
@@ -184,6 +189,14 @@ impl<'a> Holders<'a> {
         let feeders = &self.conditions.feeders;
         let mut ready = Vec::from_iter(order.iter().copied().filter(|&feeder| feeders[feeder].two_copies));
         let mut round = self.round(order, placements);
+        // Loads are about to even out by themselves.
+        let goes_home = |&it: &usize| {
+            feeders[it].is_copy_unproven
+                && feeders[it].home.is_some_and(|home| home[0] == placements[it].copy)
+        };
+        if ready.iter().any(goes_home) {
+            return;
+        }
         let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway));
         let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
         if !round.to_shed.is_empty() {
@@ -278,6 +291,7 @@ impl<'a> Holders<'a> {
                 && heir.pace < Pace::Behind;
         }
         let evens_out = heir.pace == Pace::KeepsUp
+            && !feeder.is_copy_unproven
             && worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight);
         // The rest keeps a feeder from going back and forth, so relief needs none with an heir that has kept up.
         let has_rested = !feeder.new_owner || relieves && heir.pace == Pace::KeepsUp;

@@ -66,6 +66,8 @@ pub struct FeederCondition {
     /// Frames a second, useful or not.
     pub offered: u64,
     pub two_copies: bool,
+    /// Its copy is so new that aggregators would doubt it as the owner, and mark the feeder's windows `stale`.
+    pub is_copy_unproven: bool,
     /// A gateway that its devices could not reach lately, though others could.
     pub shunned: Option<u16>,
     /// The owner and the copy that it had until one of them went down.

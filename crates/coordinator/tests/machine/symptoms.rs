@@ -220,7 +220,23 @@ fn a_few_joins_from_feeders_that_have_fallen_silent_move_nothing() {
         let owned_by_first = (0..).zip(&map.placements).filter(|(_, placement)| placement.owner == 0);
         report.strays = owned_by_first.map(|(feeder, _)| (feeder, 10)).filter(|_| index != 0).collect();
     });
-    world.run(3000);
+    world.run(30_000);
+    assert_eq!(world.moves, 0);
+}
+
+#[test]
+fn a_fleet_that_sends_only_joins_moves_nothing() {
+    let mut world = World::start(founding(4, 2, 60, 3));
+    world.run(5000);
+    // The gateways' reports don't all show it at once.
+    for silent in [2, 4] {
+        world.ailment = Box::new(move |index, map, report| {
+            report.owned.iter_mut().filter(|_| index < silent).for_each(|it| it.offered_per_s = 0);
+            report.strays = (0..).zip(&map.placements).map(|(feeder, _)| (feeder, 500)).collect();
+        });
+        world.run(260);
+    }
+    world.run(20_000);
     assert_eq!(world.moves, 0);
 }
 

@@ -11,6 +11,9 @@ use crate::placement::FeederCondition;
 pub const REPORT_LIFE: Duration = Duration::from_millis(1000);
 /// The least time between two changes by choice of a feeder's owner, or of its copy.
 const HOLDER_REST: Duration = Duration::from_secs(10);
+/// Aggregators take a copy for whole once its feeder's former holders have passed on what they have, and the pair has
+/// compared again. That takes up to three commits after the pair first agrees.
+const PROOF: Duration = Duration::from_millis(1500);
 /// Devices learn of a new relay with their next hello, so the other relay must stay until all have sent one.
 const RELAY_REST: Duration = Duration::from_secs(25);
 /// Devices that turn to the copy for this long are cut off from the owner. Lost acks on their own links pass sooner.
@@ -59,6 +62,8 @@ struct Feeder {
     relay_changed: Option<Mono>,
     /// When its owner last said so, of this placement.
     two_copies: Option<Mono>,
+    /// When it first did, of these two gateways.
+    first_agreed: Option<Mono>,
     home: Option<([u16; 2], Mono)>,
     /// Averages over about two seconds, without any backlog.
     accepted: u64,
@@ -129,6 +134,7 @@ impl Feeders {
             }
             feeder.follow_home(now, old, is_failover);
             feeder.copy_changed = mark(![old.owner, old.copy].contains(&new.copy), feeder.copy_changed);
+            feeder.first_agreed = feeder.first_agreed.filter(|_| [old.owner, old.copy].contains(&new.copy));
             feeder.relay_changed = mark(new.relays != old.relays, feeder.relay_changed);
             feeder.two_copies = feeder.two_copies.filter(|_| new.epoch == old.epoch);
         }
@@ -139,6 +145,7 @@ impl Feeders {
             copy_changed: None,
             relay_changed: None,
             two_copies: None,
+            first_agreed: None,
             home: None,
             accepted: 0,
             offered: 0,
@@ -156,9 +163,15 @@ impl Feeders {
                 .is_some_and(|now| (now.owner, now.epoch) == (gateway, entry.epoch));
             if let Some(feeder) = self.all.get_mut(usize::from(entry.feeder)).filter(|_| current) {
                 feeder.two_copies = entry.agreed.then_some(now);
+                feeder.first_agreed = feeder.first_agreed.or(feeder.two_copies);
                 // A backlog passes, so it must not make a feeder look hot.
                 let live = |per_s: u32| u64::from(per_s.saturating_sub(entry.backlog_per_s));
-                feeder.accepted = (7 * feeder.accepted + live(entry.accepted_per_s)) / 8;
+                // Joins are measured against it, and a few must not look like many once the rest have fallen silent.
+                if entry.offered_per_s > 0 {
+                    let live = live(entry.accepted_per_s);
+                    let reports = if 8 * live < feeder.accepted { 256 } else { 8 };
+                    feeder.accepted = ((reports - 1) * feeder.accepted + live) / reports;
+                }
                 feeder.offered = (7 * feeder.offered + live(entry.offered_per_s)) / 8;
                 // It halves in 5 s, since devices take a while to find the new copy.
                 feeder.usual_joins = feeder.joins(now).clamp(0.966 * feeder.usual_joins, feeder.usual_joins);
@@ -223,6 +236,7 @@ impl Feeders {
                     .shunned
                     .filter(|(_, at)| now.since(*at) < SHUNNING)
                     .map(|(gateway, _)| gateway),
+                is_copy_unproven: within(now, feeder.first_agreed.or(Some(now)), PROOF),
                 home: feeder.home.map(|(home, _)| home),
                 new_owner: within(now, feeder.owner_changed, HOLDER_REST),
                 new_copy: within(now, feeder.copy_changed, HOLDER_REST),

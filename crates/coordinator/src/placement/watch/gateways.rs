@@ -137,7 +137,10 @@ impl Evidence {
             Verdict::Broken(Fault::FullDisk)
         } else if report.load >= SATURATED || is_slow && report.busy >= SATURATED {
             Verdict::Behind
-        } else if self.is_deaf && report.busy < COOL {
+        } else if self.is_deaf
+            && report.busy < COOL
+            && 2 * peers.iter().filter(|it| it.is_deaf).count() <= peers.len()
+        {
             Verdict::Broken(Fault::Deaf)
         } else if is_slow && is_rare(&|it| it.report.commit_ms > report.commit_ms / 4) {
             Verdict::Broken(Fault::SlowDisk)
