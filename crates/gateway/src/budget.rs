@@ -29,12 +29,11 @@ pub const LIVE_FOR_EACH_OLD: u32 = 32;
 /// Ten minutes of readings take 15 s.
 const MOST_CREDIT: f64 = 40.0;
 /// If every device began to use its credit at once, they would offer at most so many times the spare capacity.
-const OVERBOOKING: f64 = 4.0;
+const OVERBOOKING: f64 = 8.0;
 /// The share of its error that the credit corrects in a second. Devices hear of it only with their next ack, so a
 /// quicker loop would swing.
 const GAIN: f64 = 1.0;
-/// A gateway that works less than this share of the time wakes no other thread. Waiting for a core counts half, since
-/// more threads on a crowded machine mostly add their cost.
+/// A thread that runs for less than this share of the time wakes no others. If it is waiting for a core, so would they.
 const SHARE_FROM: f64 = 0.5;
 /// The share of the time for which the thread has work, and waits for a core.
 const SHORT_OF_CORES: f64 = 0.1;
@@ -151,9 +150,11 @@ impl Budget {
     /// needs to go below the credit that it could afford for all of them.
     fn steer_credit(&mut self, offered: f64, live: f64, elapsed: Duration) {
         let for_all = (self.spare / (Work::OLD * live)).max(1.0 / f64::from(LIVE_FOR_EACH_OLD));
-        let error = (1.05 * for_all * Work::OLD * live / offered).clamp(1.0 / 8.0, 8.0);
+        let error = (1.05 * for_all * Work::OLD * live / offered).clamp(1.0 / 32.0, 8.0);
         self.credit *= error.powf(GAIN * elapsed.as_secs_f64().min(0.1));
-        self.credit = self.credit.clamp(for_all, (OVERBOOKING * for_all).max(2.0)).min(MOST_CREDIT);
+        // A thread that has had hardly any work underrates its capacity.
+        let most = OVERBOOKING * for_all.max(1.0 / self.busy - 1.0);
+        self.credit = self.credit.clamp(for_all, most.max(2.0)).min(MOST_CREDIT);
     }
 
     /// The last class that it can afford now.
@@ -165,6 +166,11 @@ impl Budget {
             left if left < 0.75 * depth => Class::Duplicates,
             _ => Class::Upkeep,
         }
+    }
+
+    /// Whether it can't even read all that arrives.
+    pub fn is_swamped(&self) -> bool {
+        self.is_hurried && self.busy > RESTLESS
     }
 
     pub fn busy(&self) -> f32 {
@@ -186,7 +192,7 @@ impl Budget {
     }
 
     pub fn wants_threads(&self) -> bool {
-        self.busy.midpoint(self.running) >= SHARE_FROM
+        self.running >= SHARE_FROM
     }
 }
 

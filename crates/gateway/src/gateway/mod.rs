@@ -47,9 +47,9 @@ use crate::replication::{OVERDUE, Replication};
 const TICK: Duration = Duration::from_millis(50);
 /// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
 const COMMIT_PHASES: u64 = 8;
+/// A swamped gateway waits for up to so many rounds until a feeder has a reading for each seat.
+const SWAMPED_ROUNDS: u64 = 4;
 const TICKS_A_SECOND: u64 = 20;
-/// Whatever the budget, repair gets one round of pages in so many ticks.
-const TICKS_BETWEEN_FETCHES: u64 = 4;
 
 /// Its driver gives it datagrams ([`Self::on_datagrams`]), messages ([`Self::on_message`]), the disk's results
 /// ([`Self::on_done`]) and the time ([`Self::tick`]). It calls [`Self::work`] until nothing is left, and hands
@@ -269,10 +269,12 @@ impl Gateway {
         true
     }
 
-    /// Whether a commit has waited for two ticks.
+    /// Whether a full commit has waited for two ticks.
     pub(crate) fn has_overdue_commits(&mut self) -> bool {
         let oldest = self.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));
-        oldest.is_some_and(|owned| self.ticks >= owned.last_commit + 2)
+        oldest.is_some_and(|owned| {
+            self.ticks >= owned.last_commit + 2 && owned.intake.rows.len() >= 2 * owned.intake.seats()
+        })
     }
 
     /// Some of its log's files were deleted from outside. It acks nothing more, and has to be started again.
@@ -325,7 +327,8 @@ impl Gateway {
         self.release_acks(now, out);
         let watermark = self.watermark(now, time);
         self.publisher.tick(now, &self.feeders, &watermark, out);
-        self.may_fetch |= self.ticks.is_multiple_of(TICKS_BETWEEN_FETCHES);
+        // Whatever the budget, repair gets one round of pages in each tick.
+        self.may_fetch = true;
         self.fetch(now, out);
         self.make_offers(now);
         self.watch_disk(now, time);
@@ -356,11 +359,16 @@ impl Gateway {
             let longest =
                 if feeder.role.handing_over_since().is_some() { COMMIT_PHASES / 4 } else { COMMIT_PHASES };
             let Some(owned) = feeder.role.taking_mut() else { continue };
+            // Much of a commit's cost is for each seat. If the kernel drops most readings, that would take all the time.
+            let is_thin = self.budget.is_swamped() && owned.intake.rows.len() < owned.intake.seats();
+            if is_thin && self.ticks < owned.last_commit + SWAMPED_ROUNDS * longest
+                || self.to_commit.contains(&owned.feeder)
+            {
+                continue;
+            }
             if owned.commit_phase == self.ticks % COMMIT_PHASES || self.ticks >= owned.last_commit + longest {
                 owned.last_commit = self.ticks;
-                if !self.to_commit.contains(&owned.feeder) {
-                    self.to_commit.push_back(owned.feeder);
-                }
+                self.to_commit.push_back(owned.feeder);
             }
         }
     }
