@@ -28,7 +28,9 @@ pub enum Trouble {
     Loss(u16),
     /// Each frame arrives ten times, for 30 s.
     Flood,
-    /// The same twice for 8 s, with 4 s between.
+    /// For 10 s all devices report eight times as often, and each frame arrives twice.
+    Surge,
+    /// A tenfold flood twice for 8 s, with 4 s between.
     TwoFloods,
     /// A tenth of the feeders report four times as often for good. At first one gateway has all of them.
     HotFeeders,
@@ -60,8 +62,7 @@ impl Overload {
         }
         let lost = if let Trouble::Loss(count) = self.trouble { count } else { 0 };
         let capacity = u64::from(self.gateways - lost) * 1_000_000_000 / (plan.weight * LIVE_READING);
-        let mut observer =
-            Observer::new(STRUCK, over..plan.healed, capacity.saturating_sub(rate(&plan.feeders)));
+        let mut observer = Observer::new(STRUCK, over..plan.healed, capacity, rate(&plan.feeders));
         let outcome = World::new(plan, seed).run_watched(|world| observer.look(world));
         (observer.recovery, outcome)
     }
@@ -76,6 +77,11 @@ impl Overload {
                 (0..self.gateways).map(|it| (span(0, s), Fault::Pause(gateway(it)))).collect()
             }
             Trouble::Flood => vec![(span(0, 30), Fault::Flood(10))],
+            Trouble::Surge => {
+                let feeders = 0..FEEDERS_FOR_EACH_GATEWAY as FeederId * self.gateways;
+                let all = feeders.map(|it| Fault::Rate(it, Interval::Ms25)).chain([Fault::Flood(2)]);
+                all.map(|fault| (span(0, 10), fault)).collect()
+            }
             Trouble::TwoFloods => vec![(span(0, 8), Fault::Flood(10)), (span(12, 20), Fault::Flood(10))],
             Trouble::Stalls => {
                 let each = span(0, 20).step_by(2 * SECOND as usize).zip((0..self.gateways).cycle());

@@ -30,6 +30,8 @@ pub struct Recovery {
     pub drain_due_ms: u64,
     /// The readings that were overdue at the end, in percent of those of one second.
     pub backlog_percent: u64,
+    /// The readings that were acked during the trouble, in percent of the capacity.
+    pub goodput_percent: u64,
     /// How often a feeder got another owner, and a holder that it did not have.
     pub owners_moved: u64,
     pub copies_made: u64,
@@ -72,6 +74,7 @@ impl fmt::Display for Recovery {
             seconds(self.drain_due_ms),
             self.backlog_percent as f64 / 100.0
         )?;
+        write!(f, ", goodput {}%", self.goodput_percent)?;
         write!(f, ", {owners_moved} owners moved, {copies_made} new copies")?;
         self.first_move_ms
             .map_or(Ok(()), |ms| write!(f, ", first at {ms} ms, at rest {}", when(self.last_move_ms)))
@@ -83,22 +86,31 @@ pub struct Observer {
     struck: Micros,
     /// From the trouble's end on.
     watched: Range<Micros>,
-    /// The readings a second that the gateways could then take beside the live ones.
+    /// The readings a second that the gateways could then take, in all and beside the live ones.
+    capacity: u64,
     spare: u64,
+    acked_before: u64,
     placements: Vec<Placement>,
     /// How many readings fell overdue at each look.
     missed: Vec<usize>,
 }
 
 impl Observer {
-    pub fn new(struck: Micros, watched: Range<Micros>, spare: u64) -> Self {
+    pub fn new(struck: Micros, watched: Range<Micros>, capacity: u64, live: u64) -> Self {
+        let (spare, (acked_before, placements, missed)) = (capacity.saturating_sub(live), Default::default());
         let recovery = Recovery { watched_ms: (watched.end - watched.start) / MS, ..Recovery::default() };
-        Self { recovery, struck, watched, spare, placements: Vec::new(), missed: Vec::new() }
+        Self { recovery, struck, watched, capacity, spare, acked_before, placements, missed }
     }
 
     /// Call it after each step.
     pub fn look(&mut self, world: &World) {
         let now = world.network.now;
+        if now <= self.struck {
+            self.acked_before = world.oracle.tally.acked;
+        } else if now <= self.watched.start {
+            let acked = world.oracle.tally.acked - self.acked_before;
+            self.recovery.goodput_percent = 100 * SECOND * acked / (self.capacity * (now - self.struck));
+        }
         if (self.struck..=self.watched.end).contains(&now) {
             self.count_moves(now, &world.log.cluster().map.placements);
             if now.is_multiple_of(LOOK_EVERY) {

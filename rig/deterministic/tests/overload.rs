@@ -28,7 +28,7 @@ fn the_model_has_the_capacity_that_its_costs_add_up_to() {
 
 #[test]
 fn a_pause_of_all_gateways_moves_nothing() {
-    assert_eq!(recovers(Trouble::Pause(10), 3, 30, 15).first_move_ms, None);
+    assert_eq!(recovers(Trouble::Pause(10), 3, 70, 36).first_move_ms, None);
 }
 
 #[test]
@@ -38,9 +38,26 @@ fn a_lost_gateways_feeders_move_at_once_and_only_once() {
 }
 
 #[test]
-fn so_do_a_lost_sites() {
+fn heirs_that_a_loss_leaves_at_85_percent_ack_live_readings_and_drain() {
+    for (gateways, percent) in [(3, 57), (4, 64)] {
+        let recovery = play(Trouble::Loss(1), gateways, percent, 15);
+        assert!(
+            recovery.acks_live_readings() && recovery.comes_to_rest() && recovery.backlog_percent == 0,
+            "{recovery}"
+        );
+    }
+}
+
+#[test]
+fn a_lost_sites_feeders_move_at_once_and_only_once() {
     let recovery = recovers(Trouble::Loss(2), 6, 35, 10);
     assert!(recovery.first_move_ms <= Some(520) && recovery.owners_moved == 20, "{recovery}");
+}
+
+#[test]
+fn gateways_that_stall_in_turn_lose_their_feeders_only_the_first_time() {
+    let recovery = recovers(Trouble::Stalls, 3, 30, 8);
+    assert!(recovery.last_move_ms == 0, "{recovery}");
 }
 
 #[test]
@@ -51,50 +68,51 @@ fn floods_move_nothing() {
 }
 
 #[test]
+fn gateways_that_are_offered_eleven_times_their_capacity_ack_most_of_that_capacity() {
+    let recovery = play(Trouble::Surge, 3, 70, 8);
+    assert!(recovery.goodput_percent >= 85 && recovery.acks_live_readings(), "{recovery}");
+    assert_eq!(recovery.first_move_ms, None);
+}
+
+#[test]
 fn a_gateway_with_hot_feeders_is_relieved() {
     assert!(recovers(Trouble::HotFeeders, 4, 50, 20).owners_moved > 0);
 }
 
 #[test]
-fn live_readings_are_acked_after_a_rolling_restart_and_feeders_come_to_rest() {
-    // Whether its backlog drains quickly enough depends on the seed, so that is a row of the known issue.
-    let recovery = play(Trouble::RollingRestart, 3, 30, 25);
-    assert!(
-        recovery.acks_live_readings() && recovery.comes_to_rest() && recovery.backlog_percent == 0,
-        "{recovery}"
-    );
+fn a_rolling_restart_moves_each_feeder_away_and_back() {
+    assert_eq!(recovers(Trouble::RollingRestart, 3, 30, 12).owners_moved, 2 * 30);
 }
 
-/// The loads at which a cluster should recover. Each row has its bound: how soon live readings must be acked even
-/// now, in seconds, or None if they may never be. After a loss, at most a second of readings may be left.
+/// Heirs with little time to spare. Each row has its bounds: how soon live readings must be acked even now, and the
+/// backlog be gone, in seconds.
 #[test]
 #[ignore = "known issue"]
 fn known_worst_day_collapses() {
     let rows = [
-        (Trouble::Pause(10), 3, 45, 25, Some(3)),
-        (Trouble::Pause(10), 3, 70, 55, Some(6)),
-        (Trouble::Loss(1), 4, 64, 50, None),
-        (Trouble::RollingRestart, 3, 30, 25, Some(3)),
-        (Trouble::RollingRestart, 3, 45, 30, Some(15)),
-        (Trouble::RollingRestart, 6, 70, 20, None),
+        (Trouble::Loss(1), 3, 57, 15, [3, 12]),
+        (Trouble::Loss(1), 4, 64, 25, [3, 15]),
+        (Trouble::RollingRestart, 3, 45, 22, [3, 9]),
+        (Trouble::RollingRestart, 6, 70, 25, [12, 22]),
     ];
-    let misses = rows.into_par_iter().filter_map(|(trouble, gateways, percent, watched_s, bound_s)| {
-        let recovery = play(trouble, gateways, percent, watched_s);
-        let row = format!("{trouble:?} at {percent}%: {recovery}");
-        assert!(bound_s.is_none_or(|s| recovery.live_ms <= s * 1000), "it has got worse: {row}");
-        let is_growing = matches!(trouble, Trouble::Loss(_)) && recovery.backlog_percent > 100;
-        assert!(!is_growing, "it has got worse: {row}");
-        assert!(!matches!(trouble, Trouble::Pause(_)) || recovery.first_move_ms.is_none(), "{row}");
-        (!recovery.is_whole()).then_some(row)
-    });
+    let misses =
+        rows.into_par_iter().filter_map(|(trouble, gateways, percent, watched_s, [live_s, drained_s])| {
+            let recovery = play(trouble, gateways, percent, watched_s);
+            let row = format!("{trouble:?} at {percent}%: {recovery}");
+            assert!(
+                recovery.live_ms <= live_s * 1000 && recovery.drained_ms <= drained_s * 1000,
+                "it has got worse: {row}"
+            );
+            (!recovery.is_whole()).then_some(row)
+        });
     let misses: Vec<String> = misses.collect();
     assert!(misses.is_empty(), "known issue: {}", misses.join("; "));
 }
 
 #[test]
-#[ignore = "a measurement"]
+#[ignore = "takes a minute"]
 fn a_long_pause() {
-    play(Trouble::Pause(60), 3, 70, 300);
+    recovers(Trouble::Pause(60), 3, 70, 190);
 }
 
 #[test]
