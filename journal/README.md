@@ -90,6 +90,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Acks go first](acks-first.md)
 - [Acks that repeat](repeated-acks.md)
 - [Overload in the deterministic simulation](simulated-overload.md)
+- [One budget, and placement by live load](one-budget.md)
 - [Waiting for the dead, and for the log](dead-neighbours.md)
 
 ## Scale

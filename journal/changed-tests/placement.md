@@ -1,6 +1,6 @@
 # Changed tests of placement and overload
 
-Checked by reading, by someone who didn't write the changes. Two bounds got looser, and neither has been restored.
+Checked by reading, by someone who didn't write the changes. Two bounds got looser.
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
@@ -11,3 +11,5 @@ Checked by reading, by someone who didn't write the changes. Two bounds got loos
 | `known_worst_day_collapses`: one of 4 gateways lost at 64% | Live readings had to be acked within 45 s, and took 46.8. Now at most 1 s of backlog may be left | **Looser.** This bound was there to catch a worsening, and was dropped when it did: [an earlier run](../calm-placement.md#each-changes-gain) took 26.8 s |
 
 Both misses are slow drains after a failover, and the real `storm` [shows the same](../0.5-against-0.4.md#why-the-storm-drains-slowly). Restore both bounds with its fix.
+
+Both were restored with [one budget](../one-budget.md). The restart at 30% must drain in time again, and after the loss at 64% live readings must be acked within 3 s.
