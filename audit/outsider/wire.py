@@ -99,7 +99,8 @@ def plaintext(mhz: int, state: int, watts: int) -> bytes:
 
 def fingerprint(code: int, ms: int, mhz: int, state: int, watts: int) -> int:
     x = (((ms * 4 + code % 4) * K) ^ number(plaintext(mhz, state, watts))) * K % 2**64
-    return (x ^ x >> 32) * K % 2**64 >> 32
+    hashed = (x ^ x >> 32) * K % 2**64 >> 32
+    return hashed & ~0xFF | 1 if code % 4 else hashed
 
 
 def batch(key: bytes, seat: bytes, boot: int, counter: int, readings: list[Values]) -> bytes:

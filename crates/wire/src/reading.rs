@@ -127,11 +127,15 @@ impl Values {
     }
 
     /// What a reading with these values adds to an ack's fingerprint.
+    ///
+    /// Under 200 ms a summary's bits don't say which slots are saved. So the low byte counts, and since a stretch has at
+    /// most 200 readings, no chance can hide a missing one.
     #[inline]
     pub fn print(&self, time_ms: u64, interval: Interval) -> u32 {
         const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
         let mixed = ((time_ms << 2 | interval as u64).wrapping_mul(ODD) ^ self.bits()).wrapping_mul(ODD);
-        ((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32
+        let hash = ((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32;
+        if interval == Interval::Ms200 { hash } else { hash & !0xFF | 1 }
     }
 }
 

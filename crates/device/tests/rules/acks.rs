@@ -105,3 +105,32 @@ fn lost_readings_do_not_wait_behind_two_minutes_of_saved_ones() {
     gateway.serve(&mut bench, 75, [true; 2]);
     assert_eq!(acked(&bench), bench.sampled());
 }
+
+/// Valid values whose hash is 0 at this time, as one reading's in 2^32 is. It runs the hash backwards.
+fn hashing_to_zero(time_ms: u64, interval: Interval) -> Values {
+    const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
+    const INVERSE: u64 = 0xF1DE_83E1_9937_733D;
+    let mixed = (0..1 << 32).map(|low: u64| low.wrapping_mul(INVERSE)).map(|it| it ^ it >> 32);
+    let bits = mixed.map(|it| it.wrapping_mul(INVERSE) ^ (time_ms << 2 | interval as u64).wrapping_mul(ODD));
+    let values = |bits: u64| Values {
+        power_w: (bits >> 16) as i32 >> 8,
+        frequency_mhz: bits as u16,
+        state: State((bits >> 16) as u8),
+    };
+    let is_sent_as_it_is = |it: &Values| it.is_valid() && it.state.mode() == nordlicht_wire::Mode::Fault;
+    bits.filter(|it| it >> 48 == 0).map(values).find(is_sent_as_it_is).unwrap()
+}
+
+#[test]
+fn no_chance_makes_a_summary_settle_a_reading_that_never_arrived() {
+    let (mut bench, mut gateway) = (Bench::attached(), Gateway::default());
+    bench.device.set_interval(Interval::Ms25);
+    gateway.serve(&mut bench, 10, [true; 2]);
+    let time_ms = gateway.saved.last_key_value().unwrap().0 + 25;
+    bench.wires.next_values = Some(hashing_to_zero(time_ms, Interval::Ms25));
+    gateway.serve(&mut bench, 1, [true, false]);
+    let lost = gateway.saved.remove(&time_ms).unwrap();
+    gateway.serve(&mut bench, 20, [true; 2]);
+    assert_eq!(acked(&bench), bench.sampled());
+    assert_eq!(gateway.saved.get(&time_ms), Some(&lost));
+}

@@ -38,6 +38,8 @@ pub struct Wires {
     pub keys: Option<CommandKeys>,
     /// What the meter shows, above 50 Hz.
     pub meter_mhz: i16,
+    /// What it shows next, in place of that.
+    pub next_values: Option<Values>,
     /// How long the check of a signature takes.
     pub verifying_ms: u64,
     now: DeviceTime,
@@ -51,7 +53,8 @@ impl Host for Wires {
 
     fn measure(&mut self) -> Option<Values> {
         let frequency_mhz = 50_000u16.wrapping_add_signed(self.meter_mhz);
-        Some(Values { power_w: 100, frequency_mhz, state: State::new(Class::Battery, true, 0) })
+        let usual = Values { power_w: 100, frequency_mhz, state: State::new(Class::Battery, true, 0) };
+        Some(self.next_values.take().unwrap_or(usual))
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
