@@ -42,3 +42,37 @@ Ten of the simulation's 13 tests of twins failed. Now a duplicate from another a
 The first of those alone mended none of the ten.
 
 **Saving the credit up for batches slowed duplicates down.** At a credit of 1 a device sends 16 readings every 3.2 s, and one answer settled only 50. So every four duplicates now earn two more stretches.
+
+**A hash alone could hide a lost reading.** Under 200 ms only the sum shows that a window lacks one, so a lost reading whose print was 0 was taken for saved. With 100,000 devices at 25 ms and 1% loss, that is one in 30 hours.
+A second reading of the code found it, by running the hash backwards. At those intervals a print's low byte is now 1, so the sum also counts. A byte of its own would have kept 32 bits against twins, for 2 more bytes in every ack.
+
+**A flood of replays was opened, and then disputed.** The replayed readings are recent, so the next live ack answers them anyway. A seat now remembers a hash of the address that its acks go to, and such a duplicate from there is shed unopened.
+
+## What each change gained
+
+Small drills had three or four gateways, on four cores of a crowded Xeon. The simulator was late, so all are void, and each is one run.
+
+| Change | Drill | Result |
+|---|---|---|
+| Summaries | The storm with 200,000 devices | Ack p99 3.5 s, window age p99 2.1 s, drained at once. 0.4 had taken 10 s and 9 s with 400,000 |
+| Shedding replays, and dense live acks | The storm with 240,000, during the flood | Decrypting fell from 16% of the gateways' time to 10%, and reading the log from 5.2% to 1.9%. The flood took 1.6 times the calm load, where it had taken 2.0 |
+| Batches from a saved credit | 150,000 devices, after a pause of 30 s | About 260 ns for an old reading, against 430 for a live one. It was not timed without |
+
+`drills/storm.toml` at full size, on 32 EPYC cores, three runs each. The first two rows were timed alternately, and so were the last two.
+
+| Build | Ack p99, s | Drained after, s | On one copy, s | Million readings a CPU-second | Verdict |
+|---|---|---|---|---|---|
+| 0.4 | 17.4, 14.8, 11.4 | 11.5, 9.7, 6.6 | 6, 7, 9 | 1.25, 1.33, 1.56 | Passes |
+| Summaries (d5697566) | 21.2, 13.6, 10.9 | 21.6, 16.0, 11.9 | 14, 5, 14 | 1.24, 1.33, 1.31 | Safe, but stale for too long |
+| All of the above, and the first budget (95146b17) | 27.8, 21.4, one cut off at 90 s | 25.8, 31.4 | 51, 46 | 1.33, 1.29 | The same |
+| That, with commits every 600 ms | 25.2, 23.1, 24.2 | 21.1, 19.7, 22.6 | 45, 45, 35 | 1.35, 1.31, 1.36 | The same |
+
+**So the aim of 3.5 s and 1 s was missed at full size.** I had taken the duplicates for the whole cause, as they are at a third of the size. At full size each of three gateways is offered 20 million frames a second, and they used 0.7 to 1.0 cores each throughout the flood.
+Most likely the kernel then drops live readings with the replays, which makes a real backlog of the whole fleet. Why that drains so slowly is untraced: no profile was taken at that size, and a small drill with a backlog of 5 s drained in 4.
+One suspect is that new copies caught up only with what the backlog left of the budget, while no duplicate can be acked before they have. The largest gateway grew by at most 220 MB in the last two rows.
+
+## Fewer acks
+
+Commits every 600 ms make a third fewer acks. In the storm's first 4 s the gateways then used 1.59 to 1.63 cores, against 1.73 and 1.90: about 11% less. Sealing, drafting and summarising acks are about 13% of a calm gateway's profile, without the kernel.
+It was not kept. Every window and ack would come up to 200 ms later, and live readings took 10 to 11 s after the last fault to be acked within 1 s again, where they had taken none. One lost ack would also be a silence of 1.2 s, after which a device asks for its route.
+The experiment changed four constants: `COMMIT_PHASES`, the budget's `BEATS`, and the two in `feeder/copy.rs` that depend on them.

@@ -30,3 +30,5 @@ With a third of the storm on one core, every reading was acked in 4 of 4 runs, a
 - Either fix alone, on that one core. Without the rests, 1 of 2 runs ended with readings unacked. Without the order of messages, 1 of 2 still moved feeders for nothing.
 - One search at a time for each feeder showed no gain.
 - Recalling, for four commits, the retries that a search has found. The searches took as long as before.
+
+**Since then.** The searches, their rests and the second of those tests are gone: [acks repeat](../repeated-acks.md), and a duplicate is answered without the log.
