@@ -12,7 +12,7 @@ use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Breakdown;
-use nordlicht_store::{Block, Check, Encoder, Row, Sealed, Span, Store, Union, count};
+use nordlicht_store::{Block, Check, Encoder, RawPage, Row, Sealed, Span, Store, Union, count};
 use nordlicht_wire::{Interval, State, Values, Window};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -150,16 +150,35 @@ fn large_feeder(seed: u64) -> Vec<Row> {
     rows
 }
 
+fn sealed_page(blocks: Vec<Block>) -> RawPage {
+    let (sealed, id) = (Sealed::new(Arc::new(MemoryDisk::new())), FileId::new(Span(0).windows(), 1, 0));
+    let mut writer = sealed.create(id, &[FEEDER]).unwrap();
+    writer.push(blocks).and_then(|_| writer.finish()).unwrap();
+    sealed.verify(id, Check::Readings).unwrap();
+    sealed.scan_files(&[id], &[FEEDER], id.windows(), 0, usize::MAX).unwrap()
+}
+
+#[test]
+fn a_page_of_one_seat_has_just_its_readings() {
+    // Neighbours that lack the same window share a bitmap, also across the runs that a reader skips.
+    let mut alike = Vec::from_iter((0..6000).map(|n| Row {
+        window: Window(n / 1000),
+        seat: n as u32 % 1000,
+        ..Row::default()
+    }));
+    alike.retain(|row| row.window != Window(2) || !(60..70).contains(&row.seat));
+    for (rows, seat) in
+        [large_feeder(1), alike].iter().flat_map(|rows| [0, 63, 64, 999, 5000].map(|seat| (rows, seat)))
+    {
+        let page = sealed_page(blocks(rows, 700)).of_seat(seat);
+        let own = Vec::from_iter(distinct(rows).into_iter().filter(|row| row.seat == seat));
+        assert_eq!(rows_of(page.blocks.into_iter().map(|bytes| Block::parse(bytes).unwrap())), own);
+    }
+}
+
 #[test]
 fn the_totals_that_a_sealed_block_states_are_those_of_its_readings() {
-    let id = FileId::new(Span(0).windows(), 1, 0);
-    let packed = |blocks| {
-        let sealed = Sealed::new(Arc::new(MemoryDisk::new()));
-        let mut writer = sealed.create(id, &[FEEDER]).unwrap();
-        writer.push(blocks).and_then(|_| writer.finish()).unwrap();
-        sealed.verify(id, Check::Readings).unwrap();
-        sealed.scan_files(&[id], &[FEEDER], id.windows(), 0, usize::MAX).unwrap().blocks.remove(0)
-    };
+    let packed = |blocks| sealed_page(blocks).blocks.remove(0);
     for rows in (0..6).map(large_feeder) {
         let (early, late) = rows.split_at(rows.len() - 10);
         let bytes = packed(blocks(early, 700));

@@ -26,7 +26,8 @@ use super::{Api, Failure, Lane, Routes, lanes, params};
 const ARCHIVE_PAGE_BYTES: usize = 2 << 20;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
 /// A device's readings lie among those of its whole feeder, so a page covers about this many of those.
-const FEEDER_READINGS_PER_PAGE: u64 = 5_000_000;
+const FEEDER_READINGS_PER_PAGE: u64 = 36_000_000;
+const ARCHIVED_READINGS_PER_PAGE: u64 = 5_000_000;
 const PAGE_WINDOWS: Range<u64> = 25..18_000;
 
 pub fn routes() -> Routes {
@@ -92,7 +93,9 @@ async fn readings(
     }
 
     let end = asked.end.min(Window::of_ms(view.time.ms() + params::AHEAD_MS));
-    let span = (FEEDER_READINGS_PER_PAGE / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
+    let is_archived = sources.iter().any(|it| it.gateway == ARCHIVE);
+    let most = if is_archived { ARCHIVED_READINGS_PER_PAGE } else { FEEDER_READINGS_PER_PAGE };
+    let span = (most / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
     let start = skip_empty(&api, &sources, asked.start..end, span).await?;
     let page = start..end.min(start.plus(span));
     // What both owner and copy hold counts once, and is late only if no counted block has it.
@@ -180,7 +183,7 @@ async fn blocks(
     let feeders = params::select(&view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?.ids().collect();
     let windows =
         params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
-    let page = fetch(&api, gateway, feeders, windows, query.cursor.unwrap_or(0)).await?;
+    let page = fetch(&api, gateway, (feeders, None), windows, query.cursor.unwrap_or(0)).await?;
     super::query(true, || Ok(page)).await
 }
 
@@ -220,7 +223,7 @@ impl Source {
         if windows.is_empty() {
             return Ok(BlockPage::default());
         }
-        fetch(api, self.gateway, vec![self.feeder], windows, cursor).await
+        fetch(api, self.gateway, (vec![self.feeder], Some(self.seat)), windows, cursor).await
     }
 }
 
@@ -257,10 +260,11 @@ async fn skip_empty(
     Ok(rest.start)
 }
 
+/// With a `seat`, a gateway leaves the others' readings out. The archive can't.
 async fn fetch(
     api: &Api,
     gateway: u16,
-    feeders: Vec<FeederId>,
+    (feeders, seat): (Vec<FeederId>, Option<SeatId>),
     windows: Range<Window>,
     cursor: u64,
 ) -> Result<BlockPage, Failure> {
@@ -268,7 +272,7 @@ async fn fetch(
         return fetch_archived(api, feeders, windows, cursor).await;
     }
     let (id, gateway) = (rand::random(), Role::Gateway.node(gateway));
-    let question = Message::Query(QueryMessage::Blocks { id, feeders, windows, cursor });
+    let question = Message::Query(QueryMessage::Blocks { id, feeders, windows, cursor, seat });
     match api.calls.open(id).ask(gateway, &question, GATEWAY_PATIENCE).await {
         Some(Message::Query(QueryMessage::Page { blocks, origins, next, .. })) => {
             Ok(late_last(RawPage { blocks, origins, next }, api.view()?.copies.catalogue()))

@@ -16,6 +16,8 @@ pub enum QueryMessage {
         feeders: Vec<FeederId>,
         windows: Range<Window>,
         cursor: u64,
+        /// Each block is to have only this seat's readings.
+        seat: Option<SeatId>,
     },
     /// A few megabytes of encoded blocks, and the cursor of the next page if there is one.
     Page {

@@ -17,13 +17,15 @@ use nordlicht_core::message::query::{QueryMessage, Recount};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Role};
 use nordlicht_store::{Block, Gain, RawPage, Reader, Sealed, Span, Store};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, SeatId, Window};
 
 use crate::disk::recall::{Recall, recall};
 use crate::disk::recount::recount;
 use crate::disk::sealed::Outcome;
 
 const QUERY_PAGE_BYTES: usize = 2 << 20;
+/// Read for a page of one seat, of which little is sent.
+const SEAT_PAGE_BYTES: usize = 16 << 20;
 const REPAIR_PAGE_BYTES: usize = 256 << 10;
 const MOST_PIECE_BYTES: u32 = 4 << 20;
 
@@ -67,6 +69,7 @@ pub enum Read {
         feeders: Vec<FeederId>,
         windows: Range<Window>,
         cursor: u64,
+        seat: Option<SeatId>,
         /// As in the stamp of the moment.
         damaged: u64,
     },
@@ -267,8 +270,12 @@ impl Read {
         let reader = &stored.log;
         let outcome = match self {
             Self::Look(now) => Ok(Done::Looked { works: reader.look(now).is_ok() }),
-            Self::Page { to, id, feeders, windows, cursor, damaged } => {
-                let bytes = if to.role == Role::Gateway { REPAIR_PAGE_BYTES } else { QUERY_PAGE_BYTES };
+            Self::Page { to, id, feeders, windows, cursor, seat, damaged } => {
+                let bytes = match (to.role, seat) {
+                    (Role::Gateway, _) => REPAIR_PAGE_BYTES,
+                    (_, None) => QUERY_PAGE_BYTES,
+                    (_, Some(_)) => SEAT_PAGE_BYTES,
+                };
                 let answer = match stored.sealed.scan(reader, &feeders, windows, cursor, bytes) {
                     // A scan leaves out what is damaged, and the reader can't know of that before the stamp shows it.
                     Ok(_) if to.role == Role::Aggregator && stored.damaged() != damaged => {
@@ -277,7 +284,10 @@ impl Read {
                             cause: "has just found damage on its disk; try again".into(),
                         }
                     }
-                    Ok(RawPage { blocks, origins, next }) => QueryMessage::Page { id, blocks, origins, next },
+                    Ok(page) => {
+                        let RawPage { blocks, origins, next } = seat.into_iter().fold(page, RawPage::of_seat);
+                        QueryMessage::Page { id, blocks, origins, next }
+                    }
                     Err(error) => QueryMessage::Failed { id, cause: format!("can't read its disk: {error}") },
                 };
                 Ok(Done::Send(to, Message::Query(answer)))

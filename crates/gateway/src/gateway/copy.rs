@@ -168,9 +168,9 @@ impl Gateway {
 
     pub(super) fn on_query(&mut self, now: Mono, from: NodeId, message: QueryMessage, out: &mut Outbox) {
         match message {
-            QueryMessage::Blocks { id, feeders, windows, cursor } => {
+            QueryMessage::Blocks { id, feeders, windows, cursor, seat } => {
                 let damaged = self.files.stamp.damaged;
-                self.reads.push(Read::Page { to: from, id, feeders, windows, cursor, damaged });
+                self.reads.push(Read::Page { to: from, id, feeders, windows, cursor, seat, damaged });
             }
             QueryMessage::Page { id, blocks, next, .. } if from.role == Role::Gateway => {
                 if let Some(saved) = self.save_blocks(now, from.index, blocks, true) {

@@ -180,7 +180,7 @@ impl Fetcher {
         let cursor = fetch.next.take().unwrap_or(0);
         self.next_id = self.next_id.wrapping_add(1);
         let (id, feeders, windows) = (self.next_id, fetch.feeders.clone(), fetch.windows.clone());
-        let query = QueryMessage::Blocks { id, feeders, windows, cursor };
+        let query = QueryMessage::Blocks { id, feeders, windows, cursor, seat: None };
         out.send(Role::Gateway.node(fetch.source), Message::Query(query));
         self.fetches.insert(id, fetch);
     }

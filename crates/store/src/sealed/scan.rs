@@ -6,12 +6,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::message::query::Origin;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, SeatId, Window};
 
 use super::index::{Entry, Key};
 use super::{Sealed, SealedFile};
 use crate::log::{Feeders, overlap};
-use crate::{Reader, Span};
+use crate::{Block, Encoder, Reader, Span};
 
 /// Marks a cursor that has left the log. The rest of it is the key of the next block, which suits any copy.
 const IN_SEALED: u64 = 1 << 63;
@@ -76,6 +76,19 @@ impl Sealed {
         Scan { source: self, feeders: Feeders::new(feeders), windows }
             .fill(&mut page, files, cursor, max_bytes)?;
         Ok(page)
+    }
+}
+
+impl RawPage {
+    /// Leaves only one seat's readings in each block. One that doesn't decode stays as it is, for its reader to find.
+    pub fn of_seat(mut self, seat: SeatId) -> Self {
+        let mut encoder = Encoder::default();
+        for (bytes, origin) in self.blocks.iter_mut().zip(&self.origins) {
+            if let Ok(rows) = Block::rows_of_seat(bytes.clone(), seat) {
+                *bytes = encoder.encode(origin.feeder, &rows).into();
+            }
+        }
+        self
     }
 }
 

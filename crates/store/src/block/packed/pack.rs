@@ -8,14 +8,14 @@ use nordlicht_core::totals::Planes;
 use nordlicht_wire::{FeederId, Seat, SeatId};
 
 use super::series::{Coder, PLACES};
-use super::{PLAIN, Sample, WITH_TOTALS, WindowTotals};
+use super::{LARGE, SMALL, Sample, WindowTotals};
 use crate::block::{CHECKSUM, decode, plane, varint};
 use crate::{Block, Damage, Encoder, Span};
 
 /// With fewer, series are so short that an ordinary block is smaller, unless it has few readings.
 const FEWEST_PLANES: usize = 4;
 /// From so many readings in a plane on, totals add under 4% to a block.
-const FEWEST_FOR_TOTALS: usize = 500;
+const LARGE_PLANE: usize = 500;
 
 pub struct Packed<'a> {
     pub bytes: &'a [u8],
@@ -80,8 +80,8 @@ impl Packer {
         }
         self.coder.start(planes.iter().copied());
         self.out.clear();
-        let has_totals = self.samples.len() >= FEWEST_FOR_TOTALS * planes.len();
-        self.out.extend([if has_totals { WITH_TOTALS } else { PLAIN }, [0; 4]].as_flattened());
+        let is_large = self.samples.len() >= LARGE_PLANE * planes.len();
+        self.out.extend([if is_large { LARGE } else { SMALL }, [0; 4]].as_flattened());
         varint::put(&mut self.out, first.feeder().into());
         varint::put(&mut self.out, first.span().0);
         let totals_at = self.out.len();
@@ -92,8 +92,8 @@ impl Packer {
             varint::put_signed(&mut self.out, i64::from(mhz) - i64::from(last.1));
             last = (place, mhz);
         }
-        self.write_series(planes.len());
-        if has_totals {
+        self.write_series(planes.len(), is_large);
+        if is_large {
             let (totals, mut len) =
                 (postcard::to_stdvec(&self.totals()).expect("plain data encodes"), Vec::new());
             varint::put(&mut len, totals.len() as u64);
@@ -178,7 +178,7 @@ impl Packer {
         })
     }
 
-    fn write_series(&mut self, planes: usize) {
+    fn write_series(&mut self, planes: usize, is_large: bool) {
         self.series.resize(self.series.len().max(64 * planes), Sample::default());
         self.crowded.clear();
         self.crowded.resize(PLACES / 8, (0, 0));
@@ -197,12 +197,19 @@ impl Packer {
             varint::put(&mut self.out, (runs[0].word - next_word).into());
             self.out.extend(seats.to_le_bytes());
             next_word = runs[0].word + 1;
+            let length = self.out.len()..self.out.len() + if is_large { 4 } else { 0 };
+            self.out.resize(length.end, 0);
             for seat in plane::seats_of(0, seats).map(|seat: SeatId| seat as usize) {
                 let samples = &series[seat * planes..ends[seat]];
                 self.coder.write(samples, &mut self.out);
                 if has_later_slots {
                     count_crowded(samples, &mut self.crowded);
                 }
+            }
+            if is_large {
+                self.coder.forget_planes();
+                let bytes = (self.out.len() - length.end) as u32;
+                self.out[length].copy_from_slice(&bytes.to_le_bytes());
             }
         }
     }

@@ -48,6 +48,11 @@ impl Coder {
         self.bitmap.resize(self.places.len().div_ceil(8), 0);
     }
 
+    /// Makes the next series independent of those before it.
+    pub fn forget_planes(&mut self) {
+        self.bitmap.fill(0);
+    }
+
     /// `samples` are in the order of their places, and not none.
     pub fn write(&mut self, samples: &[Sample], out: &mut Vec<u8>) {
         let (start, first) = (out.len(), samples[0].values);

@@ -5,7 +5,7 @@ use nordlicht_core::Totals;
 use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
 use super::series::{Coder, PLACES};
-use super::{Sample, WITH_TOTALS, WindowTotals, is_packed};
+use super::{LARGE, Sample, WindowTotals, is_packed};
 use crate::block::fingerprint::Hasher;
 use crate::block::varint::Input;
 use crate::block::{CHECKSUM, decode, plane};
@@ -30,7 +30,7 @@ impl<'a> Head<'a> {
         }
         let (feeder, span) = (rest.varint()?, Span(rest.varint()?));
         let mut totals = || rest.varint().and_then(|len| rest.take(len));
-        let totals = bytes.starts_with(&WITH_TOTALS).then(&mut totals).transpose()?;
+        let totals = bytes.starts_with(&LARGE).then(&mut totals).transpose()?;
         Ok(Self { feeder, span, totals, rest })
     }
 
@@ -58,8 +58,8 @@ impl Unpacker {
         chosen: impl Fn(SeatId) -> bool,
         out: &mut Vec<Row>,
     ) -> Result<FeederId, Damage> {
-        self.visit(bytes, |span, seat, samples| {
-            for &Sample { values, timing, place } in if chosen(seat.index) { samples } else { &[] } {
+        self.visit(bytes, chosen, |span, seat, samples| {
+            for &Sample { values, timing, place } in samples {
                 decode::check_timing(seat, place, timing)?;
                 out.push(decode::row(span, place, seat, timing, values));
             }
@@ -73,21 +73,26 @@ impl Unpacker {
             return Ok(Block::parse(bytes.clone())?.fingerprints()?.into_iter().fold(0, u64::wrapping_add));
         }
         let mut sum = 0u64;
-        self.visit(bytes, |span, seat, samples| {
-            let hasher = Hasher::new(seat.feeder, span);
-            let each = samples.iter().map(|it| hasher.of(it.place, seat.index, it.timing, it.values));
-            sum = each.fold(sum, u64::wrapping_add);
-            Ok(())
-        })?;
+        self.visit(
+            bytes,
+            |_| true,
+            |span, seat, samples| {
+                let hasher = Hasher::new(seat.feeder, span);
+                let each = samples.iter().map(|it| hasher.of(it.place, seat.index, it.timing, it.values));
+                sum = each.fold(sum, u64::wrapping_add);
+                Ok(())
+            },
+        )?;
         Ok(sum)
     }
 
     fn visit(
         &mut self,
         bytes: &[u8],
+        chosen: impl Fn(SeatId) -> bool,
         mut visit: impl FnMut(Span, Seat, &[Sample]) -> Result<(), Damage>,
     ) -> Result<FeederId, Damage> {
-        let Head { feeder, span, rest: mut input, .. } = Head::read(bytes)?;
+        let Head { feeder, span, totals, rest: mut input } = Head::read(bytes)?;
         let (mut planes, mut place, mut mhz) = (Vec::new(), 0u16, 0u16);
         for _ in 0..input.varint::<u16>()? {
             let gap = input.varint()?;
@@ -104,9 +109,20 @@ impl Unpacker {
             let word = next_word.checked_add(input.varint()?).filter(|word| *word < plane::SEATS / 64);
             let word = word.ok_or(Damage::Malformed)?;
             next_word = word + 1;
-            for index in plane::seats_of(word as usize, u64::from_le_bytes(input.array()?)) {
+            let seats = u64::from_le_bytes(input.array()?);
+            if totals.is_some() {
+                let length = u32::from_le_bytes(input.array()?);
+                self.coder.forget_planes();
+                if !plane::seats_of(word as usize, seats).any(&chosen) {
+                    input.take(length as usize)?;
+                    continue;
+                }
+            }
+            for index in plane::seats_of(word as usize, seats) {
                 self.coder.read(&mut input, &mut self.samples)?;
-                visit(span, Seat { feeder, index }, &self.samples)?;
+                if chosen(index) {
+                    visit(span, Seat { feeder, index }, &self.samples)?;
+                }
             }
         }
         Ok(feeder)
