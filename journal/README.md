@@ -48,6 +48,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A command log that knows when it is whole](command-log.md)
 - [Megawatts](megawatts.md)
 - [One reserve](reserve.md)
+- [One device's readings](device-pages.md)
 - [Sharing the API](api-crowds.md)
 - [Export](export.md)
 - [The console](console.md)
