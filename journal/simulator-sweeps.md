@@ -9,7 +9,8 @@ the other way. With tickets, headroom reports and longer acks, the simulator too
 fleet still does not become steady on 32 virtual cores of Zen 3.
 
 "Idle" below is such a machine with `fleet.toml` at half size. "Crowded" is 333,000 devices in one region, with their servers, on four virtual cores of a Zen 5 machine
-whose other cores were compiling. There the same binary cost between 820 and 930 ns within a quarter of an hour. All are single runs.
+whose other cores were compiling. There the same binary cost between 820 and 930 ns within a quarter of an hour. All are single runs, but for three alternate pairs there at the end: 705, 719 and 713 ns, against
+684, 678 and 641 for 0.4.0. Their lags were 11.2, 5.5 and 5.8 ms, against 5.5, 4.0 and 3.4.
 
 ## What the profile showed
 
@@ -38,7 +39,8 @@ That is ten cache lines a reading, nearly all in sequence. `docs/simulator.md` h
 | Headroom reports, joins and batches go through the inflow too, as bytes, into a buffer that stays in the cache | Bundling went from about 35 ns to 10. Each report used to empty the inflow early |
 | The scan for naps in 16 bits, written so that it vectorises | From 3.0% to 1.2% |
 | Nothing is left waiting around a step | At the edges, the p90 of the commands' lag went from 29 to 26 ms, and the p99 of the samples' from 17 to 9. That is within the noise |
-| A response of 0 renews whatever frequency it names | Each return to 50 Hz had three commands a device on the real clock, of which one changed an order |
+| A response of 0 renews whatever frequency it names | Each return to 50 Hz had three commands a device on the real clock, of which one changed an order. This left two |
+| Room for a second waiting renewal | It leaves one. It came after the alternate pairs |
 | Prefetches for overloaded and flooding homes, a full table of noise, and no bias or rounding for meters that have none | Not measured apart |
 
 The gain is largest after an outage. With 150,000 devices on two cores, and all gateways paused for 3 s, the simulator took 2,250 ns a reading and ran 2.1 s late.

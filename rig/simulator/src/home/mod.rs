@@ -215,6 +215,8 @@ pub struct Papers {
     telemetry_key: Key,
     boot: u32,
     replay: Option<Reading>,
+    /// What its meter shows while it is stuck.
+    pub stuck_mhz: u16,
     /// What it has in flash.
     stop: Stop,
     id: DeviceId,
@@ -281,6 +283,7 @@ impl Home {
             telemetry_key: provision.telemetry_key,
             boot: 0,
             replay: None,
+            stuck_mhz: 0,
             stop: provision.stop,
             id,
             feeder: feeder.0,

@@ -53,7 +53,7 @@ impl Host for Sampling<'_> {
                 power_w += world.overload_w[usize::from(household.feeder)];
             }
             if line.faults & fault::STUCK != 0 {
-                mhz = line.stuck_mhz;
+                mhz = world.papers[self.index as usize].stuck_mhz;
             }
             if line.faults & fault::GARBLE != 0 && random >> 62 == 0 {
                 mhz = misbehave::ABSURD_MHZ;

@@ -116,10 +116,10 @@ impl Home {
 
     #[inline(always)]
     fn read_renewal(&mut self, world: &mut World, known: &mut Reader, index: u32, now_us: u64) {
-        if let Some((arrived, id)) = world.network.lines[index as usize].take_renewal(now_us / TICK_US)
-            && let Some(parsed) = known.get_recent(id)
-        {
-            self.hear_renewal(world, index, arrived * TICK_US, parsed);
+        while let Some((arrived, id)) = world.network.lines[index as usize].renewals.take(now_us / TICK_US) {
+            if let Some(parsed) = known.get_recent(id) {
+                self.hear_renewal(world, index, arrived * TICK_US, parsed);
+            }
         }
     }
 

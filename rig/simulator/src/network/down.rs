@@ -9,7 +9,7 @@ use super::commands::Gist;
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
 use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Letters, Line, Network, Trips, fault};
-use crate::wheel::{ShortTick, TICK_US, Tick, Wheel};
+use crate::wheel::{TICK_US, Tick, Wheel};
 
 const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
 
@@ -53,11 +53,11 @@ impl Downlinks {
         self.commands.push(tick + (tick ^ self.wakes_at) % 2, (home, id));
     }
 
-    /// Has a renewal that is still on a link delivered on the real clock, where a fault may meet it.
+    /// Has renewals that are still on a link delivered on the real clock, where a fault may meet them.
     pub fn single_out(&mut self, now_us: u64, home: u32, line: &mut Line) {
         line.is_current = false;
-        if let Some((id, arrives)) = line.renewal.take() {
-            self.command(arrives.near(now_us / TICK_US), home, self.known.recent(id));
+        while let Some((arrives, id)) = line.renewals.pop(now_us / TICK_US) {
+            self.command(arrives, home, self.known.recent(id));
         }
     }
 
@@ -241,7 +241,7 @@ impl Network {
                     copied_us,
                     #[inline(always)]
                     |tick| match may_wait {
-                        Some(id) if line.renewal.is_none() => line.renewal = Some((id, ShortTick::of(tick))),
+                        Some(id) if line.renewals.put(id, tick) => {}
                         _ => down.command(tick, home, id),
                     },
                 );

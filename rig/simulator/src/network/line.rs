@@ -1,6 +1,6 @@
 //! One device's link: its delay and loss, and the faults that are on it.
 
-use std::num::NonZeroU16;
+use std::num::{NonZeroU8, NonZeroU16};
 
 use fastrand::Rng;
 use nordlicht_scenario::{Fleet, Link};
@@ -28,6 +28,52 @@ const NO_SERVER: u16 = u16::MAX;
 
 const UNHEARD: u8 = u8::MAX;
 
+/// Commands that only renew the last, and wait like the acks in a mailbox. There is room for a refinement and its repeat.
+#[derive(Default)]
+pub struct Renewals {
+    /// The low bits of its id, and its arrival.
+    first: Option<(NonZeroU16, ShortTick)>,
+    /// The same, less those of the first.
+    second: Option<(NonZeroU8, u8)>,
+}
+
+impl Renewals {
+    /// False if it has no room for this one.
+    #[inline(always)]
+    pub fn put(&mut self, id: NonZeroU16, arrives: Tick) -> bool {
+        let Some((first_id, first_arrives)) = self.first else {
+            self.first = Some((id, ShortTick::of(arrives)));
+            return true;
+        };
+        let beyond = || {
+            let ids = u8::try_from(id.get().checked_sub(first_id.get())?).ok()?;
+            Some((NonZeroU8::new(ids)?, u8::try_from(arrives - first_arrives.passed(arrives)?).ok()?))
+        };
+        self.second.is_none() && {
+            self.second = beyond();
+            self.second.is_some()
+        }
+    }
+
+    /// The first with the tick of its arrival, if that has come.
+    #[inline(always)]
+    pub fn take(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
+        self.first?.1.passed(now)?;
+        self.pop(now)
+    }
+
+    /// The same, whether or not it has arrived.
+    #[inline(always)]
+    pub fn pop(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
+        let (id, arrives) = self.first.map(|(id, arrives)| (id, arrives.near(now)))?;
+        let whole = |(ids, ticks): (NonZeroU8, u8)| {
+            (id.saturating_add(ids.get().into()), ShortTick::of(arrives + Tick::from(ticks)))
+        };
+        self.first = self.second.take().map(whole);
+        Some((arrives, id))
+    }
+}
+
 /// Kept apart from the device itself and small, since a gateway's acks and a fan-out sweep over thousands at once.
 #[repr(align(32))]
 pub struct Line {
@@ -35,9 +81,7 @@ pub struct Line {
     pub last_up: u32,
     pub last_down: u32,
     pub mailbox: Mailbox,
-    /// A command that only renews the last, and waits like the acks in the mailbox: the low bits of its id, and
-    /// its arrival.
-    pub renewal: Option<(NonZeroU16, ShortTick)>,
+    pub renewals: Renewals,
     /// Whether the device has got, or is about to get, what its concentrator's last command says.
     pub is_current: bool,
     /// Readings without a verdict, plus one while the device is on and has no seat.
@@ -45,7 +89,6 @@ pub struct Line {
     pub concentrator: u16,
     /// The server that its readings go to, or `NO_SERVER`. It spares a look at the device's contacts.
     gateway: u16,
-    pub stuck_mhz: u16,
     pub link: Link,
     pub faults: u8,
     pub interval: Interval,
@@ -67,13 +110,12 @@ impl Line {
         Self {
             last_up: now,
             last_down: now,
-            renewal: None,
+            renewals: Renewals::default(),
             is_current: false,
             held: 0,
             concentrator,
             gateway: NO_SERVER,
             mailbox: Mailbox::default(),
-            stuck_mhz: 0,
             link,
             faults: 0,
             interval: Interval::default(),
@@ -107,15 +149,6 @@ impl Line {
 
     pub fn set_heard_at(&mut self, address: Option<u8>) {
         self.heard_at = address.unwrap_or(UNHEARD);
-    }
-
-    /// The renewal with the tick of its arrival, if that has come.
-    #[inline(always)]
-    pub fn take_renewal(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
-        let (id, arrives) = self.renewal?;
-        let arrived = arrives.passed(now)?;
-        self.renewal = None;
-        Some((arrived, id))
     }
 }
 
@@ -224,6 +257,18 @@ mod tests {
             let expected = link.loss() * 1e5;
             assert!((1e5 - all.len() as f64 - expected).abs() <= 4.0 * expected.sqrt(), "{link:?}");
         }
+    }
+
+    #[test]
+    fn two_renewals_wait_in_their_order() {
+        let (mut renewals, id, at) = (Renewals::default(), |id| NonZeroU16::new(id).unwrap(), (1 << 16) - 5);
+        assert!(renewals.put(id(7), at));
+        for (unfit, arrives) in [(7, at + 1), (9, at - 1), (9, at + 256), (300, at)] {
+            assert!(!renewals.put(id(unfit), arrives));
+        }
+        assert!(renewals.put(id(9), at + 80) && !renewals.put(id(10), at + 90));
+        let taken = [at - 1, at, at + 79, at + 400, at + 400].map(|now| renewals.take(now));
+        assert_eq!(taken, [None, Some((at, id(7))), None, Some((at + 80, id(9))), None]);
     }
 
     #[test]

@@ -204,7 +204,7 @@ impl Network {
     pub fn power_off(&mut self, home: u32) {
         let line = &mut self.lines[home as usize];
         self.letters.empty(&mut line.mailbox);
-        (line.renewal, line.is_current) = (None, false);
+        (line.renewals, line.is_current) = Default::default();
         self.naps.end(home);
     }
 

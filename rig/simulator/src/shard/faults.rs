@@ -215,7 +215,8 @@ impl Shard {
                     Some(DeviceEffect::Garble) => faults |= fault::GARBLE,
                     Some(DeviceEffect::Overload { .. }) => faults |= fault::OVERLOAD,
                     Some(DeviceEffect::Stuck { hz }) => {
-                        (faults, line.stuck_mhz) = (faults | fault::STUCK, (hz * 1000.0).round() as u16);
+                        faults |= fault::STUCK;
+                        world.papers[home as usize].stuck_mhz = (hz * 1000.0).round() as u16;
                     }
                     Some(DeviceEffect::Rate { interval }) => line.interval = interval,
                     Some(DeviceEffect::Flood { .. }) => line.floods = true,
