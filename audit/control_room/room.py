@@ -40,8 +40,13 @@ class Room(unittest.TestCase):
         wait_for("the station", lambda: socket.create_connection(("127.0.0.1", PORT))).close()
 
     def connect(self, point_list: str | None = None, tls: c104.TransportSecurity | None = None) -> Master:
-        master = Master(PORT, point_list or self.cluster.cli("iec104", "--points"), tls)
-        self.addCleanup(master.client.stop)
-        wait_for("the link", lambda: master.link.state == c104.ConnectionState.OPEN)
+        def opened() -> Master:
+            master = Master(PORT, point_list or self.cluster.cli("iec104", "--points"), tls)
+            self.addCleanup(master.client.stop)
+            wait_for("the link", lambda: master.link.state == c104.ConnectionState.OPEN, 10)
+            return master
+
+        # On a busy machine, 1 client of c104's in 30 takes itself for muted, even after it has had data.
+        master = wait_for("a client", opened)
         master.wait_for("frequency_hz", 50, 0.001)
         return master
