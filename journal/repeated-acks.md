@@ -71,6 +71,9 @@ Small drills had three or four gateways, on four cores of a crowded Xeon. The si
 Most likely the kernel then drops live readings with the replays, which makes a real backlog of the whole fleet. Why that drains so slowly is untraced: no profile was taken at that size, and a small drill with a backlog of 5 s drained in 4.
 One suspect is that new copies caught up only with what the backlog left of the budget, while no duplicate can be acked before they have. The largest gateway grew by at most 220 MB in the last two rows.
 
+A storm of 110,000 devices shows the threshold. With the gateways sharing their core with five busy loops, the ack p99 was 3.4 s and nothing was left to drain. With ten, it was 12.2 s, and 8.2 s to drain.
+So what is missing is the capacity to read the flood, about 25 ns for each of its frames. `take_slot` has a quarter of that profile, and two fifths of it are two cache misses: a seat's state, and its headroom.
+
 ## Fewer acks
 
 Commits every 600 ms make a third fewer acks. In the storm's first 4 s the gateways then used 1.59 to 1.63 cores, against 1.73 and 1.90: about 11% less. Sealing, drafting and summarising acks are about 13% of a calm gateway's profile, without the kernel.
