@@ -28,6 +28,11 @@ impl ScaledHeadroom {
     /// Enough for [`Values::MAX_POWER_W`], and for headroom of twice that.
     const MAX_SCALE: u8 = 5;
 
+    /// The baseline and the headroom up and down in units, and the unit in watts.
+    pub const fn parts(self) -> (i16, [u16; 2], NonZeroU8) {
+        (self.baseline, [self.up, self.down], self.unit_w)
+    }
+
     fn unit_w(scale: u8) -> Option<NonZeroU8> {
         NonZeroU8::new(1 << scale.min(7)).filter(|_| scale <= Self::MAX_SCALE)
     }

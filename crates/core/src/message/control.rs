@@ -136,6 +136,13 @@ pub struct Holding {
 }
 
 impl Holding {
+    /// Whether one device is further from its baseline than that may be off: 50 W, or a twentieth.
+    #[inline(always)]
+    pub fn is_moved(baseline_w: i32, delivered_w: i32) -> bool {
+        (delivered_w.unsigned_abs() > 50)
+            & (delivered_w.unsigned_abs().wrapping_mul(20) > baseline_w.unsigned_abs())
+    }
+
     /// Adds so many equal devices with current reports, by their sums.
     pub fn deliver(&mut self, devices: u32, baseline_w: i64, power_w: i64) {
         let watts = baseline_w - power_w;

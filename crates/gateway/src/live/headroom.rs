@@ -8,10 +8,9 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
-use nordlicht_wire::{
-    Class, FeederId, Headroom, HeadroomReport, Interval, MAX_AHEAD_MS, Mode, ReadingHead, ScaledHeadroom,
-    SeatId, State, Values, Window,
-};
+use nordlicht_wire::{FeederId, HeadroomReport, Interval, MAX_AHEAD_MS, ReadingHead, SeatId, Values, Window};
+
+use super::latest::{self, Latest};
 
 /// A window is first sent this long after its end, when nearly all its readings are in,
 const SEND_AFTER_MS: u64 = 100;
@@ -20,13 +19,6 @@ const WINDOWS: u64 = 4;
 /// For 60 to 70 s a report gives way only to a later one. Not for ever, since a restore can give its seat to another device.
 const SWEEP_WINDOWS: u64 = 50;
 const SWEEPS_KEPT: u8 = 7;
-/// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
-/// overload may last.
-const HEARD_MS: u64 = Load::HEARD_MS;
-/// It is then silent, up to this age.
-const SILENT_MS: u64 = 600_000;
-const EMPTY: u8 = 0;
-const FULL: u8 = 15;
 
 #[derive(Clone, Copy, Default)]
 struct Open {
@@ -39,77 +31,9 @@ struct Open {
     classes: [ClassPower; 4],
 }
 
-/// Every reading comes here, so it holds nothing else.
-#[derive(Clone, Copy, Default)]
-struct Seat {
-    reported: Option<ScaledHeadroom>,
-    edition: u8,
-    /// Of its newest reading, however late that came.
-    time_ms: u64,
-    power_w: i32,
-    state: State,
-    /// The edition of the report that holds for that reading, or 0.
-    named: u8,
-}
-
-/// What a report offers in this state. It may be older than the charge.
-#[inline(always)]
-fn offered(Headroom { up_w, down_w, .. }: Headroom, state: State) -> power::Headroom {
-    let can = |limit| i64::from((state.class() != Class::Battery) | (state.charge() != limit));
-    power::Headroom { up_w: i64::from(up_w) * can(EMPTY), down_w: i64::from(down_w) * can(FULL) }
-}
-
-#[inline(always)]
-fn holds_command(state: State) -> bool {
-    matches!(state.mode(), Mode::Following | Mode::Overruling)
-}
-
-impl Seat {
-    /// The report that holds for a reading which names this edition. The device may have changed since any other.
-    #[inline(always)]
-    fn report_for(&self, named: u8) -> Option<Headroom> {
-        self.reported.filter(|_| named == self.edition).map(Headroom::from)
-    }
-
-    fn add_heard(&self, load: &mut Load) {
-        let (mode, power_w) = (self.state.mode(), i64::from(self.power_w));
-        load.devices += 1;
-        load.power_w += power_w;
-        load.overruling += u32::from(mode == Mode::Overruling);
-        match (mode, self.reported.map(Headroom::from)) {
-            (Mode::Fault, _) | (Mode::Scheduled, None) => {}
-            (Mode::Scheduled, Some(report)) => load.idle += offered(report, self.state),
-            (_, None) => load.unsure += 1,
-            (_, Some(report)) => {
-                let is_slow = matches!(self.state.class(), Class::HeatPump | Class::Charger);
-                let holding = if is_slow { &mut load.slow } else { &mut load.quick };
-                holding.headroom += offered(report, self.state);
-                match self.report_for(self.named) {
-                    Some(report) => holding.deliver(1, report.baseline_w.into(), power_w),
-                    None => {
-                        holding.outdated += offered(report, self.state);
-                        load.unsure += 1;
-                    }
-                }
-            }
-        }
-    }
-
-    fn add_silent(&self, load: &mut Load) {
-        let report = self.reported.map(Headroom::from);
-        let holds = holds_command(self.state);
-        let demand_w =
-            self.report_for(self.named).filter(|_| holds).map_or(self.power_w, |report| report.baseline_w);
-        load.silent.devices += 1;
-        load.silent.headroom += report.map(|report| offered(report, self.state)).unwrap_or_default();
-        *if demand_w > 0 { &mut load.silent.draw_w } else { &mut load.silent.feed_w } +=
-            u64::from(demand_w.unsigned_abs());
-    }
-}
-
 #[derive(Default)]
 pub struct Headrooms {
-    seats: Vec<Seat>,
+    seats: Vec<Latest>,
     /// By seat: the number of its report, and the sweeps that this has left.
     ages: Vec<((u32, u32), u8)>,
     open: Box<[Open; WINDOWS as usize]>,
@@ -117,8 +41,6 @@ pub struct Headrooms {
     /// Frames opened since windows were last sent.
     opened: usize,
 }
-
-const _: () = assert!(size_of::<Seat>() == 24);
 
 impl Headrooms {
     /// Whether to open another frame. More than one for each seat in 50 ms are a flood.
@@ -135,7 +57,7 @@ impl Headrooms {
         self.make_room(seats);
         let is_news = self.ages[seat].1 == 0 || self.ages[seat].0 < report.number;
         if is_news {
-            (self.seats[seat].reported, self.seats[seat].edition) = (Some(report.headroom), report.edition);
+            self.seats[seat].on_report(report);
             self.ages[seat] = (report.number, SWEEPS_KEPT);
         }
         is_news
@@ -144,29 +66,15 @@ impl Headrooms {
     #[inline(always)]
     fn make_room(&mut self, seats: usize) {
         if self.seats.len() < seats {
-            self.seats.resize(seats, Seat::default());
+            self.seats.resize(seats, Latest::default());
             self.ages.resize(seats, Default::default());
         }
     }
 
     /// The sum over each seat's newest reading, if any is heard or silent.
     pub fn load(&self, feeder: FeederId, time: ClusterTime, table: &SeatTable) -> Option<Load> {
-        let (mut load, mut ages_ms) = (Load { feeder, time, ..Load::default() }, 0);
         let is_taken = |index: SeatId| table.term(index).is_some_and(|term| term.covers(time.window()));
-        // A reading is further ahead only after cluster time was set back.
-        let read =
-            (0..).zip(&self.seats).filter(|(_, it)| (1..=time.ms() + MAX_AHEAD_MS).contains(&it.time_ms));
-        for (index, seat) in read {
-            match time.ms().saturating_sub(seat.time_ms) {
-                age_ms @ ..HEARD_MS => {
-                    ages_ms += age_ms;
-                    seat.add_heard(&mut load);
-                }
-                ..SILENT_MS if is_taken(index) => seat.add_silent(&mut load),
-                _ => {}
-            }
-        }
-        load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
+        let load = Load { feeder, ..latest::load(&self.seats, time, is_taken) };
         (load.devices + load.silent.devices > 0).then_some(load)
     }
 
@@ -211,13 +119,14 @@ impl Headrooms {
         if time.window() >= self.next_sweep {
             self.next_sweep = time.window().plus(SWEEP_WINDOWS);
             self.ages.iter_mut().for_each(|(_, sweeps)| *sweeps = sweeps.saturating_sub(1));
+            self.seats.iter_mut().for_each(|seat| seat.expire(time));
         }
     }
 }
 
 pub struct Counter<'a> {
     open: Option<&'a mut Open>,
-    seats: &'a mut [Seat],
+    seats: &'a mut [Latest],
     /// No reading can be dated later.
     latest_ms: u64,
     eighths: i64,
@@ -230,21 +139,17 @@ impl Counter<'_> {
     }
 
     #[inline(always)]
-    pub fn add(&mut self, head: &ReadingHead, &Values { power_w, state, .. }: &Values) {
-        let seat = &mut self.seats[head.seat.index as usize];
-        if !(head.time_ms..=self.latest_ms).contains(&seat.time_ms) {
-            (seat.time_ms, seat.power_w, seat.state, seat.named) =
-                (head.time_ms, power_w, state, head.report);
-        }
-        let (Some(open), eighths) = (&mut self.open, self.eighths) else { return };
-        open.eighths += eighths as u32;
-        let Some(report) = seat.report_for(head.report) else { return };
-        open.known_eighths += eighths as u32;
-        let (class, offered) = (&mut open.classes[state.class() as usize], offered(report, state));
-        let sound = eighths * i64::from(state.mode() != Mode::Fault);
-        class.offered += power::Headroom { up_w: sound * offered.up_w, down_w: sound * offered.down_w };
-        let holding = eighths * i64::from(holds_command(state));
-        class.delivered_w += holding * (i64::from(report.baseline_w) - i64::from(power_w));
+    pub fn add(&mut self, head: &ReadingHead, values: &Values) {
+        let reading = self.seats[head.seat.index as usize].on_reading(head, values, self.latest_ms);
+        let Some(open) = &mut self.open else { return };
+        let known = self.eighths * i64::from(reading.is_current());
+        open.eighths += self.eighths as u32;
+        open.known_eighths += known as u32;
+        let class = &mut open.classes[values.state.class() as usize];
+        let [up_w, down_w] = reading.offered_w().map(|watts| known * i64::from(watts));
+        let sound = i64::from(!reading.is_faulty());
+        class.offered += power::Headroom { up_w: sound * up_w, down_w: sound * down_w };
+        class.delivered_w += known * i64::from(reading.holds_command()) * i64::from(reading.delivered_w());
     }
 }
 
@@ -261,9 +166,10 @@ impl Open {
 #[cfg(test)]
 mod tests {
     use nordlicht_store::Row;
-    use nordlicht_wire::Seat;
+    use nordlicht_wire::{Class, Headroom, Mode, Seat, State};
 
     use super::*;
+    use crate::live::latest::{EMPTY, FULL, SILENT_MS};
 
     const NOW: Window = Window(9_000_000_000);
 
@@ -370,7 +276,7 @@ mod tests {
         read(&mut headrooms, 0, (5000, 0), Mode::Scheduled, -20);
         read(&mut headrooms, 1, (5000, 1), Mode::Following, -2500);
         read(&mut headrooms, 2, (5000, 0), Mode::Scheduled, 11_000);
-        read(&mut headrooms, 3, (SILENT_MS, 0), Mode::Scheduled, 11_000);
+        read(&mut headrooms, 3, (SILENT_MS as u64, 0), Mode::Scheduled, 11_000);
         let Load { devices, silent, .. } = load(&headrooms, &[]);
         assert_eq!((devices, silent.devices, silent.draw_w, silent.feed_w), (0, 3, 11_500, 20));
         assert_eq!(load(&headrooms, &[(2, true)]).silent.draw_w, 500);

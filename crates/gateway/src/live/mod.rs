@@ -1,6 +1,7 @@
 //! What a gateway sends without waiting for a disk: its feeders' loads, and their windows of power.
 
 pub mod headroom;
+mod latest;
 mod legacy;
 mod power_files;
 mod power_log;

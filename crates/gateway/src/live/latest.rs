@@ -1,0 +1,264 @@
+//! Each seat's newest reading and report, and the load that they add up to.
+//!
+//! Every reading visits its seat, and every seat is summed ten times a second. So a seat is four words that never
+//! straddle a cache line, and its figures take only 32-bit arithmetic without branches, which the compiler vectorises.
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::control::{Holding, Load};
+use nordlicht_core::message::power::Headroom;
+use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Mode, ReadingHead, SeatId, State, Values};
+
+/// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
+/// overload may last.
+const HEARD_MS: i32 = Load::HEARD_MS as i32;
+/// It is then silent, up to this age.
+pub const SILENT_MS: i32 = 600_000;
+pub const EMPTY: u8 = 0;
+pub const FULL: u8 = 15;
+/// No figure of a seat reaches 2^22, so a sum over this many fits in 32 bits.
+const SUMMED_AT_ONCE: usize = 512;
+
+/// The bits of each part of a [`State`].
+const CLASS: State = State::new(Class::Solar, false, 0);
+const CLASS_AND_CHARGE: State = State::new(Class::Solar, false, FULL);
+const MODE: State = State(0).with_mode(Mode::Overruling);
+const HOLDS_COMMAND: State = State(0).with_mode(Mode::Following);
+
+const HAS_READING: u32 = 1 << 10;
+const POWER_SHIFT: u32 = 11;
+const _: () = assert!(Values::MAX_POWER_W <= i32::MAX >> POWER_SHIFT);
+
+/// One seat's newest report, and its newest reading, however late that came.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(16))]
+pub struct Latest {
+    /// From the lowest bit: the headroom up and down, in units, with 16 bits each.
+    sides: u32,
+    /// A byte for the unit in watts, which is 0 without a report, a byte for the edition, and the baseline in units.
+    report: u32,
+    /// A byte for the state, two bits for the edition that it names, [`HAS_READING`], and the power.
+    reading: u32,
+    /// The low bits of the sample time. They wrap after 49 days, and [`Self::expire`] comes long before.
+    time_ms: u32,
+}
+
+impl Latest {
+    pub fn on_report(&mut self, report: &HeadroomReport) {
+        let (baseline, [up, down], unit_w) = report.headroom.parts();
+        self.sides = u32::from(up) | u32::from(down) << 16;
+        self.report = u32::from(unit_w.get())
+            | u32::from(report.edition) << 8
+            | u32::from(baseline.cast_unsigned()) << 16;
+    }
+
+    /// Keeps a valid reading unless it has a later one, and returns it paired with the report. A reading is after
+    /// `latest_ms` only if cluster time was set back, and then gives way to any.
+    #[inline(always)]
+    pub fn on_reading(&mut self, head: &ReadingHead, values: &Values, latest_ms: u64) -> Self {
+        let power = values.power_w.cast_unsigned() << POWER_SHIFT;
+        let reading = u32::from(values.state.0) | u32::from(head.report & 3) << 8 | HAS_READING | power;
+        let time_ms = head.time_ms as u32;
+        if !self.has_reading() || u64::from(self.time_ms.wrapping_sub(time_ms)) + head.time_ms > latest_ms {
+            (self.reading, self.time_ms) = (reading, time_ms);
+        }
+        Self { reading, time_ms, ..*self }
+    }
+
+    /// Forgets a reading that is too old to count.
+    pub fn expire(&mut self, now: ClusterTime) {
+        if self.age_ms(now.ms() as u32) >= SILENT_MS {
+            self.reading = 0;
+        }
+    }
+
+    #[inline(always)]
+    fn has_reading(&self) -> bool {
+        self.reading & HAS_READING != 0
+    }
+
+    #[inline(always)]
+    fn age_ms(&self, now_ms: u32) -> i32 {
+        now_ms.wrapping_sub(self.time_ms).cast_signed()
+    }
+
+    #[inline(always)]
+    fn unit_w(&self) -> i32 {
+        (self.report & 0xFF).cast_signed()
+    }
+
+    /// Whether the reading names the report. The device may have changed since any other.
+    #[inline(always)]
+    pub fn is_current(&self) -> bool {
+        (self.unit_w() != 0) & (self.reading & 0x300 == self.report & 0xFF00)
+    }
+
+    #[inline(always)]
+    fn is(&self, part: State, wanted: State) -> bool {
+        self.reading & u32::from(part.0) == u32::from(wanted.0)
+    }
+
+    #[inline(always)]
+    fn is_in(&self, mode: Mode) -> bool {
+        self.is(MODE, State(0).with_mode(mode))
+    }
+
+    #[inline(always)]
+    pub fn is_faulty(&self) -> bool {
+        self.is_in(Mode::Fault)
+    }
+
+    #[inline(always)]
+    pub fn holds_command(&self) -> bool {
+        self.is(HOLDS_COMMAND, HOLDS_COMMAND)
+    }
+
+    #[inline(always)]
+    fn is_slow(&self) -> bool {
+        let is_a = |class| self.is(CLASS, State::new(class, false, 0));
+        is_a(Class::HeatPump) | is_a(Class::Charger)
+    }
+
+    #[inline(always)]
+    fn power_w(&self) -> i32 {
+        self.reading.cast_signed() >> POWER_SHIFT
+    }
+
+    #[inline(always)]
+    fn baseline_w(&self) -> i32 {
+        (self.report.cast_signed() >> 16).wrapping_mul(self.unit_w())
+    }
+
+    #[inline(always)]
+    pub fn delivered_w(&self) -> i32 {
+        self.baseline_w().wrapping_sub(self.power_w())
+    }
+
+    /// What the report offers up and down, in the reading's state. The report may be older than the charge.
+    #[inline(always)]
+    pub fn offered_w(&self) -> [i32; 2] {
+        let side = |units: u32, limit| {
+            let is_spent = self.is(CLASS_AND_CHARGE, State::new(Class::Battery, false, limit));
+            only_if(!is_spent, units.cast_signed().wrapping_mul(self.unit_w()))
+        };
+        [side(self.sides & 0xFFFF, EMPTY), side(self.sides >> 16, FULL)]
+    }
+
+    fn add_silent(&self, Load { silent, .. }: &mut Load) {
+        let demand_w =
+            if self.is_current() && self.holds_command() { self.baseline_w() } else { self.power_w() };
+        silent.devices += 1;
+        silent.headroom += headroom(self.offered_w());
+        *if demand_w > 0 { &mut silent.draw_w } else { &mut silent.feed_w } +=
+            u64::from(demand_w.unsigned_abs());
+    }
+}
+
+/// The sum over a feeder's seats. One that is silent counts only if it `is_taken`.
+pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bool) -> Load {
+    let (mut load, mut ages_ms, now_ms) = (Load { time, ..Load::default() }, 0, time.ms() as u32);
+    for (first, seats) in (0..).step_by(SUMMED_AT_ONCE).zip(seats.chunks(SUMMED_AT_ONCE)) {
+        let heard = Heard::among(seats, now_ms);
+        heard.add_to(&mut load);
+        ages_ms += heard.ages_ms as u64;
+        if heard.others == 0 {
+            continue;
+        }
+        for (index, seat) in (first..).zip(seats) {
+            if (HEARD_MS..SILENT_MS).contains(&seat.age_ms(now_ms)) && seat.has_reading() && is_taken(index) {
+                seat.add_silent(&mut load);
+            }
+        }
+    }
+    load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
+    load
+}
+
+/// The part of a [`Load`] that some seats' devices add while they are heard.
+#[derive(Default)]
+struct Heard {
+    devices: i32,
+    /// Those that have a reading, but are not heard.
+    others: i32,
+    overruling: i32,
+    unsure: i32,
+    power_w: i32,
+    ages_ms: i32,
+    idle: [i32; 2],
+    quick: Held,
+    slow: Held,
+}
+
+/// As [`Holding`].
+#[derive(Default)]
+struct Held {
+    headroom: [i32; 2],
+    outdated: [i32; 2],
+    delivered_w: i32,
+    moved: [i32; 2],
+}
+
+impl Heard {
+    #[inline(never)]
+    fn among(seats: &[Latest], now_ms: u32) -> Self {
+        let mut sums = Self::default();
+        for seat in seats {
+            let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
+            // A reading is further ahead only after cluster time was set back.
+            let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
+            let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
+            add(&mut sums.devices, is_heard, 1);
+            add(&mut sums.others, seat.has_reading() & !is_heard, 1);
+            add(&mut sums.overruling, is_heard & seat.is_in(Mode::Overruling), 1);
+            add(&mut sums.unsure, holds & !is_current, 1);
+            add(&mut sums.power_w, is_heard, seat.power_w());
+            add(&mut sums.ages_ms, is_heard, age_ms.max(0));
+            add_both(&mut sums.idle, is_heard & seat.is_in(Mode::Scheduled), offered_w);
+
+            let delivered_w = only_if(is_current, seat.delivered_w());
+            let moved_w = only_if(Holding::is_moved(seat.baseline_w(), delivered_w), delivered_w);
+            for (held, is_its) in
+                [(&mut sums.quick, holds & !seat.is_slow()), (&mut sums.slow, holds & seat.is_slow())]
+            {
+                add_both(&mut held.headroom, is_its, offered_w);
+                add_both(&mut held.outdated, is_its & !is_current, offered_w);
+                add(&mut held.delivered_w, is_its, delivered_w);
+                add_both(&mut held.moved, is_its, [moved_w.max(0), moved_w.wrapping_neg().max(0)]);
+            }
+        }
+        sums
+    }
+
+    fn add_to(&self, load: &mut Load) {
+        load.devices += self.devices.cast_unsigned();
+        load.overruling += self.overruling.cast_unsigned();
+        load.unsure += self.unsure.cast_unsigned();
+        load.power_w += i64::from(self.power_w);
+        load.idle += headroom(self.idle);
+        for (holding, held) in [(&mut load.quick, &self.quick), (&mut load.slow, &self.slow)] {
+            holding.headroom += headroom(held.headroom);
+            holding.outdated += headroom(held.outdated);
+            holding.delivered_w += i64::from(held.delivered_w);
+            holding.moved += headroom(held.moved);
+        }
+    }
+}
+
+#[inline(always)]
+fn only_if(condition: bool, value: i32) -> i32 {
+    value & -i32::from(condition)
+}
+
+#[inline(always)]
+fn add(sum: &mut i32, condition: bool, value: i32) {
+    *sum = sum.wrapping_add(only_if(condition, value));
+}
+
+#[inline(always)]
+fn add_both(sums: &mut [i32; 2], condition: bool, values: [i32; 2]) {
+    add(&mut sums[0], condition, values[0]);
+    add(&mut sums[1], condition, values[1]);
+}
+
+fn headroom([up_w, down_w]: [i32; 2]) -> Headroom {
+    Headroom { up_w: up_w.into(), down_w: down_w.into() }
+}
