@@ -1,7 +1,7 @@
 //! A gateway's verdicts on readings.
 
 use crate::bytes::{Reader, Writer};
-use crate::frame::{draft, open, seal_draft};
+use crate::frame::{open, seal_draft};
 use crate::{HEADER, Key, Kind, ReadingHead, Rejected, Seat, Stretch, Summary, TAG, Window};
 
 /// Why a gateway will never take a reading. One that is too old, or whose slot is taken, may count all the same: a former
@@ -125,13 +125,21 @@ impl Ack {
     /// cipher would stall on bytes that have just been written.
     #[inline]
     pub fn draft(&self, unique: u64) -> [u8; Self::LEN] {
-        draft(Kind::Ack as u8 | self.verdict.code() | (Self::DENSE * u8::from(self.dense)), |writer| {
-            writer.seat(self.seat).uint::<5>(self.first.0).uint::<5>(unique);
-            writer.uint::<4>(self.slots).uint::<4>(self.fingerprint).uint::<2>(self.credit.0);
-            for summary in &self.summaries {
-                writer.uint::<4>(summary.bits()).uint::<4>(summary.fingerprint);
-            }
-        })
+        let mut frame = [0; Self::LEN];
+        self.draft_into(&mut frame, unique);
+        frame
+    }
+
+    /// Spares the copy of a fresh draft, which would stall like the cipher.
+    #[inline(always)]
+    pub fn draft_into(&self, frame: &mut [u8; Self::LEN], unique: u64) {
+        let mut writer = Writer(frame);
+        writer.uint::<1>(Kind::Ack as u8 | self.verdict.code() | (Self::DENSE * u8::from(self.dense)));
+        writer.seat(self.seat).uint::<5>(self.first.0).uint::<5>(unique);
+        writer.uint::<4>(self.slots).uint::<4>(self.fingerprint).uint::<2>(self.credit.0);
+        for summary in &self.summaries {
+            writer.uint::<4>(summary.bits()).uint::<4>(summary.fingerprint);
+        }
     }
 
     /// Empties a draft's summaries of the `chosen` stretches.

@@ -260,7 +260,7 @@ impl Reading {
         ReadingHead::read(frame)
     }
 
-    #[inline]
+    /// Not inlined, so that a gateway's hot loop is the only caller of its copy of the cipher, and gets that inlined.
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
         let frame = sized(Kind::Reading, frame)?;
         Ok(Self { head: ReadingHead::read(frame), values: Self::open_values(frame, key)? })

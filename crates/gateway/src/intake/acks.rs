@@ -4,14 +4,16 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_at;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Ack, Credit, Interval, ReadingHead, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window,
+    Ack, Credit, FeederId, Interval, ReadingHead, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window,
 };
 
 use super::summaries::{Ask, Table, print};
-use super::{Intake, LOOK_AHEAD, SeatState};
+use super::{Intake, SeatState};
 use crate::feeder::Ledger;
-use crate::intake::admission::Quota;
 use crate::replication::receipts::{Receipt, Receipts};
+
+/// A seat is loaded from memory while the acks of this many before it are drafted.
+const SEATS_AHEAD: usize = 48;
 
 /// The readings that one ack names.
 #[derive(Clone, Copy, Default)]
@@ -52,6 +54,24 @@ impl LiveBit {
     }
 }
 
+/// What the acks of one commit share.
+struct Drafter {
+    feeder: FeederId,
+    credit: Credit,
+    unique: u64,
+}
+
+impl Drafter {
+    #[inline(always)]
+    fn draft(&mut self, note: &Note, verdict: Verdict, summaries: [Summary; 2], draft: &mut [u8; Ack::LEN]) {
+        let Note { seat: index, first, slots, dense, fingerprint, .. } = *note;
+        let (seat, credit) = (Seat { feeder: self.feeder, index }, self.credit);
+        self.unique = self.unique.wrapping_add(1);
+        Ack { seat, verdict, first, slots, dense, fingerprint, credit, summaries }
+            .draft_into(draft, self.unique);
+    }
+}
+
 impl Intake {
     /// Drafts the acks for everything taken since the last commit, and starts the next. `ledger` must have counted the rows.
     #[inline(never)]
@@ -64,38 +84,35 @@ impl Intake {
     ) -> Receipts {
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
-        self.summaries.add(&self.rows, self.seat_states.len(), floor);
-        let fingerprints = self.fingerprints();
+        // By seat, that of its new rows which no note covers.
+        let mut fingerprints = self.summaries.add(&self.rows, self.seat_states.len(), floor);
+        for Note { seat, fingerprint, .. } in &self.late {
+            fingerprints[*seat as usize] = fingerprints[*seat as usize].wrapping_sub(*fingerprint);
+        }
         for ask in self.summaries.take_asks(live, ledger) {
             self.answer(ask, live);
         }
 
         let mut receipts = Receipts { readings: self.rows.len() as u64, ..Receipts::default() };
         receipts.acks.reserve(self.rows.len().min(self.seat_states.len()) + self.late.len());
-        let feeder = self.feeder;
-        let mut draft = |note: Note, verdict, summaries: [Summary; 2], key| {
-            let Note { seat: index, source, first, slots, dense, fingerprint } = note;
-            let seat = Seat { feeder, index };
-            let ack = Ack { seat, verdict, first, slots, dense, fingerprint, credit, summaries };
-            *unique = unique.wrapping_add(1);
-            Receipt { source, draft: ack.draft(*unique), key }
-        };
+        let mut drafter = Drafter { feeder: self.feeder, credit, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
         self.ration.on_commit(self.seat_states.len());
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
         receipts.stretches.extend(live.into_iter().filter(|_| !self.rows.is_empty()));
         for (seat, fingerprint) in (0..).zip(fingerprints) {
-            prefetch_at(&self.seat_states, seat as usize + LOOK_AHEAD);
+            prefetch_at(&self.seat_states, seat as usize + SEATS_AHEAD);
             let seat_state = &mut self.seat_states[seat as usize];
             let SeatState { source, slots, dense, key, .. } = *seat_state;
-            (seat_state.slots, seat_state.quota) = (0, Quota::default());
+            (seat_state.slots, seat_state.quota) = Default::default();
             if slots == 0 {
                 seat_state.sender = None;
             } else {
                 self.contacts.on_heard(seat);
                 let (first, slots) = LiveBit::named(self.first, dense, slots);
                 let note = Note { seat, source, first, slots, dense, fingerprint };
-                receipts.acks.push(draft(note, Verdict::Saved, summaries(&mut tables, &note), key));
+                let draft = receipts.acks.add(source, key);
+                drafter.draft(&note, Verdict::Saved, summaries(&mut tables, &note), draft);
             }
         }
 
@@ -107,23 +124,28 @@ impl Intake {
             for note in notes {
                 self.contacts.on_heard(note.seat);
                 let key = self.seat_states[note.seat as usize].key;
-                receipts.acks.push(draft(*note, Verdict::Saved, summaries(&mut tables, note), key));
+                drafter.draft(
+                    note,
+                    Verdict::Saved,
+                    summaries(&mut tables, note),
+                    receipts.acks.add(note.source, key),
+                );
             }
         }
         for note in self.rivals.drain(..) {
             self.contacts.on_refused(note.seat, Cause::SlotTaken);
             let key = self.seat_states[note.seat as usize].key;
-            receipts.acks.push(draft(note, Verdict::Refused(Refusal::Invalid), Default::default(), key));
+            let draft = receipts.acks.add(note.source, key);
+            drafter.draft(&note, Verdict::Refused(Refusal::Invalid), Default::default(), draft);
         }
         for note in self.repeats.drain(..) {
             let key = self.seat_states[note.seat as usize].key;
-            receipts.repeats.push((
-                draft(note, Verdict::Saved, Default::default(), key),
-                note.first,
-                note.slots,
-            ));
+            let mut receipt = Receipt { source: note.source, draft: [0; Ack::LEN], key };
+            drafter.draft(&note, Verdict::Saved, Default::default(), &mut receipt.draft);
+            receipts.repeats.push((receipt, note.first, note.slots));
         }
 
+        *unique = drafter.unique;
         self.summaries.on_committed();
         self.late.clear();
         self.rows.clear();
@@ -140,16 +162,6 @@ impl Intake {
             let source = live_source.unwrap_or_else(|| self.source(from, true));
             self.late.push(Note { seat, source, first: stretch.windows().start, ..Note::default() });
         }
-    }
-
-    /// By seat, that of its new rows which no note covers.
-    fn fingerprints(&self) -> Vec<u32> {
-        let mut sums = vec![0u32; self.seat_states.len()];
-        let late = self.late.iter().map(|note| (note.seat, note.fingerprint.wrapping_neg()));
-        for (seat, print) in self.rows.iter().map(|row| (row.seat, print(row))).chain(late) {
-            sums[seat as usize] = sums[seat as usize].wrapping_add(print);
-        }
-        sums
     }
 }
 

@@ -8,7 +8,7 @@ use nordlicht_wire::{
 };
 
 use super::acks::{LiveBit, note};
-use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
+use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender, row};
 use crate::feeder::{Bit, Ledger};
 use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
 
@@ -252,8 +252,8 @@ impl Intake {
             };
 
             found.claim();
-            let row = Row { window, seat, offset_ms: (head.time_ms - window_ms) as u8, interval, values };
-            self.rows.push(row);
+            let offset_ms = (head.time_ms - window_ms) as u8;
+            self.rows.push(Row { window, seat, offset_ms, interval, values });
             power.add(&head, &values);
             // Each of two devices with one id must get only the acks of its own readings.
             let is_alone = seat_state.slots == 0
@@ -264,7 +264,7 @@ impl Intake {
                 (seat_state.slots, seat_state.dense) = (seat_state.slots | bit, dense);
                 (seat_state.source, seat_state.sender) = (source, Some(sender));
             } else {
-                note(&mut self.late, &row, source, dense);
+                note(&mut self.late, &row(&head, values), source, dense);
             }
             worker.counters.backlog_accepted += u64::from(sort == Sort::Old);
         }

@@ -11,6 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_store::Row;
 use nordlicht_wire::{SeatId, Stretch, Summary, Window};
 
@@ -40,14 +41,20 @@ pub struct Sums {
 }
 
 impl Sums {
+    /// It passes on each row's seat and print.
     #[inline]
-    pub fn add(&mut self, rows: &[Row]) {
+    pub fn add(&mut self, rows: &[Row], mut pass_on: impl FnMut(usize, u32)) {
+        // Rows come in no order of seats, so each would wait for its own cache line.
+        if rows.len() >= self.by_seat.len() / 16 {
+            prefetch_all(&self.by_seat[..]);
+        }
         for row in rows {
-            if self.by_seat.len() <= row.seat as usize {
-                self.by_seat.resize(row.seat as usize + 1, 0);
+            let (seat, print) = (row.seat as usize, print(row));
+            if self.by_seat.len() <= seat {
+                self.by_seat.resize(seat + 1, 0);
             }
-            let sum = &mut self.by_seat[row.seat as usize];
-            *sum = sum.wrapping_add(print(row));
+            self.by_seat[seat] = self.by_seat[seat].wrapping_add(print);
+            pass_on(seat, print);
         }
         self.readings += rows.len() as u64;
     }
@@ -127,8 +134,9 @@ impl Summaries {
         self.asks.len() + self.disputes.len()
     }
 
-    /// Takes a commit's new readings.
-    pub fn add(&mut self, mut rows: &[Row], seats: usize, floor: Window) {
+    /// Takes a commit's new readings, and returns their fingerprints by seat.
+    pub fn add(&mut self, mut rows: &[Row], seats: usize, floor: Window) -> Vec<u32> {
+        let mut added = vec![0u32; seats];
         while let Some(oldest) = self.columns.first_entry().filter(|it| *it.key() < Stretch::of(floor)) {
             oldest.remove();
         }
@@ -136,9 +144,10 @@ impl Summaries {
             let (sums, windows) = (&mut self.columns.entry(stretch).or_default().sums, stretch.windows());
             let count = rows.iter().take_while(|row| windows.contains(&row.window)).count();
             sums.make_room(seats);
-            sums.add(&rows[..count]);
+            sums.add(&rows[..count], |seat, print| added[seat] = added[seat].wrapping_add(print));
             rows = &rows[count..];
         }
+        added
     }
 
     /// Takes an authentic reading whose slot is taken.
@@ -313,6 +322,7 @@ impl Table<'_> {
     fn load(&mut self, word: usize) {
         let mut rows = [0u64; 32];
         for &(step, slot, bits) in &self.planes {
+            prefetch_at(bits, word + 8);
             let seats = bits.get(word).copied().unwrap_or(0);
             rows[step] |= seats;
             for (digit, row) in rows[Summary::SLOT_SHIFT..][..3].iter_mut().enumerate() {

@@ -262,3 +262,109 @@ fn add_both(sums: &mut [i32; 2], condition: bool, values: [i32; 2]) {
 fn headroom([up_w, down_w]: [i32; 2]) -> Headroom {
     Headroom { up_w: up_w.into(), down_w: down_w.into() }
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{self as wire, Interval, ScaledHeadroom, Seat};
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// The low bits of the time have just wrapped.
+    const NOW_MS: u64 = (400 << 32) + 700;
+    const NOW: ClusterTime = ClusterTime(NOW_MS * 1000);
+
+    fn read(seat: &mut Latest, time_ms: u64, report: u8, state: State, power_w: i32) {
+        let head = ReadingHead { seat: Seat::default(), time_ms, interval: Interval::Ms200, boot: 1, report };
+        seat.on_reading(&head, &Values { power_w, frequency_mhz: 50_000, state }, NOW_MS + MAX_AHEAD_MS);
+    }
+
+    fn reported(headroom: ScaledHeadroom) -> Latest {
+        let mut seat = Latest::default();
+        seat.on_report(&HeadroomReport { seat: Seat::default(), number: (1, 1), edition: 1, headroom });
+        seat
+    }
+
+    /// What one device that is heard adds, in plain 64-bit arithmetic.
+    fn add_plainly(
+        load: &mut Load,
+        report: Option<wire::Headroom>,
+        is_named: bool,
+        state: State,
+        power_w: i32,
+    ) {
+        load.devices += 1;
+        load.power_w += i64::from(power_w);
+        load.overruling += u32::from(state.mode() == Mode::Overruling);
+        load.unsure += u32::from(state.holds_command() && (report.is_none() || !is_named));
+        let Some(report) = report else { return };
+        let side = |watts: u32, limit| {
+            if (state.class(), state.charge()) == (Class::Battery, limit) { 0 } else { watts.into() }
+        };
+        let offered = Headroom { up_w: side(report.up_w, EMPTY), down_w: side(report.down_w, FULL) };
+        let is_slow = matches!(state.class(), Class::HeatPump | Class::Charger);
+        let holding = if is_slow { &mut load.slow } else { &mut load.quick };
+        match state.mode() {
+            Mode::Fault => {}
+            Mode::Scheduled => load.idle += offered,
+            Mode::Following | Mode::Overruling => {
+                holding.headroom += offered;
+                match is_named {
+                    true => holding.deliver(1, report.baseline_w.into(), power_w.into()),
+                    false => holding.outdated += offered,
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_load_is_the_plain_sum_for_every_state_and_size_of_device() {
+        let (rng, mut expected) = (&mut SmallRng::seed_from_u64(1), Load { time: NOW, ..Load::default() });
+        let mut ages_ms = 0;
+        let seats = Vec::from_iter((0..20_000).map(|_| {
+            let most = [100, 5000, Values::MAX_POWER_W][rng.random_range(0..3)];
+            let [baseline_w, power_w] = [(); 2].map(|()| rng.random_range(-most..=most));
+            let [up_w, down_w] = [(); 2].map(|()| rng.random_range(0..=2 * most as u32));
+            let report = rng.random_bool(0.9).then(|| wire::Headroom { baseline_w, up_w, down_w }.into());
+            let (named, state, age_ms) =
+                (rng.random_range(0..4), State(rng.random()), rng.random_range(0..2000));
+            let mut seat = report.map(reported).unwrap_or_default();
+            if rng.random_bool(0.9) {
+                read(&mut seat, NOW_MS - age_ms, named, state, power_w);
+                read(&mut seat, NOW_MS - age_ms - 200, 0, State(0), 7);
+                if age_ms < HEARD_MS as u64 {
+                    ages_ms += age_ms;
+                    add_plainly(&mut expected, report.map(Into::into), named == 1, state, power_w);
+                }
+            }
+            seat
+        }));
+        expected.age_ms = (ages_ms / u64::from(expected.devices)) as u16;
+        assert_eq!(load(&seats, NOW, |_| false), expected);
+    }
+
+    #[test]
+    fn the_largest_devices_overflow_no_sum() {
+        let mut seat = reported(wire::Headroom { baseline_w: i32::MIN, up_w: u32::MAX, down_w: 0 }.into());
+        read(&mut seat, NOW_MS, 1, State::new(Class::Solar, true, 0), Values::MAX_POWER_W);
+        let Load { quick, power_w, .. } = load(&vec![seat; 10_000], NOW, |_| true);
+        assert_eq!(
+            [power_w, quick.headroom.up_w, quick.moved.down_w],
+            [10_000_000_000, 20_971_200_000, 20_485_760_000]
+        );
+    }
+
+    #[test]
+    fn a_reading_does_not_count_again_when_the_time_wraps_nor_stay_once_it_is_set_back() {
+        let mut seat = Latest::default();
+        read(&mut seat, NOW_MS, 0, State(0), 7);
+        seat.expire(ClusterTime((NOW_MS + SILENT_MS as u64) * 1000));
+        assert_eq!(load(&[seat], ClusterTime((NOW_MS + (1 << 32)) * 1000), |_| true).devices, 0);
+
+        read(&mut seat, NOW_MS + 60_000, 0, State(0), 8);
+        assert_eq!(load(&[seat], NOW, |_| true), Load { time: NOW, ..Load::default() });
+        read(&mut seat, NOW_MS, 0, State(0), 9);
+        assert_eq!(load(&[seat], NOW, |_| true).power_w, 9);
+    }
+}

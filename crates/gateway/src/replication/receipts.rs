@@ -41,15 +41,20 @@ impl Acks {
         self.keys.reserve(count);
     }
 
-    #[inline(always)]
     pub fn push(&mut self, Receipt { source, draft, key }: Receipt) {
+        *self.add(source, key) = draft;
+    }
+
+    /// Returns the place for its draft.
+    #[inline(always)]
+    pub fn add(&mut self, source: u32, key: Key) -> &mut [u8; Ack::LEN] {
         let index = self.drafts.len();
-        self.drafts.push(draft);
         self.keys.push(key);
         match self.runs.last_mut() {
             Some((last, run)) if *last == source => run.end = index + 1,
             _ => self.runs.push((source, index..index + 1)),
         }
+        self.drafts.push_mut([0; Ack::LEN])
     }
 
     pub fn seats(&self) -> impl Iterator<Item = SeatId> {
