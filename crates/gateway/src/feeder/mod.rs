@@ -93,7 +93,7 @@ impl Role {
     }
 
     /// Takes the part that `placement` gives gateway `me`. An intake stays open, and `open` makes one if there is none.
-    pub fn place(&mut self, me: u16, placement: Placement, tick: u64, open: impl FnOnce() -> Owned) {
+    fn place(&mut self, me: u16, placement: Placement, tick: u64, open: impl FnOnce() -> Owned) {
         let handover = match std::mem::take(self) {
             Self::Unplaced => None,
             Self::Owner(owned) => Some(Handover { owned, since_tick: tick }),
@@ -110,7 +110,7 @@ impl Role {
         };
     }
 
-    pub fn end_handover(&mut self) {
+    fn end_handover(&mut self) {
         if let Self::Copy(it) | Self::Former(it) = self {
             let ended = it.handover.take();
             assert!(
@@ -157,6 +157,8 @@ impl Feeder {
 #[derive(Default)]
 pub struct Feeders {
     all: Vec<Feeder>,
+    /// Those whose role is [`Role::taking`], in order. They are a small share, and are visited several times a tick.
+    taking: Vec<FeederId>,
     floor: Window,
 }
 
@@ -248,13 +250,34 @@ impl Feeders {
         self.all.get_mut(usize::from(feeder))?.role.taking_mut()
     }
 
+    /// See [`Role::place`].
+    pub(crate) fn place(&mut self, me: u16, feeder: FeederId, placement: Placement, now: Window, tick: u64) {
+        self.of(feeder).role.place(me, placement, tick, || Owned::new(feeder, placement, now, tick));
+        if let (Err(index), true) = (self.taking.binary_search(&feeder), placement.owner == me) {
+            self.taking.insert(index, feeder);
+        }
+    }
+
+    pub(crate) fn end_handover(&mut self, feeder: FeederId) {
+        self.of(feeder).role.end_handover();
+        assert!(self.taking(feeder).is_none(), "an owner has no handover to end");
+        self.taking.retain(|other| *other != feeder);
+    }
+
+    /// The roles that are [`Role::taking`], in the order of their feeders.
+    pub(crate) fn taking_roles(&mut self) -> impl Iterator<Item = &mut Role> {
+        pick(&mut self.all, self.taking.iter().map(|feeder| (*feeder, ())))
+            .map(|(feeder, ())| &mut feeder.role)
+    }
+
     pub(crate) fn all_taking(&mut self) -> impl Iterator<Item = &mut Owned> {
-        self.all.iter_mut().filter_map(|feeder| feeder.role.taking_mut())
+        self.taking_roles()
+            .map(|role| role.taking_mut().expect("only the end of a handover closes an intake"))
     }
 
     /// Without those that are being handed over.
     pub(crate) fn all_owned(&mut self) -> impl Iterator<Item = &mut Owned> {
-        self.all.iter_mut().filter_map(|feeder| feeder.role.as_owner())
+        self.taking_roles().filter_map(Role::as_owner)
     }
 
     /// Starts loading what taking its readings needs first.
@@ -268,14 +291,23 @@ impl Feeders {
         &mut self,
         wanted: impl Iterator<Item = (FeederId, T)>,
     ) -> Vec<(&mut Owned, &mut Ledger, T)> {
-        let (mut all, mut next) = (self.all.iter_mut(), 0);
-        let job = |(feeder, part): (FeederId, T)| {
-            let skipped = usize::from(feeder) - std::mem::replace(&mut next, usize::from(feeder) + 1);
-            let Feeder { role, ledger, .. } = all.nth(skipped)?;
-            Some((role.taking_mut()?, ledger, part))
-        };
-        wanted.filter_map(job).collect()
+        let picked = pick(&mut self.all, wanted);
+        picked
+            .filter_map(|(Feeder { role, ledger, .. }, part)| Some((role.taking_mut()?, ledger, part)))
+            .collect()
     }
+}
+
+/// The feeders that `wanted` names, each with its part of that. It is sorted by feeder.
+fn pick<T>(
+    all: &mut [Feeder],
+    wanted: impl Iterator<Item = (FeederId, T)>,
+) -> impl Iterator<Item = (&mut Feeder, T)> {
+    let (mut all, mut next) = (all.iter_mut(), 0);
+    wanted.filter_map(move |(feeder, part)| {
+        let skipped = usize::from(feeder) - std::mem::replace(&mut next, usize::from(feeder) + 1);
+        Some((all.nth(skipped)?, part))
+    })
 }
 
 #[cfg(test)]

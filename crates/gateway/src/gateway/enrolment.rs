@@ -16,7 +16,7 @@ impl Gateway {
             self.vouching.on_roster(roster.version);
         }
         self.vouching.tick(now, self.me, map, out);
-        let until = self.vouching.by_coordinators(map, roster.version);
+        let Some(until) = self.vouching.news(map, roster.version) else { return };
         for owned in self.feeders.all_taking() {
             if roster.roll(owned.feeder).is_some_and(|roll| owned.ended >= roll.ended()) {
                 owned.vouched.extend(until, Default::default());

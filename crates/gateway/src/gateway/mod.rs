@@ -354,11 +354,10 @@ impl Gateway {
     }
 
     fn queue_commits(&mut self) {
-        for (_, feeder) in self.feeders.iter_mut() {
+        for role in self.feeders.taking_roles() {
             // A change of phase must not make acks late, and a gateway that hands over may be about to stop.
-            let longest =
-                if feeder.role.handing_over_since().is_some() { COMMIT_PHASES / 4 } else { COMMIT_PHASES };
-            let Some(owned) = feeder.role.taking_mut() else { continue };
+            let longest = if role.handing_over_since().is_some() { COMMIT_PHASES / 4 } else { COMMIT_PHASES };
+            let Some(owned) = role.taking_mut() else { continue };
             // Much of a commit's cost is for each seat. If the kernel drops most readings, that would take all the time.
             let is_thin = self.budget.is_swamped() && owned.intake.rows.len() < owned.intake.seats();
             if is_thin && self.ticks < owned.last_commit + SWAMPED_ROUNDS * longest

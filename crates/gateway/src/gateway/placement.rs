@@ -10,7 +10,6 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::{COMMIT_PHASES, Gateway, TICKS_A_SECOND};
 use crate::disk::Read;
-use crate::feeder::Owned;
 use crate::replication::offers::Scope;
 
 /// Feeders with the same copy commit together, this many at a time, so that they share a message.
@@ -32,10 +31,10 @@ impl Gateway {
 
     pub(super) fn end_handovers(&mut self, time: ClusterTime) {
         let is_over = |since| self.ticks >= since + HANDOVER_TICKS;
-        let ended = self.feeders.iter().filter(|(_, it)| it.role.handing_over_since().is_some_and(is_over));
-        for feeder in Vec::from_iter(ended.map(|(feeder, _)| feeder)) {
+        let ended = self.feeders.taking_roles().filter(|role| role.handing_over_since().is_some_and(is_over));
+        for feeder in Vec::from_iter(ended.filter_map(|role| Some(role.taking()?.feeder))) {
             self.commit(&[feeder], time);
-            self.feeders.of(feeder).role.end_handover();
+            self.feeders.end_handover(feeder);
             // The offer made at the move did not have what was saved since.
             self.offer_to_owner(feeder);
         }
@@ -92,6 +91,7 @@ impl Gateway {
             }
         }
         self.assign_phases();
+        self.vouching.on_intakes_changed();
         let stale = self.feeders.all_taking().filter(|owned| {
             roster.table(owned.feeder).is_some_and(|table| owned.table_revision != Some(table.revision()))
         });
@@ -99,13 +99,13 @@ impl Gateway {
     }
 
     fn place(&mut self, (now, time): (Mono, ClusterTime), id: FeederId, placement: Placement) {
-        let (feeder, tick) = (self.feeders.of(id), self.ticks);
+        let feeder = self.feeders.of(id);
         if let Some((partner, _)) = feeder.role.partner() {
             feeder.cutoff.on_move(now);
             self.offers.withdraw(partner);
         }
-        feeder.role.place(self.me.index, placement, tick, || Owned::new(id, placement, time.window(), tick));
-        if feeder.role.handing_over_since().is_some() {
+        self.feeders.place(self.me.index, id, placement, time.window(), self.ticks);
+        if self.feeders.of(id).role.handing_over_since().is_some() {
             self.commit_intake(id, time);
         } else if placement.owner == self.me.index {
             self.recalls.want(id);
@@ -135,6 +135,7 @@ impl Gateway {
         if let Some(table) = roster.table(feeder) {
             owned.intake.enrol(table, &self.master);
             (owned.table_revision, owned.ended) = (Some(table.revision()), table.ended_count());
+            self.vouching.on_intakes_changed();
         }
     }
 

@@ -60,6 +60,8 @@ pub struct Vouching {
     unchanged: BTreeMap<u16, (u64, Window)>,
     notices: BTreeMap<u64, Heeded>,
     due: Mono,
+    /// What all intakes have been told of [`Self::by_coordinators`].
+    told: Window,
 }
 
 impl Vouching {
@@ -102,7 +104,7 @@ impl Vouching {
     }
 
     /// Up to when a majority of the coordinators has vouched for this version of the roster.
-    pub fn by_coordinators(&self, map: &ClusterMap, version: u64) -> Window {
+    fn by_coordinators(&self, map: &ClusterMap, version: u64) -> Window {
         let word = |(node, _): (NodeId, _)| match self.unchanged.get(&node.index) {
             Some(&(theirs, until)) if theirs <= version => until,
             _ => Window(0),
@@ -110,6 +112,17 @@ impl Vouching {
         let mut all = Vec::from_iter(map.with_role(Role::Coordinator).map(word));
         all.sort_unstable_by(|a, b| b.cmp(a));
         all.get(all.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// [`Self::by_coordinators`], unless all intakes have been told. The caller tells them.
+    pub fn news(&mut self, map: &ClusterMap, version: u64) -> Option<Window> {
+        let until = self.by_coordinators(map, version);
+        (std::mem::replace(&mut self.told, until) != until).then_some(until)
+    }
+
+    /// An intake is new, or has another table or roster.
+    pub fn on_intakes_changed(&mut self) {
+        self.told = Window(0);
     }
 
     /// The seats of a feeder that an enrolment under way will end.
