@@ -88,6 +88,10 @@ impl Unshared {
         self.owner.is_some_and(|(_, owner)| owner == sender)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.windows.is_empty() && self.commits.is_empty()
+    }
+
     pub fn has_heard_after(&self, epoch: u64) -> bool {
         self.owner.is_some_and(|(newest, _)| newest > epoch)
     }

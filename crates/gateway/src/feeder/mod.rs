@@ -133,6 +133,14 @@ pub struct Feeder {
 }
 
 impl Feeder {
+    /// This gateway has no intake for it, no readings, and nothing to tell aggregators. So it is with most.
+    pub fn is_blank(&self) -> bool {
+        self.role.taking().is_none()
+            && self.ledger.is_empty()
+            && self.withheld.is_empty()
+            && self.unshared.is_empty()
+    }
+
     /// Its [`Role::partner`], if it has any readings that this could lack.
     pub fn held_for(&self) -> Option<(u16, Scope)> {
         self.role.partner().filter(|_| !self.ledger.is_empty())

@@ -27,6 +27,10 @@ impl Wait {
 pub struct Withheld(BTreeMap<Window, Wait>);
 
 impl Withheld {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn on_acked(&mut self, now: Mono, window: Window) {
         self.0.entry(window).or_insert(Wait { first_ack: now, beats_left: LAST_BEATS });
     }

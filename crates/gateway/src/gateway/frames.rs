@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono, Outbox};
+use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
@@ -103,6 +104,7 @@ impl Gateway {
             for position in 0..jobs.len() + Intake::WARMING_STEPS {
                 for step in 0..Intake::WARMING_STEPS {
                     if let Some((owned, ledger, runs)) = jobs.get(position.wrapping_sub(step)) {
+                        roster.roll(owned.feeder).into_iter().for_each(prefetch_all);
                         runs.iter().take(RUNS_WARMED).for_each(|run| owned.intake.warm(step, run, ledger));
                     }
                 }

@@ -26,7 +26,7 @@ impl Gateway {
             self.view.as_ref().map_or((0, 0), |(map, _)| (map.version, map.placements.len()));
         let (floor, mut word) =
             (self.feeders.floor(), Watermark { time, map_version, ..Watermark::default() });
-        for (id, feeder) in self.feeders.iter_mut() {
+        for (id, feeder) in self.feeders.iter_mut().filter(|(_, feeder)| !feeder.is_blank()) {
             let taking = feeder.role.taking();
             let copy_may_differ =
                 taking.is_some_and(|it| !it.is_agreed() || silent.contains(&it.placement.copy));

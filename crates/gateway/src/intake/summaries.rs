@@ -227,10 +227,14 @@ impl Summaries {
         let slots = |(step, window)| {
             (0..8).map(move |slot| (step, slot, ledger.bits(window, slot))).take_while(|it| !it.2.is_empty())
         };
+        let mut planes = Vec::with_capacity(Stretch::WINDOWS as usize);
+        if column.is_some() {
+            stretch.each_window().enumerate().for_each(|window| planes.extend(slots(window)));
+        }
         Table {
             stretch,
             sums: column.map_or(&[], |it| &it.sums.by_seat),
-            planes: column.iter().flat_map(|_| stretch.each_window().enumerate().flat_map(slots)).collect(),
+            planes,
             word: usize::MAX,
             bits: [0; 32],
         }
