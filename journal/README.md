@@ -8,6 +8,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The job and its two numbers](the-job.md)
 - [The baseline](baseline.md)
 - [Making the gateway cheap](gateway-speed.md)
+- [Halving the gateway's cost: a miss](gateway-cost.md)
 - [The cipher, and what a frame costs to open](cipher.md)
 - [Transport](transport.md)
 - [Priority separation](priority-separation.md)
