@@ -20,6 +20,7 @@ from .wire import Address, fast
 from .world import CALM, DRAIN, MS, MUTE, OFF, OFFLINE, ON, REGIONS, SECOND, STORM, UNHEARD, Grid, Shared, now
 
 MISPRINTED = 7  # In place of a verdict, for an ack whose fingerprint is not that of this unit's readings.
+MISSUMMED = 6  # The same for a summary, at its first slot.
 
 
 @dataclass(slots=True)
@@ -303,6 +304,9 @@ class Unit:
         if heard and verdict in (2, 4, 5):
             self.greet(t, 3 * SECOND if self.disowned else 400 * MS)
         for stretch, slots, stated in wire.summaries(frame, plain) if arrives else []:
+            # With one reading a window the bits name the saved readings exactly, so even settled ones can be checked.
+            if self.code == 0 and sum(self.prints.get(key, 1) for key in slots[::8]) % 2**32 != stated:
+                self.logs.ack(f"{t},{self.unit},{self.feeder},{slots[0] // 8},0,{MISSUMMED}\n")
             covered = self.pending.keys() & slots
             if not covered or (self.known[stretch] + sum(self.prints[key] for key in covered)) % 2**32 == stated:
                 self.known[stretch] = stated

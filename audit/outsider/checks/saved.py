@@ -62,6 +62,15 @@ SAVED = [
         [f"update acks set verdict = 7 where {one('acks', 'unit = 0')}"],
     ),
     Promise(
+        "summaries",
+        "A device without a twin can match its summaries, but for one in 1,000 readings while a gateway is in trouble",
+        """select t, unit, w from acks a join units using (unit) where verdict = 6 and not doubled
+               and ((select 1000 * count(*) from acks join units using (unit) where verdict = 6 and not doubled)
+                       > (select count(*) from sent)
+                   or not exists (from troubles x where node like 'gateway%' and a.t between x.t0 and x.t1 + 20000000))""",
+        ["update acks set verdict = 6 where unit < 10"],
+    ),
+    Promise(
         "copies",
         "When `status` shows two copies of a feeder, two running gateways have each acked reading on disk",
         """with spans as (select acked_on as feeder, w // 50 as span, list(acked) as acks, min(acked) as t0,
