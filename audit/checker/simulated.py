@@ -10,7 +10,7 @@ from .case import Case
 from .health import GRACE, HALTS
 from .on_time import edges
 from .played import micros
-from .record import MS, SECOND, WINDOW, Fault, all_readings, group, quantile, seconds
+from .record import MS, NEVER, SECOND, WINDOW, Fault, all_readings, group, quantile, seconds
 from .tally import is_traced
 
 ENOUGH = 2_000
@@ -75,7 +75,10 @@ def scattered_and_noisy(case: Case) -> Iterator[str]:
     # Of an untraced device only a few unacked readings are listed, and a fault picks those by their phase.
     seed, one_in = case.record.run["seed"], case.record.parts[0]["trace_one_in"]
     traced = (readings for readings in devices if is_traced(seed, one_in, readings[0].feeder, readings[0].seat))
-    phases = Counter(readings[len(readings) // 2].sampled_us % WINDOW * 4 // WINDOW for readings in traced)
+    # Devices that boot together sample together until they are welcomed, which a fault can put off for long.
+    dark_us = min((fault.at_us for fault in case.record.faults if fault.do == "off"), default=NEVER)
+    times = ([r.sampled_us for r in readings if r.sampled_us < dark_us] for readings in traced)
+    phases = Counter(own[len(own) // 2] % WINDOW * 4 // WINDOW for own in times if own)
     faster = any(fault.do == "rate" for fault in case.record.faults)
     if phases.total() >= ENOUGH // 4 and not faster and min(phases[n] for n in range(4)) < phases.total() / 8:
         yield f"the quarters of a window have {sorted(phases.values())} of the devices' samples"

@@ -31,6 +31,7 @@ pub use party::Party;
 pub use plan::Plan;
 pub use recovery::Recovery;
 pub use twin::TwinPlan;
+pub use world::last_stale;
 
 /// Microseconds of true time since the run began.
 type Micros = u64;

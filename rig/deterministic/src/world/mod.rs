@@ -4,6 +4,7 @@ mod edges;
 mod faults;
 mod meters;
 mod past;
+mod staleness;
 mod timeliness;
 mod totals;
 
@@ -21,6 +22,7 @@ use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+pub use staleness::last_stale;
 use timeliness::Owed;
 use totals::{Told, shown};
 
