@@ -1,0 +1,64 @@
+//! A mark is no fix: within 3 s of a restart, both owners answer for every region, and no window is `stale`.
+
+use nordlicht_core::{NodeId, Role};
+use nordlicht_deterministic::{Damage, Fault, Plan, last_stale};
+use rayon::prelude::*;
+
+const MS: u64 = 1000;
+const WITHIN: u64 = 3000 * MS;
+/// Too short to be noticed, about as long as a failover, and long enough for new copies.
+const DOWN_MS: [u64; 5] = [100, 550, 1200, 4000, 12_000];
+
+/// Three nodes of each role in three sites. Case `n` strikes site `n`, or its gateway.
+fn assert_stale_ends(faults: impl Fn(u16) -> Vec<Fault> + Sync) {
+    let cases = Vec::from_iter((0..3).flat_map(|site| DOWN_MS.map(|ms| (site, ms))));
+    let was_stale = |(site, down_ms): (u16, u64)| {
+        let seed = down_ms + u64::from(site);
+        let struck = (6000 + 70 * u64::from(site)) * MS;
+        let healed = struck + down_ms * MS;
+        let plan = Plan {
+            nodes: (0..3).flat_map(nodes_of).collect(),
+            sites: Some(3),
+            steps: vec![(0, 50_000), (healed, 49_500)],
+            faults: faults(site).into_iter().map(|fault| (struck..healed, fault)).collect(),
+            healed,
+            ..Plan::draw(3)
+        };
+        let name = format!("{:?} for {down_ms} ms", faults(site));
+        let last = last_stale(plan, seed).unwrap_or_else(|failure| panic!("{name}: {failure}"));
+        println!("{name}: stale for {} ms more", last.saturating_sub(healed) / MS);
+        assert!(last < healed + WITHIN, "{name}: stale for {} ms more", (last - healed) / MS);
+        usize::from(last > struck)
+    };
+    assert!(cases.into_par_iter().map(was_stale).sum::<usize>() > 0, "no fault made anything stale");
+}
+
+fn nodes_of(site: u16) -> impl Iterator<Item = NodeId> {
+    Role::ALL.into_iter().map(move |role| role.node(site))
+}
+
+#[test]
+fn after_a_gateway_restarts() {
+    assert_stale_ends(|site| vec![Fault::PowerCut(Role::Gateway.node(site), Damage::Intact)]);
+}
+
+#[test]
+fn after_a_gateway_restarts_with_an_empty_disk() {
+    assert_stale_ends(|site| vec![Fault::PowerCut(Role::Gateway.node(site), Damage::Empty)]);
+}
+
+#[test]
+fn after_a_site_restarts() {
+    assert_stale_ends(|site| nodes_of(site).map(|node| Fault::PowerCut(node, Damage::Intact)).collect());
+}
+
+#[test]
+fn after_every_server_restarts() {
+    assert_stale_ends(|_| vec![Fault::Blackout]);
+}
+
+#[test]
+fn after_every_server_and_device_restarts() {
+    let feeders = Plan::draw(3).feeders.len() as u16;
+    assert_stale_ends(|_| (0..feeders).map(Fault::DevicesOff).chain([Fault::Blackout]).collect());
+}
