@@ -73,6 +73,9 @@ The patience for devices that have not begun stays, since it is all that protect
 When two returns are added, the baselines were added too, and a load with half of the seats passed for that of a new gateway. So the demand doubled. That happened while relays were parted, and for up to 30 s after both lost their memory.
 The old cases looked only for overloads. The sum now sizes only the push.
 
+A second reading found the opposite fault in that. If each relay has devices that the other lacks, the fuller return is too small, and all obey an order that was sized for a part: with 40 of 60 devices
+in each return, relief held a feeder at 70% of its limit. The load has each device once, so its obeying headroom now counts, up to the sum. The case is `counted-short-curtails-feeder`.
+
 ## What no design can do
 
 - **Relieve before devices act.** Until a device's wait is over, its power is the same under every order. If all wait `w`, an overload lasts at least `w` and a round trip.

@@ -96,14 +96,18 @@ def forgotten_devices_overload_feeder(stage: Stage) -> Wrong | None:
     return overload(fleet, 15)
 
 
-@case
-def parted_relays_overload_feeder(stage: Stage) -> Wrong | None:
-    """The relays don't hear each other, and new devices reach only one or the other."""
-    cluster, fleet = pushed_to_limit(stage, [60], [Appliance() for _ in range(20)])
+def start_between_parted_relays(stage: Stage, cluster: Deployment, fleet: Fleet) -> None:
     hosts, ports = ([find(name) for name in cluster.named("relay")] for find in (cluster.host, cluster.port))
     stage.drop(*(f"ip saddr {a} ip daddr {b}" for a, b in (hosts, hosts[::-1])))
     fleet.delay_s = lambda device, port: None if device >= 20 and port == ports[device % 2] else 0
     fleet.switch_on(range(20, 60))
+
+
+@case
+def parted_relays_overload_feeder(stage: Stage) -> Wrong | None:
+    """The relays don't hear each other, and new devices reach only one or the other."""
+    cluster, fleet = pushed_to_limit(stage, [60], [Appliance() for _ in range(20)])
+    start_between_parted_relays(stage, cluster, fleet)
     return overload(fleet, 15)
 
 
@@ -115,6 +119,20 @@ def counted_twice_curtails_feeder(stage: Stage) -> Wrong | None:
     stage.drop(*(f"ip saddr {a} ip daddr {b}" for a, b in (hosts, hosts[::-1])))
     least = min(Trace(fleet.load_w, 8).values) / LIMIT_W
     return Wrong(f"a feeder at 75% of its limit is curtailed to {least:.0%}", 0.75 - least) if least < 0.74 else None
+
+
+@case
+def counted_short_curtails_feeder(stage: Stage) -> Wrong | None:
+    """The relays don't hear each other, and neither has all devices. Then the demand rises to 150% of the limit."""
+    homes = [Appliance(500) for _ in range(20)]
+    cluster, fleet = limited(stage, homes, [60])
+    start_between_parted_relays(stage, cluster, fleet)
+    time.sleep(5)
+    for home in homes:
+        home.baseline_w = 1_500
+    time.sleep(2)
+    share = statistics.median(Trace(fleet.load_w, 6).values) / LIMIT_W
+    return None if 0.9 < share < 1 else Wrong(f"relief holds the feeder at {share:.0%} of its limit", abs(1 - share))
 
 
 @case

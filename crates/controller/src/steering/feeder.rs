@@ -180,16 +180,25 @@ impl Feeder {
         }
     }
 
+    /// The headroom that commands count. While two returns are added, it lies between the fuller one and their sum. A load
+    /// has each device once, so it shows where.
+    fn counted(&self, now: Mono) -> Swing {
+        let Load { quick, slow, .. } = self.load(now);
+        let holding = Swing::from(quick.headroom) + slow.headroom.into();
+        self.turnout.counted().max(holding.min(self.turnout.most))
+    }
+
     /// The headroom of the devices that are seen to hold a command, and of those that run unheard.
     pub fn seen_obeying(&self, now: Mono) -> [Swing; 2] {
         let Obeying { current, unsure, unheard } = self.turnout.obeying(self.load(now));
-        let holding = self.turnout.counted().min(current + unsure);
-        [holding, unheard.min(self.turnout.counted() - holding)]
+        let counted = self.counted(now);
+        let holding = counted.min(current + unsure);
+        [holding, unheard.min(counted - holding)]
     }
 
     /// Settles who obeys. While `is_excused`, the region has no commands, and all will obey when it does.
     pub fn take_stock(&mut self, now: Mono, is_excused: bool) {
-        let counted = self.turnout.counted();
+        let counted = self.counted(now);
         let seen = if is_excused { counted } else { self.seen_obeying(now).into_iter().sum() };
         let showing = self.fresh(now).map_or(SHOWING, |heard| SHOWING.max(ROUND + heard.age(now)));
         self.obeying = counted - self.missing.note(now, counted - seen, showing);
