@@ -76,6 +76,17 @@ The old cases looked only for overloads. The sum now sizes only the push.
 A second reading found the opposite fault in that. If each relay has devices that the other lacks, the fuller return is too small, and all obey an order that was sized for a part: with 40 of 60 devices
 in each return, relief held a feeder at 70% of its limit. The load has each device once, so its obeying headroom now counts, up to the sum. The case is `counted-short-curtails-feeder`.
 
+## Devices that have yet to greet
+
+The outside check's plan `newcomers` took a feeder to 120% of its limit for 0.4 s, half a second after a power cut of all servers had ended. The first commands counted about 25, and then 60, of its 81 devices, and no load had come.
+The others' demand passed for room. The model had always let all devices greet at once. With 30% greeting first, it reached 153%.
+
+| Option | Outcome |
+|---|---|
+| No push until a load comes | On paper. Gateways may stay away, and the whole fleet would give no response meanwhile |
+| Always leave room for enrolled devices that have not greeted | On paper. Devices that are off would cost their feeder's reserve for good |
+| **The same for 3.6 s,** in which every running device greets | Under the limit. It calls for no relief, and costs only where a controller has just started |
+
 ## What no design can do
 
 - **Relieve before devices act.** Until a device's wait is over, its power is the same under every order. If all wait `w`, an overload lasts at least `w` and a round trip.

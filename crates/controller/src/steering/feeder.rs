@@ -22,6 +22,8 @@ const SIGNS: [f32; 2] = [1.0, -1.0];
 const FRESH: Duration = Duration::from_secs(3);
 /// Within this time every device has greeted, so the census has newer baselines than a load from before.
 const GREETED: Duration = Duration::from_secs(30);
+/// A device that lacks commands greets and is counted within this time.
+const GATHERING: Duration = Duration::from_millis(3600);
 /// A device that has just been counted shows in a load within this time. Until then it is not missed.
 const SHOWING: Duration = Duration::from_millis(600);
 /// From a command to the load that shows what quick devices make of it.
@@ -83,6 +85,8 @@ pub struct Feeder {
     pub limit_w: f32,
     pub turnout: Turnout,
     heard: Option<Heard>,
+    /// Until then its census may be new, and lack devices that run.
+    gathered: Mono,
     /// The counted headroom that is not seen to obey.
     missing: Lasting,
     /// Towards each limit.
@@ -127,6 +131,9 @@ impl Feeder {
         let before = std::mem::replace(&mut self.turnout.claims, claims);
         let more = most - std::mem::replace(&mut self.turnout.most, most);
         let more = if before.seats > 0 { more } else { Swing::default() };
+        if before.seats == 0 {
+            self.gathered = now + GATHERING;
+        }
         self.missing.lower(claims.joined_since(&before).into());
         for (side, sign) in SIGNS.into_iter().enumerate().filter(|it| more.towards(-it.1) > 0.0) {
             let push = share(self.free_w(self.load(now), sign), more.towards(-sign));
@@ -214,6 +221,7 @@ impl Feeder {
             if room_w >= 0.0 {
                 let most =
                     self.newcomers[side].filter(|_| self.fresh(now).is_some()).map_or(1.0, |it| it.push);
+                let room_w = room_w.min(self.room_for_all_w(now, sign));
                 return -sign * share(room_w, self.turnout.most.towards(-sign)).min(most);
             }
             // A few that can't hold the feeder anyway must not get an order that is too much once the rest are back.
@@ -229,6 +237,17 @@ impl Feeder {
             true => [low, high.max(low)],
             false => [low.min(high), high],
         };
+    }
+
+    /// After a power cut of all servers, nothing shows the demand of devices that have yet to greet. So at first a push
+    /// has only the room that would be left if all enrolled devices were like those that have.
+    fn room_for_all_w(&self, now: Mono, sign: f32) -> f32 {
+        let Claims { seats, baseline_w, .. } = self.turnout.claims;
+        if now >= self.gathered || seats >= self.enrolled {
+            return f32::INFINITY;
+        }
+        let all_w = baseline_w as f32 * self.enrolled as f32 / seats.max(1) as f32;
+        (LIMIT_TARGET * self.limit_w - sign * all_w).max(0.0)
     }
 
     /// The room that a load leaves towards a limit.

@@ -32,6 +32,20 @@ fn reserve(moment: &Moment) -> Headroom {
     moment.standing.reserve.into_iter().sum()
 }
 
+/// As after a power cut of all servers, when devices greet again at their own times.
+#[test]
+fn a_first_push_leaves_room_for_the_demand_of_devices_that_have_yet_to_greet() {
+    for (early, greet_s) in [300, 500, 800].into_iter().flat_map(|it| [(it, 0.8), (it, 3.2)]) {
+        for sign in [1, -1] {
+            let late = feeder(&[early, DEVICES - early], &[(1, Mishap::Offline, 0.0..greet_s)]);
+            let feeder = Feeder { demand_w: vec![(0.0, f64::from(sign) * 0.8 * LIMIT_W)], ..late };
+            let trace = Region { response: vec![(0.0, -1000 * sign)], ..tight(vec![feeder]) }.run(10.0);
+            let [(_, most), (later, _)] = [0.0, 6.0].map(|s| trace.span(s..10.0, |it| it.loads[0].abs()));
+            assert!(most < 1.0 && later > 0.95, "{early} until {greet_s} s: {most:.2}, then {later:.2}");
+        }
+    }
+}
+
 #[test]
 fn after_a_blackout_the_push_is_capped_until_loads_come() {
     for (demand_w, loads_s) in
