@@ -80,7 +80,20 @@ fn row(fields: &Fields<13>) -> Result<(Commitment, Period), String> {
     if end.is_none() && (5..=7).any(|column| fields.has_column(column)) {
         return Err("it has no end".into());
     }
-    Ok((commitment, Period::parse(date.trim(), start, end)?))
+    let period = |end: Option<&str>| Period::parse(date.trim(), start, end);
+    // Under a name such as `till`, an end would be ignored, and the row cut to a quarter of an hour.
+    let is_end =
+        |it: &&str| it.contains(':') && period(Some(it.trim())).is_ok_and(|it| it.ends_after_start());
+    if end.is_none()
+        && let Some(field) =
+            fields.all().flat_map(str::from_utf8).filter(|it| it.trim() != start).find(is_end)
+    {
+        return Err(format!(
+            "{:?} looks like its end; name that column `until`, or remove it",
+            clipped(field)
+        ));
+    }
+    Ok((commitment, period(end)?))
 }
 
 /// Of columns that mean the same, the one that is filled.

@@ -38,6 +38,14 @@ impl Period {
         Ok(Self { start, end: end.map(|end| written(end, end_day(end))).transpose()? })
     }
 
+    pub fn ends_after_start(&self) -> bool {
+        match (self.start, self.end) {
+            (Written::Exact(start), Some(Written::Exact(end))) => start < end,
+            (Written::Local(start), Some(Written::Local(end))) => start < end,
+            _ => false,
+        }
+    }
+
     pub fn is_local(&self) -> bool {
         [Some(self.start), self.end].iter().any(|it| matches!(it, Some(Written::Local(_))))
     }
@@ -108,7 +116,12 @@ fn ms(time: DateTime, offset: Offset) -> i64 {
 
 /// `on` is the day of a time that names none.
 fn written(text: &str, on: Option<Date>) -> Result<Written, String> {
-    if let Ok(exact) = text.parse() {
+    // Its end would be read as an offset.
+    let span = text.rsplit(' ').next().and_then(|times| times.split_once('-'));
+    if span.is_some_and(|(from, to)| from.len() == to.len() && clock(from).and(clock(to)).is_some()) {
+        let remedy = "give its end a column of its own, or put a T before a time with an offset";
+        return Err(format!("{:?} may be a span of time; {remedy}", clipped(text)));
+    } else if let Ok(exact) = text.parse() {
         return Ok(Written::Exact(exact));
     }
     let (date, since_midnight) = match (clock(text), text.split_once([' ', 'T'])) {

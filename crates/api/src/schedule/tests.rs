@@ -40,6 +40,25 @@ fn times_are_read_as_spreadsheets_write_them() {
     assert!(from_csv(german.as_bytes(), Some("Oslo")).unwrap_err().cause.contains("no time zone"));
 }
 
+#[test]
+fn an_end_is_neither_read_as_an_offset_nor_ignored() {
+    let without_end =
+        |from, till| times(&format!("region,product,from,till,mw\n0,fcr_n,{from},{till},23.30\n"));
+    for span in ["2027-01-09 18:15-18:30", "2027-01-09 23:45:00-00:00:00", "09.01.2027 23:00-24:00"] {
+        assert!(without_end(span, "").unwrap_err().contains("span of time"), "{span}");
+    }
+    for (from, till) in [("2027-01-09 18:15", "22:00"), ("2027-01-09T18:15Z", "2027-01-09T19:00Z")] {
+        assert!(without_end(from, till).unwrap_err().contains("looks like its end"), "{till}");
+    }
+    for from in ["2027-01-09T04:00-05:00", "2027-01-09 04:00:00-05:00", "2027-01-09 10:00"] {
+        assert_eq!(without_end(from, "2027-01-08 12:00").unwrap(), ["01-09T09:00 09:15"], "{from}");
+    }
+    assert_eq!(
+        times("date,start,region,product,mw\n2027-01-09,00:00,0,ffr,1\n").unwrap(),
+        ["01-08T23:00 23:15"]
+    );
+}
+
 /// Whole days, as a program would write them from the true times.
 #[test]
 fn the_days_on_which_the_clocks_change_have_92_and_100_quarters_in_every_layout() {
