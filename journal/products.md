@@ -62,6 +62,11 @@ The largest schedules were tried on `nordlicht up --devices 1000`, in the dev pr
 The audit log was also what voided an order that came late, so a streamed setpoint keeps its own version for that. Its outcomes have their own queue: three a second would have pushed out the 4,096 that make other orders' retries safe, in 23 minutes.
 The station used to clamp once, to 98% of a reserve half a second old. The controller clamps with every command, to all of it.
 
+Versions were a wrong guess for setpoints that are held up. They void only an order whose sender has given up, since both the client and the aggregator try again with the newest one. A request of +4 kW whose body came a second late
+replaced a newer one of -5 kW, and the devices followed it. So a setpoint is now dated when it is decided, and held against the date of the one in force. Against the time at which that one was saved, a slow setpoint would have voided its successor.
+
+The coordinators hold a setpoint unclamped, and a dispatch's ramp started there: from 5 MW, clamped to 4 kW, a ramp to 2 kW gave 26 kW throughout. Only the aggregator knows the clamp, so a dispatch brings it along.
+
 Each setpoint still makes a new map for every node, as a dispatch did. That was not measured at full size.
 
 ## Energy

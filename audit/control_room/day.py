@@ -1,8 +1,10 @@
 """A control room's day, as docs/products.md walks through it. Each region has 20 batteries of 3 kW and 10 kWh."""
 
+import http.client
 import signal
 import subprocess
 import threading
+import time
 from datetime import UTC, datetime, timedelta
 
 import c104
@@ -87,6 +89,20 @@ class Day(Room):
         self.assertEqual(wait_for("the audit log", lambda: self.cluster.cli("audit")).count("stream"), 1)
         self.cluster.order("schedule", "clear", "0")
         self.expect_kw(60)
+
+    def test_setpoints_that_were_held_up_replace_no_newer_one(self) -> None:
+        self.set_grid(50)
+        late, body = http.client.HTTPConnection(self.cluster.api.removeprefix("http://")), b'{"mw": 0.02}'
+        self.addCleanup(late.close)
+        headers = {"Authorization": f"Bearer {self.cluster.token}", "Content-Length": str(len(body))}
+        late.request("POST", "/v1/regions/1/stream", headers=headers | {"Expect": "100-continue"})
+        assert late.sock
+        self.assertIn(b"100 Continue", late.sock.recv(100))
+        time.sleep(0.5)
+        self.cluster.order("stream", "1", "--mw=-0.01")
+        late.send(body)
+        self.assertEqual(late.getresponse().status, 412)
+        self.expect_kw(-10, region=1)
 
     def plan(self, master: Master) -> None:
         with self.assertRaises(subprocess.CalledProcessError) as refusal:

@@ -134,6 +134,7 @@ pub struct Dispatch {
     pub power_w: i64,
     /// What the dispatch that it replaced asked at `from`. The ramp starts there.
     pub earlier_w: i64,
+    /// For a setpoint of a stream, when its sender decided on it.
     pub from: ClusterTime,
     pub until: ClusterTime,
     /// It rises this long from `from`, and falls this long from `until`.

@@ -30,7 +30,7 @@ pub struct Caller<const ROLE: usize> {
     pub key: Option<Vec<u8>>,
     /// An order is void if another on its subject has been given since this map version.
     pub seen: Option<u64>,
-    /// A resume or an arming is void if a stop or a disarming has come since.
+    /// A resume or an arming is void if a stop or a disarming has come since, and a stream's setpoint if another has.
     pub given: Option<ClusterTime>,
     /// An order is carried out even if it looks like a mistake.
     pub force: bool,

@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::Path;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use nordlicht_api::client::Scope;
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Dispatched, Done, Granted};
 use nordlicht_api::request::{Dispatch, Stream};
+use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{Order, Refusal, Request};
 use nordlicht_core::products::Capacity;
 use nordlicht_wire::RegionId;
@@ -20,6 +21,7 @@ use utoipa_axum::routes;
 use super::auth::Operator;
 use super::orders::{Outcome, give, json, region, settle};
 use super::present::Present;
+use super::strict::Began;
 use super::{Failure, Routes};
 use crate::View;
 
@@ -51,9 +53,10 @@ async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Resu
 async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Result<Json<Granted>, Failure> {
     let Dispatch { mw, for_s, ramp_s } = json(body)?;
     let power_w = (mw * 1e6).round() as i64;
-    let order = |reserve_w| Order::Dispatch { region, power_w, for_s, ramp_s, reserve_w };
+    let order =
+        |reserve_w, for_stream| Order::Dispatch { region, power_w, for_s, ramp_s, reserve_w, for_stream };
     // The reserve differs from one retry to the next, so it is no part of the id.
-    let id = caller.id_of(&Request::Order(order(0)));
+    let id = caller.id_of(&Request::Order(order(0, Default::default())));
     // The outer refusal is for a setting, and the inner one for the reserve.
     let check = async |view: &Arc<View>| {
         let present = Present::of(&caller.api, view, Scope::Regions, &[region]).await?.known()?;
@@ -81,7 +84,8 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
     let checked = checked.flatten();
     let runs_out_in_s =
         checked.as_ref().ok().and_then(|(_, capacity)| runs_out_in_s(capacity, power_w, for_s));
-    let Json(Done { map_version }) = settle(caller, id, checked.map(|(free_w, _)| order(free_w))).await?;
+    let order = checked.map(|(free_w, capacity)| order(free_w, capacity.for_stream(&view.committed(region))));
+    let Json(Done { map_version }) = settle(caller, id, order).await?;
     Ok(Json(Granted { map_version, power_w: Some(power_w), clamped: Some(false), runs_out_in_s }))
 }
 
@@ -89,14 +93,22 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
 ///
 /// It is clamped to the region's band of aFRR, or without one to the reserve that is not committed. In a region that is
 /// disarmed, stopped or under a manual setpoint it is refused, and still ends the one before it.
+///
+/// The answer is 412 if the region's power was ordered after `Given-At`, or without that after this request began to arrive.
 #[utoipa::path(post, path = "/v1/regions/{id}/stream", request_body = Stream,
     responses((status = OK, body = Granted)))]
-async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result<Json<Granted>, Failure> {
+async fn stream(
+    mut caller: Operator,
+    Extension(Began(began)): Extension<Began>,
+    Path(id): Path<String>,
+    body: Bytes,
+) -> Result<Json<Granted>, Failure> {
     let (region, Stream { mw, hold_s }) = (one_region(&id)?, json(&body)?);
     let (asked_w, order) = ((mw * 1e6).round() as i64, |power_w| Order::Stream { region, power_w, hold_s });
     let (id, api) = (caller.id_of(&Request::Order(order(asked_w))), caller.api.clone());
-    // Another aggregator may just have taken the order that lifts an obstacle.
     let arrived = caller.view.time_at(api.node.now());
+    caller.given.get_or_insert(ClusterTime(arrived.0.saturating_sub(began.elapsed().as_micros() as u64)));
+    // Another aggregator may just have taken the order that lifts an obstacle.
     caller.see(|view| obstacle(view, region).is_none() || view.copies.current_at >= arrived).await;
     let view = api.view()?;
     if let Some(cause) = obstacle(&view, region).filter(|_| asked_w != 0) {

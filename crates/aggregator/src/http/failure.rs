@@ -70,7 +70,9 @@ impl From<Refusal> for Failure {
             Refusal::NotFound(_) => StatusCode::NOT_FOUND,
             Refusal::Invalid(_) | Refusal::BadRows { .. } => StatusCode::BAD_REQUEST,
             Refusal::Conflict(_) | Refusal::NeedsForce(_) => StatusCode::CONFLICT,
-            Refusal::Superseded { .. } | Refusal::Overtaken => StatusCode::PRECONDITION_FAILED,
+            Refusal::Superseded { .. } | Refusal::Overtaken | Refusal::Outdated => {
+                StatusCode::PRECONDITION_FAILED
+            }
             Refusal::Unavailable | Refusal::Unheard(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let failure = Self::new(status, &refusal);

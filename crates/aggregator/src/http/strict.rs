@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequest, MatchedPath, Query, Request, State};
@@ -23,6 +23,10 @@ const FORCE: &str = "force";
 /// An extension of the orders that have `?force=true`.
 #[derive(Clone)]
 pub struct Forced;
+
+/// An extension of orders: when their head came, before any wait for the body or for room.
+#[derive(Clone)]
+pub struct Began(pub Instant);
 
 /// What each operation takes, by its path and whether it is an order.
 #[derive(Clone)]
@@ -103,6 +107,7 @@ pub async fn check(
         request.extensions_mut().insert(Forced);
     }
     if is_order && rule.body != Takes::File {
+        request.extensions_mut().insert(Began(Instant::now()));
         let (head, body) = request.into_parts();
         let body = Bytes::from_request(Request::from_parts(head.clone(), body), &());
         let body = tokio::time::timeout(BODY_PATIENCE, body).await;

@@ -57,7 +57,8 @@ impl Client {
 
     /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
     /// no copy of the request that is still on its way can undo a later order. A resume or an arming is refused if a
-    /// stop or a disarming has come since the ticket was made, however long either was held up.
+    /// stop or a disarming has come since the ticket was made, however long either was held up. So is a stream's setpoint,
+    /// if one with a later ticket has come first.
     pub fn post_as<T: DeserializeOwned + Send + 'static>(
         &self,
         ticket: &Ticket,

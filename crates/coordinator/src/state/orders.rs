@@ -67,7 +67,7 @@ pub fn obey(
         }
         _ => {
             let map = Arc::make_mut(&mut cluster.map);
-            change_settings(map, at, order)?;
+            change_settings(map, at, order, precondition.given)?;
             if let Order::Schedule { bookings } = order {
                 done.1 = format!("{} in all", bookings.len());
             }
@@ -81,7 +81,12 @@ pub fn obey(
     Ok(done)
 }
 
-fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Result<(), Refusal> {
+fn change_settings(
+    map: &mut ClusterMap,
+    at: ClusterTime,
+    order: &Order,
+    given: Option<ClusterTime>,
+) -> Result<(), Refusal> {
     let settings = &mut map.settings;
     settings.version = map.version;
     match *order {
@@ -102,7 +107,7 @@ fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Resu
             regions(settings, region)?.for_each(|region| region.manual = Some(manual));
         }
         Order::ClearManual { region } => regions(settings, region)?.for_each(|region| region.manual = None),
-        Order::Dispatch { region, power_w, for_s, ramp_s, reserve_w } => {
+        Order::Dispatch { region, power_w, for_s, ramp_s, reserve_w, for_stream } => {
             require((1..=MAX_MANUAL_S).contains(&for_s), || {
                 format!("a dispatch lasts 1 to {MAX_MANUAL_S} s")
             })?;
@@ -113,6 +118,8 @@ fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Resu
             let until = ClusterTime(at.0 + u64::from(for_s) * 1_000_000);
             for region in regions(settings, Some(region))? {
                 let earlier_w = region.dispatch.and_then(|earlier| earlier.asked_w(at)).unwrap_or(0);
+                let is_clamped = region.dispatch.is_some_and(Dispatch::is_streamed);
+                let earlier_w = if is_clamped { for_stream.clamp(earlier_w) } else { earlier_w };
                 region.dispatch =
                     Some(Dispatch { power_w, earlier_w, from: at, until, ramp_s, reserve_w, streamed: None });
             }
@@ -124,7 +131,8 @@ fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Resu
             let dispatch = Dispatch {
                 power_w: power_w.clamp(-(1 << 40), 1 << 40),
                 earlier_w: 0,
-                from: at,
+                // A client sends 0 until it has learned the time.
+                from: given.filter(|given| given.0 > 0).map_or(at, |given| given.min(at)),
                 until: ClusterTime(at.0 + u64::from(hold_s) * 1_000_000),
                 ramp_s: 0,
                 reserve_w: 0,

@@ -14,6 +14,8 @@ impl State {
     pub fn voids(&self, order: &Order, precondition: &Precondition) -> Option<Refusal> {
         if self.supersedes(order, precondition.seen) {
             return Some(Refusal::Superseded { map_version: self.map_version() });
+        } else if self.outdates(order, precondition) {
+            return Some(Refusal::Outdated);
         }
         precondition.given.filter(|given| self.overtakes(order, *given)).map(|_| Refusal::Overtaken)
     }

@@ -3,6 +3,7 @@
 use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AUDITED_BOOKINGS, Order, Precondition, Refusal};
+use nordlicht_core::message::power::Headroom;
 use nordlicht_core::products::{Booking, Product, Quarter};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterTime, Role};
@@ -61,6 +62,44 @@ fn a_setpoint_that_was_held_up_replaces_no_later_one_and_a_stream_holds_up_no_ot
     let disarm = Order::Arm { region: Some(0), armed: false };
     let late = [stream(0, 3), Order::ClearDispatch { region: None }, stream(1, 3), disarm];
     assert_eq!(late.map(|order| state.voids(&order, &seen).is_some()), [true, true, false, false]);
+}
+
+#[test]
+fn a_setpoint_that_is_tried_again_with_the_newest_version_replaces_none_that_was_decided_later() {
+    let mut state = (*World::start(founding(2, 2, 4, 2)).state).clone();
+    let dated = |ms: u64| Precondition { given: Some(ClusterTime(ms * 1000)), ..Precondition::default() };
+    let take = |state: &mut State, given_ms| {
+        let (index, at) = (state.map_version() + 1, ClusterTime(20_000_000));
+        state.apply(index, &Command::of_order(index, at, (1, "scada".into()), stream(0, 1), dated(given_ms)));
+    };
+    let is_late =
+        |state: &State, region, ms| state.voids(&stream(region, 2), &dated(ms)) == Some(Refusal::Outdated);
+    // It was slow itself, and still holds up none that was decided after it.
+    take(&mut state, 14_000);
+    assert_eq!([10_000, 13_990, 18_000].map(|ms| is_late(&state, 0, ms)), [true, false, false]);
+    assert!(!is_late(&state, 1, 10_000));
+    let after_a_step_back = Precondition { until: ClusterTime(6_000_000), ..dated(1000) };
+    assert_eq!(state.voids(&stream(0, 2), &after_a_step_back), None);
+    take(&mut state, 99_000);
+    assert!(!is_late(&state, 0, 21_000), "a sender's clock that is ahead holds up nobody");
+    give(&mut state, "anna", 30, Order::ClearDispatch { region: None });
+    assert_eq!([29_000, 31_000].map(|ms| is_late(&state, 0, ms)), [true, false]);
+}
+
+#[test]
+fn a_ramp_starts_from_a_setpoint_as_it_was_clamped() {
+    let mut state = (*World::start(founding(2, 2, 4, 2)).state).clone();
+    let for_stream = Headroom { up_w: 200, down_w: 300 };
+    let dispatch =
+        |ramp_s| Order::Dispatch { region: 0, power_w: 900, for_s: 60, ramp_s, reserve_w: 900, for_stream };
+    for (earlier, start_w) in
+        [(stream(0, 5000), 200), (stream(0, -5000), -300), (stream(0, 7), 7), (dispatch(0), 900)]
+    {
+        give(&mut state, "scada", 1, earlier);
+        give(&mut state, "anna", 2, dispatch(30));
+        let ramp = state.cluster.as_ref().unwrap().map.settings.regions[0].dispatch.unwrap();
+        assert_eq!(ramp.asked_w(ramp.from), Some(start_w));
+    }
 }
 
 #[test]

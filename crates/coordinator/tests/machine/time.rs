@@ -272,7 +272,14 @@ fn orders_that_were_given_at_a_tentative_time_last_as_long_as_they_say() {
     world.devices = Devices::Silent;
     blackout(&mut world, 30_000, [0; 3], |_| true);
     let (given, at) = (world.now, world.coordinators[&0].time(Mono(world.now)).unwrap());
-    let dispatch = Order::Dispatch { region: 1, power_w: 1, for_s: 25, ramp_s: 0, reserve_w: 1 };
+    let dispatch = Order::Dispatch {
+        region: 1,
+        power_w: 1,
+        for_s: 25,
+        ramp_s: 0,
+        reserve_w: 1,
+        for_stream: Default::default(),
+    };
     let give = |world: &mut World, id, order| {
         let (who, precondition) = (String::new(), Default::default());
         world.commit(&Command::Order { id, at, token: 1, who, order, precondition });

@@ -6,6 +6,7 @@ use nordlicht_wire::{DeviceId, Epoch, FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::lease::Voters;
+use super::power::Headroom;
 use crate::products::{Booking, Quarter};
 use crate::settings::Droop;
 use crate::token::TokenRole;
@@ -71,7 +72,8 @@ pub struct Precondition {
     pub until: ClusterTime,
     /// Carry it out even if it looks like a mistake.
     pub force: bool,
-    /// Its sender gave it no earlier. It is void if an order that it [yields to](Order::yields_to) is as new.
+    /// Its sender gave it no earlier. It is void if an order that it [yields to](Order::yields_to) is as new, and
+    /// a stream's setpoint is if its region's power has been ordered later.
     #[serde(default)]
     pub given: Option<ClusterTime>,
     /// The stamp of the latest stop that devices were seen to hold, or 0. A resume or an arming outranks it.
@@ -152,6 +154,9 @@ pub enum Order {
         for_s: u32,
         ramp_s: u32,
         reserve_w: u64,
+        /// What a stream's setpoint is clamped to now. If it replaces one, its ramp starts within this.
+        #[serde(default)]
+        for_stream: Headroom,
     },
     ClearDispatch {
         region: Option<RegionId>,
@@ -308,6 +313,10 @@ pub enum Refusal {
     /// Nodes that the order needs don't answer. It is not remembered, so the same request can be tried again.
     #[error("{0}")]
     Unheard(String),
+    #[error(
+        "an order for the region's power came after this setpoint was given, and stands; nothing was changed"
+    )]
+    Outdated,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
