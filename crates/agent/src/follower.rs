@@ -23,6 +23,8 @@ pub struct Follower {
     /// When the refresh before `last` came.
     previous: Option<DeviceTime>,
     unread: Option<Values>,
+    /// Whether its last reading was too old for a vote.
+    abstains: bool,
     /// The power when it was last on its own schedule. That can't be seen while it holds a setpoint.
     baseline_w: Option<f64>,
     /// The setpoint less the baseline.
@@ -39,6 +41,7 @@ impl Follower {
             last: None,
             previous: None,
             unread: None,
+            abstains: true,
             baseline_w: None,
             asked_w: 0.0,
             opposed_since: None,
@@ -69,7 +72,9 @@ impl Follower {
     /// Each refresh gives one reading at most.
     pub fn take_reading(&mut self, now: DeviceTime) -> Option<Values> {
         let age_ms = ms_between(self.last.as_ref()?.at, now);
-        self.unread.take().filter(|_| age_ms <= FRESH_MS)
+        let values = self.unread.take().filter(|_| age_ms <= FRESH_MS)?;
+        self.abstains = !self.may_vote(now);
+        Some(values)
     }
 
     /// All that is known of a sample's age is that it was measured after the one before it.
@@ -97,8 +102,12 @@ impl Follower {
 
     pub fn claim(&self, now: DeviceTime) -> Claim {
         // Nothing says how much of the delay is dead time, so all of it may be.
-        let mut claim =
-            Claim { delay_ms: self.delay_ms, wait: Wait::covering(self.delay_ms.into()), ..Claim::default() };
+        let mut claim = Claim {
+            delay_ms: self.delay_ms,
+            wait: Wait::covering(self.delay_ms.into()),
+            abstains: self.abstains,
+            ..Claim::default()
+        };
         let Some(Refresh { sample, .. }) = &self.last else { return claim };
         let baseline_w = self.baseline_w.unwrap_or(sample.power_w);
         (claim.class, claim.baseline_w) = (sample.class, baseline_w.round() as i32);
@@ -173,9 +182,12 @@ mod tests {
     #[test]
     fn only_a_quick_meter_votes() {
         let mut follower = settled();
-        assert!(!follower.may_vote(at(4000)));
+        follower.take_reading(at(4000));
+        assert!(!follower.may_vote(at(4000)) && follower.claim(at(4000)).abstains);
         follower.on_refresh(refresh(4100, 500.0, 60.0, Some(0)));
         assert_eq!([4200, 4300].map(|ms| follower.may_vote(at(ms))), [true, false]);
+        follower.take_reading(at(4200));
+        assert!(!follower.claim(at(4300)).abstains);
     }
 
     #[test]

@@ -51,12 +51,15 @@ pub struct Claim {
     pub delay_ms: u16,
     /// The part of that in which it does nothing.
     pub wait: Wait,
+    /// Its meter is too slow to vote, so no vote shows that it runs.
+    pub abstains: bool,
 }
 
 impl Claim {
     /// The most that a figure can be on the wire.
     pub const MAX: u32 = (1 << 24) - 1;
     pub const UNLIMITED_WH: u32 = Self::MAX;
+    const MAX_DELAY_MS: u16 = (1 << 15) - 1;
 
     /// Whether it takes longer to act than a command takes to reach it.
     pub const fn is_slow(&self) -> bool {
@@ -118,7 +121,7 @@ impl Hello {
     }
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        let Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait } = self.claim;
+        let Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait, abstains } = self.claim;
         seal(key, Self::FIRST | u8::from(self.bundled), |writer| {
             writer.uint::<4>(self.device).uint::<4>(self.boot).uint::<4>(self.counter);
             writer.uint::<1>(self.round_trip_ms).uint::<2>(self.key_list);
@@ -130,7 +133,8 @@ impl Hello {
             for figure in [up_w, down_w, up_wh, down_wh] {
                 writer.uint::<3>(figure.min(Claim::MAX));
             }
-            writer.uint::<2>(delay_ms).uint::<8>(self.held_by).uint::<2>(self.generation);
+            writer.uint::<2>(delay_ms.min(Claim::MAX_DELAY_MS) | u16::from(abstains) << 15);
+            writer.uint::<8>(self.held_by).uint::<2>(self.generation);
         })
     }
 
@@ -149,6 +153,8 @@ impl Hello {
         let (flags, baseline_w) = (body.u8(), body.i24());
         let [up_w, down_w, up_wh, down_wh] = [(); 4].map(|()| body.uint::<3>() as u32);
         let (class, wait) = (Class::ALL[usize::from(flags & 3)], Wait::ALL[usize::from(flags >> 6)]);
+        let pace = body.u16();
+        let (delay_ms, abstains) = (pace & Claim::MAX_DELAY_MS, pace >> 15 != 0);
         Ok(Self {
             device,
             bundled,
@@ -156,7 +162,7 @@ impl Hello {
             counter: head.u32(),
             round_trip_ms: head.u8(),
             key_list: head.u16(),
-            claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms: body.u16(), wait },
+            claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait, abstains },
             missed: [flags & 4 != 0, flags & 8 != 0],
             lacks_acks: flags & 16 != 0,
             is_joining: flags & 32 != 0,

@@ -77,6 +77,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
             down_wh: 4000,
             delay_ms: 20,
             wait: Wait::None,
+            abstains: false,
         },
         ..Hello::default()
     };
@@ -145,6 +146,8 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert_eq!(Join::open(&join.seal(&telemetry), &telemetry), Ok(join));
     assert_eq!(Route::open(&route.seal(&telemetry, 1), &telemetry), Ok(route));
     assert_eq!(Hello::open(&held.seal(&control), &control), Ok(held));
+    let abstaining = Hello { claim: Claim { abstains: true, ..held.claim }, ..held };
+    assert_eq!(Hello::open(&abstaining.seal(&control), &control), Ok(abstaining));
     let unnumbered = |it: Reading| Reading { head: ReadingHead { report: 0, ..it.head }, ..it };
     assert!(Batch::open(&batch, &telemetry).unwrap().readings().eq([reading, next].map(unnumbered)));
     assert_eq!(SlowReading::open(&slow.seal(&telemetry), &telemetry), Ok(slow));

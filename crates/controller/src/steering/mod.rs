@@ -182,7 +182,9 @@ impl Steering {
         if let Some(running) = running {
             let heard: u32 = self.feeders.iter().map(|it| it.load(now).devices).sum();
             let unheard: u32 = self.feeders.iter().map(|it| it.turnout.unheard(it.load(now))).sum();
-            let share = (running - heard as f32) / unheard.max(1) as f32;
+            let abstaining: f32 =
+                self.feeders.iter().map(|it| it.turnout.running_abstainers(it.load(now))).sum();
+            let share = (running + abstaining - heard as f32) / unheard.max(1) as f32;
             for feeder in &mut self.feeders {
                 let load = *feeder.load(now);
                 feeder.turnout.on_votes(&load, share, running_on(feeder.id));

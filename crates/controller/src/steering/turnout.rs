@@ -40,7 +40,7 @@ pub struct Obeying {
     /// Of the devices that hold a command: those whose baselines are current, and the others.
     pub current: Swing,
     pub unsure: Swing,
-    /// Of the counted devices that the load lacks, and which still vote.
+    /// Of the counted devices that the load lacks, and which still run.
     pub unheard: Swing,
 }
 
@@ -50,7 +50,7 @@ pub struct Turnout {
     pub claims: Claims,
     /// No more than this can push. It is more than they claim while the census may have devices twice.
     pub most: Swing,
-    /// Those that are neither heard nor vote. The others that are not heard still get commands.
+    /// Those of which no reading, vote or hello shows that they run. The others that are not heard still get commands.
     stopped: f32,
 }
 
@@ -92,11 +92,18 @@ impl Turnout {
         self.claims.seats.saturating_sub(load.devices)
     }
 
+    /// The least number that run without voting. One that is unheard says in its hellos that it lacks acks.
+    pub fn running_abstainers(&self, load: &Load) -> f32 {
+        let unaccounted = self.unheard(load).saturating_sub(self.claims.unacked_seats);
+        self.claims.abstaining_seats.saturating_sub(unaccounted) as f32
+    }
+
     /// `votes` has the least and the most devices that run by the feeder's own votes. Within those, the unheard ones
     /// run by `share`, which is the region's.
     pub fn on_votes(&mut self, load: &Load, share: f32, votes: [f32; 2]) {
         let (heard, unheard) = (load.devices as f32, self.unheard(load) as f32);
-        let [least, most] = votes.map(|running| ((running - heard) / unheard.max(1.0)).clamp(0.0, 1.0));
+        let running = votes.map(|voting| voting + self.running_abstainers(load));
+        let [least, most] = running.map(|running| ((running - heard) / unheard.max(1.0)).clamp(0.0, 1.0));
         self.stopped = unheard * (1.0 - share.clamp(least, most));
     }
 

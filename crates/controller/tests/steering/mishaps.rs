@@ -160,6 +160,31 @@ fn a_dispatch_is_met_again_soon_after_half_of_the_devices_are_back() {
     }
 }
 
+/// The first make of each feeder has meters that are too slow to vote.
+fn abstaining(mut region: Region) -> Region {
+    region.feeders.iter_mut().for_each(|feeder| feeder.makes[0].votes = false);
+    region
+}
+
+#[test]
+fn devices_that_never_vote_are_not_taken_for_stopped_while_their_readings_are_lost() {
+    let trace = with(abstaining(dispatching(500)), Mishap::Unheard, Some(10.0..40.0)).run(50.0);
+    let miss = trace.miss(5.0..50.0, 1.5e6);
+    assert!(miss < 0.02, "{miss}");
+    let region = abstaining(overloaded(&split(Class::Battery, 500, 12e3), 1.75));
+    assert_held(&with(region, Mishap::Unheard, Some(10.0..40.0)), 5.0..50.0, 0.95, 0.98);
+}
+
+#[test]
+fn nor_do_they_make_others_look_stopped_or_count_once_they_are_off() {
+    for (make, mishap) in [(1, Mishap::Unheard), (1, Mishap::Off), (0, Mishap::Off)] {
+        let mut region = abstaining(dispatching(500));
+        region.feeders.iter_mut().for_each(|feeder| feeder.mishaps = vec![(make, mishap, 10.0..40.0)]);
+        let miss = region.run(40.0).miss(13.5..40.0, 1.5e6);
+        assert!(miss < 0.02, "{miss} if make {make} is {mishap:?}");
+    }
+}
+
 #[test]
 fn stale_baselines_do_not_move_a_dispatch() {
     let (mut clouds, mut creeping) = (dispatching(DEVICES), dispatching(DEVICES));

@@ -104,6 +104,9 @@ pub struct Claims {
     /// The part of that from devices which say that they act slowly.
     pub slow: Headroom,
     pub slow_seats: u32,
+    /// The part from devices whose meters are too slow to vote.
+    pub abstaining: Headroom,
+    pub abstaining_seats: u32,
     /// The parts of it from devices that wait, for each [`nordlicht_wire::Wait`] but the first.
     pub waiting: [Waiting; 3],
     /// A running total of the claims with which devices have joined. Its rise is about to obey, whatever loads show.
@@ -125,7 +128,7 @@ pub struct Waiting {
 
 impl Return {
     /// With so many covers it still fits a datagram.
-    pub const MOST_COVERS: usize = 66;
+    pub const MOST_COVERS: usize = 64;
 
     /// How far it covers a roll.
     pub fn up_to(&self, roll: u32) -> Option<u32> {
@@ -161,6 +164,8 @@ impl std::ops::AddAssign for Claims {
         self.headroom.iter_mut().zip(other.headroom).for_each(|(mine, theirs)| *mine += theirs);
         self.slow += other.slow;
         self.slow_seats += other.slow_seats;
+        self.abstaining += other.abstaining;
+        self.abstaining_seats += other.abstaining_seats;
         self.stored += other.stored;
         for (mine, theirs) in self.waiting.iter_mut().zip(other.waiting) {
             mine.headroom_w += theirs.headroom_w;
@@ -202,6 +207,8 @@ mod tests {
             headroom: [headroom; 4],
             slow: headroom,
             slow_seats: u32::MAX,
+            abstaining: headroom,
+            abstaining_seats: u32::MAX,
             stored: headroom,
             waiting: [Waiting { headroom_w: most, watt_ms: most }; 3],
             joined: headroom,

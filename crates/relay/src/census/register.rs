@@ -93,6 +93,10 @@ fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) 
     sums.headroom[claim.class as usize] += headroom;
     sums.slow_seats = sums.slow_seats.strict_add_signed(sign * i32::from(claim.is_slow()));
     sums.slow += if claim.is_slow() { headroom } else { Headroom::default() };
+    if claim.abstains {
+        sums.abstaining_seats = sums.abstaining_seats.strict_add_signed(sign);
+        sums.abstaining += headroom;
+    }
     sums.add_waiting(claim, headroom);
     if claim.up_wh < Claim::UNLIMITED_WH {
         sums.stored.up_w += headroom.up_w;

@@ -113,7 +113,8 @@ impl Group {
 
     /// A vote counts for 700 ms, and the first comes a window after a boot.
     pub fn voters(&self, second: f64) -> f64 {
-        self.count * f64::from([0.2, 0.7].iter().any(|ago_s| !self.has(&CUT_OFF, second - ago_s)))
+        let runs = [0.2, 0.7].iter().any(|ago_s| !self.has(&CUT_OFF, second - ago_s));
+        self.count * f64::from(runs && self.make.votes)
     }
 
     /// `orders` is `None` in a disarmed region.
@@ -230,6 +231,10 @@ impl Group {
     pub fn add_claim(&self, claims: &mut Claims) {
         if let Some(claim) = self.claim {
             claims.seats += self.count.round() as u32;
+            if !self.make.votes {
+                claims.abstaining_seats += self.count.round() as u32;
+                claims.abstaining += claim.headroom;
+            }
             if claim.lacks_acks {
                 claims.unacked_seats += self.count.round() as u32;
                 claims.unacked_baseline_w += claim.baseline_w as i64;

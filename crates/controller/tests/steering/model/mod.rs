@@ -28,6 +28,8 @@ pub struct Make {
     pub dead_s: f64,
     /// Its hellos say so.
     pub states_wait: bool,
+    /// Otherwise its hellos say that it abstains.
+    pub votes: bool,
     /// Its readings take this long to the gateway.
     pub late_s: f64,
     /// From then on it has no link: it is not heard, doesn't vote, and soon reverts.
@@ -50,6 +52,7 @@ pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
         ramp_w: 1e12,
         dead_s: 0.0,
         states_wait: true,
+        votes: true,
         late_s: 0.02,
         offline_s: f64::MAX,
         says: Some(1.0),
