@@ -60,6 +60,8 @@ class Home:
         id, inverter = self.ids[name], self.inverters.get(name)
         self.config.with_name(f"{id}.json").write_text(self.cluster.cli("device-keys", str(id)))
         link = f'sunspec.address = "127.0.0.1:{inverter.port}"' if inverter else mqtt_battery.CONFIG
+        # A cap has no sign, so this must change nothing.
+        link += "\nsunspec.invert_setpoint = true" if name == "cap" else ""
         return f'[[appliance]]\nkeys = "{id}.json"\ndelay_ms = 400\n{link}\n'
 
     def start_agent(self) -> None:

@@ -132,6 +132,10 @@ impl Control {
         self.layout.model
     }
 
+    pub fn is_signed(&self) -> bool {
+        self.layout.kind != Kind::Cap
+    }
+
     pub async fn write(&self, map: &mut Map, write: Write) -> Result<()> {
         let layout @ &Layout { model: id, value, enable: (switch, on), .. } = self.layout;
         let Write::Set(setpoint) = write else { return map.write(id, switch, &[0]).await };
