@@ -69,6 +69,22 @@ class Agent(unittest.TestCase):
         battery.haste, battery.percent = 1, 60
         self.assertLessEqual(len(home.plants["rates"].orders) - orders, time.monotonic() - began + 1)
 
+    def test_a_dispatch_is_met_also_while_readings_are_lost_and_is_not_called_missed(self) -> None:
+        home = self.home
+        home.set_frequency(50.0)
+        home.wait_for_default()
+        # The inverter that doesn't keep its timer offers 1 kW more until it is tried.
+        wait_for("the reserve", lambda: (home.cluster.get("/v1/regions/0")["reserve_down_w"] or 0) >= 73_900, 40)
+        self.addCleanup(home.cluster.order, "clear-dispatch", "0")
+        home.cluster.order("dispatch", "0", "--mw", "-0.037", "--for-s", "60")
+        half_way = {"setpoint": 2250.0, "rates": 1750, "cap": -1500, "mqtt": 2500}
+        home.wait_for_power(half_way)
+        time.sleep(4)
+        self.assertFalse(home.cluster.get("/v1/regions/0")["dispatch_missed"])
+        with dropping(f"udp sport {set(home.agent_ports())} udp dport {home.cluster.gateway_ports()}"):
+            time.sleep(4)
+            home.wait_for_power(half_way)
+
     def test_each_refresh_is_one_reading_and_a_frozen_meter_gives_none(self) -> None:
         home, frozen = self.home, self.home.plants["rates"]
         home.push()

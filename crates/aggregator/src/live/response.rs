@@ -17,6 +17,8 @@ const LASTING: u64 = 5;
 pub const TOLERANCE: f64 = 0.05;
 /// in at least half of the last so many windows. So a step has 2.5 s to settle, and ringing doesn't pass by its mean.
 const JUDGED: u64 = 25;
+/// The share of its devices that a window can lack without being partial.
+const MOST_UNMARKED: f64 = 0.1;
 /// Errors of the baselines look like delivery of up to this share of the reserve, up and down together.
 const BLUR: f64 = 0.01;
 
@@ -79,6 +81,11 @@ impl RegionView {
 
     /// Whether what is delivered has mostly been beyond the tolerance of these watts, or of what was asked if that is more.
     fn strays(&self, ordered_w: f64) -> bool {
+        let dispatch_w = self.newest.as_ref().map_or(0.0, |(_, command)| command.dispatch_w as f64);
+        let slowly_metered = self.standing.abstaining.towards(dispatch_w)
+            / self.standing.capacity().reserve.towards(dispatch_w).max(1.0);
+        let enrolled = |feeder: &u16| self.roster.feeders()[usize::from(*feeder)].enrolled(self.current);
+        let enrolled: u64 = self.feeders.iter().map(enrolled).map(u64::from).sum();
         let is_off = |row: &Row| {
             let balance = row.balance?;
             let all = balance.mean(balance.total())?;
@@ -86,7 +93,10 @@ impl RegionView {
             let heard: u64 = row.cells.iter().map(|cell| 8 * u64::from(cell.devices)).sum();
             let unknown = heard.saturating_sub(balance.eighths) as f64 / heard.max(1) as f64;
             let allowed_w = (TOLERANCE + unknown) * ordered_w.abs().max(all.asked_w?.abs());
-            Some((all.delivered_w - all.asked_w?).abs() > allowed_w)
+            // Slow meters' part of a dispatch is asked in every window, and shows in few. Much may lack only if that is marked.
+            let most = if is_partial(balance.eighths, 8 * enrolled) { 1.0 } else { MOST_UNMARKED };
+            let (short_w, unseen_w) = (all.asked_w? - all.delivered_w, slowly_metered.min(most) * dispatch_w);
+            Some((short_w - short_w.clamp(unseen_w.min(0.0), unseen_w.max(0.0))).abs() > allowed_w)
         };
         let rows = (0..JUDGED).filter_map(|back| self.held(self.current.minus(back)));
         let off = rows.filter(|row| is_off(row) == Some(true)).count() as u64;

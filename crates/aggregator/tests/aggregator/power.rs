@@ -210,6 +210,24 @@ fn products_are_missed_by_a_twentieth_of_what_is_sold_and_never_by_the_blur_of_t
     }
 }
 
+#[test]
+fn what_slow_meters_give_between_their_readings_is_no_miss() {
+    let mut world = World::after(2.0);
+    (world.holder, world.reporting[1], world.reporting[3]) = (Some(0), 0, SIZES[3] / 2);
+    // The windows show 390 kW, and the reserve is 800.
+    let mut is_missed = |asked_w, slow_w| {
+        (world.activation, world.dispatch, world.standing.abstaining.up_w) = (400, (400, asked_w), slow_w);
+        world.standing.reserve[0].up_w = 800_000;
+        run_s(&mut world, 6);
+        let question = Question::Window(world.view(0).current);
+        let part = world.ask(0, (Scope::Regions, &[1]), &question, None).unwrap().remove(0);
+        part.response.unwrap().dispatch_missed
+    };
+    assert!(!is_missed(650_000, 400_000));
+    assert!(is_missed(650_000, 200_000), "more lacks than their part");
+    assert!(is_missed(300_000, 400_000), "they explain no excess");
+}
+
 /// All but `asked_w` and the reserve, which need the commands.
 fn assert_rebuilt(world: &World, seconds: (u64, u64)) {
     for window in Step::ALL.into_iter().flat_map(|step| read(world, 0, step, seconds)) {

@@ -236,7 +236,7 @@ impl Steering {
     /// at full activation, within their feeders' bounds and beyond any relief that they give anyway.
     pub fn standing(&self, now: Mono, dispatch_w: i64) -> Standing {
         let mut classes = [Swing::default(); 4];
-        let mut waiting_w = 0.0;
+        let (mut waiting_w, mut abstaining) = (0.0, Swing::default());
         let (mut stored, mut stored_wh) = (Swing::default(), Swing::default());
         for feeder in &self.feeders {
             let obeying =
@@ -245,13 +245,14 @@ impl Steering {
             let up = free.up * obeying.up / counted.up.max(1.0);
             let down = free.down * obeying.down / counted.down.max(1.0);
             let claims = &feeder.turnout.claims;
-            stored = stored
-                + Swing { up: up * claims.stored.up_w as f32, down: down * claims.stored.down_w as f32 };
+            let given = |claimed: Swing| Swing { up: up * claimed.up, down: down * claimed.down };
+            stored = stored + given(claims.stored.into());
+            abstaining = abstaining + given(claims.abstaining.into());
             waiting_w += up * claims.waiting.iter().map(|it| it.headroom_w / 2).sum::<i64>() as f32;
             let claimed_wh = Swing { up: claims.energy_up_wh as f32, down: claims.energy_down_wh as f32 };
             stored_wh = stored_wh + claimed_wh * (obeying.size() / counted.size().max(1.0));
             for (sum, class) in classes.iter_mut().zip(feeder.turnout.claims.headroom.map(Swing::from)) {
-                *sum = *sum + Swing { up: up * class.up, down: down * class.down };
+                *sum = *sum + given(class);
             }
         }
         let reserve_w = classes.into_iter().sum::<Swing>().towards(dispatch_w as f32) as i64;
@@ -260,6 +261,7 @@ impl Steering {
             capped: self.feeders.iter().filter(|it| it.is_capped(now)).map(|it| it.id).collect(),
             shortfall_w: (dispatch_w.abs() - reserve_w).max(0),
             waiting_w: waiting_w as i64,
+            abstaining: abstaining.into(),
             energy: Energy {
                 up_wh: stored_wh.up as i64,
                 down_wh: stored_wh.down as i64,

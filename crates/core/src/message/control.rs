@@ -174,6 +174,8 @@ pub struct Standing {
     pub shortfall_w: i64,
     /// The part of the reserve up from devices that say that they wait before they act.
     pub waiting_w: i64,
+    /// The part of the reserve from devices whose meters are too slow to vote. Most windows have no reading of them.
+    pub abstaining: Headroom,
     pub energy: Energy,
     /// Empty without a schedule.
     pub products: Vec<Activated>,
