@@ -14,6 +14,26 @@ A window's coverage is then true, but it reads 20% for a healthy fleet. A gatewa
 claims are slow. Both now go into the nodes' reports, and give a region's `heard_coverage` and `slow_devices`. Taking the first from the loads in the aggregator was the first idea,
 but aggregators pass those on unread. The price remains that a window's watts have only a fifth of such a device, and that the two new figures have no history.
 
+## Devices that obey and don't vote
+
+Ten batteries with meters of 1 s, beside 20 quick meters, got the right reserve, dispatch and relief in calm. Two things were wrong all the same.
+
+**Lost readings doubled orders.** Only votes showed that an unheard device still obeys. With the gateways cut off, the reserve fell from 22 to 2 kW while all obeyed. In the steering's model, with half of the devices slow,
+a dispatch was given twice. It was also doubled when the quick half went unheard, since the slow ones that were heard were taken for the voters.
+
+| Option | Verdict |
+|---|---|
+| Let slow meters vote | Their frequency is up to a second old, and counts against a step |
+| Take all that claim a delay over 100 ms for non-voters | Native heat pumps and chargers do too, and they vote |
+| Count non-voters as running while they have a ticket | A home that goes dark would stay in the reserve for a minute |
+| The claim says `abstains`, and such a device runs while it is heard or its hello says that it lacks acks | Chosen. It takes the delay's top bit, and changes nothing for other devices |
+
+That passed in the model, but real agents still gave twice the dispatch for 2 s, since they greeted only 3 to 6 s into the outage. They now greet as for a changed baseline. In one run each, meters of 1 s then stayed
+within 1%. Meters of 2 s gave 31% too much of a dispatch and 65% too much relief, each in one sample of 0.5 s.
+
+**A dispatch that was met showed as missed,** since `asked_w` has all of it and `delivered_w` a fifth. Weighting a slow reading five times would be right only in the mean, and each window is judged. So the controller
+names their part of the reserve, and that part of a dispatch may lack. The price is that their real miss shows only as `UNCONFIRMED`. The controller's loads have their whole delivery, and could judge it.
+
 ## What counts as a new value
 
 A configured refresh time was the first idea. Set too short, it invents readings, and it never notices a frozen meter. So a poll counts only if some register of the meter's model has changed.

@@ -29,7 +29,7 @@ pub(crate) const BOTH: u8 = 0b11;
 pub(crate) enum Need {
     Routine,
     Unhurried,
-    /// Its baseline has changed, and only a hello can tell the controller.
+    /// Only a hello can tell the controller that its baseline has changed, or that it still runs.
     Changed,
     Urgent,
 }
@@ -60,7 +60,7 @@ pub(crate) struct Attempt {
     /// A bit for each of the two relays whose answer is still awaited.
     pub awaited: u8,
     pub is_answered: bool,
-    was_unheard: bool,
+    pub was_unheard: bool,
     /// The least that it and any later attempt have claimed.
     pub worth: Watts,
     pub held_by: u64,

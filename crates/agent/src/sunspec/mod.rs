@@ -125,7 +125,8 @@ impl<'a> Inverter<'a> {
 
     async fn write(&mut self, mut write: Write) -> Result<()> {
         let Ok(control) = &self.control else { return Ok(()) };
-        if let (Write::Set(setpoint), true) = (&mut write, self.config.invert_setpoint && control.is_signed()) {
+        if let (Write::Set(setpoint), true) = (&mut write, self.config.invert_setpoint && control.is_signed())
+        {
             setpoint.watts = -setpoint.watts;
         }
         if let Err(why) = refusal(control.write(&mut self.map, write).await)? {

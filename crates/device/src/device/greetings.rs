@@ -30,7 +30,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let situation = self.situation(now);
         let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
         let has_just_fallen_silent = situation.has_order && now >= silent_from;
-        let Contacts { greeter, next_routine, tickets, .. } = self.contacts_mut();
+        let Contacts { greeter, next_routine, tickets, claim, .. } = self.contacts_mut();
         let is_back = tickets.asked_after >= Some(greeter.last().at);
         if has_just_fallen_silent {
             // However long its hellos have been shed, it must try the direct way before its order lapses.
@@ -39,7 +39,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if greeter.is_due(now, window, &situation) || is_back || now >= *next_routine {
             self.greet(now, host);
         } else {
-            self.greet_at = if situation.need == Need::Routine { *next_routine } else { now };
+            // One that abstains must notice when it is heard again.
+            let may_rest = situation.need == Need::Routine && !(claim.abstains && situation.is_unheard);
+            self.greet_at = if may_rest { *next_routine } else { now };
         }
     }
 
@@ -70,7 +72,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             Need::Unhurried
         } else if greeter.pending != 0 || lacks_commands || direct_answers == 1 {
             Need::Urgent
-        } else if greeter.owes_baseline(is_unheard) {
+        } else if greeter.owes_baseline(is_unheard)
+            || claim.abstains && is_unheard != greeter.last().was_unheard
+        {
             Need::Changed
         } else if now.ms_since(self.last_ack) >= LOST_MS
             || unheard_for(LOST_MS)

@@ -100,6 +100,25 @@ fn greetings(
 }
 
 #[test]
+fn a_device_that_never_votes_says_at_once_that_it_is_unheard_and_that_it_is_heard_again() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.next_hello();
+    bench.device.set_claim(bench.now, Claim { abstains: true, ..BATTERY });
+    for (is_heard, expected) in [(true, None), (false, Some(true)), (true, Some(false))] {
+        let mut said = None;
+        for _ in 0..8 {
+            for reading in Vec::from_iter(bench.device.unacked().filter(|_| is_heard)) {
+                bench.give(Verdict::Saved, &reading);
+            }
+            bench.hellos(1, [false, true]);
+            let hello = bench.wires.sent.iter().find_map(|it| Hello::open(&it.2, &CONTROL).ok());
+            said = said.or(hello.map(|it| it.lacks_acks));
+        }
+        assert_eq!(said, expected);
+    }
+}
+
+#[test]
 fn an_unheard_device_tells_its_relays_of_a_change_though_old_readings_are_acked() {
     for behind in [8, usize::MAX] {
         let mut bench = Bench::served(SEAT, u8::MAX);
