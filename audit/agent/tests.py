@@ -158,6 +158,10 @@ class Agent(unittest.TestCase):
             self.assertLessEqual(MODBUS, self.assert_reverts(TIMER_S))
         self.home.push()
 
+    def test_it_holds_no_huge_pages(self) -> None:
+        self.home.push()
+        self.assertRegex(Path(f"/proc/{self.home.agent.pid}/smaps_rollup").read_text(), r"AnonHugePages: +0 kB")
+
     def test_a_second_agent_is_refused(self) -> None:
         self.home.push()
         second = subprocess.run(self.home.command, capture_output=True, text=True, timeout=10)

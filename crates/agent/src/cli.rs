@@ -1,9 +1,12 @@
 //! `nordlicht agent`.
 
+use std::env;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
+use std::process::{self, ExitCode};
 
 use anyhow::Result;
+use nix::sys::prctl;
 use nordlicht_runtime::files::folder_of;
 use nordlicht_runtime::{eprintln, println, start_logging};
 use tokio::signal::unix::{SignalKind, signal};
@@ -41,8 +44,7 @@ pub struct Options {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        // The allocator's huge pages suit servers. Here each would be 2 MB for a few objects.
-        let _ = nix::sys::prctl::set_thp_disable(true);
+        drop_huge_pages();
         let Self::Agent(options) = self;
         let appliances = match options.sunspec {
             Some(address) => {
@@ -58,6 +60,18 @@ impl Command {
         start_logging();
         LocalSet::new().block_on(&runtime, serve(appliances, options.state.as_deref()))?;
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// The allocator's huge pages suit servers. Here each is 2 MB for a few objects, and two are taken before `main`.
+/// So it turns them off and starts again, which keeps the setting. If it can't, it goes on as it is.
+fn drop_huge_pages() {
+    let is_off = prctl::get_thp_disable;
+    if is_off() == Ok(false)
+        && prctl::set_thp_disable(true).and_then(|()| is_off()) == Ok(true)
+        && let Ok(program) = env::current_exe()
+    {
+        let _ = process::Command::new(program).args(env::args_os().skip(1)).exec();
     }
 }
 
