@@ -181,7 +181,7 @@ mod tests {
             &limits,
             &[3, 1],
             &[2, 4, 6, 8, 10, 12, 14, 16],
-            &[1, 9, 40, 2],
+            &[1, 9, 40, 2, 4, 6],
             &[2, 4, 6, 8],
             &[1, 3, 10, 8, 1],
         ]
@@ -193,6 +193,7 @@ mod tests {
         );
         assert_eq!((issued.standing.reserve[3].down_w, issued.standing.shortfall_w), (8, 20));
         assert_eq!((issued.standing.products[0].asked_w, issued.standing.recharge_w), (4, -1));
+        assert_eq!(issued.standing.abstaining.down_w, 3);
     }
 
     #[test]
