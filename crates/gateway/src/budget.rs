@@ -22,7 +22,10 @@ const RESTLESS: f64 = 0.998;
 /// One round of commits. Their load comes in lumps, which a mean over exactly this many beats doesn't show.
 const BEATS: usize = 8;
 /// The bucket holds the spare capacity of so many seconds. Live readings may wait for that much other work.
-const DEPTH_S: f64 = 0.2;
+const DEPTH_S: f64 = 0.1;
+/// After datagrams have queued for the first of these, only live readings are taken. After the second, that has not helped.
+const HURRIED_AFTER: Duration = Duration::from_millis(50);
+const SWAMPED_AFTER: Duration = Duration::from_millis(500);
 /// Whatever the budget, each feeder may have one old reading taken for so many live ones. That makes up for what bad
 /// links lose.
 pub const LIVE_FOR_EACH_OLD: u32 = 32;
@@ -39,13 +42,16 @@ const SHARE_FROM: f64 = 0.5;
 const SHORT_OF_CORES: f64 = 0.1;
 
 /// Kinds of work, the most urgent first. Acks and commits come before all, since they finish what was taken.
+///
+/// Fetching what a copy lacks pays from the bucket, but never waits for it. No duplicate is acked until both gateways have
+/// it, so devices would go on resending, and keep the bucket empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     Live,
     Backlog,
     /// Also joins for another gateway's feeders.
     Duplicates,
-    /// Sealing, and fetching what a copy lacks.
+    /// Sealing.
     Upkeep,
 }
 
@@ -94,8 +100,8 @@ pub struct Budget {
     account: Account,
     /// As it was at each of the last beats.
     past: VecDeque<Account>,
-    /// Datagrams have been queueing for a while, so the kernel may be about to drop live readings.
-    is_hurried: bool,
+    /// For how long the socket has not been found empty.
+    queued_for: Duration,
     /// The shares of the time in which the thread had work, had work that it can't refuse, and had a core.
     busy: f64,
     load: f64,
@@ -109,17 +115,17 @@ pub struct Budget {
 
 impl Budget {
     pub fn new() -> Self {
-        let (account, past, is_hurried, busy, load, running, spare, bucket) = Default::default();
-        Self { account, past, is_hurried, busy, load, running, spare, bucket, credit: 1.0 }
+        let (account, past, queued_for, busy, load, running, spare, bucket) = Default::default();
+        Self { account, past, queued_for, busy, load, running, spare, bucket, credit: 1.0 }
     }
 
     /// Fills the bucket for the time that has passed, and pays for the work that was done.
-    pub fn book(&mut self, account: Account, is_hurried: bool) {
+    pub fn book(&mut self, account: Account, queued_for: Duration) {
         let before = std::mem::replace(&mut self.account, account);
         let earned = self.spare * account.at.since(before.at).as_secs_f64();
         let (paid, depth) = (account.work.chosen - before.work.chosen, self.spare * DEPTH_S);
         self.bucket = (self.bucket + earned - paid).clamp(-depth, depth);
-        self.is_hurried = is_hurried;
+        self.queued_for = queued_for;
     }
 
     /// `seats` are those of the feeders that it owns.
@@ -161,7 +167,7 @@ impl Budget {
     pub fn affords(&self) -> Class {
         let depth = self.spare * DEPTH_S;
         match self.bucket {
-            left if left <= 0.0 || self.is_hurried => Class::Live,
+            left if left <= 0.0 || self.queued_for > HURRIED_AFTER => Class::Live,
             left if left < 0.5 * depth => Class::Backlog,
             left if left < 0.75 * depth => Class::Duplicates,
             _ => Class::Upkeep,
@@ -170,7 +176,7 @@ impl Budget {
 
     /// Whether it can't even read all that arrives.
     pub fn is_swamped(&self) -> bool {
-        self.is_hurried && self.busy > RESTLESS
+        self.queued_for > SWAMPED_AFTER
     }
 
     pub fn busy(&self) -> f32 {
@@ -230,7 +236,7 @@ mod tests {
             account.work.bound += LIVE;
             account.work.chosen += LIVE * (Work::OLD * old + duplicates + upkeep);
             account.work.backlog += LIVE * Work::OLD * offered;
-            budget.book(account, false);
+            budget.book(account, Duration::ZERO);
             if ms % 50 == 0 {
                 budget.beat(200 * LIVE as usize);
             }

@@ -17,8 +17,6 @@ const IDLE_WAIT: Duration = Duration::from_millis(10);
 const SLICE: Duration = Duration::from_micros(500);
 /// The socket gets no more than this, so that a stall of the thread is not followed by one of its heartbeats.
 const LONGEST_SLICE: Duration = Duration::from_millis(20);
-/// For how long datagrams may queue before the gateway takes only live readings.
-const HURRIED_AFTER: Duration = Duration::from_millis(50);
 /// A thread that sleeps for longer has been denied a core, and has not been idle.
 const LONGEST_REST: Duration = Duration::from_millis(30);
 /// Messages that have queued get at least this long before the next commit. A gateway that began new commits first
@@ -122,8 +120,7 @@ impl Turns {
 
     fn book(&mut self, gateway: &mut Gateway, now: Mono) {
         (self.account.at, self.account.work) = (now, Work::of(|counter| gateway.count(counter)));
-        let is_hurried = self.queued_since.is_some_and(|since| now.since(since) > HURRIED_AFTER);
-        gateway.budget.book(self.account, is_hurried);
+        gateway.budget.book(self.account, now.since(self.queued_since.unwrap_or(now)));
     }
 }
 

@@ -10,7 +10,6 @@ use nordlicht_store::{Block, Gain, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
-use crate::budget::Class;
 use crate::disk::Read;
 use crate::feeder::{Feeder, Merged};
 use crate::replication::offers::Scope;
@@ -235,8 +234,7 @@ impl Gateway {
     }
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
-        let has_time = std::mem::take(&mut self.may_fetch) || self.budget.affords() == Class::Upkeep;
-        if has_time && self.log.has_room_for_repairs() {
+        if self.log.has_room_for_repairs() {
             self.fetcher.ask(now, out);
         }
     }

@@ -74,7 +74,6 @@ pub struct Gateway {
     backlogs: Backlogs,
     publisher: Publisher,
     fetcher: Fetcher,
-    may_fetch: bool,
     offers: Offers,
     /// The boot in which each copy last answered.
     copy_boots: BTreeMap<u16, u64>,
@@ -130,7 +129,6 @@ impl Gateway {
             backlogs: Backlogs::default(),
             publisher: Publisher::new(boot),
             fetcher: Fetcher::new(boot),
-            may_fetch: true,
             copy_boots: BTreeMap::new(),
             gathered: Vec::new(),
             files: Files::new(boot),
@@ -327,8 +325,6 @@ impl Gateway {
         self.release_acks(now, out);
         let watermark = self.watermark(now, time);
         self.publisher.tick(now, &self.feeders, &watermark, out);
-        // Whatever the budget, repair gets one round of pages in each tick.
-        self.may_fetch = true;
         self.fetch(now, out);
         self.make_offers(now);
         self.watch_disk(now, time);
