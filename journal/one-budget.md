@@ -67,9 +67,36 @@ The first version passed the simulation's gates. One run each, on 32 cores:
 
 - I had put overdue commits strictly before the socket. Much of a commit's cost is for each seat, so a starved gateway committed next to nothing, all the time. Only full commits come first now.
 - A gateway that was always busy always woke its helper threads, and waited for them, even when it had no core itself. I suspect that in the storm, but had no profile of it.
-- One round of repair in 200 ms was too little, so it is one in 50 ms.
+- One round of repair in 200 ms was too little, and so was [one in 50 ms](#repair-cant-go-last), probably.
 - A feeder that went home was swapped 250 ms after its copy agreed. Aggregators still had the former pair open, and doubted every window. The swap waits now, and the restart at 70% got 3 s worse in the same step.
   It is a timer where the aggregators should say so themselves.
 - When sampling ended, the measure for joins decayed to nothing, and a trickle had every gateway taken for deaf.
 
 The profile of the last row has 28% in `Headrooms::load`, which walks every seat ten times a second, and 18% in fresh pages. The simulation has no cost for each seat, and should get one.
+
+## Repair can't go last
+
+With repair behind the backlog, `storm` was on one copy for 45 to 51 s, against 5 to 14 before the budget. A duplicate is acked only once both gateways have it, so
+devices probably kept resending, and kept the bucket empty. [The first try](simulated-overload.md#what-failed) had found just that, and I had wrongly put it down to dear duplicates. Fetching now pays
+from the bucket, and never waits for it. In the same step the bucket was halved, and thin commits wait only after 500 ms of queueing: the simulated pause had slipped to 3.8 s, and is back at 0.6.
+
+## The last runs miss the targets
+
+One run each, of the commit "Fetch a copy's readings ahead of the backlog", before the intake got cheaper. The host withheld 635 CPU-seconds from `storm`, 231 from the five
+drills of `drills/overload`, which ran two or three at a time, and 8 from `heatwave`. All that were judged were safe.
+
+| Drill | Load | Live again, s | Drained, s | Loop p99, ms | Also |
+|---|---|---|---|---|---|
+| `loss` | 79% | 1.3 | 7.4 | 65 | |
+| `flood` | 70% | 0.1 | Never | 76 | 56% of the calm rate was acked. One reading never was |
+| `two-floods` | 69% | 8.4 | 23.8 | 66 | 75% of the calm rate |
+| `pause` | 70% | 38.6 | Never | 62 | Void. One reading was never acked |
+| `restarts` | 69% | Never | 28.2 | 62 | 16,939 needlessly stale answers |
+| `heatwave` | | 0.3 | Never | 114 | Void by far. 1,369 readings unacked, and 57 s on one copy |
+| `storm` | | | | | It never became steady, with saturated gateways that accepted a third of their readings |
+
+No gateway grew by more than 413 MB. Leads, none of them traced:
+
+- Three gateways on one core each count their wait for it as work, and each other's rests as spare time. An earlier trace of `pause` swings between 45% and 100% busy.
+- In `heatwave` the heir of a slow disk accepted 1.9 to 3 million readings a second while it made new copies, against 3.9 before. Uniting spans that overlap a backlog is the suspect.
+- Its gateways were idle for the last 10 s with readings still unacked, and feeders moving. That is no lack of time.

@@ -57,5 +57,5 @@ The command's time of signing was not kept, so that is likely and not proved. Th
 [calm placement](../calm-placement.md) with cheaper retries has ended it. What is left is `known_worst_day_collapses`: backlogs drain too slowly from 45% on, live readings stay late for half a minute when a
 lost gateway leaves the others at 85%, and a rolling restart at 70% does not recover in the 20 s watched.
 
-**With [one budget](../one-budget.md)** a pause at 70% drains in time, and live readings are acked within 3 s of a loss that leaves 85%. That loss still drains too slowly, and a
-rolling restart at 70% keeps live readings late for about 8 s.
+**With [one budget](../one-budget.md)** a simulated pause at 70% drains in time, and live readings are acked within 3 s of a loss that leaves 85%. That loss still drains too slowly, and a
+rolling restart at 70% keeps live readings late for about 8 s. On real processes, every drill at those loads still misses its demands.
