@@ -1,13 +1,15 @@
 //! Packs frames into datagrams, by destination.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_wire::{Kind, MAX_DATAGRAM};
+use nordlicht_wire::{Kind, MAX_DATAGRAM, Reading};
 
-/// Full datagrams wait for this many in all. Sent back to back, they cost the kernel little more than one, at
-/// both ends. Votes lead the control loop, and they never wait.
+/// A bundle leaves when it has this many datagrams. Those of one length, sent back to back, cost the kernel little more
+/// than one, at both ends. Votes lead the control loop, and they never wait.
 const TRAIN: usize = 16;
 /// A feeder of 1,700 devices fills ten datagrams with readings in this time.
 pub const READING_LINGER: Duration = Duration::from_millis(36);
@@ -17,39 +19,60 @@ const HELLO_LINGER: Duration = Duration::from_millis(4);
 const MAX_BUNDLES: usize = 16;
 const NEVER: Mono = Mono(u64::MAX);
 
+/// Datagrams, end to end. Only the last takes more frames.
+#[derive(Default)]
+struct Datagrams {
+    bytes: Vec<u8>,
+    places: Vec<Range<usize>>,
+}
+
+impl Datagrams {
+    #[inline(always)]
+    fn room(&self) -> usize {
+        self.places.last().map_or(0, |last| MAX_DATAGRAM - last.len())
+    }
+
+    /// Adds frames to the last datagram, or to a new one if none fits there. Returns those that are left.
+    #[inline(always)]
+    fn fill<'a>(&mut self, frames: &'a [u8], len: usize) -> &'a [u8] {
+        if self.room() < len {
+            self.places.push(self.bytes.len()..self.bytes.len());
+        }
+        let room = self.room();
+        let (fitting, rest) =
+            frames.split_at(if frames.len() <= room { frames.len() } else { room / len * len });
+        self.bytes.extend_from_slice(fitting);
+        self.places.last_mut().expect("it has room").end = self.bytes.len();
+        rest
+    }
+
+    /// The longest go first, since a train can end with a shorter datagram, but not with a longer one.
+    fn send(&mut self, mut send: impl FnMut(&[u8])) {
+        self.places.sort_by_key(|place| Reverse(place.len()));
+        self.places.drain(..).for_each(|place| send(&self.bytes[place]));
+        self.bytes.clear();
+    }
+}
+
 struct Bundle {
     server: SocketAddr,
     /// [`NEVER`] while it is empty.
     due: Mono,
-    /// Its datagrams, end to end, and where each but the last ends.
-    bytes: Vec<u8>,
-    ends: Vec<usize>,
-    /// Where the last one starts.
-    open: usize,
+    /// The frames that are as long as a reading, and the others. A batch or a join among readings would cut their train.
+    parts: [Datagrams; 2],
 }
 
 impl Bundle {
     fn send(&mut self, send: &mut impl FnMut(SocketAddr, &[u8])) {
-        let mut start = 0;
-        for end in self.ends.drain(..).chain((self.open < self.bytes.len()).then_some(self.bytes.len())) {
-            send(self.server, &self.bytes[std::mem::replace(&mut start, end)..end]);
+        for part in &mut self.parts {
+            part.send(|datagram| send(self.server, datagram));
         }
-        self.bytes.clear();
-        (self.open, self.due) = (0, NEVER);
+        self.due = NEVER;
     }
 
-    /// Starts the next datagram if this one has no room for `len` more, and sends them if it was the last.
-    /// Returns the room that there is then.
     #[inline(always)]
-    fn make_room(&mut self, len: usize, send: &mut impl FnMut(SocketAddr, &[u8])) -> usize {
-        if self.bytes.len() - self.open + len > MAX_DATAGRAM {
-            self.open = self.bytes.len();
-            self.ends.push(self.open);
-            if self.ends.len() == TRAIN {
-                self.send(send);
-            }
-        }
-        MAX_DATAGRAM - (self.bytes.len() - self.open)
+    fn datagrams(&self) -> usize {
+        self.parts.iter().map(|part| part.places.len()).sum()
     }
 }
 
@@ -91,19 +114,18 @@ impl Bundler {
             self.last = self.find(server, &mut send);
         }
         let (bundle, kind) = (&mut self.bundles[self.last], first & 0xF0);
+        let part = usize::from(len != Reading::LEN);
         while !frames.is_empty() {
-            let room = bundle.make_room(len, &mut send);
+            if bundle.parts[part].room() < len && bundle.datagrams() == TRAIN {
+                bundle.send(&mut send);
+            }
             if bundle.due == NEVER {
                 let is_hello = kind == Kind::Hello as u8;
                 bundle.due = now + if is_hello { HELLO_LINGER } else { READING_LINGER };
             }
-            let (fitting, rest) =
-                frames.split_at(if frames.len() <= room { frames.len() } else { room / len * len });
-            bundle.bytes.extend_from_slice(fitting);
-            frames = rest;
+            frames = bundle.parts[part].fill(frames, len);
         }
-        let is_full = |bundle: &Bundle| bundle.bytes.len() + len > MAX_DATAGRAM;
-        if kind == Kind::Hello as u8 && is_full(bundle) {
+        if kind == Kind::Hello as u8 && bundle.parts[part].room() < len {
             bundle.send(&mut send);
         }
     }
@@ -128,13 +150,7 @@ impl Bundler {
         let index = match position(&|bundle| bundle.due == NEVER) {
             Some(empty) => empty,
             None if self.bundles.len() < MAX_BUNDLES => {
-                self.bundles.push(Bundle {
-                    server,
-                    due: NEVER,
-                    bytes: Vec::new(),
-                    ends: Vec::new(),
-                    open: 0,
-                });
+                self.bundles.push(Bundle { server, due: NEVER, parts: Default::default() });
                 self.bundles.len() - 1
             }
             None => (0..MAX_BUNDLES).min_by_key(|&index| self.bundles[index].due).unwrap_or(0),
@@ -147,7 +163,7 @@ impl Bundler {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::Reading;
+    use nordlicht_wire::{Batch, Hello};
 
     use super::*;
 
@@ -169,6 +185,42 @@ mod tests {
         assert_eq!(sent[..TRAIN], [(1, 31 * Reading::LEN); TRAIN]);
         assert_eq!(sent[TRAIN..], [(2, 34), (1, 2 * Reading::LEN)]);
         assert_eq!(bundler.next_due(), None);
+    }
+
+    #[test]
+    fn batches_leave_behind_the_readings_of_their_bundle_and_cut_no_train() {
+        let (mut bundler, mut sent) = (Bundler::new(), Vec::new());
+        let mut send = |_, bytes: &[u8]| sent.push(bytes.to_vec());
+        let readings = |count| vec![Kind::Reading as u8; count * Reading::LEN];
+        let batch = |count| vec![Kind::Batch as u8; Batch::len(count)];
+        for (now, count) in [(0, 80), (10_000, 90), (20_000, 2), (30_000, 100)] {
+            bundler.push(Mono(now), server(1), &batch(count), &mut send);
+            bundler.push_all(Mono(now + 1), server(1), &readings(20), Reading::LEN, &mut send);
+        }
+        bundler.flush(Mono(0) + READING_LINGER, &mut send);
+        assert_eq!(sent[..3], [31, 31, 18].map(readings));
+        assert_eq!(sent[3..], [batch(100), [batch(90), batch(2)].concat(), batch(80)]);
+    }
+
+    #[test]
+    fn batches_count_towards_a_full_bundle() {
+        let (mut bundler, mut sent) = (Bundler::new(), Vec::new());
+        let mut send = |_, bytes: &[u8]| sent.push(bytes.len());
+        bundler.push(Mono(0), server(1), &[Kind::Reading as u8; Reading::LEN], &mut send);
+        for _ in 0..TRAIN {
+            bundler.push(Mono(5), server(1), &[Kind::Batch as u8; Batch::len(100)], &mut send);
+        }
+        assert_eq!((sent.len(), sent[0]), (TRAIN, Reading::LEN));
+        assert_eq!(bundler.next_due(), Some(Mono(5) + READING_LINGER));
+    }
+
+    #[test]
+    fn hellos_leave_as_soon_as_they_fill_a_datagram() {
+        let (mut bundler, mut sent, fit) = (Bundler::new(), Vec::new(), MAX_DATAGRAM / Hello::LEN);
+        for _ in 0..fit {
+            bundler.push(Mono(0), server(1), &[Kind::Hello as u8; Hello::LEN], |_, it| sent.push(it.len()));
+        }
+        assert_eq!(sent, [fit * Hello::LEN]);
     }
 
     #[test]
