@@ -115,10 +115,11 @@ impl Feed {
         gap
     }
 
-    /// A message speaks for the time when it was sent, and not for owners that only a newer map names.
+    /// A message speaks for the time when it was sent, and not for owners that only a newer map names. The map of the one
+    /// before may have come since, so a run of orders is no silence.
     pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, watermark: Arc<Watermark>) {
-        if watermark.map_version <= map_version {
-            let age_us = time.0.saturating_sub(watermark.time.0);
+        for word in self.watermark.iter().chain([&watermark]).filter(|it| it.map_version <= map_version) {
+            let age_us = time.0.saturating_sub(word.time.0);
             self.heard = self.heard.max(Mono(now.0.saturating_sub(age_us)));
         }
         self.watermark = Some(watermark);

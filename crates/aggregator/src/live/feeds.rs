@@ -606,6 +606,29 @@ mod tests {
     }
 
     #[test]
+    fn a_run_of_orders_whose_maps_reach_the_gateways_first_makes_nothing_stale() {
+        for gets_maps in [true, false] {
+            let mut bench = Bench::new();
+            (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+            for map_version in 2..20 {
+                bench.now = bench.now + Duration::from_millis(100);
+                let time = ClusterTime(START.0 + bench.now.0);
+                bench.feeds.map_current_at = bench.window();
+                assert_eq!(bench.is_stale(bench.window().minus(2)), !gets_maps && map_version > 3);
+                for (gateway, head) in (0..).zip(&mut bench.heads) {
+                    head.seq += 1;
+                    let watermark = Watermark { time, map_version, ..Watermark::default() };
+                    bench.feeds.on_publish(bench.now, time, gateway, *head, watermark.into(), true);
+                }
+                if gets_maps {
+                    let newer = ClusterMap { version: map_version, ..ClusterMap::clone(&map(1, 0)) };
+                    bench.feeds.follow([0].into(), &newer.into(), bench.window());
+                }
+            }
+        }
+    }
+
+    #[test]
     fn an_owner_that_restarts_at_once_leaves_its_last_backlog_in_doubt_until_it_has_compared() {
         let mut bench = Bench::new();
         (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
