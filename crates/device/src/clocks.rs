@@ -32,6 +32,19 @@ impl Bound {
         drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading.0).cast_signed().try_into().ok()
     }
 
+    /// The greatest age of a command that names this clock. One that disproves the bound drops it.
+    #[inline(always)]
+    fn date(&mut self, now: DeviceTime, command: &Command<'_>) -> Option<u64> {
+        if self.clock == 0 {
+            return None;
+        }
+        let age_us = self.beyond(command.anchor_of(self.clock)?.issued, now);
+        if age_us.is_none() {
+            *self = Self::default();
+        }
+        age_us
+    }
+
     #[inline(always)]
     fn is_tighter_than(self, other: Self) -> bool {
         self.clock == other.clock && self.offset.wrapping_sub(other.offset).cast_signed() < 0
@@ -88,14 +101,14 @@ impl Clocks {
     #[inline(always)]
     pub fn date(&mut self, now: DeviceTime, command: &Command<'_>) -> Dated {
         let (mut least_us, mut relays) = (u64::MAX, 0);
-        for (index, bound) in self.bounds.iter_mut().enumerate().filter(|(_, bound)| bound.clock != 0) {
-            let Some(anchor) = command.anchor_of(bound.clock) else { continue };
-            let Some(age_us) = bound.beyond(anchor.issued, now) else {
-                *bound = Bound::default();
-                continue;
-            };
-            relays |= u8::from(index < RELAYS) << index;
-            least_us = least_us.min(age_us);
+        let (own, taught) = self.bounds.split_at_mut(RELAYS);
+        for (relay, bound) in own.iter_mut().enumerate() {
+            if let Some(age_us) = bound.date(now, command) {
+                (least_us, relays) = (least_us.min(age_us), relays | 1 << relay);
+            }
+        }
+        for bound in taught {
+            least_us = bound.date(now, command).map_or(least_us, |age_us| least_us.min(age_us));
         }
         Dated { age_us: (least_us < u64::MAX).then_some(least_us), relays }
     }

@@ -245,7 +245,7 @@ impl Orders {
             hold_until,
             response: head.response,
             frequency_mhz: head.frequency_mhz,
-            activations: [command.order_for(feeder), command.overruled_order_for(feeder)],
+            activations: command.orders_for(feeder),
             sample_mhz: self.order.sample_mhz,
             quota: head.quota,
             shares: self.shares(),

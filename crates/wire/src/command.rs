@@ -264,24 +264,24 @@ impl<'a> Command<'a> {
     /// The activation for one feeder's devices, after boost and limits.
     #[inline(always)]
     pub fn order_for(&self, feeder: FeederId) -> i16 {
-        self.limited(feeder, self.head.activation().saturating_add(self.head.boost))
+        self.orders_for(feeder)[0]
     }
 
-    /// The same for a device that drops the response.
+    /// That, and the same for a device that drops the response.
     #[inline(always)]
-    pub fn overruled_order_for(&self, feeder: FeederId) -> i16 {
-        self.limited(feeder, self.head.offset)
+    pub fn orders_for(&self, feeder: FeederId) -> [i16; 2] {
+        self.limited(feeder, [self.head.activation().saturating_add(self.head.boost), self.head.offset])
     }
 
     /// Whether the feeder's limit rules out an order of 0.
     pub fn relieves(&self, feeder: FeederId) -> bool {
-        self.limited(feeder, 0) != 0
+        self.limited(feeder, [0]) != [0]
     }
 
     #[inline(always)]
-    fn limited(&self, feeder: FeederId, wanted: i16) -> i16 {
+    fn limited<const N: usize>(&self, feeder: FeederId, wanted: [i16; N]) -> [i16; N] {
         let limit = self.limits().find(|limit| limit.feeder == feeder);
-        let limited = limit.map_or(wanted, |limit| wanted.max(limit.low).min(limit.high));
-        limited.clamp(-FULL_ACTIVATION, FULL_ACTIVATION)
+        let limited = limit.map_or(wanted, |limit| wanted.map(|it| it.max(limit.low).min(limit.high)));
+        limited.map(|it| it.clamp(-FULL_ACTIVATION, FULL_ACTIVATION))
     }
 }

@@ -155,7 +155,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert_eq!(Welcome::open(&welcome.seal(&control, 1), &control), Ok(welcome));
     let parsed = Command::parse(&command).unwrap();
     assert_eq!((parsed.head, parsed.order_for(17), parsed.order_for(18)), (command_head, -200, -450));
-    assert_eq!(parsed.overruled_order_for(17), 100);
+    assert_eq!(parsed.orders_for(17), [-200, 100]);
     assert!(parsed.counts(77, 500) && !parsed.counts(77, 501) && !parsed.counts(76, 500));
 
     let [root, next] = [0x40, 0x60].map(|first| SigningKey::from_bytes(&bytes_from(first)));

@@ -40,7 +40,7 @@ pub struct Gist(CommandHead, [i16; 2]);
 impl Gist {
     pub fn of(command: &Command, feeder: FeederId) -> Self {
         let fence = Fence { seq: 0, ..command.head.fence };
-        let orders = [command.order_for(feeder), command.overruled_order_for(feeder)];
+        let orders = command.orders_for(feeder);
         // No meter can contradict a response of 0, whatever frequency it answers.
         let frequency_mhz = if command.head.response == 0 { 0 } else { command.head.frequency_mhz };
         Self(CommandHead { fence, frequency_mhz, accept_us: 0, boost: 0, ..command.head }, orders)
