@@ -100,7 +100,6 @@ proptest! {
         block.rows(&mut decoded)?;
         prop_assert_eq!(&decoded, &expected);
         prop_assert_eq!((block.feeder(), block.readings() as usize), (FEEDER, rows.len()));
-        prop_assert_eq!(block.first_window(), block.windows().start);
 
         let groups: Vec<_> = expected.chunk_by(|a, b| (a.window, a.slot()) == (b.window, b.slot())).collect();
         prop_assert_eq!(block.planes().count(), groups.len());

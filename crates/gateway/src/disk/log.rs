@@ -116,7 +116,7 @@ impl Log {
     }
 
     fn add(&mut self, new: Unsaved) {
-        (self.is_open, self.oldest[0]) = (true, self.oldest[0].min(new.block.first_window()));
+        (self.is_open, self.oldest[0]) = (true, self.oldest[0].min(new.block.windows().start));
         self.unsaved_bytes[usize::from(new.is_to_unite)] += new.block.bytes().len();
         self.unsaved.entry(new.block.feeder()).or_default().push_back(new);
     }

@@ -41,10 +41,6 @@ impl Withheld {
 
     /// From the first to the last that the aggregators have to be told of. Call it with each beat.
     pub fn name(&mut self, now: Mono, floor: Window, has_intake: bool) -> Option<Range<Window>> {
-        // Nearly all are empty, and `retain` is slow to find that out.
-        if self.is_empty() {
-            return None;
-        }
         self.0.retain(|window, wait| {
             wait.beats_left -= u8::from(wait.is_overdue(now) && !has_intake);
             *window >= floor && wait.beats_left > 0

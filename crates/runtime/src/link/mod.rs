@@ -4,7 +4,6 @@
 
 mod accept;
 mod dial;
-mod encoding;
 mod gather;
 mod inbox;
 mod operator;
@@ -33,7 +32,6 @@ pub use tls::Tls;
 use tokio::sync::broadcast;
 
 use self::dial::Queue;
-use self::encoding::encode;
 use self::gather::Gather;
 use self::inbox::Inbox;
 use self::urgent::Sealer;
@@ -432,6 +430,15 @@ impl Links {
             drill.delayed.hold(delay, bytes, move || links.upgrade().map_or((), then));
         }
     }
+}
+
+fn encode(message: &Message) -> Vec<u8> {
+    if message.lane() == Lane::Urgent
+        && let Ok(encoded) = postcard::to_slice(message, &mut [0; Lane::URGENT_BYTES])
+    {
+        return encoded.to_vec();
+    }
+    postcard::to_io(message, Vec::with_capacity(256)).expect("every message has a postcard encoding")
 }
 
 /// A node's id in a datagram's header or a stream's greeting.

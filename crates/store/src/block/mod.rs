@@ -152,11 +152,6 @@ impl Block {
         std::iter::from_fn(move || Plane::read(&mut input, self.span).ok())
     }
 
-    /// The start of [`Self::windows`], without reading every plane.
-    pub fn first_window(&self) -> Window {
-        self.planes().next().map(|plane| plane.window).unwrap_or_default()
-    }
-
     /// From its first window to its last.
     pub fn windows(&self) -> Range<Window> {
         let mut windows = self.planes().map(|plane| plane.window);
