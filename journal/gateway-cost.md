@@ -55,8 +55,55 @@ Half of 0.4 is about 165 ns there. The kernel, and the cipher at its speed in a 
 
 Much of the cost does not depend on the readings. Six gateways with 171 feeders each, and only 20 devices on a feeder, took a tenth of a core each while being profiled.
 At half of the fleet that is up to 137 ns a reading. About a third of it is the threads of the links and the log, a quarter the main thread's system calls and wake-ups, and the rest is spread
-thinly over code and data that are cold after each sleep. A bare gateway without sockets has none of this. The next step is therefore fewer wake-ups, messages and
-small allocations for each commit, or fewer and fuller gateways.
+thinly over code and data that are cold after each sleep. A bare gateway without sockets has none of this. The next section takes that cost apart.
+
+## The fixed cost
+
+**A nearly idle gateway takes 6 to 7% of a core, and no single part of that is large. None of it has been removed.** This is `fleet.toml`'s cluster and 2,400 feeders with 24,000 devices
+and no grid events, built with 16 codegen units. All 28 nodes and the simulator shared four cores. The runs were stopped after the profile, so they have no verdict.
+Times and wake-ups are means over the 14 gateways, read from `/proc` for 4 s without a profiler, from 6 s after the devices began to attach.
+
+| Thread | ms a second, in three runs | Wake-ups a second | System calls a second, of one gateway |
+|---|---|---|---|
+| Main | 46, 43, 42 | 127 to 149 | 690 reads of the links' socket, 590 of the eight device sockets, 370 sends to devices, 73 reads of its CPU time, 66 writes, as for waking the links' thread |
+| Links | 12, 10, 10 | 162 to 170 | 170 writes and 90 reads of streams, 140 `epoll_wait` |
+| Log | 10, 9, 8 | 113 | About 17 commits, each with a write, a sync and two opens |
+
+The calls were counted under `strace`, which slowed the main thread to 73 turns a second, so those of each turn are too few. A write to a stream has one or more messages, which were not counted themselves.
+
+At half of the fleet, 60 to 68 ms a second are 83 to 95 ns a reading. That is an upper bound, because it includes 8,600 readings a second that arrive a few at a time, the drill's
+own disk and witness, and aggregators that still ask for power from before their start (1%). One run of an earlier build, without the list of feeders that take readings, gave 73 ms. There `follow_enrolments` took 5.5%, and now it takes 0.5%.
+
+| Part, with all that it calls (6,076 samples) | % | Of which |
+|---|---|---|
+| The links' thread | 17 | `writev` 5, `epoll_wait` 4 |
+| The log's thread | 13 | `fdatasync` 6, opening the segment around each commit 2 |
+| Commits, 430 a second | 13 | Drafting acks 6, packing 2, encoding 2 |
+| Reading sockets | 10 | The links' socket 2.5 |
+| Ticks | 10 | The beat 5, building reports 0.4 |
+| Sending messages | 8 | Encoding 3, waking the links' thread 1.4 |
+| Taking messages | 7 | Saving copies 3 |
+| Taking readings | 6 | |
+| Sending acks | 6 | |
+| The main thread's sleep | 4 | |
+
+I had suspected the clocks (1%), the reports' strings (0.4%), the opens (2%), a block's planes being read seven times by its copy (2% for all such reads), and empty sockets.
+The links' socket is read after every step, nearly always in vain, but that is what lets urgent messages go first.
+
+Three changes that can delay nothing were built, and timed in one build that alternated with the old one. Figures are the functions' own share of the gateway, in percent.
+
+| Change | Functions | Before | After |
+|---|---|---|---|
+| Append short varints without `memcpy` | `memmove` and the serialisers | 3.7, 3.7, 4.4 | 3.8, 3.8, 3.3 |
+| No `retain` on an empty map of withheld windows | `Withheld::name`, and `retain` of all maps | 2.2, 1.4, 1.4 | 1.4, 1.6, 1.5 |
+| Read one plane for a block's first window | Reading planes | 2.0, 2.1, 1.2 | 1.5, 1.5, 1.6 |
+
+The gateway went from 68, 61 and 59 ms to 62, 57 and 53, which looks like a gain. But the threads of the links and the log, whose work had not changed, fell by as much, so it was the machine.
+`memmove` did fall from 2.6 to 1.8%, and the serialisers took most of that up. None was kept. They are the commits "Encode short varints without a call of memcpy" and "Skip two small costs of each beat and each block".
+
+Sending several feeders' acks in one call would save most of the 370 sends here. It was not built, since in the real fleet one feeder's acks already fill much of a call.
+The rest follows from 20 syncs a second, a commit of each feeder every 400 ms, and their messages. Fewer of those would make acks and windows later. So what remains is fewer and fuller
+gateways, which saves the part that is for each gateway, though not the part that is for each feeder.
 
 ## Tried, and not kept
 
