@@ -31,7 +31,7 @@ pub use party::Party;
 pub use plan::Plan;
 pub use recovery::Recovery;
 pub use twin::TwinPlan;
-pub use world::last_stale;
+pub use world::stale_times;
 
 /// Microseconds of true time since the run began.
 type Micros = u64;

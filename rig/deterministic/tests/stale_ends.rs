@@ -1,7 +1,9 @@
 //! A mark is no fix: within 3 s of a restart, both owners answer for every region, and no window is `stale`.
 
+use std::ops::Range;
+
 use nordlicht_core::{NodeId, Role};
-use nordlicht_deterministic::{Damage, Fault, Plan, last_stale};
+use nordlicht_deterministic::{Damage, Fault, Plan, stale_times};
 use rayon::prelude::*;
 
 const MS: u64 = 1000;
@@ -9,23 +11,23 @@ const WITHIN: u64 = 3000 * MS;
 /// Too short to be noticed, about as long as a failover, and long enough for new copies.
 const DOWN_MS: [u64; 5] = [100, 550, 1200, 4000, 12_000];
 
-/// Three nodes of each role in three sites. Case `n` strikes site `n`, or its gateway.
+/// Three nodes of each role in three sites.
+fn plan(faults: Vec<(Range<u64>, Fault)>, healed: u64) -> Plan {
+    let (nodes, steps) = ((0..3).flat_map(nodes_of).collect(), vec![(0, 50_000), (healed, 49_500)]);
+    Plan { nodes, sites: Some(3), steps, faults, healed, ..Plan::draw(3) }
+}
+
+/// Case `n` strikes site `n`, or its gateway.
 fn assert_stale_ends(faults: impl Fn(u16) -> Vec<Fault> + Sync) {
     let cases = Vec::from_iter((0..3).flat_map(|site| DOWN_MS.map(|ms| (site, ms))));
     let was_stale = |(site, down_ms): (u16, u64)| {
         let seed = down_ms + u64::from(site);
         let struck = (6000 + 70 * u64::from(site)) * MS;
         let healed = struck + down_ms * MS;
-        let plan = Plan {
-            nodes: (0..3).flat_map(nodes_of).collect(),
-            sites: Some(3),
-            steps: vec![(0, 50_000), (healed, 49_500)],
-            faults: faults(site).into_iter().map(|fault| (struck..healed, fault)).collect(),
-            healed,
-            ..Plan::draw(3)
-        };
+        let plan = plan(faults(site).into_iter().map(|fault| (struck..healed, fault)).collect(), healed);
         let name = format!("{:?} for {down_ms} ms", faults(site));
-        let last = last_stale(plan, seed).unwrap_or_else(|failure| panic!("{name}: {failure}"));
+        let times = stale_times(plan, seed, 200).unwrap_or_else(|failure| panic!("{name}: {failure}"));
+        let last = times.last().copied().unwrap_or(0);
         println!("{name}: stale for {} ms more", last.saturating_sub(healed) / MS);
         assert!(last < healed + WITHIN, "{name}: stale for {} ms more", (last - healed) / MS);
         usize::from(last > struck)
@@ -61,4 +63,16 @@ fn after_every_server_restarts() {
 fn after_every_server_and_device_restarts() {
     let feeders = Plan::draw(3).feeders.len() as u16;
     assert_stale_ends(|_| (0..feeders).map(Fault::DevicesOff).chain([Fault::Blackout]).collect());
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_stale_outlasts_blackout() {
+    let (struck, back, healed) = (6000 * MS, 9000 * MS, 20_000 * MS);
+    let away = Fault::PowerCut(Role::Gateway.node(1), Damage::Intact);
+    let plan = plan(vec![(struck..back, Fault::Blackout), (struck..healed, away)], healed);
+    // Only new windows: nobody can vouch for those before the power cut while a holder is away.
+    let more = stale_times(plan, 1, 3).unwrap().into_iter().rfind(|at| *at < healed).unwrap() - back;
+    assert!(more < 5000 * MS, "it has got worse: {} ms", more / MS);
+    assert!(more < WITHIN, "known issue: windows are stale for {} ms after the power is back", more / MS);
 }

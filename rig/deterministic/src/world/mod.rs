@@ -22,7 +22,7 @@ use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-pub use staleness::last_stale;
+pub use staleness::stale_times;
 use timeliness::Owed;
 use totals::{Told, shown};
 
