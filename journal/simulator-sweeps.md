@@ -81,5 +81,40 @@ Only doing fewer things for each reading can halve the cost, and those are chang
 
 - Batched live readings, and an ack each second.
 - Fewer or bundled votes. They don't shrink with the fleet, so they weigh twice as much at half size.
-- A concentrator that keeps frames of one length together. After an outage, batches among the readings make datagrams of unequal length, which can't be sent as one
-  train. The kernel's share was then 44%.
+
+## Readings in whole trains
+
+After an outage, batches among the readings made a concentrator's datagrams unequal, so they could not be sent as one train, and they cut the gateway's runs short.
+The kernel then had 44% of the simulator's time. A bundle now has two parts: the frames that are as long as a reading, and the others. Both leave together, readings first,
+within the same 36 ms and 16 datagrams. Datagrams of batches go longest first, so that each train has two or more. Padding them would have changed the protocol.
+
+**It gains no time that I can show.** These are four alternate pairs with 150,000 devices and their servers on four reserved cores of the crowded machine. Both gateways were paused
+for 3 s of 12, and every run passed. The old build is 254e6967. The new one also has the commits up to eb17420a, of which 8a7c7f93 changes the gateway's budget, so the pairs don't isolate the bundler.
+
+| | Before | After |
+|---|---|---|
+| The simulator's ns a reading | 1,141, 1,252, 1,174, 1,167 | 1,298, 1,226, 1,141, 1,147 |
+| Million readings a server CPU-second | 1.57, 1.45, 1.57, 1.58 | 1.47, 1.55, 1.65, 1.62 |
+| Million acked in the first 2 s after the pause | 3.27, 3.37, 3.71, 3.17 | 3.66, 3.68, 3.59, 3.71 |
+| The report's time to drain the backlog, in s | 2.8, 2.9, 7.4, 2.5 | 7.5, 6.8, 7.4, 7.8 |
+| UDP sends of all processes, in the last pair | 556,000 | 516,000 |
+| Drops at full receive buffers, in that pair | 410 | 946 |
+
+The bulk of the backlog is acked no later. But the reported drain is either about 3 s or about 7, and it was 7 in all four new runs, against two of five old ones with a trial run.
+**That is not traced.** Nor was the full `storm.toml` run, so whether trains explain its slower drain is still open.
+
+## A cheaper `Orders::apply`
+
+A feeder's limit is now looked up once for both orders, and the relays' bounds are dated in a loop of their own. The table has `wants` and `apply` alone, over 2,000 devices
+in the cache, with five anchors, in nine alternate pairs on one reserved core. Both builds ran at two distinct speeds, so it gives both ends.
+
+| ns a command: best, median, worst | Before | After |
+|---|---|---|
+| No limits | 36, 41, 55 | 34, 47, 51 |
+| 20 limits, none for the device's feeder | 46, 73, 75 | 39, 56, 58 |
+
+Outcomes and states had the same hash over 100,000 applications with random limits, and with repeated, unknown and disproved clocks.
+
+Without limits the gain is within the noise, and with 20 it is 7 to 17 ns. That is little of the 230 ns, so expect the half fleet to be void still. It was not run again.
+The guess that much was repeated was mostly wrong: the compiler had already hoisted the drift of `now`, a search reads only an anchor's clock, and the third look-up of the limit comes
+only after a hold has ended. The two divisions of the shares stay, since skipping them needs a flag that every change of a ticket must set. The simulator's own path is unchanged.
