@@ -100,7 +100,9 @@ for 3 s of 12, and every run passed. The old build is 254e6967. The new one also
 | UDP sends of all processes, in the last pair | 556,000 | 516,000 |
 | Drops at full receive buffers, in that pair | 410 | 946 |
 
-The bulk of the backlog is acked no later. But the reported drain is either about 3 s or about 7, and it was 7 in all four new runs, against two of five old ones with a trial run.
+Three more runs of the new build cost 1,135, 1,204 and 970 ns, drained in 2.6, 7.7 and 7.5 s, and had 385 to 572 drops. A trial of the old one, 14 s long, drained in 7.5 s.
+
+The bulk of the backlog is acked no later. But the reported drain, which a single overdue reading decides, is either about 3 s or about 7. It was 7 in six of seven new runs, and in two of five old ones.
 **That is not traced.** Nor was the full `storm.toml` run, so whether trains explain its slower drain is still open.
 
 ## A cheaper `Orders::apply`
