@@ -87,6 +87,10 @@ The others' demand passed for room. The model had always let all devices greet a
 | Always leave room for enrolled devices that have not greeted | On paper. Devices that are off would cost their feeder's reserve for good |
 | **The same for 3.6 s,** in which every running device greets | Under the limit. It calls for no relief, and costs only where a controller has just started |
 
+The first version ended as soon as all enrolled devices were counted, and the same plan then reached 135%. The demand had been judged by half of them, and a new gateway's loads have no baselines to correct it.
+Bounding every new controller's push by the hellos dented the reserve in a rolling restart, where hellos are old. So the 3.6 s now run in full, but only if the first count lacks devices.
+A feeder with devices that are off can still show that dent, if a controller takes over just after its start.
+
 ## What no design can do
 
 - **Relieve before devices act.** Until a device's wait is over, its power is the same under every order. If all wait `w`, an overload lasts at least `w` and a round trip.

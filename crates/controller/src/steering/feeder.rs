@@ -131,7 +131,7 @@ impl Feeder {
         let before = std::mem::replace(&mut self.turnout.claims, claims);
         let more = most - std::mem::replace(&mut self.turnout.most, most);
         let more = if before.seats > 0 { more } else { Swing::default() };
-        if before.seats == 0 {
+        if before.seats == 0 && (1..self.enrolled).contains(&claims.seats) {
             self.gathered = now + GATHERING;
         }
         self.missing.lower(claims.joined_since(&before).into());
@@ -243,7 +243,7 @@ impl Feeder {
     /// has only the room that would be left if all enrolled devices were like those that have.
     fn room_for_all_w(&self, now: Mono, sign: f32) -> f32 {
         let Claims { seats, baseline_w, .. } = self.turnout.claims;
-        if now >= self.gathered || seats >= self.enrolled {
+        if now >= self.gathered {
             return f32::INFINITY;
         }
         let all_w = baseline_w as f32 * self.enrolled as f32 / seats.max(1) as f32;

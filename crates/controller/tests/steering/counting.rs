@@ -46,6 +46,18 @@ fn a_first_push_leaves_room_for_the_demand_of_devices_that_have_yet_to_greet() {
     }
 }
 
+/// A new gateway has no baselines, so its loads can't correct a demand that was first judged by a part of the devices.
+#[test]
+fn a_first_push_keeps_that_room_once_all_have_greeted() {
+    for tenths in 4..18 {
+        let late = feeder(&[500, 500], &[(1, Mishap::Offline, 0.0..0.1 * f64::from(tenths))]);
+        let feeder = Feeder { demand_w: vec![(0.0, 0.8 * LIMIT_W)], new_gateway_s: vec![0.0], ..late };
+        let trace = Region { response: vec![(0.0, -500)], ..tight(vec![feeder]) }.run(8.0);
+        let most = trace.span(0.0..8.0, |it| it.loads[0]).1;
+        assert!(most < 1.02, "{most:.2} if the rest greet after {tenths} tenths of a second");
+    }
+}
+
 #[test]
 fn after_a_blackout_the_push_is_capped_until_loads_come() {
     for (demand_w, loads_s) in
