@@ -15,6 +15,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A relay's fan-out](fan-out.md)
 - [The cost of relays, controllers, coordinators and aggregators](control-cost.md)
 - [0.5 against 0.4](0.5-against-0.4.md)
+- [The storm and half the fleet, with repeated acks and one budget](storm-and-half-fleet.md)
 - [A quicker build](build.md)
 
 ## Devices
