@@ -74,3 +74,8 @@ Each setpoint still makes a new map for every node, as a dispatch did. That was 
 A dispatch that would run out is taken, and says so. Refusing it was considered: but a refusal leaves the older order running, and scripts that order a day and clear it later would break.
 
 Recharging by the rules alone has no resting point in a battery of under an hour: both ways are under 30 minutes at once. So it starts only when one side has under half of the other, and stops in the middle.
+
+## A setpoint must say when it was decided
+
+At first a stream's setpoint without `Given-At` was dated from when an aggregator began to read it, so that a plain `curl` would do. That is a guess: one that
+waited in a proxy replaced a newer one. It is now refused with 428, by the check that a resume has, and the guess is deleted. A sender pays one header.

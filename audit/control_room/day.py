@@ -95,6 +95,10 @@ class Day(Room):
         late, body = http.client.HTTPConnection(self.cluster.api.removeprefix("http://")), b'{"mw": 0.02}'
         self.addCleanup(late.close)
         headers = {"Authorization": f"Bearer {self.cluster.token}", "Content-Length": str(len(body))}
+        late.request("POST", "/v1/regions/1/stream", body, headers)
+        undated = late.getresponse()
+        self.assertEqual(undated.status, 428, undated.read())
+        headers["Given-At"] = undated.headers["Cluster-Time"]
         late.request("POST", "/v1/regions/1/stream", headers=headers | {"Expect": "100-continue"})
         assert late.sock
         self.assertIn(b"100 Continue", late.sock.recv(100))

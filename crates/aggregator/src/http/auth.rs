@@ -80,12 +80,12 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
 }
 
 impl<const ROLE: usize> Caller<ROLE> {
-    /// Refuses a resume or an arming that would lift any stop at all. Only its sender knows when it was decided: it may
-    /// have waited in a proxy, or be the retry of a request that never arrived.
-    pub async fn says_what_it_lifts(&self) -> Result<(), Failure> {
+    /// Refuses a resume, an arming or a stream's setpoint that could undo any order at all. Only its sender knows when it
+    /// was decided: it may have waited in a proxy, or be the retry of a request that never arrived.
+    pub async fn says_what_it_follows(&self) -> Result<(), Failure> {
         if self.seen.is_none() && self.given.is_none() {
-            let advice = "a resume or an arming must say what it lifts: send `If-Match` with the `map_version` of \
-                          the /v1/status that you decided on, or `Given-At` with the `Cluster-Time` of that reply";
+            let advice = "this order must say what it lifts or replaces: send `If-Match` with the `map_version` of \
+                          the reply that you decided on, or `Given-At` with the `Cluster-Time` of that reply";
             return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, advice));
         }
         // Another aggregator may have told the caller of a version or a time that is a moment ahead of this one.
@@ -99,7 +99,7 @@ impl<const ROLE: usize> Caller<ROLE> {
                 Err(Failure::unavailable("this aggregator may lack the last orders"))
             }
             _ => {
-                Err(Failure::invalid("`If-Match` or `Given-At` lies in the future, and would lift any stop"))
+                Err(Failure::invalid("`If-Match` or `Given-At` lies in the future, and would undo any order"))
             }
         }
     }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::Path;
-use axum::{Extension, Json};
 use bytes::Bytes;
 use nordlicht_api::client::Scope;
 use nordlicht_api::moment;
@@ -21,7 +21,6 @@ use utoipa_axum::routes;
 use super::auth::Operator;
 use super::orders::{Outcome, give, json, region, settle};
 use super::present::Present;
-use super::strict::Began;
 use super::{Failure, Routes};
 use crate::View;
 
@@ -94,20 +93,19 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
 /// It is clamped to the region's band of aFRR, or without one to the reserve that is not committed. In a region that is
 /// disarmed, stopped or under a manual setpoint it is refused, and still ends the one before it.
 ///
-/// The answer is 412 if the region's power was ordered after `Given-At`, or without that after this request began to arrive.
+/// It needs `If-Match` or `Given-At`. The answer is 412 if the region's power was ordered since.
 #[utoipa::path(post, path = "/v1/regions/{id}/stream", request_body = Stream,
     responses((status = OK, body = Granted)))]
 async fn stream(
-    mut caller: Operator,
-    Extension(Began(began)): Extension<Began>,
+    caller: Operator,
     Path(id): Path<String>,
     body: Bytes,
 ) -> Result<Json<Granted>, Failure> {
     let (region, Stream { mw, hold_s }) = (one_region(&id)?, json(&body)?);
+    caller.says_what_it_follows().await?;
     let (asked_w, order) = ((mw * 1e6).round() as i64, |power_w| Order::Stream { region, power_w, hold_s });
     let (id, api) = (caller.id_of(&Request::Order(order(asked_w))), caller.api.clone());
     let arrived = caller.view.time_at(api.node.now());
-    caller.given.get_or_insert(ClusterTime(arrived.0.saturating_sub(began.elapsed().as_micros() as u64)));
     // Another aggregator may just have taken the order that lifts an obstacle.
     caller.see(|view| obstacle(view, region).is_none() || view.copies.current_at >= arrived).await;
     let view = api.view()?;

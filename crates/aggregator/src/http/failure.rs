@@ -119,7 +119,7 @@ pub fn describe(document: &mut OpenApi) {
     let failure = ResponseBuilder::new().content("application/json", problem).description(
         "400: bad input. 401: no valid token. 403: too small a role. 404: no such thing. \
          409: it doesn't fit the cluster's state, or needs `?force=true`. 412: a later order has come first. \
-         428: a resume or an arming lacks `If-Match` and `Given-At`. 503: try again, or ask another aggregator.",
+         428: a resume, an arming or a stream's setpoint lacks `If-Match` and `Given-At`. 503: try again, or ask another aggregator.",
     );
     let failure = failure.build();
     for operation in

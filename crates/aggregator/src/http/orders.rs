@@ -43,7 +43,7 @@ pub fn routes() -> Routes {
 
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
     if order.lifts() {
-        caller.says_what_it_lifts().await?;
+        caller.says_what_it_follows().await?;
     }
     let id = caller.id_of(&Request::Order(order.clone()));
     let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await? };

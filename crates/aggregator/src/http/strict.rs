@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequest, MatchedPath, Query, Request, State};
@@ -23,10 +23,6 @@ const FORCE: &str = "force";
 /// An extension of the orders that have `?force=true`.
 #[derive(Clone)]
 pub struct Forced;
-
-/// An extension of orders: when their head came, before any wait for the body or for room.
-#[derive(Clone)]
-pub struct Began(pub Instant);
 
 /// What each operation takes, by its path and whether it is an order.
 #[derive(Clone)]
@@ -107,7 +103,6 @@ pub async fn check(
         request.extensions_mut().insert(Forced);
     }
     if is_order && rule.body != Takes::File {
-        request.extensions_mut().insert(Began(Instant::now()));
         let (head, body) = request.into_parts();
         let body = Bytes::from_request(Request::from_parts(head.clone(), body), &());
         let body = tokio::time::timeout(BODY_PATIENCE, body).await;
