@@ -272,10 +272,11 @@ class Device:
         Save what `report` gets as `key_list` and as `stop`, and give it back under those names in `keys`.
         """
         self.id, self.boot_count, self.booted = int(keys["id"]), boot_count, now
-        self.telemetry_key = bytes.fromhex(keys["telemetry_key"])
-        self.control_key = bytes.fromhex(keys["control_key"])
+        self.flashed_keys = bytes.fromhex(keys["telemetry_key"] + keys["control_key"] + keys["spare_keys"])
+        self.flashed_generation = int(keys["generation"])
         self.root_key = bytes.fromhex(keys["root_public_key"])
         self.key_list = bytes.fromhex(keys["key_list"])
+        self.telemetry_key, self.control_key = self.own_keys()
         self.stopped, self.disarmed, self.disarmed_region = map(int, keys.get("stop", "0 0 0").split())
         self.send, self.battery, self.report, self.clock = send, battery, report, clock
 
@@ -640,6 +641,10 @@ class Device:
 
     # Commands
 
+    def own_keys(self) -> tuple[bytes, bytes]:
+        pair = self.flashed_keys[: 32 * max(self.key_list[1] - self.flashed_generation + 1, 1)][-32:]
+        return pair[:16], pair[16:]
+
     def command_keys(self) -> set[bytes]:
         return {self.key_list[2:34], self.key_list[34:66]}
 
@@ -651,6 +656,10 @@ class Device:
         if not before <= self.command_keys():
             self.save_stop(0, 0, 0)
             self.start_over(now)
+        if self.own_keys() != (self.telemetry_key, self.control_key):
+            self.telemetry_key, self.control_key = self.own_keys()
+            self.map_version = 0
+            self.greet(now)
 
     def save_stop(self, stopped: int, disarmed: int, region: int) -> None:
         self.stopped, self.disarmed, self.disarmed_region = stopped, disarmed, region

@@ -39,7 +39,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "audit"))
 from harness import Demo, DeviceProcess, Json, wait_for  # noqa: E402
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
-NAMES = "reading vote ack join headroom route hello waiting held welcome public_key command root list batch slow rekey"
+NAMES = "reading vote ack join headroom route hello waiting held welcome public_key command root list batch slow"
 LOW_REGION = "[[grid]]\nat = 0\nregions = [3]\nhz = 49.85\n"
 
 
@@ -77,6 +77,8 @@ class Vectors(unittest.TestCase):
             "id": 70000,
             "telemetry_key": bytes(range(16)).hex(),
             "control_key": bytes(range(16, 32)).hex(),
+            "generation": 0,
+            "spare_keys": bytes(range(128, 192)).hex(),
             "root_public_key": self.vectors["root"].hex(),
             "key_list": self.vectors["list"].hex(),
             "relays": ["192.0.2.3:7003"],
@@ -312,6 +314,12 @@ class Vectors(unittest.TestCase):
             self.device.receive(SECOND, b"\x90" + bytes(4) + signed(body, seed))
             self.assertEqual(len(self.device.command_keys()), keys)
         self.assertEqual(self.obeys(1), -200)
+
+    def test_a_key_list_names_the_generation_of_keys_to_greet_with(self) -> None:
+        for generation, first in (1, 128), (3, 160):
+            body = bytes([0, generation]) + 2 * self.vectors["public_key"]
+            self.device.receive(SECOND, b"\x90" + bytes(4) + signed(body, 0x40))
+            self.assertEqual(self.device.telemetry_key + self.device.control_key, bytes(range(first, first + 32)))
 
     def test_late_command_is_stale(self) -> None:
         self.device.receive(SECOND + 400 * MS, self.vectors["command"])

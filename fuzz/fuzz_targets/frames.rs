@@ -71,7 +71,6 @@ fn openers(frame: &[u8]) -> usize {
         Ack::open(frame, &KEY).is_ok(),
         Batch::open(frame, &KEY).is_ok(),
         SlowReading::open(frame, &KEY).is_ok(),
-        Rekey::open(frame, &KEY).is_ok(),
         Join::open(frame, &KEY).is_ok(),
         Route::open(frame, &KEY).is_ok(),
         Hello::open(frame, &KEY).is_ok(),

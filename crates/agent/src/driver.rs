@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{io, path};
 
 use anyhow::{Context, Result};
-use nordlicht_device::{CommandKeys, Device, DeviceTime, Event, Host, Path, Provision, Stop};
-use nordlicht_wire::{Command, Key, KeyList, Refusal, Values};
+use nordlicht_device::{CommandKeys, Device, DeviceTime, Event, Host, NewKeys, Path, Provision, Stop};
+use nordlicht_wire::{Command, KeyList, Refusal, Rejected, Values};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
@@ -66,12 +66,14 @@ impl Host for Firmware {
         self.command_keys.is_signed(command)
     }
 
-    fn command_keys(&mut self) -> Option<&mut CommandKeys> {
-        Some(&mut self.command_keys)
+    fn key_list(&self) -> u16 {
+        self.command_keys.number()
     }
 
-    fn save_key_list(&mut self, list: &KeyList) {
+    fn take_key_list(&mut self, list: &KeyList) -> Result<NewKeys, Rejected> {
+        let withdraws = self.command_keys.take(list)?;
         self.saved.key_list = list.0.into();
+        Ok(NewKeys { withdraws, keys: self.keys.under(list.number()) })
     }
 
     fn save_stop(&mut self, stop: Stop) {
@@ -122,10 +124,11 @@ impl Agent {
 
     async fn run_device(&mut self, mut plug: Plug, mut ending: watch::Receiver<()>) -> Result<()> {
         let host = &mut self.firmware;
+        let [telemetry_key, control_key] = host.keys.under(host.key_list());
         let provision = Provision {
             id: host.keys.id,
-            telemetry_key: Key(host.keys.telemetry_key),
-            control_key: Key(host.keys.control_key),
+            telemetry_key,
+            control_key,
             has_concentrator: false,
             claim: host.follower.claim(now()),
             stop: host.saved.stop,

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use nordlicht_device::{CommandKeys, Stop};
 use nordlicht_runtime::files::{OWNER_ONLY, Source, without_keys, write_toml};
-use nordlicht_wire::{DeviceId, KeyList, RegionId, VerifyingKey};
+use nordlicht_wire::{DeviceId, Key, KeyList, RegionId, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 /// The start of 2026, in seconds since 1970.
@@ -20,9 +20,14 @@ const FIRST_BOOT_S: u64 = 1_767_225_600;
 pub struct Keys {
     pub id: DeviceId,
     #[serde(with = "hex")]
-    pub telemetry_key: [u8; 16],
+    telemetry_key: [u8; 16],
     #[serde(with = "hex")]
-    pub control_key: [u8; 16],
+    control_key: [u8; 16],
+    /// That of those two.
+    generation: u8,
+    /// The same two for each later generation.
+    #[serde(with = "hex")]
+    spare_keys: Vec<u8>,
     #[serde(with = "hex")]
     root_public_key: [u8; 32],
     #[serde(with = "hex")]
@@ -36,6 +41,7 @@ impl Keys {
             let keys: Self = serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))
                 .map_err(|error| anyhow!(without_keys(&error.to_string())))?;
             ensure!(!keys.relays.is_empty(), "it names no relay");
+            ensure!(keys.spare_keys.len().is_multiple_of(32), "`spare_keys` is cut short");
             keys.command_keys(&keys.key_list)?;
             Ok(keys)
         };
@@ -48,6 +54,13 @@ impl Keys {
         let root = VerifyingKey::from_bytes(&self.root_public_key).ok();
         let keys = root.zip(key_list(list)).and_then(|(root, list)| CommandKeys::new(root, &list).ok());
         keys.context("the key list is not signed by `root_public_key`")
+    }
+
+    /// The telemetry and control keys to use under the key list with this number.
+    pub fn under(&self, list: u16) -> [Key; 2] {
+        let used = KeyList::generation(list).saturating_sub(self.generation);
+        let spare = self.spare_keys.as_chunks().0.as_chunks().0.iter().take(used.into()).next_back();
+        spare.unwrap_or(&[self.telemetry_key, self.control_key]).map(Key)
     }
 
     /// Two clusters may use one id, so it has a part of the root key too.
@@ -148,10 +161,18 @@ mod tests {
             id: 7,
             telemetry_key: [0; 16],
             control_key: [0; 16],
+            generation: 3,
+            spare_keys: [1, 2, 3, 4].map(|byte| [byte; 16]).concat(),
             root_public_key: nordlicht_runtime::random(),
             key_list: vec![1; KeyList::LEN],
             relays: Vec::new(),
         }
+    }
+
+    #[test]
+    fn a_key_list_picks_the_keys_of_its_generation_or_else_the_last() {
+        let first_bytes = |generation: u16| keys().under(generation << 8 | 7).map(|key| key.0[0]);
+        assert_eq!([3, 4, 5, 6].map(first_bytes), [[0, 0], [1, 2], [3, 4], [3, 4]]);
     }
 
     #[test]

@@ -452,6 +452,8 @@ pub struct Node {
     pub id: u16,
     /// Its process on its own machine; null while it is silent.
     pub pid: Option<u32>,
+    /// The release that it runs. Null while it is silent.
+    pub version: Option<String>,
     /// `up`, `down` or `draining`, as the coordinators have agreed.
     #[schema(value_type = String)]
     pub state: NodeState,
@@ -550,6 +552,24 @@ pub struct Status {
     pub losses: Vec<Loss>,
     /// Null until controllers and relays have timed their parts.
     pub loop_time: Option<LoopTime>,
+    /// Why no node should be stopped now, in words. Empty when the cluster can spare any one.
+    #[serde(default)]
+    pub cannot_spare: Vec<String>,
+    /// Null unless the devices' keys are being replaced.
+    pub key_change: Option<KeyChange>,
+}
+
+/// How far the replacement of the devices' keys has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct KeyChange {
+    /// That of the new keys.
+    pub generation: u8,
+    /// The furthest that a node shows, from 1 to 3.
+    pub step: u8,
+    /// The gateways and relays that have yet to show it.
+    pub nodes_behind: Vec<String>,
+    /// The devices that their present gateway has heard with the new keys. Null at step 3.
+    pub devices_changed: Option<u32>,
 }
 
 /// The servers' estimate of the time from a reading to its command. Only a drill measures it at the devices.

@@ -19,12 +19,12 @@ impl CommandKeys {
         self.keys[..count].iter().any(|key| command.verify(key).is_ok())
     }
 
-    pub(crate) fn number(&self) -> u16 {
+    pub fn number(&self) -> u16 {
         self.number
     }
 
     /// Takes a list with a higher number. True if it withdraws a key.
-    pub(crate) fn take(&mut self, list: &KeyList) -> Result<bool, Rejected> {
+    pub fn take(&mut self, list: &KeyList) -> Result<bool, Rejected> {
         let before = self.keys;
         (self.keys, self.number) = (list.verify(&self.root)?, list.number());
         Ok(before.iter().any(|key| !self.keys.contains(key)))

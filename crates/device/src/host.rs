@@ -4,7 +4,7 @@ use core::net::SocketAddr;
 
 use nordlicht_wire::{Command, Key, KeyList, Reading, Refusal, Rejected, Values};
 
-use crate::{CommandKeys, DeviceTime, Ignored, Order, Stop};
+use crate::{DeviceTime, Ignored, Order, Stop};
 
 /// Where a frame goes.
 #[derive(Clone, Copy, Debug)]
@@ -12,6 +12,14 @@ pub struct Path<'a> {
     pub server: &'a SocketAddr,
     /// Send it to the concentrator, behind `nordlicht_wire::wrap_envelope(server)`.
     pub bundled: bool,
+}
+
+/// What a new key list means for a device.
+pub struct NewKeys {
+    /// It lacks a command key of the list before.
+    pub withdraws: bool,
+    /// The flashed telemetry and control keys of its [generation](KeyList::generation), or else the last pair.
+    pub keys: [Key; 2],
 }
 
 pub trait Host {
@@ -46,17 +54,20 @@ pub trait Host {
         self.send(path, &reading.seal(key));
     }
 
-    /// Whether [`CommandKeys::is_signed`] says so.
+    /// Whether [`crate::CommandKeys::is_signed`] says so.
     fn is_signed(&mut self, command: &Command<'_>) -> bool;
 
-    /// `None` only in a simulation, whose devices are all given the newest key.
+    /// The number of the key list that it holds. A host that takes none says the highest.
     #[inline]
-    fn command_keys(&mut self) -> Option<&mut CommandKeys> {
-        None
+    fn key_list(&self) -> u16 {
+        u16::MAX
     }
 
-    /// Writes the list to flash, so that no restart brings a withdrawn key back.
-    fn save_key_list(&mut self, _list: &KeyList) {}
+    /// Takes a list with a higher number by [`crate::CommandKeys::take`], and writes it to flash, so that no restart
+    /// brings a withdrawn key back.
+    fn take_key_list(&mut self, _list: &KeyList) -> Result<NewKeys, Rejected> {
+        Err(Rejected::Forged)
+    }
 
     /// Writes it to flash, for the next [`crate::Provision`]. The device has stopped acting already.
     fn save_stop(&mut self, stop: Stop);

@@ -25,7 +25,7 @@ mod time;
 pub use backlog::{Backlog, Held};
 pub use command_keys::CommandKeys;
 pub use device::{Contacts, Device, LONGEST_FRAME, Provision};
-pub use host::{Event, Host, Path};
+pub use host::{Event, Host, NewKeys, Path};
 pub use orders::{Ignored, Order};
 pub use stop::Stop;
 pub use time::DeviceTime;

@@ -26,6 +26,11 @@ pub enum Command {
         // scripts. No journal entry covers it.
         #[arg(long)]
         json: bool,
+        // Gains restarts that dent nothing; nothing to measure. Off, since it may wait for long. Turn it on before each
+        // stop of a node. See journal/rolling-upgrades.md.
+        /// First wait until the cluster can spare any one node, and fail after so many seconds [default: 600]
+        #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "600")]
+        wait: Option<u32>,
     },
     /// Print a new token for the HTTP API and the console.
     Token {
@@ -75,8 +80,11 @@ fn expiry(span: &str) -> Result<Expiry, &'static str> {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let text = match self {
-            Self::Status { cluster, json } => {
-                let status = status::fetch(&cluster.client()?)?;
+            Self::Status { cluster, json, wait } => {
+                let status = match wait {
+                    Some(seconds) => status::await_spare(&cluster.client()?, seconds)?,
+                    None => status::fetch(&cluster.client()?)?,
+                };
                 match json {
                     true => serde_json::to_string_pretty(&status)?,
                     false => status::render(&status) + &forgotten::remark(&status, &cluster),

@@ -4,12 +4,15 @@ use std::time::{Duration, Instant};
 
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::moment;
-use nordlicht_api::reply::{Basis, Node, Region, SiteLoss, Status};
+use nordlicht_api::reply::{Basis, KeyChange, Node, Region, SiteLoss, Status};
 use nordlicht_core::products::LONGEST_ENDURANCE_MIN;
 use nordlicht_core::{NodeState, Role};
 
 /// Long enough for a cluster that has just been started to publish its first window.
 const PATIENCE: Duration = Duration::from_secs(3);
+
+/// For so long, an aggregator goes by what a gateway or coordinator last said.
+const REPORTS_LAST_MS: u64 = 1000;
 
 pub fn fetch(client: &Client) -> Result<Status, Error> {
     let deadline = Instant::now() + PATIENCE;
@@ -18,6 +21,37 @@ pub fn fetch(client: &Client) -> Result<Status, Error> {
             Err(Error::Unavailable(_)) if Instant::now() < deadline => std::thread::sleep(PATIENCE / 20),
             outcome => return outcome,
         }
+    }
+}
+
+/// A node that has just been stopped still looks well for a moment, so it counts only reports from after its own start.
+pub fn await_spare(client: &Client, seconds: u32) -> anyhow::Result<Status> {
+    let (began, mut told) = (Instant::now(), String::new());
+    loop {
+        let waited_ms = began.elapsed().as_millis() as u64;
+        let reasons = match client.status() {
+            Ok(status) if !status.cannot_spare.is_empty() => some_of(status.cannot_spare.into_iter()),
+            Ok(status)
+                if status
+                    .nodes
+                    .iter()
+                    .all(|it| it.heard_ms_ago.is_some_and(|ms| ms + REPORTS_LAST_MS < waited_ms)) =>
+            {
+                return Ok(status);
+            }
+            Ok(_) => "not every node has reported yet".to_owned(),
+            Err(error @ Error::Unavailable(_)) => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        anyhow::ensure!(
+            waited_ms / 1000 < seconds.into(),
+            "after {seconds} s, the cluster can spare no node: {reasons}"
+        );
+        if reasons != told {
+            nordlicht_runtime::eprintln!("waiting: {reasons}");
+            told = reasons;
+        }
+        std::thread::sleep(PATIENCE / 10);
     }
 }
 
@@ -39,13 +73,14 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.regions.iter().flat_map(remarks));
     lines.push("\nregion     energy up   energy down  lasts up  lasts down".to_owned());
     lines.extend(status.regions.iter().map(energy));
-    lines.push("\nnode            state         pid  work".to_owned());
+    lines.push("\nnode            state         pid  version  work".to_owned());
     lines.extend(status.nodes.iter().map(node));
     if !status.nodes.iter().any(|node| node.leader) {
         lines.push("NO LEADER: no order is taken until most coordinators are up and in touch.".to_owned());
     }
     lines.extend(copies(status));
     lines.extend(sites(&status.site_losses));
+    lines.extend(key_change(status));
     lines.extend(status.restored_to.map(|time| {
         format!(
             "RESTORED FROM A BACKUP that ends at {}. Later orders, enrolments, revocations of devices and tokens, \
@@ -115,6 +150,21 @@ fn copies(status: &Status) -> Vec<String> {
         format!("{what} at {at}: readings of feeders {} from {from} to {until}", list(&loss.feeders))
     }));
     lines
+}
+
+fn key_change(status: &Status) -> Option<String> {
+    let KeyChange { generation, step, nodes_behind, devices_changed } = status.key_change.as_ref()?;
+    let nodes = match some_of(nodes_behind.iter().cloned()) {
+        behind if behind.is_empty() => "is on every node".to_owned(),
+        behind => format!("has yet to reach {behind}"),
+    };
+    let enrolled: u64 = status.regions.iter().map(|it| it.window.enrolled).sum();
+    let devices =
+        devices_changed.map(|count| format!(" {count} of {enrolled} enrolled devices have changed."));
+    Some(format!(
+        "Devices' keys, to generation {generation}: step {step} of 3 {nodes}.{}",
+        devices.unwrap_or_default()
+    ))
 }
 
 fn sites(losses: &[SiteLoss]) -> Vec<String> {
@@ -291,7 +341,10 @@ fn node(node: &Node) -> String {
         Role::Coordinator | Role::Aggregator => String::new(),
     };
     let pid = node.pid.map_or("-".to_owned(), |pid| pid.to_string());
-    format!("{:<16}{state:<9}{pid:>8}  {work}", node.node_id().to_string()).trim_end().to_owned()
+    let version = node.version.as_deref().unwrap_or("-");
+    format!("{:<16}{state:<9}{pid:>8}  {version:<7}  {work}", node.node_id().to_string())
+        .trim_end()
+        .to_owned()
 }
 
 /// Rising numbers, with runs joined: `0-3, 7`.

@@ -10,7 +10,7 @@ use nordlicht_core::member::ClockReport;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, Witnesses};
-use nordlicht_wire::{DeviceId, Hello, HelloHead, Kind, MasterKey, Seat, Vote, frames, phase_ms};
+use nordlicht_wire::{DeviceId, Hello, HelloHead, Kind, MasterKeys, Seat, Vote, frames, phase_ms};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Found;
@@ -34,7 +34,7 @@ const KEPT_FOR: Duration = Duration::from_secs(1);
 const MAX_KEPT_BYTES: usize = 2 << 20;
 
 pub struct DeviceClocks {
-    key: MasterKey,
+    key: MasterKeys,
     unread: VecDeque<(Mono, Box<[u8]>)>,
     unread_bytes: usize,
     /// Each device's sample time minus this node's clock.
@@ -52,7 +52,8 @@ pub struct DeviceClocks {
 }
 
 impl DeviceClocks {
-    pub fn new(me: NodeId, key: MasterKey) -> Self {
+    pub fn new(me: NodeId, key: impl Into<MasterKeys>) -> Self {
+        let key = key.into();
         Self {
             key,
             unread: VecDeque::new(),
@@ -145,7 +146,7 @@ impl DeviceClocks {
     fn on_vote(&mut self, now: Mono, roster: &Roster, frame: &[u8]) {
         if let Ok(seat) = Vote::peek(frame)
             && let Some(device) = roster.table(seat.feeder).and_then(|table| table.holder(seat.index))
-            && let Ok(vote) = Vote::open(frame, &self.key.device_key(device))
+            && let Ok((vote, _)) = self.key.open(device, |key| Vote::open(frame, key))
         {
             let time_ms = vote.window.start_ms() + u64::from(phase_ms(seat));
             self.offsets_us.insert(seat, (time_ms * 1000).wrapping_sub(now.0).cast_signed());
@@ -156,7 +157,7 @@ impl DeviceClocks {
     fn on_hello(&mut self, now: Mono, frame: &[u8]) {
         if let Ok(HelloHead { device, .. }) = Hello::peek(frame)
             && !self.rebooted.contains(&device)
-            && let Ok(hello) = Hello::open(frame, &self.key.device_key(device))
+            && let Ok((hello, _)) = self.key.open(device, |key| Hello::open(frame, key))
             && (hello.waited_ms().is_some() || self.first_hello.is_none())
         {
             self.lookups.add(now, device, hello.waited_ms());
@@ -171,6 +172,8 @@ fn room(datagram: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use nordlicht_wire::Window;
+
+    use nordlicht_wire::MasterKey;
 
     use super::*;
 

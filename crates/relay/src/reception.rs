@@ -12,8 +12,8 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::panel::{Panel, region_sizes};
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
-    FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat,
-    Values, Vote, Welcome, frames,
+    FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, MasterKeys, Place, RegionId, Rejected,
+    Seat, Values, Vote, Welcome, frames,
 };
 use rustc_hash::FxHashMap;
 
@@ -32,7 +32,7 @@ use crate::voters::{NoVoter, Voter, Voters};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
-/// Hellos of devices that are not enrolled leave no state, so they can be replayed. This bounds the answers.
+/// Hellos of devices that are not enrolled, or have ended keys, leave no state, so they can be replayed. This bounds the answers.
 const REFUSALS_PER_S: u32 = 10_000;
 
 /// The seats of other relays' feeders for which it remembers hellos. Beyond these, it answers and forgets.
@@ -95,7 +95,7 @@ struct Counters {
 pub struct Reception {
     me: NodeId,
     boot: u64,
-    key: MasterKey,
+    key: MasterKeys,
     /// For devices that hold an older one.
     pub key_list: Option<KeyList>,
     roster: Arc<Roster>,
@@ -103,7 +103,7 @@ pub struct Reception {
     directory: Directory,
     census: Census,
     detours: Detours,
-    lookups: Lookups<(Hello, SocketAddr)>,
+    lookups: Lookups<(Hello, SocketAddr, (Key, u32))>,
     feeders: FxHashMap<FeederId, Feeder>,
     guest_seats: u32,
     regions: Vec<Region>,
@@ -121,11 +121,11 @@ pub struct Reception {
 }
 
 impl Reception {
-    pub fn new(me: NodeId, boot: u64, key: MasterKey) -> Self {
+    pub fn new(me: NodeId, boot: u64, key: impl Into<MasterKeys>) -> Self {
         Self {
             me,
             boot,
-            key,
+            key: key.into(),
             key_list: None,
             roster: Arc::default(),
             map: None,
@@ -248,11 +248,10 @@ impl Reception {
         (device, seat): Found,
         mut reply: impl FnMut(SocketAddr, &[u8]),
     ) {
-        if let Some((arrived, (hello, from))) = self.lookups.take(device) {
+        if let Some((arrived, (hello, from, key_and_lot))) = self.lookups.take(device) {
             // The device takes the time for that in the middle of its round trip.
             let time = ClusterTime(time.0.saturating_sub(now.since(arrived).as_micros() as u64 / 2));
             seat.into_iter().for_each(|seat| self.directory.note(device, seat, &self.roster));
-            let key_and_lot = self.key.key_and_lot(device);
             self.welcome(now, time, (hello, from), key_and_lot, seat, &mut |frame| reply(from, frame));
         }
     }
@@ -384,7 +383,7 @@ impl Reception {
                 // A welcome would make it a listener of its own, which costs as much as all of its neighbours.
                 sheds |= subscriptions.hears_concentrator(now);
                 if sheds {
-                    let hello = Hello::open(frame, &self.key.device_key(device))?;
+                    let (hello, _) = self.key.open(device, |key| Hello::open(frame, key))?;
                     subscriptions.on_shed_hello(now, seat.index, &hello, from);
                 }
             }
@@ -393,14 +392,30 @@ impl Reception {
             self.counters.shed_hellos += 1;
             return Ok(());
         }
-        let (key, lot) = self.key.key_and_lot(device);
-        let hello = Hello::open(frame, &key)?;
+        // A device that has slept through a rotation can prove nothing. The list is no secret, and gives it its keys.
+        if KeyList::generation(Hello::peek_key_list(frame)?) < self.key.generation {
+            self.counters.old_key_hellos += 1;
+            if let Some(list) = self.key_list.filter(|_| self.may_answer_stranger(now)) {
+                reply(&list.frame(device));
+            }
+            return Ok(());
+        }
+        let (hello, (key, lot)) = self.key.open(device, |key| Hello::open(frame, key))?;
         match seat {
             Some(seat) => self.welcome(now, time, (hello, from), (key, lot), Some(seat), reply),
-            None if self.lookups.add(now, hello.device, (hello, from)) => self.counters.lookups += 1,
+            None if self.lookups.add(now, hello.device, (hello, from, (key, lot))) => {
+                self.counters.lookups += 1
+            }
             None => self.counters.shed_hellos += 1,
         }
         Ok(())
+    }
+
+    fn may_answer_stranger(&mut self, now: Mono) -> bool {
+        let second = now.0 / 1_000_000;
+        self.refusals =
+            (second, if self.refusals.0 == second { self.refusals.1.saturating_add(1) } else { 1 });
+        self.refusals.1 <= REFUSALS_PER_S
     }
 
     /// Answers a genuine hello.
@@ -455,10 +470,7 @@ impl Reception {
             })
         } else {
             self.counters.not_enrolled += 1;
-            let second = now.0 / 1_000_000;
-            self.refusals =
-                (second, if self.refusals.0 == second { self.refusals.1.saturating_add(1) } else { 1 });
-            if self.refusals.1 > REFUSALS_PER_S {
+            if !self.may_answer_stranger(now) {
                 return;
             }
             None
@@ -484,7 +496,7 @@ impl Reception {
 
     fn on_vote(&mut self, now: Mono, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
         let seat = Vote::peek(frame)?;
-        let voter = match self.voters.find(seat, arrived.window(), &self.roster, &self.key) {
+        let mut voter = match self.voters.find(seat, arrived.window(), &self.roster, &self.key.current) {
             Ok(voter) => voter,
             Err(cause) => {
                 *match cause {
@@ -494,8 +506,8 @@ impl Reception {
                 return Ok(());
             }
         };
-        let Voter { region, key, lot, .. } = voter.0;
-        let Vote { window, frequency_mhz, is_news, .. } = Vote::open(frame, &key)?;
+        let Vote { window, frequency_mhz, is_news, .. } = voter.0.open(frame, &self.key)?;
+        let Voter { region, lot, .. } = voter.0;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
         }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use nordlicht_core::phase_table::{PhaseTable, Seated};
 use nordlicht_core::{Mono, Roster};
 use nordlicht_runtime::prefetch_at;
-use nordlicht_wire::{Key, MasterKey, RegionId, Seat, WINDOW_MS, Window};
+use nordlicht_wire::{
+    DeviceId, Key, MasterKey, MasterKeys, RegionId, Rejected, Seat, Vote, WINDOW_MS, Window,
+};
 
 /// How often it forgets the meters that have not voted for as long.
 const TIDY: Duration = Duration::from_secs(10);
@@ -16,12 +18,24 @@ const TIDY: Duration = Duration::from_secs(10);
 pub struct Voter {
     seat: Seat,
     pub region: RegionId,
-    pub key: Key,
+    device: DeviceId,
+    key: Key,
     pub lot: u32,
     /// The windows for which it is enrolled, and the count of the roster that says so.
     term: std::ops::Range<Window>,
     roster: u32,
     voted: Window,
+}
+
+impl Voter {
+    /// Opens its vote. One under the next generation's key changes the row to that.
+    #[inline]
+    pub fn open(&mut self, frame: &[u8], masters: &MasterKeys) -> Result<Vote, Rejected> {
+        Vote::open(frame, &self.key).or_else(|rejected| {
+            (self.key, self.lot) = masters.next.as_ref().ok_or(rejected)?.key_and_lot(self.device);
+            Vote::open(frame, &self.key)
+        })
+    }
 }
 
 impl Seated for Voter {
@@ -78,7 +92,7 @@ impl Voters {
         let (term, device) = term.zip(table.device(seat.index)).ok_or(NoVoter::NotEnrolled)?;
         let ((key, lot), voted) = (master.key_and_lot(device), known.map_or(Window(0), |it| it.voted));
         let (region, term, roster) = (roll.region, term.from..term.until, self.rosters);
-        Ok((Voter { seat, region, key, lot, term, roster, voted }, place))
+        Ok((Voter { seat, region, device, key, lot, term, roster, voted }, place))
     }
 
     /// Takes a genuine, fresh vote from what was just found. False if it is a repeat.

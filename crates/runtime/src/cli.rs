@@ -7,11 +7,13 @@ use std::process::ExitCode;
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow};
 use nordlicht_core::message::member::Place;
-use nordlicht_wire::DeviceId;
+use nordlicht_wire::{DeviceId, KeyList};
 
 use crate::config::refuse_mistakes;
 use crate::files::Source;
-use crate::{ClusterDir, ClusterSpec, ConcentratorConfig, NodeConfig, NodeSpec, RotationStep, provision};
+use crate::{
+    ClusterDir, ClusterSpec, ConcentratorConfig, FactoryKeys, NodeConfig, NodeSpec, RotationStep, provision,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -64,6 +66,8 @@ pub enum Rotated {
     Links,
     /// The key that signs commands. It takes three runs, and devices that take key lists.
     Command,
+    /// Every device's keys, and the master keys on gateways and relays. It takes three runs, and no flashing.
+    Devices,
     /// The key that signs API tokens. Every token ends.
     Tokens,
     /// The API's certificates and their authority. A second run, or a day, ends the trust in the old ones.
@@ -169,6 +173,21 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
                 "That ends the rotation. Back up admin/ again.",
             ),
         },
+        Rotated::Devices => match ClusterDir::rotate_devices(dir)? {
+            RotationStep::Accept => {
+                ("Step 1 of 3: servers accept the devices' next keys too.", "gateway and relay", again)
+            }
+            RotationStep::Speak => (
+                "Step 2 of 3: relays tell devices to change to their next keys.",
+                "relay",
+                "Run this command again when `nordlicht status` shows that the running devices have changed.",
+            ),
+            RotationStep::Retire => (
+                "Step 3 of 3: servers refuse the old keys. A device that was off changes when it starts.",
+                "gateway and relay",
+                "That ends the rotation. Back up admin/ again.",
+            ),
+        },
         Rotated::Tokens => {
             ClusterDir::rotate_tokens(dir)?;
             (
@@ -195,21 +214,20 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
 }
 
 fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Result<()> {
-    let (telemetry, control) = (cluster.telemetry_key(), cluster.control_key());
     let (command, relays) = (hex::encode(cluster.command_public_key()), cluster.relay_addresses());
-    let Some((root, list)) = cluster.key_list() else {
-        anyhow::bail!(
-            "this cluster has no list of command keys, which devices need; run `nordlicht init` again first"
-        );
-    };
+    let FactoryKeys { root, list, masters } = cluster.factory_keys()?;
+    let generation = KeyList::generation(list.number());
     let (root, list) = (hex::encode(root), hex::encode(list.0));
     let mut out = BufWriter::new(std::io::stdout().lock());
     let mut print = || {
         for id in ids.iter().flat_map(|&(first, last)| first..=last) {
+            let keys = Vec::from_iter(masters.iter().flatten().map(|master| master.device_key(id).0));
             let line = serde_json::json!({
                 "id": id,
-                "telemetry_key": hex::encode(telemetry.device_key(id).0),
-                "control_key": hex::encode(control.device_key(id).0),
+                "generation": generation,
+                "telemetry_key": hex::encode(keys[0]),
+                "control_key": hex::encode(keys[1]),
+                "spare_keys": hex::encode(keys[2..].as_flattened()),
                 "command_public_key": command,
                 "root_public_key": root,
                 "key_list": list,

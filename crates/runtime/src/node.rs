@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::disk::Disk;
-use nordlicht_core::message::member::{MemberMessage, Place, Report};
+use nordlicht_core::message::member::{DeviceKeysHeld, MemberMessage, Place, Report};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, WallTime};
 use serde::Serialize;
 
@@ -43,6 +43,7 @@ pub struct Handle {
     clients: Option<SocketAddr>,
     /// As the map should have it.
     place: Place,
+    device_keys: Option<DeviceKeysHeld>,
 }
 
 impl Node {
@@ -76,7 +77,9 @@ impl Node {
         let keeps_version = id.role != Role::Coordinator;
         let last_version = keeps_version.then(|| LastVersion::start(&disk, config)).transpose()?;
         last_version.iter().for_each(|last| links.try_also(&last.coordinators()));
-        let handle = Handle { id, boot, links, disk, space, last_version, drill, clients, place };
+        let device_keys = config.secrets.device_keys();
+        let handle =
+            Handle { id, boot, links, disk, space, last_version, drill, clients, place, device_keys };
         Ok(Self { handle, receiver, _thread: thread })
     }
 
@@ -212,6 +215,13 @@ impl Handle {
         self.space.add_to(report);
         report.has_gone_back = self.last_version.iter().any(|last| last.has_gone_back());
         crate::counters::add_to(report, "log", "lines_dropped", crate::logging::lines_dropped());
+        report.device_keys = self.device_keys;
+        report.version = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ]
+        .map(|part| part.parse().expect("cargo gives numbers"));
         report.pid = Some(std::process::id());
     }
 }

@@ -1,9 +1,7 @@
 //! Splits a datagram into its frames.
 
 use crate::frame::{Kind, Rejected};
-use crate::{
-    Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, Reading, Rekey, Route, Vote, Welcome,
-};
+use crate::{Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, Reading, Route, Vote, Welcome};
 
 /// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
 #[inline]
@@ -43,7 +41,6 @@ impl Kind {
             7 => (Self::SlowReading, Reading::LEN),
             8 => (Self::Command, bytes.len()),
             9 => (Self::KeyList, KeyList::FRAME),
-            10 => (Self::Rekey, Rekey::LEN),
             11 => (Self::Headroom, HeadroomReport::LEN),
             12 => (Self::Vote, Vote::LEN),
             13 => (Self::FeederRegion, FeederRegion::LEN),

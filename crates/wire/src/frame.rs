@@ -23,7 +23,6 @@ pub enum Kind {
     Command = 0x80,
     /// Signed, not sealed.
     KeyList = 0x90,
-    Rekey = 0xA0,
     Headroom = 0xB0,
     Vote = 0xC0,
     /// In the clear, and only between a concentrator and a relay.
@@ -36,20 +35,15 @@ impl Kind {
     #[inline]
     pub fn seat(self, frame: &[u8]) -> Option<Seat> {
         match self {
-            Self::Hello
-            | Self::Welcome
-            | Self::Command
-            | Self::KeyList
-            | Self::Rekey
-            | Self::FeederRegion => None,
+            Self::Hello | Self::Welcome | Self::Command | Self::KeyList | Self::FeederRegion => None,
             _ => Some(Reader(frame.get(1..6)?).seat()),
         }
     }
 
-    /// The device that the clear header of a hello, welcome, key list or rekey names.
+    /// The device that the clear header of a hello, welcome or key list names.
     pub fn device(self, frame: &[u8]) -> Option<crate::DeviceId> {
         match self {
-            Self::Hello | Self::Welcome | Self::KeyList | Self::Rekey => Some(Reader(frame.get(1..5)?).u32()),
+            Self::Hello | Self::Welcome | Self::KeyList => Some(Reader(frame.get(1..5)?).u32()),
             _ => None,
         }
     }

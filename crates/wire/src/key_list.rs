@@ -1,4 +1,4 @@
-//! Replacing the command key in the field. The root key that signs a list never leaves the operator's machine.
+//! Replacing keys in the field. The root key that signs a list never leaves the operator's machine.
 
 use ed25519_dalek::{Signature, Signer};
 
@@ -27,6 +27,11 @@ impl KeyList {
 
     pub fn number(&self) -> u16 {
         Reader(&self.0).u16()
+    }
+
+    /// Which of its flashed telemetry and control keys a device uses under the list with this number.
+    pub const fn generation(number: u16) -> u8 {
+        (number >> 8) as u8
     }
 
     pub fn verify(&self, root: &VerifyingKey) -> Result<[VerifyingKey; 2], Rejected> {

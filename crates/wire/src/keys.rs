@@ -1,6 +1,6 @@
 //! Per-device keys.
 
-use crate::DeviceId;
+use crate::{DeviceId, Rejected};
 
 /// One device's AEGIS-128L key. A device has two: one for gateways and one for relays.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,5 +20,38 @@ impl MasterKey {
         let hash = blake3::keyed_hash(&self.0, &device.to_le_bytes());
         let (key, rest) = hash.as_bytes().split_first_chunk().expect("a hash has 32 bytes");
         (Key(*key), u32::from_le_bytes(*rest.first_chunk().expect("16 bytes are left")))
+    }
+}
+
+/// The master keys that a gateway or relay accepts: one, or two while the fleet changes to the next generation.
+#[derive(Clone)]
+pub struct MasterKeys {
+    /// That of `current`.
+    pub generation: u8,
+    pub current: MasterKey,
+    pub next: Option<MasterKey>,
+}
+
+impl MasterKeys {
+    /// Opens a frame of `device` under the generation that sealed it. Returns that key and lot too, for the answer.
+    pub fn open<T>(
+        &self,
+        device: DeviceId,
+        open: impl Fn(&Key) -> Result<T, Rejected>,
+    ) -> Result<(T, (Key, u32)), Rejected> {
+        let under = |master: &MasterKey| {
+            let (key, lot) = master.key_and_lot(device);
+            Ok((open(&key)?, (key, lot)))
+        };
+        match (under(&self.current), &self.next) {
+            (Err(Rejected::Forged), Some(next)) => under(next),
+            (outcome, _) => outcome,
+        }
+    }
+}
+
+impl From<MasterKey> for MasterKeys {
+    fn from(current: MasterKey) -> Self {
+        Self { generation: 0, current, next: None }
     }
 }

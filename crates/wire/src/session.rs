@@ -94,7 +94,7 @@ pub struct Hello {
     pub is_joining: bool,
     /// The stamp of a saved stop for which the device refuses armed commands, or 0.
     pub held_by: u64,
-    /// That of its keys: see [`crate::Rekey`]. The flashed ones have 0.
+    /// Always 0.
     pub generation: u16,
 }
 
@@ -118,6 +118,11 @@ impl Hello {
     /// For how long at least the device has been up, if it has had no welcome since.
     pub fn waited_ms(&self) -> Option<u64> {
         (self.round_trip_ms == 0).then(|| u64::from(self.counter / 2).saturating_sub(1) * WINDOW_MS)
+    }
+
+    /// The number of the key list that the clear header names.
+    pub fn peek_key_list(frame: &[u8]) -> Result<u16, Rejected> {
+        Ok(Reader(&sized::<{ Self::LEN }>(Kind::Hello, frame)?[HEADER - 2..]).u16())
     }
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {

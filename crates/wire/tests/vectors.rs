@@ -56,7 +56,6 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     };
     let batch = Batch::seal(4, [reading, next], &telemetry, &mut [0; MAX_DATAGRAM]).unwrap().0.to_vec();
     let slow = SlowReading { reading, pace: 1 };
-    let rekey = Rekey { device: 70_000, generation: 1, telemetry_key: control, control_key: telemetry };
     let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
     let headroom = Headroom { baseline_w: -400, up_w: 3000, down_w: 4500 }.into();
     let report = HeadroomReport { seat: SEAT, number: (3, 3), edition: 1, headroom };
@@ -151,7 +150,6 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let unnumbered = |it: Reading| Reading { head: ReadingHead { report: 0, ..it.head }, ..it };
     assert!(Batch::open(&batch, &telemetry).unwrap().readings().eq([reading, next].map(unnumbered)));
     assert_eq!(SlowReading::open(&slow.seal(&telemetry), &telemetry), Ok(slow));
-    assert!(Rekey::open(&rekey.seal(&Key(bytes_from(0x80))), &Key(bytes_from(0x80))) == Ok(rekey));
     assert_eq!(Welcome::open(&welcome.seal(&control, 1), &control), Ok(welcome));
     let parsed = Command::parse(&command).unwrap();
     assert_eq!((parsed.head, parsed.order_for(17), parsed.order_for(18)), (command_head, -200, -450));
@@ -192,7 +190,6 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("key list: number 2, the key of seed 60 to 7f, then the command key".into(), list.0.into()),
         ("batch: counter 4, the reading and one 200 ms later with 700 W".into(), batch),
         ("slow reading: the reading, of a meter that refreshes once a second".into(), slow.seal(&telemetry).into()),
-        ("rekey: generation 1, the two keys swapped, under the bytes 80 to 8f".into(), rekey.seal(&Key(bytes_from(0x80))).into()),
     ]
 }
 
@@ -207,7 +204,6 @@ fn is_accepted(bytes: &[u8]) -> bool {
         || Ack::open(bytes, &telemetry).is_ok()
         || Batch::open(bytes, &telemetry).is_ok()
         || SlowReading::open(bytes, &telemetry).is_ok()
-        || Rekey::open(bytes, &Key(bytes_from(0x80))).is_ok()
         || Join::open(bytes, &telemetry).is_ok()
         || HeadroomReport::open(bytes, &telemetry).is_ok()
         || Route::open(bytes, &telemetry).is_ok()

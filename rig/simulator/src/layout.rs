@@ -127,7 +127,7 @@ mod tests {
             host: String::new(),
             max_threads,
             relays: Vec::new(),
-            keys: Keys { telemetry: [0; 32], control: [0; 32], command: [0; 32] },
+            keys: Keys::default(),
             flash: Default::default(),
             record: None,
         }

@@ -7,8 +7,10 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use nordlicht_runtime::{ClusterDir, FactoryKeys};
 use nordlicht_scenario::Scenario;
 use nordlicht_wire::FeederId;
+use nordlicht_wire::{DeviceId, Key, KeyList, MasterKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,16 +37,35 @@ pub struct Plan {
     pub record: Option<PathBuf>,
 }
 
-/// What a factory needs to provision devices. Each device gets only its own two keys and `command`.
-#[derive(Clone, Serialize, Deserialize)]
+/// What a factory needs to provision devices. Each device gets only its own keys and the public ones.
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Keys {
-    /// The gateways' master key.
-    pub telemetry: [u8; 32],
-    /// The relays' master key.
-    pub control: [u8; 32],
+    /// The gateways' and the relays' master keys, for the generation of `key_list` and for each spare one.
+    pub masters: Vec<[[u8; 32]; 2]>,
     /// The controllers' public key.
     pub command: [u8; 32],
+    /// The public key that signs key lists, and the number of the one in force.
+    pub root: [u8; 32],
+    pub key_list: u16,
+}
+
+impl Keys {
+    pub fn of(cluster: &ClusterDir) -> anyhow::Result<Self> {
+        let FactoryKeys { root, list, masters } = cluster.factory_keys()?;
+        Ok(Self {
+            masters: masters.into_iter().map(|pair| pair.map(|master| master.0)).collect(),
+            command: cluster.command_public_key().to_bytes(),
+            root: root.to_bytes(),
+            key_list: list.number(),
+        })
+    }
+
+    /// The telemetry and control keys of a device that holds the key list with this number.
+    pub(crate) fn of_device(&self, id: DeviceId, list: u16) -> [Key; 2] {
+        let used = usize::from(KeyList::generation(list) - KeyList::generation(self.key_list));
+        self.masters[used.min(self.masters.len() - 1)].map(|master| MasterKey(master).device_key(id))
+    }
 }
 
 impl Plan {

@@ -64,6 +64,7 @@ struct Process<'a> {
 
 pub fn run(plan: &Plan) -> anyhow::Result<()> {
     plan.check()?;
+    anyhow::ensure!(!plan.keys.masters.is_empty(), "the plan has no master keys");
     let key =
         VerifyingKey::from_bytes(&plan.keys.command).ok().context("the plan's command key is invalid")?;
     let verifier = Arc::new(Verifier::new(key));

@@ -11,7 +11,6 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Dispatched, Done, Granted};
 use nordlicht_api::request::{Dispatch, Stream};
-use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{Order, Refusal, Request};
 use nordlicht_core::products::Capacity;
 use nordlicht_wire::RegionId;
@@ -96,11 +95,7 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
 /// It needs `If-Match` or `Given-At`. The answer is 412 if the region's power was ordered since.
 #[utoipa::path(post, path = "/v1/regions/{id}/stream", request_body = Stream,
     responses((status = OK, body = Granted)))]
-async fn stream(
-    caller: Operator,
-    Path(id): Path<String>,
-    body: Bytes,
-) -> Result<Json<Granted>, Failure> {
+async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result<Json<Granted>, Failure> {
     let (region, Stream { mw, hold_s }) = (one_region(&id)?, json(&body)?);
     caller.says_what_it_follows().await?;
     let (asked_w, order) = ((mw * 1e6).round() as i64, |power_w| Order::Stream { region, power_w, hold_s });

@@ -94,6 +94,14 @@ fn of_nodes(view: &View, out: &mut Families) {
         out.flag("node_up", "The coordinators hear this node.", at, node.state != NodeState::Down);
         out.flag("node_draining", "It is handing its work to others.", at, node.state == NodeState::Draining);
         out.flag("node_reporting", "This aggregator hears this node.", at, view.report(id).is_some());
+        if let Some(version) = &node.version {
+            out.add(
+                "node_info",
+                "The release that it runs.",
+                &at.replace('}', &format!(",version=\"{version}\"}}")),
+                1,
+            );
+        }
         if node.role == Role::Gateway {
             out.add("gateway_feeders", "Feeders that it owns.", at, node.feeders);
         }

@@ -155,6 +155,14 @@ async fn tell_time(State(api): State<Arc<Api>>, mut response: Response) -> Respo
     response
 }
 
+/// For a load balancer, so it needs no token and tells nothing of the fleet.
+async fn healthz(State(api): State<Arc<Api>>) -> Result<&'static str, Failure> {
+    if api.node.now() >= api.fresh_view().await?.tokens_until {
+        return Err(Failure::unavailable("this aggregator is cut off"));
+    }
+    Ok("ok\n")
+}
+
 fn router(api: Arc<Api>) -> Router {
     let document = OpenApi::new(Info::new("Nordlicht", env!("CARGO_PKG_VERSION")), Paths::new());
     let parts = [
@@ -186,6 +194,7 @@ fn router(api: Arc<Api>) -> Router {
     router
         .route_layer(axum::middleware::from_fn_with_state(rules, strict::check))
         .route("/openapi.json", get(|| async { ([(header::CONTENT_TYPE, "application/json")], document) }))
+        .route("/healthz", get(healthz))
         .merge(console::routes())
         .fallback(unknown)
         .layer(axum::middleware::map_response(failure::as_problem))

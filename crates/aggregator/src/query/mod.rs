@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod asking;
+mod key_change;
 pub(crate) mod marks;
 mod products;
 mod question;
@@ -9,6 +10,7 @@ pub(crate) mod reader;
 pub(crate) mod silence;
 mod slow;
 pub(crate) mod sources;
+mod spare;
 mod status;
 mod survival;
 pub(crate) mod unknown;

@@ -9,7 +9,7 @@ use nordlicht_api::reply::{
 use nordlicht_core::catalogue::Holdings;
 use nordlicht_core::message::admin::{HeldLease, Overview};
 use nordlicht_core::message::control::Load;
-use nordlicht_core::message::member::{FeederReport, Held, Report};
+use nordlicht_core::message::member::{FeederReport, GatewayReport, Held, Report};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{NodeId, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
@@ -23,6 +23,11 @@ impl View {
     pub fn report(&self, node: NodeId) -> Option<&Report> {
         let (heard, report) = self.cluster.reports.get(&node)?;
         (self.now.since(*heard) < FRESH).then_some(report)
+    }
+
+    pub(super) fn gateway_report(&self, node: NodeId) -> Option<&GatewayReport> {
+        let (heard, report) = self.cluster.gateways.get(&node)?;
+        report.gateway.as_ref().filter(|_| self.now.since(*heard) < FRESH)
     }
 
     pub(crate) fn overviews(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
@@ -204,6 +209,7 @@ impl View {
                 role: node.role,
                 id: node.index,
                 pid: self.report(node).and_then(|it| it.pid),
+                version: self.report(node).map(|it| it.version.map(|part| part.to_string()).join(".")),
                 // Without a leader the map stands still.
                 state: if leader.is_none() && self.report(node).is_none() {
                     NodeState::Down
@@ -286,6 +292,7 @@ impl View {
 
     pub fn status(&self, copies: &Copies, api: String, regions: Vec<Region>) -> Status {
         Status {
+            cannot_spare: self.cannot_spare(copies, &regions),
             api,
             nodes: self.nodes(),
             regions,
@@ -299,6 +306,7 @@ impl View {
             map_version: self.map.version,
             losses: copies.losses(),
             loop_time: self.loop_time(),
+            key_change: self.key_change(),
         }
     }
 }

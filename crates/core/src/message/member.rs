@@ -202,6 +202,12 @@ pub struct Report {
     /// Each appears in `/metrics` as `nordlicht_<name>`.
     pub gauges: BTreeMap<String, f64>,
     pub pid: Option<u32>,
+    /// The release that it runs.
+    pub version: [u16; 3],
+    /// A relay's or controller's: since its start, it has not yet learnt all that it needs to stand in for another.
+    pub is_starting: bool,
+    /// A gateway's or relay's.
+    pub device_keys: Option<DeviceKeysHeld>,
     /// None until it has the time and a roster.
     pub roster: Option<RosterHeld>,
     /// Since then it has been warned of an enrolment, or as a coordinator been ready to apply it. The enrolment may
@@ -257,6 +263,15 @@ impl Report {
     }
 }
 
+/// The generations of the devices' keys that a node accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceKeysHeld {
+    pub oldest: u8,
+    pub newest: u8,
+    /// A relay's: the one that it tells devices to use.
+    pub announced: Option<u8>,
+}
+
 /// Which roster a node had in which window. Aggregators notice by it that they lack one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RosterHeld {
@@ -293,6 +308,8 @@ pub struct GatewayReport {
     pub map_version: u64,
     /// In rising order, the feeders that it may still save as one of a pair which that map has replaced.
     pub parting: Vec<FeederId>,
+    /// The devices of its feeders that it has heard under the newer of two generations of keys.
+    pub with_new_keys: u32,
     /// Its log has been trimmed up to here.
     pub log_from: Window,
     /// The version of the catalogue by which this boot last deleted a sealed file. An older one may still list it.

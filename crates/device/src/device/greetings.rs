@@ -13,7 +13,7 @@ use crate::backlog::Status;
 use crate::greeter::{BOTH, Need, Situation};
 use crate::schedule::FIRST_ROUND_TRIP_MS;
 use crate::tickets::Kept;
-use crate::{Backlog, DeviceTime, Event, Held, Host, Path, Stop};
+use crate::{Backlog, DeviceTime, Event, Held, Host, NewKeys, Path, Stop};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
@@ -162,7 +162,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 counter: attempt.counter(relay),
                 bundled: attempt.bundled,
                 round_trip_ms: greeter.round_trip_ms,
-                key_list: host.command_keys().map_or(u16::MAX, |keys| keys.number()),
+                key_list: host.key_list(),
                 claim: self.claim(),
                 missed,
                 lacks_acks: situation.is_unheard,
@@ -287,16 +287,23 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         list: &KeyList,
         host: &mut impl Host,
     ) -> Result<(), Rejected> {
-        let Some(keys) = host.command_keys().filter(|keys| list.number() > keys.number()) else {
+        if list.number() <= host.key_list() {
             return Ok(());
-        };
+        }
+        let NewKeys { withdraws, keys: [telemetry_key, control_key] } = host.take_key_list(list)?;
         // A thief may have raised the fence, or a stop's stamp, out of any controller's reach.
-        if keys.take(list)? {
+        if withdraws {
             self.orders.start_over(now);
             self.orders.stop = Stop::default();
             host.save_stop(Stop::default());
         }
-        host.save_key_list(list);
+        if core::mem::replace(&mut self.telemetry_key, telemetry_key) != telemetry_key {
+            // A thief may have raised the map's version. The device's rank changes with its key.
+            let contacts = self.contacts_mut();
+            (contacts.control_key, contacts.route_version) = (control_key, 0);
+            (0..2).for_each(|relay| contacts.greeter.on_new_relay(relay));
+            self.greet(now, host);
+        }
         Ok(())
     }
 

@@ -79,8 +79,14 @@ impl Host for Wires {
         }
     }
 
-    fn command_keys(&mut self) -> Option<&mut CommandKeys> {
-        self.keys.as_mut()
+    fn key_list(&self) -> u16 {
+        self.keys.as_ref().map_or(u16::MAX, CommandKeys::number)
+    }
+
+    fn take_key_list(&mut self, list: &KeyList) -> Result<NewKeys, Rejected> {
+        let generation = KeyList::generation(list.number());
+        let keys = [TELEMETRY, CONTROL].map(|key| Key(key.0.map(|byte| byte + 16 * generation)));
+        Ok(NewKeys { withdraws: self.keys.as_mut().unwrap().take(list)?, keys })
     }
 
     fn note(&mut self, event: Event) {

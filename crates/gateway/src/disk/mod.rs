@@ -101,6 +101,7 @@ pub enum Read {
     },
 }
 
+#[allow(clippy::large_enum_variant, reason = "few wait at a time")]
 pub enum Done {
     /// The writer compares blocks until it says `United`. That time is not the disk's.
     Uniting,

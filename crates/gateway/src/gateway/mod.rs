@@ -20,7 +20,7 @@ use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{FeederId, MasterKey};
+use nordlicht_wire::{FeederId, MasterKeys};
 
 use crate::budget::Budget;
 use crate::counters::Counters;
@@ -58,7 +58,7 @@ const TICKS_A_SECOND: u64 = 20;
 /// No ack or total leaves before its readings are fsynced here and on another gateway.
 pub struct Gateway {
     me: NodeId,
-    master: MasterKey,
+    master: MasterKeys,
     member: Member,
     live: LiveView,
     /// The map and roster that the feeders' roles and intakes follow.
@@ -105,7 +105,7 @@ impl Gateway {
     pub fn new(
         me: NodeId,
         coordinators: Vec<NodeId>,
-        master: MasterKey,
+        master: impl Into<MasterKeys>,
         random: u128,
         feeders: Feeders,
         log: FoundLog,
@@ -114,7 +114,7 @@ impl Gateway {
         let saved_until = feeders.end().max(log.trimmed_at());
         Self {
             me,
-            master,
+            master: master.into(),
             member: Member::new(me, coordinators, boot).having_saved(saved_until, feeders.witnesses()),
             live: LiveView::new(me),
             view: None,
@@ -402,7 +402,8 @@ mod tests {
     fn no_commit_begins_while_acks_wait_and_none_counts_as_sent_before_it_is() {
         let (me, coordinator, now) = (Role::Gateway.node(0), Role::Coordinator.node(0), Mono(0));
         let (feeders, log, mut out) = Default::default();
-        let mut gateway = Gateway::new(me, vec![coordinator], MasterKey([7; 32]), 0, feeders, log);
+        let mut gateway =
+            Gateway::new(me, vec![coordinator], nordlicht_wire::MasterKey([7; 32]), 0, feeders, log);
         let echo = Echo {
             boot: 0,
             sent: now,

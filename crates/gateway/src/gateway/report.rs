@@ -81,6 +81,7 @@ impl Gateway {
         let gateway = GatewayReport {
             map_version: self.view.as_ref().map_or(0, |(map, _)| map.version),
             parting,
+            with_new_keys: self.feeders.all_owned().map(|owned| owned.intake.next_keys.taken).sum(),
             stamp: self.files.stamp,
             copy_boots: self.copy_boots.clone(),
             gathered: self.gathered.clone(),

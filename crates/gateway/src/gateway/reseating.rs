@@ -28,10 +28,7 @@ impl Gateway {
                 owned.intake.on_refused(head.seat.index, verdict, &mut self.counters);
             }
             let ack = Ack::of(&head, stray.print, verdict, credit);
-            replies.reply(
-                stray.from,
-                &ack.seal(&self.master.device_key(stray.device), self.workers[0].next_unique()),
-            );
+            replies.reply(stray.from, &ack.seal(&stray.key, self.workers[0].next_unique()));
         }
         for some in detours.chunks(DETOURS_IN_A_MESSAGE) {
             for (relay, _) in map.with_role(Role::Relay) {

@@ -3,6 +3,7 @@
 mod acks;
 pub mod admission;
 mod contacts;
+mod next_keys;
 pub mod pool;
 mod readings;
 mod rejects;
@@ -19,12 +20,13 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Credit, FeederId, HeadroomReport, Join, Key, MasterKey, Reading, ReadingHead, Rejected, SeatId, Values,
+    Credit, FeederId, HeadroomReport, Join, Key, MasterKeys, Reading, ReadingHead, Rejected, SeatId, Values,
     Window,
 };
 
 use self::acks::Note;
 use self::contacts::Contacts;
+use self::next_keys::NextKeys;
 use self::summaries::Summaries;
 use crate::budget::Class;
 use crate::counters::Counters;
@@ -132,6 +134,7 @@ pub struct Intake {
     joins: usize,
     pub headrooms: Headrooms,
     pub contacts: Contacts,
+    pub next_keys: NextKeys,
 }
 
 impl Intake {
@@ -154,11 +157,12 @@ impl Intake {
             joins,
             headrooms: Headrooms::default(),
             contacts: Contacts::new(now),
+            next_keys: NextKeys::default(),
         }
     }
 
     /// Adds the table's new seats, and notes when enrolments start and end.
-    pub fn enrol(&mut self, table: &SeatTable, master: &MasterKey) {
+    pub fn enrol(&mut self, table: &SeatTable, master: &MasterKeys) {
         self.seat_states.reserve_exact((table.seats() as usize).saturating_sub(self.seat_states.len()));
         for (seats, term) in table.terms() {
             let ends = !term.is_open();
@@ -168,7 +172,8 @@ impl Intake {
                     seat_state.ends = ends;
                     continue;
                 }
-                let key = master.device_key(device);
+                let key = master.current.device_key(device);
+                self.next_keys.keys.extend(master.next.as_ref().map(|next| next.device_key(device)));
                 let (slots, source, dense, sender, quota) = Default::default();
                 self.seat_states.push(SeatState { key, slots, source, dense, sender, quota, ends });
             }
@@ -192,7 +197,7 @@ impl Intake {
         if seat_state.quota.answers > 0 || seat_state.slots != 0 {
             return shed(&mut counters.shed_joins);
         }
-        if Join::open(frame, &seat_state.key).is_err() {
+        if self.next_keys.open(seat, &mut seat_state.key, |key| Join::open(frame, key)).is_err() {
             self.contacts.on_refused(seat, Cause::WrongKey);
             return shed(&mut counters.rejected_forged);
         }
@@ -202,15 +207,17 @@ impl Intake {
 
     pub fn take_headroom(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) {
         let seats = self.seat_states.len();
-        *match self.seat_states.get(seat as usize) {
+        *match self.seat_states.get_mut(seat as usize) {
             None => &mut counters.rejected_unknown_seat,
             Some(_) if !self.headrooms.admit(seat as usize, seats) => &mut counters.shed_headroom_reports,
-            Some(seat_state) => match HeadroomReport::open(frame, &seat_state.key) {
-                Ok(report) if self.headrooms.on_report(&report, seats) => &mut counters.headroom_reports,
-                Ok(_) => &mut counters.shed_headroom_reports,
-                Err(Rejected::Forged) => &mut counters.rejected_forged,
-                Err(Rejected::Malformed) => &mut counters.rejected_malformed,
-            },
+            Some(seat_state) => {
+                match self.next_keys.open(seat, &mut seat_state.key, |key| HeadroomReport::open(frame, key)) {
+                    Ok(report) if self.headrooms.on_report(&report, seats) => &mut counters.headroom_reports,
+                    Ok(_) => &mut counters.shed_headroom_reports,
+                    Err(Rejected::Forged) => &mut counters.rejected_forged,
+                    Err(Rejected::Malformed) => &mut counters.rejected_malformed,
+                }
+            }
         } += 1;
     }
 

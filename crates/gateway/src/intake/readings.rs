@@ -147,7 +147,7 @@ impl Intake {
             counters.shed_over_credit += Batch::count_of(frame) as u64;
             return None;
         }
-        let Ok(batch) = Batch::open(frame, &seat_state.key) else {
+        let Ok(batch) = self.next_keys.open(seat, &mut seat_state.key, |key| Batch::open(frame, key)) else {
             self.contacts.on_refused(seat, Cause::WrongKey);
             return shed(&mut counters.rejected_forged);
         };
@@ -231,7 +231,7 @@ impl Intake {
                 continue;
             };
             worker.counters.frames_opened += 1;
-            let Ok(values) = frame.open(&seat_state.key) else {
+            let Ok(values) = self.next_keys.open(seat, &mut seat_state.key, |key| frame.open(key)) else {
                 worker.counters.rejected_forged += 1;
                 self.contacts.on_refused(seat, Cause::WrongKey);
                 continue;

@@ -65,7 +65,15 @@ impl Intake {
         let (seat, from) = (head.seat.index, self.sources[source as usize]);
         self.seat_states[seat as usize].quota.answers += 1;
         let held = context.table.device(seat).zip(context.table.term(seat));
-        context.worker.misseated.extend(held.map(|(device, term)| Stray { device, head, print, term, from }));
+        let key = self.seat_states[head.seat.index as usize].key;
+        context.worker.misseated.extend(held.map(|(device, term)| Stray {
+            device,
+            key,
+            head,
+            print,
+            term,
+            from,
+        }));
     }
 
     /// Counts a refusal, and keeps its cause for an operator who asks about the seat.

@@ -52,7 +52,7 @@ fn bench() -> Bench {
         run(11, 1, NOW.minus(10), true),
     ];
     let (mut intake, table) = (Intake::new(0, NOW), runs.into_iter().collect::<SeatTable>());
-    intake.enrol(&table, &MASTER);
+    intake.enrol(&table, &MASTER.into());
     let ((ledger, worker), affords) = (Default::default(), Class::Upkeep);
     let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     let mut vouched = Vouched::default();
@@ -139,7 +139,7 @@ impl Bench {
     /// The gateway has been the copy, and becomes the owner.
     fn take_over(&mut self) {
         self.intake = Intake::new(0, Window::of_ms(self.now_ms));
-        self.intake.enrol(&self.table, &MASTER);
+        self.intake.enrol(&self.table, &MASTER.into());
     }
 
     fn refusals(&self) -> Vec<Verdict> {

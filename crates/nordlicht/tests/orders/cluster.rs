@@ -14,7 +14,7 @@ use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_runtime::{ClusterDir, ClusterSpec, Counts, Fleet, provision, true_monotonic_us};
 use nordlicht_scenario::Scenario;
 use nordlicht_simulator::plan::{Keys, Plan};
-use nordlicht_simulator::protocol::Order;
+use nordlicht_simulator::protocol::{Event, Live, Order};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -92,21 +92,34 @@ impl Cluster {
             host: "test".into(),
             max_threads: 1,
             relays: dir.relay_addresses(),
-            keys: Keys {
-                telemetry: dir.telemetry_key().0,
-                control: dir.control_key().0,
-                command: dir.command_public_key().to_bytes(),
-            },
+            keys: Keys::of(dir).unwrap(),
             flash: self.path("flash"),
             record: None,
         };
         plan.save(&path).unwrap();
+        self.power_devices();
+    }
+
+    /// They boot with the keys that they were flashed with.
+    pub fn power_devices(&mut self) {
+        let events = File::create(self.path("devices.jsonl")).unwrap();
         let mut simulate = self.command("simulate --plan plan.json");
-        let mut child =
-            simulate.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        let start = serde_json::to_string(&Order::Start { zero_us: true_monotonic_us() }).unwrap();
-        writeln!(child.stdin.as_mut().unwrap(), "{start}").unwrap();
+        let child = simulate.stdin(Stdio::piped()).stdout(events).stderr(Stdio::null()).spawn().unwrap();
         self.devices = Some(Process(child));
+        self.tell_devices(&Order::Start { zero_us: true_monotonic_us() });
+    }
+
+    pub fn tell_devices(&mut self, order: &Order) {
+        let input = self.devices.as_mut().unwrap().0.stdin.as_mut().unwrap();
+        writeln!(input, "{}", serde_json::to_string(order).unwrap()).unwrap();
+    }
+
+    /// What the devices last said of themselves.
+    pub fn devices(&self) -> Live {
+        let events = fs::read_to_string(self.path("devices.jsonl")).unwrap();
+        let live =
+            |line| if let Ok(Event::Live(live)) = serde_json::from_str(line) { Some(live) } else { None };
+        events.lines().rev().find_map(live).unwrap_or_default()
     }
 
     pub fn kill_devices(&mut self) {

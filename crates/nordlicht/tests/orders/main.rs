@@ -6,6 +6,7 @@ mod cluster;
 mod common;
 mod defaults;
 mod folders;
+mod keys;
 mod linearizable;
 mod load;
 mod owners;

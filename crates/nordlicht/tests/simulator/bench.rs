@@ -82,9 +82,9 @@ impl Bench {
             max_threads: 2,
             relays: vec![sockets[0].local_addr(), sockets[1].local_addr()],
             keys: Keys {
-                telemetry: TELEMETRY.0,
-                control: CONTROL.0,
+                masters: vec![[TELEMETRY.0, CONTROL.0]],
                 command: signing().verifying_key().to_bytes(),
+                ..Keys::default()
             },
             flash: dir.join("flash"),
             record: Some(dir.join("record")),

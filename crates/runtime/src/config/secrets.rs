@@ -5,8 +5,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use nordlicht_core::message::member::DeviceKeysHeld;
 use nordlicht_core::{NodeId, Role};
-use nordlicht_wire::{KeyList, MasterKey, SigningKey, VerifyingKey};
+use nordlicht_wire::{KeyList, MasterKey, MasterKeys, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use super::ArchiveKey;
@@ -44,9 +45,13 @@ pub struct Secrets {
     pub(crate) cluster: Option<String>,
     pub(crate) telemetry_key: Option<Key32>,
     pub(crate) control_key: Option<Key32>,
+    /// The generation of that master key.
+    pub(crate) master_generation: Option<u8>,
+    /// The role's master key of the next generation, while the fleet changes to it.
+    pub(crate) next_master_key: Option<Key32>,
     pub(crate) signing_key: Option<Key32>,
     pub(crate) command_public_key: Option<Key32>,
-    /// In hexadecimal. A relay has it once the command key has been rotated.
+    /// In hexadecimal. A relay has it once the command key or the devices' keys have been rotated.
     pub(crate) key_list: Option<String>,
     pub(crate) token_public_key: Option<Key32>,
     pub(crate) api_tls: Option<ApiTls>,
@@ -121,12 +126,25 @@ impl Secrets {
         Ok(secrets)
     }
 
-    pub fn telemetry_key(&self) -> Result<MasterKey> {
-        Ok(MasterKey(self.telemetry_key.context("`telemetry_key` is missing")?.0))
+    pub fn telemetry_key(&self) -> Result<MasterKeys> {
+        Ok(self.master_keys(self.telemetry_key.context("`telemetry_key` is missing")?))
     }
 
-    pub fn control_key(&self) -> Result<MasterKey> {
-        Ok(MasterKey(self.control_key.context("`control_key` is missing")?.0))
+    pub fn control_key(&self) -> Result<MasterKeys> {
+        Ok(self.master_keys(self.control_key.context("`control_key` is missing")?))
+    }
+
+    fn master_keys(&self, current: Key32) -> MasterKeys {
+        let (current, next) = (MasterKey(current.0), self.next_master_key.map(|key| MasterKey(key.0)));
+        MasterKeys { generation: self.master_generation.unwrap_or(0), current, next }
+    }
+
+    /// How far a gateway or relay has come in a rotation of the devices' keys.
+    pub fn device_keys(&self) -> Option<DeviceKeysHeld> {
+        let MasterKeys { generation, next, .. } = self.master_keys(self.telemetry_key.or(self.control_key)?);
+        let list = self.key_list().ok().flatten().map_or(0, |list| KeyList::generation(list.number()));
+        let newest = generation.saturating_add(next.is_some().into());
+        Some(DeviceKeysHeld { oldest: generation, newest, announced: self.control_key.and(Some(list)) })
     }
 
     pub fn signing_key(&self) -> Result<SigningKey> {

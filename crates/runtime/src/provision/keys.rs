@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nordlicht_core::{NodeId, Role};
-use nordlicht_wire::{KeyList, VerifyingKey};
+use nordlicht_wire::{KeyList, MasterKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use super::certificates::{LinkAuthority, api_authority, api_certificate};
 use crate::config::{ElderKey, Key32, LinkGeneration, LinkSecrets, OPERATOR};
 use crate::{ApiTls, ArchiveKey, ClusterSpec, Secrets};
 
+/// So many times a device's keys can be replaced before it must be flashed again. Each takes 32 bytes of its flash.
+const SPARE_GENERATIONS: u8 = 16;
 const FORMER_TOKEN_KEYS: usize = 2;
 const FORMER_AUTHORITY_S: u64 = 86_400;
 
@@ -19,8 +21,13 @@ const FORMER_AUTHORITY_S: u64 = 86_400;
 pub struct RootKeys {
     /// What data folders call the cluster. A folder made by 0.2 has none until it is next written.
     pub cluster: Option<String>,
-    pub telemetry: Key32,
-    pub control: Key32,
+    /// The master keys of generation 0.
+    telemetry: Key32,
+    control: Key32,
+    /// Gives those of all later generations. A folder made by 0.4 has none until it is next written.
+    spares: Option<Key32>,
+    /// The last step of a rotation of the devices' keys, until that has ended.
+    devices_step: Option<RotationStep>,
     pub command: Key32,
     pub token: Key32,
     /// Newest first. New tokens are signed with these too, for the nodes that have not been restarted yet.
@@ -79,6 +86,15 @@ struct FormerAuthority {
     until_s: u64,
 }
 
+/// What devices are flashed from.
+pub struct FactoryKeys {
+    /// It checks key lists.
+    pub root: VerifyingKey,
+    pub list: KeyList,
+    /// The telemetry and control master keys of the list's generation, and of each spare one.
+    pub masters: Vec<[MasterKey; 2]>,
+}
+
 /// Those at two neighbouring steps understand each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RotationStep {
@@ -101,6 +117,8 @@ impl RootKeys {
             former_api_authorities: Vec::new(),
             telemetry: Key32::random(),
             control: Key32::random(),
+            spares: None,
+            devices_step: None,
             command: Key32::random(),
             token: Key32::random(),
             key_list: None,
@@ -115,6 +133,7 @@ impl RootKeys {
     /// Notes the nodes that are new, and certifies the aggregators whose names are.
     pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
         self.list_keys();
+        self.spares.get_or_insert_with(Key32::random);
         if spec.archive.is_some() {
             let variables = ArchiveKey::VARIABLES;
             let key = ArchiveKey::in_environment(variables)?.or(self.archive.take());
@@ -170,7 +189,11 @@ impl RootKeys {
             (list.retiring, self.command) = (Some(signing), next);
             return Ok(RotationStep::Speak);
         }
-        list.number = list.number.checked_add(1).context("the command key can't be rotated again")?;
+        ensure!(
+            list.number % 256 < 255,
+            "the key list's numbers are used up; run `nordlicht rotate devices` first"
+        );
+        list.number += 1;
         if list.retiring.take().is_some() {
             return Ok(RotationStep::Retire);
         }
@@ -178,8 +201,45 @@ impl RootKeys {
         Ok(RotationStep::Accept)
     }
 
+    pub fn rotate_devices(&mut self) -> Result<RotationStep> {
+        ensure!(self.spares.is_some(), "no device has spare keys yet; run `nordlicht init`, and flash them");
+        let next = self.generation().checked_add(1).context("the devices' keys can't be rotated again");
+        let step = match self.devices_step {
+            None => next.map(|_| RotationStep::Accept)?,
+            Some(RotationStep::Accept) => {
+                self.list_keys().number = u16::from(next?) << 8;
+                RotationStep::Speak
+            }
+            Some(_) => RotationStep::Retire,
+        };
+        self.devices_step = (step != RotationStep::Retire).then_some(step);
+        Ok(step)
+    }
+
+    /// The one that devices are told to use.
+    pub fn generation(&self) -> u8 {
+        self.key_list.as_ref().map_or(0, |list| KeyList::generation(list.number))
+    }
+
+    /// The telemetry and control master keys. Those of one generation tell nothing about another's.
+    pub fn masters(&self, generation: u8) -> [Key32; 2] {
+        match self.spares.filter(|_| generation > 0) {
+            Some(spares) => {
+                ["telemetry", "control"].map(|role| spares.derive(format_args!("{role} {generation}")))
+            }
+            None => [self.telemetry, self.control],
+        }
+    }
+
+    pub fn factory_keys(&self) -> Option<FactoryKeys> {
+        let ((root, list), first) = (self.spares.and(self.signed_list())?, self.generation());
+        let generations = first..=first.saturating_add(SPARE_GENERATIONS);
+        let masters = generations.map(|it| self.masters(it).map(|key| MasterKey(key.0))).collect();
+        Some(FactoryKeys { root, list, masters })
+    }
+
     /// The root key's public half, and the list in force.
-    pub fn signed_list(&self) -> Option<(VerifyingKey, KeyList)> {
+    fn signed_list(&self) -> Option<(VerifyingKey, KeyList)> {
         let ListKeys { root, number, next, retiring } = self.key_list.as_ref()?;
         let keys = [next, retiring].map(|key| key.unwrap_or(self.command).signing_key().verifying_key());
         Some((root.signing_key().verifying_key(), KeyList::sign(*number, keys, &root.signing_key())))
@@ -222,6 +282,12 @@ impl RootKeys {
         let public = |key: Key32| Key32(key.signing_key().verifying_key().to_bytes());
         let only = |roles: &[Role], key| roles.contains(&id.role).then_some(key);
         let rotated = self.signed_list().map(|(_, list)| list).filter(|list| list.number() > 1);
+        let oldest =
+            self.generation().saturating_sub((self.devices_step == Some(RotationStep::Speak)).into());
+        let master = |generation| {
+            let [telemetry, control] = self.masters(generation);
+            only(&[Role::Gateway], telemetry).or(only(&[Role::Relay], control))
+        };
         Ok(Secrets {
             cluster: self.cluster.clone(),
             archive_key: match id.role {
@@ -229,8 +295,10 @@ impl RootKeys {
                 Role::Aggregator => self.archive.clone(),
                 _ => None,
             },
-            telemetry_key: only(&[Role::Gateway], self.telemetry),
-            control_key: only(&[Role::Relay], self.control),
+            telemetry_key: master(oldest).filter(|_| id.role == Role::Gateway),
+            control_key: master(oldest).filter(|_| id.role == Role::Relay),
+            master_generation: master(oldest).and(Some(oldest)),
+            next_master_key: self.devices_step.and_then(|_| master(oldest + 1)),
             signing_key: only(&[Role::Controller], self.command),
             command_public_key: Some(public(self.command)),
             key_list: rotated.filter(|_| id.role == Role::Relay).map(|list| hex::encode(list.0)),

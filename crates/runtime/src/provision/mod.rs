@@ -17,9 +17,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-pub use keys::RotationStep;
+pub use keys::{FactoryKeys, RotationStep};
 use nordlicht_core::{NodeId, Role};
-use nordlicht_wire::{KeyList, MasterKey, SigningKey, VerifyingKey};
+use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
 
 use self::keys::RootKeys;
 use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes};
@@ -104,6 +104,11 @@ impl ClusterDir {
         Self::rotate(dir, "command", RootKeys::rotate_command)
     }
 
+    /// Takes the next of the three steps that replace both master keys, and with them every device's keys.
+    pub fn rotate_devices(dir: &Path) -> Result<RotationStep> {
+        Self::rotate(dir, "devices", RootKeys::rotate_devices)
+    }
+
     /// Replaces the key that signs tokens, which ends every token.
     pub fn rotate_tokens(dir: &Path) -> Result<RotationStep> {
         Self::rotate(dir, "tokens", RootKeys::rotate_tokens)
@@ -165,21 +170,20 @@ impl ClusterDir {
     }
 
     pub fn telemetry_key(&self) -> MasterKey {
-        MasterKey(self.keys.telemetry.0)
+        MasterKey(self.keys.masters(self.keys.generation())[0].0)
     }
 
     pub fn control_key(&self) -> MasterKey {
-        MasterKey(self.keys.control.0)
+        MasterKey(self.keys.masters(self.keys.generation())[1].0)
     }
 
     pub fn command_public_key(&self) -> VerifyingKey {
         self.keys.command.signing_key().verifying_key()
     }
 
-    /// What lets a device take new command keys: the root key's public half, and the list in force.
-    /// A folder that 0.1.0 made has none until `init` has run again.
-    pub fn key_list(&self) -> Option<(VerifyingKey, KeyList)> {
-        self.keys.signed_list()
+    pub fn factory_keys(&self) -> Result<FactoryKeys> {
+        let advice = "this cluster lacks keys that devices need; run `nordlicht init` again first";
+        self.keys.factory_keys().context(advice)
     }
 
     pub fn token_signing_key(&self) -> SigningKey {

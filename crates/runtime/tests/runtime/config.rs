@@ -153,9 +153,10 @@ fn a_folder_from_before_key_lists_opens_and_gains_a_root_key_with_no_other_chang
     let mut table: toml::Table = fs::read_to_string(&keys).unwrap().parse().unwrap();
     table.remove("key_list").unwrap();
     fs::write(&keys, table.to_string()).unwrap();
-    assert!(ClusterDir::open(&dir.path).unwrap().key_list().is_none());
+    assert!(ClusterDir::open(&dir.path).unwrap().factory_keys().is_err());
 
-    let (root, list) = provision(&dir.spec, &dir.path).unwrap().key_list().unwrap();
+    let nordlicht_runtime::FactoryKeys { root, list, .. } =
+        provision(&dir.spec, &dir.path).unwrap().factory_keys().unwrap();
     assert_eq!(list.verify(&root), Ok([dir.command_public_key(); 2]));
     assert!(!secrets.contains("key_list") && fs::read_to_string(&relay).unwrap() == secrets);
 }

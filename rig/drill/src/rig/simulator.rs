@@ -26,11 +26,7 @@ pub fn plan(scenario: &Scenario, cluster: &ClusterDir, host: &str) -> Plan {
         feeders: scenario.fleet.feeder_ids().collect(),
         max_threads: super::cores(),
         relays: cluster.relay_addresses(),
-        keys: Keys {
-            telemetry: cluster.telemetry_key().0,
-            control: cluster.control_key().0,
-            command: cluster.command_public_key().to_bytes(),
-        },
+        keys: Keys::of(cluster).expect("the folder has just been provisioned"),
         flash: cluster.path.join("flash"),
         record: None,
     }

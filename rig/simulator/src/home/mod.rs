@@ -19,7 +19,7 @@ use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision, Stop};
 use nordlicht_record::{Outcome, Recorder};
 use nordlicht_runtime::prefetch_all;
 use nordlicht_scenario::{Draws, Gaussian, Zone};
-use nordlicht_wire::{Claim, Class, DeviceId, Key, MasterKey, Reading};
+use nordlicht_wire::{Claim, Class, DeviceId, Key, Reading};
 
 pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
@@ -40,8 +40,7 @@ const MAX_CLOCK_START_US: u64 = 1 << 41;
 
 /// What gives devices their keys.
 pub struct Factory {
-    pub telemetry: MasterKey,
-    pub control: MasterKey,
+    pub keys: crate::plan::Keys,
     pub relays: Vec<SocketAddr>,
     /// The count for a device that boots now.
     pub boot: u32,
@@ -50,15 +49,15 @@ pub struct Factory {
 }
 
 impl Factory {
-    fn provision(&self, id: DeviceId, has_concentrator: bool, claim: Claim, stop: Stop) -> Provision {
-        Provision {
-            id,
-            telemetry_key: self.telemetry.device_key(id),
-            control_key: self.control.device_key(id),
-            has_concentrator,
-            claim,
-            stop,
-        }
+    fn provision(
+        &self,
+        (id, key_list): (DeviceId, u16),
+        has_concentrator: bool,
+        claim: Claim,
+        stop: Stop,
+    ) -> Provision {
+        let [telemetry_key, control_key] = self.keys.of_device(id, key_list);
+        Provision { id, telemetry_key, control_key, has_concentrator, claim, stop }
     }
 }
 
@@ -219,6 +218,7 @@ pub struct Papers {
     pub stuck_mhz: u16,
     /// What it has in flash.
     stop: Stop,
+    key_list: u16,
     id: DeviceId,
     /// Its feeder's number in the fleet.
     feeder: u16,
@@ -264,8 +264,12 @@ impl Home {
     ) -> (Self, Papers) {
         let battery =
             if appliance.class == Class::Battery { Battery::new(charge) } else { Battery::default() };
-        let provision =
-            factory.provision(id, false, appliance.claim(0.0, &battery, factory.battery_wh), Stop::default());
+        let provision = factory.provision(
+            (id, factory.keys.key_list),
+            false,
+            appliance.claim(0.0, &battery, factory.battery_wh),
+            Stop::default(),
+        );
         let household = Household {
             appliance,
             clock: Clock::new(0, DeviceTime(0), 0),
@@ -285,6 +289,7 @@ impl Home {
             replay: None,
             stuck_mhz: 0,
             stop: provision.stop,
+            key_list: factory.keys.key_list,
             id,
             feeder: feeder.0,
         };
@@ -298,8 +303,12 @@ impl Home {
         }
         line.set_gateway(None);
         let claim = self.household.appliance.claim(0.0, &self.battery, world.factory.battery_wh);
-        let provision =
-            world.factory.provision(papers.id, line.concentrator != NO_CONCENTRATOR, claim, papers.stop);
+        let provision = world.factory.provision(
+            (papers.id, papers.key_list),
+            line.concentrator != NO_CONCENTRATOR,
+            claim,
+            papers.stop,
+        );
         let start = DeviceTime(world.rng.u64(..MAX_CLOCK_START_US));
         self.household.clock = Clock::new(now_us, start, self.household.clock.drift_ppm());
         self.household.appliance.at_us = now_us;

@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_device::{DeviceTime, Event, Host, Order, Path, Stop};
+use nordlicht_device::{DeviceTime, Event, Host, NewKeys, Order, Path, Stop};
 use nordlicht_record::{Applied, Outcome, Sample};
 use nordlicht_runtime::true_monotonic_us;
 use nordlicht_scenario::Draws;
-use nordlicht_wire::{Command, Key, Kind, Reading, State, Values};
+use nordlicht_wire::{Command, Key, KeyList, Kind, Reading, Rejected, State, Values, VerifyingKey};
 
 use super::{Home, Household, World, misbehave};
 use crate::network::{Parsed, fault};
@@ -112,6 +112,10 @@ impl Host for Sampling<'_> {
         false
     }
 
+    fn key_list(&self) -> u16 {
+        self.world.papers[self.index as usize].key_list
+    }
+
     fn save_stop(&mut self, stop: Stop) {
         self.world.papers[self.index as usize].stop = stop;
     }
@@ -179,6 +183,19 @@ impl Host for Hearing<'_> {
     #[inline(always)]
     fn is_signed(&mut self, _: &Command<'_>) -> bool {
         self.command.is_some_and(|command| command.is_signed(&self.world.verifier))
+    }
+
+    /// A process's devices share the check of commands, so they take only the list's generation.
+    fn take_key_list(&mut self, list: &KeyList) -> Result<NewKeys, Rejected> {
+        let (factory, papers) = (&self.world.factory.keys, &mut self.world.papers[self.index as usize]);
+        list.verify(&VerifyingKey::from_bytes(&factory.root).map_err(|_| Rejected::Forged)?)?;
+        let keys = factory.of_device(papers.id, list.number());
+        (papers.key_list, papers.telemetry_key) = (list.number(), keys[0]);
+        Ok(NewKeys { withdraws: false, keys })
+    }
+
+    fn key_list(&self) -> u16 {
+        self.world.papers[self.index as usize].key_list
     }
 
     fn save_stop(&mut self, stop: Stop) {

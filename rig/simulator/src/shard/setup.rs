@@ -9,7 +9,7 @@ use nordlicht_core::Settings;
 use nordlicht_record::{Recorder, Setup, Watched, trace_one_in};
 use nordlicht_runtime::{advise_huge_pages, true_monotonic_us};
 use nordlicht_scenario::{Draws, Fleet, Gaussian, Meter, MeterKind, Scenario};
-use nordlicht_wire::{Class, DeviceId, MasterKey, Seat, phase_ms};
+use nordlicht_wire::{Class, DeviceId, Seat, phase_ms};
 
 use super::faults::Faults;
 use super::{Feeder, Shard};
@@ -60,10 +60,8 @@ impl Shard {
         let (scenario, fleet) = (&plan.scenario, &plan.scenario.fleet);
         let seed = Draws::new(scenario.seed, "shard").fork(plan.index.into()).bits(number as u64);
         let mut rng = Rng::with_seed(seed);
-        let (telemetry, control) = (MasterKey(plan.keys.telemetry), MasterKey(plan.keys.control));
         let factory = Factory {
-            telemetry,
-            control,
+            keys: plan.keys.clone(),
             relays: plan.relays.clone(),
             boot,
             battery_wh: fleet.battery_wh as f32,

@@ -15,7 +15,7 @@ use std::time::Duration;
 use nordlicht_core::message::roster::DEVICES_IN_A_QUESTION;
 use nordlicht_core::roster::Term;
 use nordlicht_core::{Mono, Roster};
-use nordlicht_wire::{DeviceId, FeederId, HORIZON_WINDOWS, ReadingHead, Refusal, Seat, Verdict, Window};
+use nordlicht_wire::{DeviceId, FeederId, HORIZON_WINDOWS, Key, ReadingHead, Refusal, Seat, Verdict, Window};
 
 /// Readings that wait, and histories. The devices of further readings send them again.
 const MOST: usize = 200_000;
@@ -33,9 +33,10 @@ const NOT_ENROLLED: Verdict = Verdict::Refused(Refusal::NotEnrolled);
 type History = Vec<(Seat, Term)>;
 
 /// An authentic, valid reading, and the term of the seat that it names.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Stray {
     pub device: DeviceId,
+    pub key: Key,
     pub head: ReadingHead,
     /// Its [`nordlicht_wire::Reading::print`].
     pub print: u32,
@@ -219,7 +220,10 @@ mod tests {
             boot: 1,
             report: 1,
         };
-        misseated.add(Mono(0), Stray { device: 7, head, print: 0, term, from: ([127, 0, 0, 1], 1).into() });
+        misseated.add(
+            Mono(0),
+            Stray { device: 7, key: Key([0; 16]), head, print: 0, term, from: ([127, 0, 0, 1], 1).into() },
+        );
         assert!(misseated.decide(Mono(0), Window(40), 1).unwrap().verdicts.is_empty());
         assert_eq!(misseated.question(Mono(0)), Some((vec![7], 0)));
         misseated.on_histories(1, Vec::from_iter(told.map(|it| (7, it))));
@@ -265,7 +269,10 @@ mod tests {
             boot: 1,
             report: 1,
         };
-        misseated.add(Mono(0), Stray { device: 7, head, print: 0, term, from: ([127, 0, 0, 1], 1).into() });
+        misseated.add(
+            Mono(0),
+            Stray { device: 7, key: Key([0; 16]), head, print: 0, term, from: ([127, 0, 0, 1], 1).into() },
+        );
         let (mut detours, mut verdict) = (Vec::new(), None);
         for now in (0..50).map(|round| Mono(0) + round * ROUND) {
             let Some(round) = misseated.decide(now, Window(40), 1) else { continue };

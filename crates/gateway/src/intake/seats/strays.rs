@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::roster::SeatTable;
-use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKey, Reading, Seat};
+use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKeys, Reading, Seat};
 
 use crate::counters::Counters;
 use crate::feeder::Bit;
@@ -39,7 +39,7 @@ impl Strays {
         (kind, frame): (Kind, &[u8]),
         seat: Seat,
         table: &SeatTable,
-        master: &MasterKey,
+        master: &MasterKeys,
         hurried: bool,
         counters: &mut Counters,
     ) -> Option<Key> {
@@ -59,11 +59,11 @@ impl Strays {
         }
         let Some(device) = table.device(seat.index) else { return shed(&mut counters.rejected_unknown_seat) };
         self.opened_in_all += 1;
-        let key = master.device_key(device);
-        let genuine = match kind {
-            Kind::Join => Join::open(frame, &key).is_ok(),
-            _ => Reading::open(frame, &key).is_ok(),
-        };
+        let proof = master.open(device, |key| match kind {
+            Kind::Join => Join::open(frame, key).map(drop),
+            _ => Reading::open(frame, key).map(drop),
+        });
+        let genuine = proof.is_ok();
         counters.rejected_forged += u64::from(!genuine);
         *opened += u32::from(genuine);
         // A seat that has ended says nothing of the owner, and its key may be a thief's.
@@ -72,7 +72,7 @@ impl Strays {
             seats.resize(seats.len().max(table.seats().div_ceil(64) as usize), 0);
             Bit::of(seats, seat.index).claim();
         }
-        genuine.then_some(key)
+        proof.ok().map(|((), (key, _))| key)
     }
 }
 
@@ -85,14 +85,15 @@ mod tests {
 
     #[test]
     fn only_enrolled_devices_speak_against_their_owner() {
-        let (ids, master) = (Ids::Consecutive { first: 0, count: 3 }, MasterKey([7; 32]));
+        let (ids, master) =
+            (Ids::Consecutive { first: 0, count: 3 }, MasterKeys::from(nordlicht_wire::MasterKey([7; 32])));
         let table = SeatTable::default().changed(ids.clone(), &[], Window(0));
         let (table, mut strays) =
             (table.changed(ids, &[(0, false), (1, true)], Window(9)), Strays::default());
         for index in 0..3 {
             let seat = Seat { feeder: 0, index };
             let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }
-                .seal(&master.device_key(index));
+                .seal(&master.current.device_key(index));
             let key =
                 strays.admit((Kind::Join, &frame), seat, &table, &master, false, &mut Counters::default());
             assert!(key.is_some(), "only its owner can tell a device that it has another seat");

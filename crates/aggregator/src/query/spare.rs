@@ -1,0 +1,74 @@
+//! Whether the cluster can spare any one node now, as a rolling restart must know.
+
+use nordlicht_api::reply::Region;
+use nordlicht_core::{NodeId, NodeState, Role};
+
+use crate::{Copies, View};
+
+impl View {
+    /// Every reason why it can't.
+    pub(super) fn cannot_spare(&self, copies: &Copies, regions: &[Region]) -> Vec<String> {
+        let mut reasons = Vec::new();
+        for role in Role::ALL {
+            let staying = self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);
+            if staying.count() < if role == Role::Coordinator { 3 } else { 2 } {
+                reasons.push(format!("there are too few {}s", role.name()));
+            }
+        }
+        let nodes = self.map.nodes.iter();
+        reasons
+            .extend(nodes.filter_map(|(node, info)| {
+                Some(format!("{node} {}", self.lack_of_node(*node, info.state)?))
+            }));
+        reasons.extend(
+            regions
+                .iter()
+                .filter_map(|it| Some(format!("region {} {}", it.window.id, self.lack_of_region(it)?))),
+        );
+        if self.leader().is_none() {
+            reasons.push("the coordinators have no leader".to_owned());
+        }
+        let one_copy = copies.one_copy().len();
+        if one_copy > 0 {
+            reasons.push(format!("{one_copy} feeders lack their second copy"));
+        }
+        let one_relay = self.map.placements.iter().filter(|it| it.relays[0] == it.relays[1]).count();
+        if one_relay > 0 {
+            reasons.push(format!("{one_relay} feeders have only one relay"));
+        }
+        reasons
+    }
+
+    fn lack_of_node(&self, node: NodeId, state: NodeState) -> Option<&'static str> {
+        let Some(report) = self.report(node).filter(|_| state != NodeState::Down) else {
+            return Some("is down");
+        };
+        let is_voting = || {
+            let overview = self.overviews().find(|(of, _)| *of == node);
+            overview.is_some_and(|(_, it)| it.leader.is_some() && it.map_version > 0)
+        };
+        if report.disk_failed || self.gateway_report(node).is_some_and(|it| it.disk_failed) {
+            Some("can't write to its disk")
+        } else if node.role == Role::Gateway && self.gateway_report(node).is_none_or(|it| it.is_behind) {
+            Some("has a backlog")
+        } else {
+            (report.is_starting || node.role == Role::Coordinator && !is_voting()).then_some("is catching up")
+        }
+    }
+
+    fn lack_of_region(&self, region: &Region) -> Option<&'static str> {
+        let has_history = |owner: &u16| {
+            let report = self.report(Role::Aggregator.node(*owner));
+            let held = report.and_then(|it| it.aggregator.as_ref()?.regions.get(&region.window.id));
+            let mut others = region.aggregators.iter().filter(|it| *it != owner);
+            held.is_some_and(|it| it.ready && others.all(|other| it.fetched_from.contains(other)))
+        };
+        if region.controller.is_none() {
+            Some("has no controller")
+        } else if region.aggregators.len() < 2 || !region.aggregators.iter().all(has_history) {
+            Some("is not yet with two aggregators")
+        } else {
+            (region.window.stale || region.commands_stale).then_some("is stale")
+        }
+    }
+}

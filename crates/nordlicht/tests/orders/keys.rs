@@ -1,0 +1,77 @@
+//! Both master keys are replaced under load, by the manual's steps.
+
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use nordlicht_core::Role;
+use nordlicht_runtime::ClusterDir;
+use nordlicht_simulator::protocol::Order;
+use nordlicht_wire::{Hello, Join, KeyList, MasterKey, Seat, Servers};
+
+use crate::cluster::*;
+
+fn take_step(cluster: &mut Cluster, step: u8, roles: &[Role]) {
+    assert!(cluster.run("rotate devices").contains(&format!("Step {step} of 3")));
+    let mut nodes = cluster.nodes();
+    nodes.retain(|node| roles.contains(&node.role));
+    while let Some(node) = nodes.pop() {
+        cluster.restart(node);
+        let status = cluster.run("status --wait 90");
+        if let [last] = nodes[..] {
+            assert!(status.contains(&format!("step {step} of 3 has yet to reach {last}.")), "{status}");
+        }
+    }
+}
+
+fn count(cluster: &Cluster, counter: &str) -> u64 {
+    cluster.await_running().nodes.iter().filter_map(|node| node.counters.get(counter)).sum()
+}
+
+#[test]
+fn the_fleet_changes_its_keys_with_nothing_lost_and_the_old_ones_end() {
+    let _permit = permit();
+    let mut cluster = Cluster::with_devices();
+    let [telemetry, control]: [MasterKey; 2] = [cluster.dir.telemetry_key(), cluster.dir.control_key()];
+    take_step(&mut cluster, 1, &[Role::Gateway, Role::Relay]);
+    assert!(cluster.run("status").contains("step 1 of 3 is on every node. 0 of 600"));
+    take_step(&mut cluster, 2, &[Role::Relay]);
+    eventually("every device to change", || cluster.run("status").contains("600 of 600").then_some(()));
+    take_step(&mut cluster, 3, &[Role::Gateway, Role::Relay]);
+    assert_eq!(cluster.await_running().key_change, None);
+    assert!(ClusterDir::open(&cluster.dir.path).unwrap().telemetry_key() != telemetry);
+
+    eventually("every device to follow", || (cluster.devices().following == 600).then_some(()));
+    cluster.tell_devices(&Order::StopSampling);
+    let end = eventually("every ack", || Some(cluster.devices()).filter(|it| it.unacked == 0));
+    assert_eq!((end.acked, end.refused), (end.sampled, 0));
+    cluster.kill_devices();
+
+    // The old keys open nothing, and earn only the list.
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let send = |role, frame: &[u8]| {
+        for node in cluster.dir.spec.with_role(role) {
+            socket.send_to(frame, node.public.unwrap()).unwrap();
+        }
+    };
+    let hello =
+        |key_list| Hello { boot: u32::MAX, key_list, ..Hello::default() }.seal(&control.device_key(0));
+    let join = Join { seat: Seat::default(), servers: Servers::Gateways, boot: u32::MAX, counter: 1 };
+    let refused = || ["relay_refused_forged", "gateway_rejected_forged"].map(|name| count(&cluster, name));
+    let before = refused();
+    send(Role::Relay, &hello(256));
+    send(Role::Gateway, &join.seal(&telemetry.device_key(0)));
+    eventually("the refusals", || {
+        refused().iter().zip(before).all(|(now, before)| *now > before).then_some(())
+    });
+    send(Role::Relay, &hello(1));
+    let mut answer = [0; 1200];
+    let len = socket.recv(&mut answer).unwrap();
+    assert_eq!(KeyList::parse(&answer[..len]).unwrap().number(), 256);
+
+    // These have slept through all of it.
+    cluster.power_devices();
+    eventually("the sleepers", || {
+        Some(cluster.devices()).filter(|it| (it.attached, it.following) == (600, 600))
+    });
+}
