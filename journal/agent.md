@@ -29,7 +29,7 @@ a dispatch was given twice. It was also doubled when the quick half went unheard
 | The claim says `abstains`, and such a device runs while it is heard or its hello says that it lacks acks | Chosen. It takes the delay's top bit, and changes nothing for other devices |
 
 That passed in the model, but real agents still gave twice the dispatch for 2 s, since they greeted only 3 to 6 s into the outage. They now greet as for a changed baseline. In one run each, meters of 1 s then stayed
-within 1%. Meters of 2 s gave 31% too much of a dispatch and 65% too much relief, each in one sample of 0.5 s.
+within 1%. Meters of 2 s gave 31% too much of a dispatch and 65% too much relief, each in one sample of 0.5 s. [That has ended](wrong-orders.md#meters-that-read-every-second-or-two).
 
 **A dispatch that was met showed as missed,** since `asked_w` has all of it and `delivered_w` a fifth. Weighting a slow reading five times would be right only in the mean, and each window is judged. So the controller
 names their part of the reserve, and that part of a dispatch may lack. The price is that their real miss shows only as `UNCONFIRMED`. The controller's loads have their whole delivery, and could judge it.

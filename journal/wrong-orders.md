@@ -91,6 +91,37 @@ The first version ended as soon as all enrolled devices were counted, and the sa
 Bounding every new controller's push by the hellos dented the reserve in a rolling restart, where hellos are old. So the 3.6 s now run in full, but only if the first count lacks devices.
 A feeder with devices that are off can still show that dent, if a controller takes over just after its start.
 
+## Meters that read every second or two
+
+Real agents with meters of 2 s had given a dispatch 31% and a relief 65% too strong as their readings were lost. The model's slow meters didn't vote, but read five times a second, so it had shown nothing.
+With true gaps, and half of each feeder's devices slow, it was worse than known: orders were wrong in calm too.
+
+| Gap between readings | Dispatch in calm | As readings are lost | Relief, in % of the limit, in calm | As readings are lost |
+|---|---|---|---|---|
+| 1 s | Right | 9% off | Right | 7 |
+| 1.5 s | Right | 99% | Right | 20 |
+| 2 s | 11% | 91% | 9 | 73 |
+| 2.5 s | 18% | 99% | 14 | 74 |
+
+All are now within 0.4%. There were two causes.
+
+**A load drops a device after 1.7 s, and only a hello then showed that it ran.** A slow meter can't miss an ack before it has had another reading.
+
+| Option | Outcome |
+|---|---|
+| Await every slow meter for 4.3 s | On paper. The common meters of 1 s would be missed 1.4 s later than they need be |
+| The load counts the devices that fell silent lately, and the census the slower meters | 15% off. Voters tell that they are unheard only after 3 s, and sums can't tell them from slow meters that are off |
+| **The headroom report names the meter,** so the gateway knows of each seat when it is overdue | Right. It costs nothing for a device that is heard |
+
+**Unheard devices were set against the load by their means.** With a twentieth of the devices feeding in much, those that told first took a feeder to between 0 and 165% of its limit, though no demand had changed.
+Slow meters tell one after another, and some are always missing from the load, so the two sets never agree.
+
+| Option | Outcome |
+|---|---|
+| Keep the estimate between the gateway's last sum and that of all hellos | Up to 75% of the limit off, since hellos may be 20 s old. It also delayed a true overload |
+| A hello tells its change since the last acked reading | On paper. A resent backlog changes what the gateway has, so it would count twice |
+| **A hello says if it has nothing new,** and is then left out | Right while demands stand still. Those that have changed still go by means, as before |
+
 ## What no design can do
 
 - **Relieve before devices act.** Until a device's wait is over, its power is the same under every order. If all wait `w`, an overload lasts at least `w` and a round trip.

@@ -1,7 +1,7 @@
 //! Turns an appliance's samples into readings and a claim, and an order into watts. It owns no socket or clock.
 
 use nordlicht_device::DeviceTime;
-use nordlicht_wire::{Claim, Class, Values, WINDOW_MS, Wait};
+use nordlicht_wire::{Claim, Class, Meter, Values, WINDOW_MS, Wait};
 
 use crate::ms_between;
 use crate::port::Refresh;
@@ -9,6 +9,8 @@ use crate::sample::Ratings;
 
 /// The device checks each order against its meter, so it takes none while that is silent for longer.
 const LONGEST_GAP_MS: u64 = 2500;
+/// For this long after a gap, the meter may leave another.
+const UNEVEN_MS: u64 = 60_000;
 /// A sample waits for the next slot, and a little longer if the wake is late. Then it would be dated wrongly.
 const FRESH_MS: u64 = WINDOW_MS + 50;
 /// From here a reading's charge is 15 fifteenths, which gateways take for full.
@@ -25,6 +27,8 @@ pub struct Follower {
     unread: Option<Values>,
     /// Whether its last reading was too old for a vote.
     abstains: bool,
+    /// The end of the last gap that was too long for a [`Meter::Slow`].
+    long_gap: Option<DeviceTime>,
     /// The power when it was last on its own schedule. That can't be seen while it holds a setpoint.
     baseline_w: Option<f64>,
     /// The setpoint less the baseline.
@@ -42,6 +46,7 @@ impl Follower {
             previous: None,
             unread: None,
             abstains: true,
+            long_gap: None,
             baseline_w: None,
             asked_w: 0.0,
             opposed_since: None,
@@ -65,6 +70,9 @@ impl Follower {
         let opposes = self.asked_w.abs() >= CLEAR_ORDER_W && given_w / self.asked_w < -0.5;
         self.opposed_since = opposes.then(|| self.opposed_since.unwrap_or(refresh.at));
         self.has_wrong_sign |= has_lasted(self.opposed_since, settle_ms.max(LONGEST_GAP_MS));
+        if self.last.as_ref().is_some_and(|last| ms_between(last.at, refresh.at) > Meter::Slow.gap_ms()) {
+            self.long_gap = Some(refresh.at);
+        }
         self.unread = Some(values);
         self.previous = self.last.replace(refresh).map(|it| it.at);
     }
@@ -80,6 +88,15 @@ impl Follower {
     /// All that is known of a sample's age is that it was measured after the one before it.
     pub fn may_vote(&self, now: DeviceTime) -> bool {
         self.previous.is_some_and(|at| ms_between(at, now) <= FRESH_MS)
+    }
+
+    /// A meter that refreshes unevenly counts by its longest gaps.
+    fn meter(&self, now: DeviceTime) -> Meter {
+        match self.long_gap {
+            Some(at) if ms_between(at, now) < UNEVEN_MS => Meter::Slower,
+            _ if self.abstains => Meter::Slow,
+            _ => Meter::Quick,
+        }
     }
 
     /// Its ratings, or why it can't be steered now.
@@ -105,7 +122,7 @@ impl Follower {
         let mut claim = Claim {
             delay_ms: self.delay_ms,
             wait: Wait::covering(self.delay_ms.into()),
-            abstains: self.abstains,
+            meter: self.meter(now),
             ..Claim::default()
         };
         let Some(Refresh { sample, .. }) = &self.last else { return claim };
@@ -183,11 +200,25 @@ mod tests {
     fn only_a_quick_meter_votes() {
         let mut follower = settled();
         follower.take_reading(at(4000));
-        assert!(!follower.may_vote(at(4000)) && follower.claim(at(4000)).abstains);
+        assert!(!follower.may_vote(at(4000)));
         follower.on_refresh(refresh(4100, 500.0, 60.0, Some(0)));
         assert_eq!([4200, 4300].map(|ms| follower.may_vote(at(ms))), [true, false]);
-        follower.take_reading(at(4200));
-        assert!(!follower.claim(at(4300)).abstains);
+    }
+
+    #[test]
+    fn a_meter_counts_by_its_longest_gap_of_the_last_minute() {
+        let (mut follower, mut ms) = (settled(), 4000);
+        let turns = [(200, 400, Meter::Quick), (1000, 1, Meter::Slow), (2000, 1, Meter::Slower)];
+        for (gap_ms, times, meter) in
+            turns.into_iter().chain([(1000, 59, Meter::Slower), (1000, 1, Meter::Slow)])
+        {
+            for _ in 0..times {
+                ms += gap_ms;
+                follower.on_refresh(refresh(ms, 500.0, 60.0, Some(0)));
+                follower.take_reading(at(ms));
+            }
+            assert_eq!(follower.claim(at(ms)).meter, meter);
+        }
     }
 
     #[test]

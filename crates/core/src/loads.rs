@@ -54,7 +54,15 @@ mod tests {
             slow: holding,
             unsure: devices,
             idle: headroom,
-            silent: Silent { devices, headroom, draw_w: watts as u64, feed_w: watts as u64 },
+            silent: Silent {
+                devices,
+                headroom,
+                draw_w: watts as u64,
+                feed_w: watts as u64,
+                unsure: devices,
+                awaited: devices,
+                overdue: devices,
+            },
         };
         for loads in Packed::lists([load; 20]) {
             let message = Message::Control(ControlMessage::Loads { region: RegionId::MAX, loads });

@@ -1,6 +1,6 @@
 //! When a device sends a hello, to whom, and whether through its concentrator.
 
-use nordlicht_wire::{Hello, Seat, WINDOW_MS, Window, phase_ms};
+use nordlicht_wire::{Hello, Meter, Seat, WINDOW_MS, Window, phase_ms};
 
 use crate::DeviceTime;
 use crate::tickets::{Watts, least};
@@ -47,6 +47,7 @@ pub(crate) struct Situation {
     pub is_unheard: bool,
     pub has_order: bool,
     pub headroom: Watts,
+    pub meter: Meter,
     pub held_by: u64,
 }
 
@@ -63,6 +64,7 @@ pub(crate) struct Attempt {
     pub was_unheard: bool,
     /// The least that it and any later attempt have claimed.
     pub worth: Watts,
+    pub meter: Meter,
     pub held_by: u64,
 }
 
@@ -186,6 +188,7 @@ impl Greeter {
             is_answered: false,
             was_unheard: situation.is_unheard,
             worth: headroom,
+            meter: situation.meter,
             held_by,
         };
         self.rested = self.rested.clamp(now, now.plus_ms((RESTS_OWED + 1) * REST_MS)).plus_ms(REST_MS);

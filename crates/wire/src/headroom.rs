@@ -4,7 +4,7 @@ use core::num::NonZeroU8;
 
 use crate::bytes::Reader;
 use crate::frame::{open, seal};
-use crate::{HEADER, Key, Kind, Reading, Rejected, Seat, TAG, Values};
+use crate::{HEADER, Key, Kind, Meter, Reading, Rejected, Seat, TAG, Values};
 
 /// Watts. At an activation `a` from 0 to 1 a device draws `baseline_w - a * up_w`, and at `-a`,
 /// `baseline_w + a * down_w`.
@@ -76,6 +76,7 @@ pub struct HeadroomReport {
     pub number: (u32, u32),
     /// 1 to 3. The figures hold only for readings whose [`crate::ReadingHead::report`] is the same.
     pub edition: u8,
+    pub meter: Meter,
     pub headroom: ScaledHeadroom,
 }
 
@@ -86,7 +87,8 @@ impl HeadroomReport {
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
         let ScaledHeadroom { baseline, up, down, unit_w } = self.headroom;
         seal(key, Kind::Headroom as u8 | unit_w.ilog2() as u8, |writer| {
-            writer.seat(self.seat).uint::<4>(self.number.0).uint::<4>(self.number.1).uint::<2>(self.edition);
+            writer.seat(self.seat).uint::<4>(self.number.0).uint::<4>(self.number.1);
+            writer.bytes(&[self.edition, self.meter as u8]);
             writer.uint::<2>(baseline.cast_unsigned()).uint::<2>(up).uint::<2>(down);
         })
     }
@@ -97,7 +99,13 @@ impl HeadroomReport {
         let unit_w = ScaledHeadroom::unit_w(head.u8() & 15).ok_or(Rejected::Malformed)?;
         let headroom =
             ScaledHeadroom { baseline: body.u16().cast_signed(), up: body.u16(), down: body.u16(), unit_w };
-        Ok(Self { seat: head.seat(), number: (head.u32(), head.u32()), edition: head.u8(), headroom })
+        Ok(Self {
+            seat: head.seat(),
+            number: (head.u32(), head.u32()),
+            edition: head.u8(),
+            meter: Meter::from_bits(head.u8()),
+            headroom,
+        })
     }
 }
 
@@ -115,6 +123,7 @@ mod tests {
                 seat,
                 number: (2, 9),
                 edition: 3,
+                meter: Meter::Slower,
                 headroom: Headroom { baseline_w, up_w, down_w }.into(),
             };
             assert_eq!(HeadroomReport::open(&sent.seal(&key), &key), Ok(sent));

@@ -39,7 +39,7 @@ pub use key_list::KeyList;
 pub use keys::{Key, MasterKey, MasterKeys};
 pub use reading::{Class, Mode, Reading, ReadingHead, SlowReading, State, Values};
 pub use route::{Join, Route, Servers};
-pub use session::{Claim, Hello, HelloHead, Place, Ticket, Wait, Welcome};
+pub use session::{Claim, Hello, HelloHead, Meter, Place, Ticket, Wait, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};
 pub use summary::{Stretch, Summary};
 pub use time::{ClusterTime, Mono};

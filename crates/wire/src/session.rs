@@ -34,6 +34,29 @@ impl Wait {
     }
 }
 
+/// How often a device's meter has a new value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub enum Meter {
+    /// In every window. Only such a device votes.
+    #[default]
+    Quick,
+    Slow,
+    Slower,
+}
+
+impl Meter {
+    /// From the lowest two.
+    pub const fn from_bits(bits: u8) -> Self {
+        [Self::Quick, Self::Slow, Self::Slower, Self::Slower][bits as usize & 3]
+    }
+
+    /// The longest time between two readings.
+    pub const fn gap_ms(self) -> u64 {
+        [crate::WINDOW_MS, 1200, 2600][self as usize]
+    }
+}
+
 /// The most that a device gives at a full order. A controller sizes its orders by the sum of these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
@@ -51,15 +74,14 @@ pub struct Claim {
     pub delay_ms: u16,
     /// The part of that in which it does nothing.
     pub wait: Wait,
-    /// Its meter is too slow to vote, so no vote shows that it runs.
-    pub abstains: bool,
+    pub meter: Meter,
 }
 
 impl Claim {
     /// The most that a figure can be on the wire.
     pub const MAX: u32 = (1 << 24) - 1;
     pub const UNLIMITED_WH: u32 = Self::MAX;
-    const MAX_DELAY_MS: u16 = (1 << 15) - 1;
+    const MAX_DELAY_MS: u16 = (1 << 13) - 1;
 
     /// Whether it takes longer to act than a command takes to reach it.
     pub const fn is_slow(&self) -> bool {
@@ -90,6 +112,8 @@ pub struct Hello {
     pub missed: [bool; 2],
     /// Its readings of the last second have no verdict, so no gateway may know its demand.
     pub lacks_acks: bool,
+    /// Its figures are still those of a report that its gateway has had for a while.
+    pub is_steady: bool,
     /// It hears commands, and will act as soon as one counts it.
     pub is_joining: bool,
     /// The stamp of a saved stop for which the device refuses armed commands, or 0.
@@ -126,7 +150,7 @@ impl Hello {
     }
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        let Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait, abstains } = self.claim;
+        let Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait, meter } = self.claim;
         seal(key, Self::FIRST | u8::from(self.bundled), |writer| {
             writer.uint::<4>(self.device).uint::<4>(self.boot).uint::<4>(self.counter);
             writer.uint::<1>(self.round_trip_ms).uint::<2>(self.key_list);
@@ -138,7 +162,9 @@ impl Hello {
             for figure in [up_w, down_w, up_wh, down_wh] {
                 writer.uint::<3>(figure.min(Claim::MAX));
             }
-            writer.uint::<2>(delay_ms.min(Claim::MAX_DELAY_MS) | u16::from(abstains) << 15);
+            writer.uint::<2>(
+                delay_ms.min(Claim::MAX_DELAY_MS) | u16::from(self.is_steady) << 13 | (meter as u16) << 14,
+            );
             writer.uint::<8>(self.held_by).uint::<2>(self.generation);
         })
     }
@@ -159,7 +185,8 @@ impl Hello {
         let [up_w, down_w, up_wh, down_wh] = [(); 4].map(|()| body.uint::<3>() as u32);
         let (class, wait) = (Class::ALL[usize::from(flags & 3)], Wait::ALL[usize::from(flags >> 6)]);
         let pace = body.u16();
-        let (delay_ms, abstains) = (pace & Claim::MAX_DELAY_MS, pace >> 15 != 0);
+        let delay_ms = pace & Claim::MAX_DELAY_MS;
+        let meter = Meter::from_bits((pace >> 14) as u8);
         Ok(Self {
             device,
             bundled,
@@ -167,9 +194,10 @@ impl Hello {
             counter: head.u32(),
             round_trip_ms: head.u8(),
             key_list: head.u16(),
-            claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait, abstains },
+            claim: Claim { class, baseline_w, up_w, down_w, up_wh, down_wh, delay_ms, wait, meter },
             missed: [flags & 4 != 0, flags & 8 != 0],
             lacks_acks: flags & 16 != 0,
+            is_steady: pace & 1 << 13 != 0,
             is_joining: flags & 32 != 0,
             held_by: body.uint::<8>(),
             generation: body.u16(),

@@ -58,7 +58,8 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let slow = SlowReading { reading, pace: 1 };
     let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
     let headroom = Headroom { baseline_w: -400, up_w: 3000, down_w: 4500 }.into();
-    let report = HeadroomReport { seat: SEAT, number: (3, 3), edition: 1, headroom };
+    let report =
+        HeadroomReport { seat: SEAT, number: (3, 3), edition: 1, meter: Default::default(), headroom };
     let route = Route { seat: SEAT, version: 12, servers: Servers::Gateways, addresses: gateways };
     let hello = Hello {
         device: 70_000,
@@ -76,7 +77,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
             down_wh: 4000,
             delay_ms: 20,
             wait: Wait::None,
-            abstains: false,
+            meter: nordlicht_wire::Meter::Quick,
         },
         ..Hello::default()
     };
@@ -145,7 +146,11 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert_eq!(Join::open(&join.seal(&telemetry), &telemetry), Ok(join));
     assert_eq!(Route::open(&route.seal(&telemetry, 1), &telemetry), Ok(route));
     assert_eq!(Hello::open(&held.seal(&control), &control), Ok(held));
-    let abstaining = Hello { claim: Claim { abstains: true, ..held.claim }, ..held };
+    let abstaining = Hello {
+        claim: Claim { meter: nordlicht_wire::Meter::Slower, ..held.claim },
+        is_steady: true,
+        ..held
+    };
     assert_eq!(Hello::open(&abstaining.seal(&control), &control), Ok(abstaining));
     let unnumbered = |it: Reading| Reading { head: ReadingHead { report: 0, ..it.head }, ..it };
     assert!(Batch::open(&batch, &telemetry).unwrap().readings().eq([reading, next].map(unnumbered)));

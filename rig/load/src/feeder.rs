@@ -56,7 +56,13 @@ impl Feeder {
             let baseline_w = (index * 37 % 1000) as i32 - 500;
             if window == windows.start || (window.0 + u64::from(index)).is_multiple_of(REPORT_EVERY) {
                 let headroom = Headroom { baseline_w, up_w: 3000, down_w: 3000 }.into();
-                let report = HeadroomReport { seat, number: (1, window.0 as u32), edition: 1, headroom };
+                let report = HeadroomReport {
+                    seat,
+                    number: (1, window.0 as u32),
+                    edition: 1,
+                    meter: Default::default(),
+                    headroom,
+                };
                 out.bundle(self.gateway, &report.seal(&device.key));
             }
             let time_ms = window.start_ms() + u64::from(phase);

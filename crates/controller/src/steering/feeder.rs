@@ -10,6 +10,7 @@ use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 
 use super::demand::Evidence;
+use super::lasting::Lasting;
 use super::orders::{PATIENT, Recent};
 use super::swing::Swing;
 use super::turnout::{Obeying, Turnout, WHOLE};
@@ -48,27 +49,6 @@ impl Heard {
     }
 }
 
-/// The least of a figure in the last one to two spans of time.
-#[derive(Default)]
-struct Lasting {
-    spans: [Swing; 2],
-    next: Mono,
-}
-
-impl Lasting {
-    fn note(&mut self, now: Mono, swing: Swing, span: Duration) -> Swing {
-        if now >= self.next {
-            (self.spans, self.next) = ([self.spans[1], swing], now + span);
-        }
-        self.spans[1] = self.spans[1].min(swing);
-        self.spans[0].min(self.spans[1])
-    }
-
-    fn lower(&mut self, by: Swing) {
-        self.spans = self.spans.map(|span| span - by);
-    }
-}
-
 /// Devices that have just been counted may push sooner than the others let go. So the push starts again from the room
 /// that is free, and rises as loads show more.
 #[derive(Clone, Copy)]
@@ -88,7 +68,7 @@ pub struct Feeder {
     /// Until then its census may be new, and lack devices that run.
     gathered: Mono,
     /// The counted headroom that is not seen to obey.
-    missing: Lasting,
+    missing: Lasting<Swing>,
     /// Towards each limit.
     newcomers: [Option<Newcomers>; 2],
     /// The part of the counted headroom that answers an order.
@@ -133,6 +113,10 @@ impl Feeder {
         let more = if before.seats > 0 { more } else { Swing::default() };
         if before.seats == 0 && (1..self.enrolled).contains(&claims.seats) {
             self.gathered = now + GATHERING;
+        }
+        if claims.abstaining_seats > 0 {
+            let load = *self.load(now);
+            self.turnout.follow_abstainers(now, &load);
         }
         self.missing.lower(claims.joined_since(&before).into());
         for (side, sign) in SIGNS.into_iter().enumerate().filter(|it| more.towards(-it.1) > 0.0) {
@@ -208,7 +192,14 @@ impl Feeder {
         let counted = self.counted(now);
         let seen = if is_excused { counted } else { self.seen_obeying(now).into_iter().sum() };
         let showing = self.fresh(now).map_or(SHOWING, |heard| SHOWING.max(ROUND + heard.age(now)));
-        self.obeying = counted - self.missing.note(now, counted - seen, showing);
+        // The time for which a slow meter is awaited counts towards that.
+        let lasting = self.missing.note(
+            now,
+            counted - seen + self.turnout.awaited(self.load(now)),
+            showing,
+            Swing::min,
+        );
+        self.obeying = counted - lasting.min(counted - seen);
         self.set_bounds(now);
     }
 

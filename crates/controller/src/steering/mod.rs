@@ -6,6 +6,7 @@
 mod demand;
 mod dispatch;
 mod feeder;
+mod lasting;
 mod orders;
 mod swing;
 mod turnout;
@@ -179,12 +180,12 @@ impl Steering {
             feeder.on_claims(now, self.census.once(feeder.id), self.census.of(feeder.id).total().into());
         }
         self.counted = self.census.counted().to_vec();
-        if let Some(running) = running {
+        if let Some(voting) = running {
             let heard: u32 = self.feeders.iter().map(|it| it.load(now).devices).sum();
             let unheard: u32 = self.feeders.iter().map(|it| it.turnout.unheard(it.load(now))).sum();
             let abstaining: f32 =
                 self.feeders.iter().map(|it| it.turnout.running_abstainers(it.load(now))).sum();
-            let share = (running + abstaining - heard as f32) / unheard.max(1) as f32;
+            let share = (voting + abstaining - heard as f32) / unheard.max(1) as f32;
             for feeder in &mut self.feeders {
                 let load = *feeder.load(now);
                 feeder.turnout.on_votes(&load, share, running_on(feeder.id));

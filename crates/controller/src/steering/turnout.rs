@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use nordlicht_core::Mono;
 use nordlicht_core::message::census::Claims;
-use nordlicht_core::message::control::Load;
-use nordlicht_wire::{Class, WINDOW_MS};
+use nordlicht_core::message::control::{Load, Silent};
+use nordlicht_wire::{Class, Meter, WINDOW_MS};
 
+use super::lasting::Lasting;
 use super::swing::Swing;
 
 /// A load stands for its feeder if it has this share of the devices.
@@ -52,6 +54,12 @@ pub struct Turnout {
     pub most: Swing,
     /// Those of which no reading, vote or hello shows that they run. The others that are not heard still get commands.
     stopped: f32,
+    /// Those that no load has had for longer than any meter takes.
+    strangers: u32,
+    estranged: Lasting<u32>,
+    /// Those that don't vote, and have said of late that they lack acks. The hello that ends that may overtake the load.
+    unacked_abstainers: u32,
+    lately_unacked: Lasting<u32>,
 }
 
 impl Turnout {
@@ -77,7 +85,8 @@ impl Turnout {
     /// A new gateway has yet to hear of many devices. And a load keeps the last readings of those that have just gone
     /// unheard, which shows in their `age`.
     pub fn claimed(&self, load: &Load, age: Duration) -> Option<Claimed> {
-        let Claims { seats, baseline_w, unacked_seats, unacked_baseline_w, .. } = self.claims;
+        let Claims { seats, baseline_w, .. } = self.claims;
+        let (unacked_seats, unacked_baseline_w) = self.telling(load);
         let (all_w, told_w) = (baseline_w as f32, unacked_baseline_w as f32);
         if !self.is_known(load) {
             return Some(Claimed { all_w, told_w: all_w, share: 1.0 });
@@ -92,19 +101,34 @@ impl Turnout {
         self.claims.seats.saturating_sub(load.devices)
     }
 
-    /// The least number that run without voting. One that is unheard says in its hellos that it lacks acks.
-    pub fn running_abstainers(&self, load: &Load) -> f32 {
-        let unaccounted = self.unheard(load).saturating_sub(self.claims.unacked_seats);
-        self.claims.abstaining_seats.saturating_sub(unaccounted) as f32
+    /// Call it with each census that has devices which don't vote.
+    pub fn follow_abstainers(&mut self, now: Mono, load: &Load) {
+        let awaited = Duration::from_millis(Silent::awaited_ms(Meter::Slower) - Load::HEARD_MS);
+        let strangers = self.unheard(load).saturating_sub(load.silent.devices);
+        self.strangers = self.estranged.note(now, strangers, awaited, u32::min);
+        self.unacked_abstainers =
+            self.lately_unacked.note(now, self.claims.unacked_abstainers, Duration::from_secs(1), u32::max);
     }
 
-    /// `votes` has the least and the most devices that run by the feeder's own votes. Within those, the unheard ones
+    /// Those that run without voting: all but the overdue ones, unless their hellos say that they lack acks.
+    pub fn running_abstainers(&self, load: &Load) -> f32 {
+        let abstaining_seats = self.claims.abstaining_seats;
+        let in_time = abstaining_seats.saturating_sub(load.silent.overdue + self.strangers);
+        abstaining_seats.min(in_time + self.unacked_abstainers) as f32
+    }
+
+    /// `votes` has the least and the most devices that vote, by the feeder's own votes. Within those, the unheard ones
     /// run by `share`, which is the region's.
     pub fn on_votes(&mut self, load: &Load, share: f32, votes: [f32; 2]) {
         let (heard, unheard) = (load.devices as f32, self.unheard(load) as f32);
         let running = votes.map(|voting| voting + self.running_abstainers(load));
         let [least, most] = running.map(|running| ((running - heard) / unheard.max(1.0)).clamp(0.0, 1.0));
         self.stopped = unheard * (1.0 - share.clamp(least, most));
+    }
+
+    /// The headroom of slow meters that are taken to run only because their silence is short.
+    pub fn awaited(&self, load: &Load) -> Swing {
+        Swing::from(self.claims.abstaining).each(self.claims.abstaining_seats) * load.silent.awaited as f32
     }
 
     /// Whether the load has most of the devices that run.
@@ -122,11 +146,12 @@ impl Turnout {
     /// Those that run say theirs in hellos, once they miss their acks. The others count as they were last heard. One
     /// that has stopped may be off or only offline, so it counts where it adds to the load, and not where it takes from it.
     pub fn unheard_w(&self, load: &Load) -> [f32; 2] {
-        let (running, unacked) = (self.running_unheard(load), self.claims.unacked_seats as f32);
+        let (unacked_seats, unacked_baseline_w) = self.telling(load);
+        let (running, unacked) = (self.running_unheard(load), unacked_seats as f32);
         let share = |devices: f32| (devices / load.silent.devices.max(1) as f32).min(1.0);
         let [draw_w, feed_w] = [load.silent.draw_w, load.silent.feed_w].map(|watts| watts as f32);
         let [told_w, last_w] = [running.min(unacked), 0.0].map(|telling| {
-            let told_w = self.claims.unacked_baseline_w as f32 * telling / unacked.max(1.0);
+            let told_w = unacked_baseline_w as f32 * telling / unacked.max(1.0);
             let (adding, taking) = (1.0 - share(telling), share(running) - share(telling));
             [told_w + adding * draw_w - taking * feed_w, -told_w + adding * feed_w - taking * draw_w]
         });
@@ -136,7 +161,7 @@ impl Turnout {
         }
         // Those whose baselines have changed tell first, and may have been far from the mean all along. So their word
         // is a change only as far as the others' last hellos bear that out.
-        let Claims { seats, baseline_w, unacked_seats, unacked_baseline_w, .. } = self.claims;
+        let Claims { seats, baseline_w, .. } = self.claims;
         let quiet_w = (baseline_w - unacked_baseline_w) as f32 / (seats - unacked_seats).max(1) as f32;
         let off_w = (running - unacked).max(0.0) * quiet_w
             - (share(running) - share(unacked)).max(0.0) * (draw_w - feed_w);
@@ -144,6 +169,22 @@ impl Turnout {
             let (told_w, last_w) = (told_w[side], last_w[side]);
             (told_w + off_w).clamp(told_w.min(last_w), told_w.max(last_w))
         })
+    }
+
+    /// The devices whose word stands for what a load lacks, and their demand.
+    ///
+    /// Sums can be set against each other only by their means, which are far off among unlike devices. So those that say
+    /// nothing new are left out, unless the gateway lacks the demand of many, or of some once all have told.
+    fn telling(&self, load: &Load) -> (u32, i64) {
+        let Claims { unacked_seats, unacked_baseline_w, steady_seats, steady_baseline_w, .. } = self.claims;
+        let known = load.silent.devices - load.silent.unsure.min(load.silent.devices);
+        let is_needed = (known as f32) < WHOLE * self.unheard(load) as f32;
+        let is_exact = load.silent.awaited == 0 && unacked_seats == self.unheard(load);
+        if is_needed || is_exact && known < unacked_seats {
+            (unacked_seats, unacked_baseline_w)
+        } else {
+            (unacked_seats - steady_seats, unacked_baseline_w - steady_baseline_w)
+        }
     }
 
     /// Devices for which the load has no current report share the counted headroom that it doesn't account for.

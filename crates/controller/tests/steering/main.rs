@@ -3,6 +3,7 @@
 mod counting;
 mod dispatch;
 mod limits;
+mod meters;
 mod mishaps;
 mod model;
 mod outages;

@@ -72,6 +72,7 @@ pub struct Entry {
     /// Which of the feeder's relays had not answered the device.
     pub missed: [bool; 2],
     pub lacks_acks: bool,
+    pub is_steady: bool,
     pub is_joining: bool,
     /// The seat's last ticket runs out within this.
     pub life_ms: u32,
@@ -99,6 +100,9 @@ pub struct Claims {
     /// The part of both from devices which say that they lack acks. They greet whenever their baselines change.
     pub unacked_seats: u32,
     pub unacked_baseline_w: i64,
+    /// The part of those whose baselines are still what they last reported to a gateway.
+    pub steady_seats: u32,
+    pub steady_baseline_w: i64,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub headroom: [Headroom; 4],
     /// The part of that from devices which say that they act slowly.
@@ -107,6 +111,8 @@ pub struct Claims {
     /// The part from devices whose meters are too slow to vote.
     pub abstaining: Headroom,
     pub abstaining_seats: u32,
+    /// Those among them which say that they lack acks.
+    pub unacked_abstainers: u32,
     /// The parts of it from devices that wait, for each [`nordlicht_wire::Wait`] but the first.
     pub waiting: [Waiting; 3],
     /// A running total of the claims with which devices have joined. Its rise is about to obey, whatever loads show.
@@ -161,11 +167,14 @@ impl std::ops::AddAssign for Claims {
         self.baseline_w += other.baseline_w;
         self.unacked_seats += other.unacked_seats;
         self.unacked_baseline_w += other.unacked_baseline_w;
+        self.steady_seats += other.steady_seats;
+        self.steady_baseline_w += other.steady_baseline_w;
         self.headroom.iter_mut().zip(other.headroom).for_each(|(mine, theirs)| *mine += theirs);
         self.slow += other.slow;
         self.slow_seats += other.slow_seats;
         self.abstaining += other.abstaining;
         self.abstaining_seats += other.abstaining_seats;
+        self.unacked_abstainers += other.unacked_abstainers;
         self.stored += other.stored;
         for (mine, theirs) in self.waiting.iter_mut().zip(other.waiting) {
             mine.headroom_w += theirs.headroom_w;
@@ -204,11 +213,14 @@ mod tests {
             baseline_w: most,
             unacked_seats: u32::MAX,
             unacked_baseline_w: most,
+            steady_seats: u32::MAX,
+            steady_baseline_w: most,
             headroom: [headroom; 4],
             slow: headroom,
             slow_seats: u32::MAX,
             abstaining: headroom,
             abstaining_seats: u32::MAX,
+            unacked_abstainers: u32::MAX,
             stored: headroom,
             waiting: [Waiting { headroom_w: most, watt_ms: most }; 3],
             joined: headroom,

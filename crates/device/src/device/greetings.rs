@@ -4,7 +4,8 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    Claim, ClusterTime, Hello, Join, KeyList, Place, Rejected, Seat, Servers, Welcome, Window, phase_ms,
+    Claim, ClusterTime, Hello, Join, KeyList, Meter, Place, Rejected, Seat, Servers, Welcome, Window,
+    phase_ms,
 };
 
 use super::headroom::has_changed;
@@ -40,7 +41,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.greet(now, host);
         } else {
             // One that abstains must notice when it is heard again.
-            let may_rest = situation.need == Need::Routine && !(claim.abstains && situation.is_unheard);
+            let may_rest =
+                situation.need == Need::Routine && !(claim.meter != Meter::Quick && situation.is_unheard);
             self.greet_at = if may_rest { *next_routine } else { now };
         }
     }
@@ -73,7 +75,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         } else if greeter.pending != 0 || lacks_commands || direct_answers == 1 {
             Need::Urgent
         } else if greeter.owes_baseline(is_unheard)
-            || claim.abstains && is_unheard != greeter.last().was_unheard
+            || claim.meter != Meter::Quick && is_unheard != greeter.last().was_unheard
         {
             Need::Changed
         } else if now.ms_since(self.last_ack) >= LOST_MS
@@ -95,6 +97,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             is_unheard,
             has_order: self.order(now).is_some(),
             headroom: [claim.up_w, claim.down_w],
+            meter: claim.meter,
             held_by: self.orders.held_by(),
         }
     }
@@ -111,6 +114,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let [up_w, down_w] = greeter.last().worth;
         has_changed(up_w, claim.up_w)
             || has_changed(down_w, claim.down_w)
+            || greeter.last().meter != claim.meter
             || greeter.last().held_by != self.orders.held_by()
     }
 
@@ -154,7 +158,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let (missed, attempt) = (greeter.missed(), greeter.attempt(now, &situation));
         self.orders.on_claimed(attempt.worth, tickets);
-        let Contacts { id, greeter, relays, control_key, .. } = self.contacts();
+        let Contacts { id, greeter, relays, control_key, reporter, claim, .. } = self.contacts();
         for relay in (0..2).filter(|relay| attempt.awaited & 1 << relay != 0) {
             let hello = Hello {
                 device: *id,
@@ -166,6 +170,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 claim: self.claim(),
                 missed,
                 lacks_acks: situation.is_unheard,
+                is_steady: situation.is_unheard && reporter.is_settled(self.last_ack, claim),
                 is_joining: self.orders.is_joining(now),
                 held_by: attempt.held_by,
                 generation: 0,

@@ -2,7 +2,7 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::{Claim, Headroom, HeadroomReport, Window};
+use nordlicht_wire::{Claim, Headroom, HeadroomReport, Meter, Window};
 
 use super::{Contacts, Device};
 use crate::{Backlog, DeviceTime, Host};
@@ -23,6 +23,7 @@ pub fn has_changed(old_w: impl Into<i64>, new_w: impl Into<i64>) -> bool {
 
 pub struct Reporter {
     last: Option<Headroom>,
+    meter: Meter,
     edition: u8,
     next_change: DeviceTime,
 }
@@ -30,7 +31,7 @@ pub struct Reporter {
 impl Reporter {
     /// A gateway may still have the last boot's first report.
     pub fn new(boot: u32) -> Self {
-        Self { last: None, edition: (boot % 3) as u8, next_change: DeviceTime(0) }
+        Self { last: None, meter: Meter::Quick, edition: (boot % 3) as u8, next_change: DeviceTime(0) }
     }
 
     pub fn is_settled(&self, now: DeviceTime, claim: &Claim) -> bool {
@@ -42,6 +43,7 @@ impl Reporter {
             has_changed(last.baseline_w, claim.baseline_w)
                 || has_changed(last.up_w, claim.up_w)
                 || has_changed(last.down_w, claim.down_w)
+                || self.meter != claim.meter
         })
     }
 }
@@ -92,9 +94,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let headroom = Headroom { baseline_w: claim.baseline_w, up_w: claim.up_w, down_w: claim.down_w };
         (reporter.last, self.edition) = (Some(headroom), reporter.edition);
+        let meter = claim.meter;
+        reporter.meter = meter;
         let number = (self.boot, self.next_counter());
-        let report =
-            HeadroomReport { seat: self.seat, number, edition: self.edition, headroom: headroom.into() };
+        let report = HeadroomReport {
+            seat: self.seat,
+            number,
+            edition: self.edition,
+            meter,
+            headroom: headroom.into(),
+        };
         host.send(self.to_gateway(&self.contacts().owner), &report.seal(&self.telemetry_key));
     }
 }

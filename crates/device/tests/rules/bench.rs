@@ -19,7 +19,7 @@ pub const BATTERY: Claim = Claim {
     down_wh: 0,
     delay_ms: 0,
     wait: Wait::None,
-    abstains: false,
+    meter: nordlicht_wire::Meter::Quick,
 };
 pub const ACCEPT_MS: u64 = 200;
 

@@ -94,6 +94,7 @@ fn greetings(
         }
         bench.hellos(1, [false, true]);
         let hello = bench.wires.sent.iter().find_map(|it| Hello::open(&it.2, &CONTROL).ok());
+        assert!(hello.is_none_or(|it| !it.is_steady || it.claim.baseline_w == BATTERY.baseline_w));
         all.extend(hello.map(|it| (window, it.claim.baseline_w, it.lacks_acks)));
     }
     all
@@ -103,7 +104,11 @@ fn greetings(
 fn a_device_that_never_votes_says_at_once_that_it_is_unheard_and_that_it_is_heard_again() {
     let mut bench = Bench::served(SEAT, u8::MAX);
     bench.next_hello();
-    bench.device.set_claim(bench.now, Claim { abstains: true, ..BATTERY });
+    bench.device.set_claim(bench.now, Claim { meter: nordlicht_wire::Meter::Slower, ..BATTERY });
+    for _ in 0..60 {
+        Vec::from_iter(bench.device.unacked()).iter().for_each(|it| bench.give(Verdict::Saved, it));
+        bench.hellos(1, [false, true]);
+    }
     for (is_heard, expected) in [(true, None), (false, Some(true)), (true, Some(false))] {
         let mut said = None;
         for _ in 0..8 {
@@ -112,6 +117,7 @@ fn a_device_that_never_votes_says_at_once_that_it_is_unheard_and_that_it_is_hear
             }
             bench.hellos(1, [false, true]);
             let hello = bench.wires.sent.iter().find_map(|it| Hello::open(&it.2, &CONTROL).ok());
+            assert!(hello.is_none_or(|it| it.is_steady == it.lacks_acks), "no figure has changed");
             said = said.or(hello.map(|it| it.lacks_acks));
         }
         assert_eq!(said, expected);

@@ -175,8 +175,16 @@ mod tests {
 
     fn report(headrooms: &mut Headrooms, index: u32, number: (u32, u32), up_w: u32) -> bool {
         let headroom = Headroom { baseline_w: 500, up_w, down_w: 2000 }.into();
-        headrooms
-            .on_report(&HeadroomReport { seat: Seat { feeder: 0, index }, number, edition: 1, headroom }, 10)
+        headrooms.on_report(
+            &HeadroomReport {
+                seat: Seat { feeder: 0, index },
+                number,
+                edition: 1,
+                meter: Default::default(),
+                headroom,
+            },
+            10,
+        )
     }
 
     /// A battery that feeds in 1 kW.
@@ -280,6 +288,22 @@ mod tests {
         let Load { devices, silent, .. } = load(&headrooms, &[]);
         assert_eq!((devices, silent.devices, silent.draw_w, silent.feed_w), (0, 3, 11_500, 20));
         assert_eq!(load(&headrooms, &[(2, true)]).silent.draw_w, 500);
+    }
+
+    #[test]
+    fn a_slow_meter_is_overdue_only_once_it_could_have_told_its_relays() {
+        let mut headrooms = Headrooms::default();
+        let [quick, slow, slower] = [0, 1, 2].map(nordlicht_wire::Meter::from_bits);
+        for (index, (meter, age_ms)) in
+            (0..).zip([(quick, 9000), (slow, 2899), (slow, 2900), (slower, 4299), (slower, 4300)])
+        {
+            let (seat, headroom) =
+                (Seat { feeder: 0, index }, Headroom { baseline_w: 0, up_w: 0, down_w: 0 }.into());
+            headrooms.on_report(&HeadroomReport { seat, number: (1, 1), edition: 1, meter, headroom }, 10);
+            read(&mut headrooms, index, (age_ms, 1), Mode::Scheduled, 0);
+        }
+        let silent = load(&headrooms, &[]).silent;
+        assert_eq!((silent.devices, silent.awaited, silent.overdue), (5, 2, 2));
     }
 
     #[test]

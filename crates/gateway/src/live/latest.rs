@@ -6,7 +6,7 @@
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::{Holding, Load};
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Mode, ReadingHead, SeatId, State, Values};
+use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Meter, Mode, ReadingHead, SeatId, State, Values};
 
 /// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
 /// overload may last.
@@ -34,7 +34,7 @@ const _: () = assert!(Values::MAX_POWER_W <= i32::MAX >> POWER_SHIFT);
 pub struct Latest {
     /// From the lowest bit: the headroom up and down, in units, with 16 bits each.
     sides: u32,
-    /// A byte for the unit in watts, which is 0 without a report, a byte for the edition, and the baseline in units.
+    /// A byte for the unit in watts, which is 0 without a report, four bits each for the edition and the meter, and the baseline in units.
     report: u32,
     /// A byte for the state, two bits for the edition that it names, [`HAS_READING`], and the power.
     reading: u32,
@@ -47,7 +47,8 @@ impl Latest {
         let (baseline, [up, down], unit_w) = report.headroom.parts();
         self.sides = u32::from(up) | u32::from(down) << 16;
         self.report = u32::from(unit_w.get())
-            | u32::from(report.edition) << 8
+            | u32::from(report.edition.min(15)) << 8
+            | (report.meter as u32) << 12
             | u32::from(baseline.cast_unsigned()) << 16;
     }
 
@@ -89,7 +90,7 @@ impl Latest {
     /// Whether the reading names the report. The device may have changed since any other.
     #[inline(always)]
     pub fn is_current(&self) -> bool {
-        (self.unit_w() != 0) & (self.reading & 0x300 == self.report & 0xFF00)
+        (self.unit_w() != 0) & (self.reading & 0x300 == self.report & 0xF00)
     }
 
     #[inline(always)]
@@ -143,10 +144,11 @@ impl Latest {
         [side(self.sides & 0xFFFF, EMPTY), side(self.sides >> 16, FULL)]
     }
 
-    fn add_silent(&self, Load { silent, .. }: &mut Load) {
+    fn add_silent(&self, now_ms: u32, Load { silent, .. }: &mut Load) {
         let demand_w =
             if self.is_current() && self.holds_command() { self.baseline_w() } else { self.power_w() };
-        silent.devices += 1;
+        silent.count(1, Meter::from_bits((self.report >> 12) as u8), self.age_ms(now_ms) as u64);
+        silent.unsure += u32::from(self.holds_command() && !self.is_current());
         silent.headroom += headroom(self.offered_w());
         *if demand_w > 0 { &mut silent.draw_w } else { &mut silent.feed_w } +=
             u64::from(demand_w.unsigned_abs());
@@ -165,7 +167,7 @@ pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bo
         }
         for (index, seat) in (first..).zip(seats) {
             if (HEARD_MS..SILENT_MS).contains(&seat.age_ms(now_ms)) && seat.has_reading() && is_taken(index) {
-                seat.add_silent(&mut load);
+                seat.add_silent(now_ms, &mut load);
             }
         }
     }
@@ -282,7 +284,13 @@ mod tests {
 
     fn reported(headroom: ScaledHeadroom) -> Latest {
         let mut seat = Latest::default();
-        seat.on_report(&HeadroomReport { seat: Seat::default(), number: (1, 1), edition: 1, headroom });
+        seat.on_report(&HeadroomReport {
+            seat: Seat::default(),
+            number: (1, 1),
+            edition: 1,
+            meter: Default::default(),
+            headroom,
+        });
         seat
     }
 

@@ -209,7 +209,7 @@ impl Census {
 
     /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's.
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello) -> Option<Ticket> {
-        let Hello { device, boot, counter, claim, missed, lacks_acks, is_joining, .. } = *hello;
+        let Hello { device, boot, counter, claim, missed, lacks_acks, is_steady, is_joining, .. } = *hello;
         let entry = Entry { device, hello: (boot, counter), ..Entry::default() };
         if let Some(former) = self.leaving.remove(&device).filter(|former| *former != seat)
             && let Some(feeder) = self.feeders.get_mut(former.feeder)
@@ -219,7 +219,9 @@ impl Census {
         let feeder = self.feeders.get_mut(seat.feeder)?;
         let life_s = if feeder.is_tight() { self.short_life_s } else { LONGEST_LIFE_S };
         let (seat, claim, life_ms) = (seat.index, Some(claim), 1000 * life_s + DRIFT_MS);
-        feeder.register.enter(now, Entry { seat, claim, missed, lacks_acks, is_joining, life_ms, ..entry });
+        feeder
+            .register
+            .enter(now, Entry { seat, claim, missed, lacks_acks, is_steady, is_joining, life_ms, ..entry });
         let roll = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
         roll.given += 1;
         roll.until = roll.until.max(now + Duration::from_millis(life_ms.into()));

@@ -13,7 +13,7 @@ use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Covers, Entry
 use nordlicht_core::message::packed::Encoded;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_runtime::prefetch_all;
-use nordlicht_wire::{Claim, DeviceId, FeederId, MAX_HOLD_MS, SeatId};
+use nordlicht_wire::{Claim, DeviceId, FeederId, MAX_HOLD_MS, Meter, SeatId};
 use smallvec::SmallVec;
 
 /// A device that gets no answer asks again within 3.2 s. One that has said for this long that a relay doesn't answer,
@@ -80,7 +80,7 @@ fn headroom(claim: &Claim, sign: i32) -> Headroom {
 }
 
 /// Adds a claim to the sums, or with a `sign` of -1 takes it out.
-fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) {
+fn count(sums: &mut Claims, Entry { claim, lacks_acks, is_steady, .. }: &Entry, sign: i32) {
     let Some(claim) = claim else { return };
     let signed = |figure: u32| i64::from(sign) * i64::from(figure);
     let headroom = headroom(claim, sign);
@@ -90,11 +90,16 @@ fn count(sums: &mut Claims, Entry { claim, lacks_acks, .. }: &Entry, sign: i32) 
         sums.unacked_seats = sums.unacked_seats.strict_add_signed(sign);
         sums.unacked_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
     }
+    if *lacks_acks && *is_steady {
+        sums.steady_seats = sums.steady_seats.strict_add_signed(sign);
+        sums.steady_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
+    }
     sums.headroom[claim.class as usize] += headroom;
     sums.slow_seats = sums.slow_seats.strict_add_signed(sign * i32::from(claim.is_slow()));
     sums.slow += if claim.is_slow() { headroom } else { Headroom::default() };
-    if claim.abstains {
+    if claim.meter != Meter::Quick {
         sums.abstaining_seats = sums.abstaining_seats.strict_add_signed(sign);
+        sums.unacked_abstainers = sums.unacked_abstainers.strict_add_signed(sign * i32::from(*lacks_acks));
         sums.abstaining += headroom;
     }
     sums.add_waiting(claim, headroom);

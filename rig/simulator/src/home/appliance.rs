@@ -103,7 +103,7 @@ impl Appliance {
             down_wh,
             delay_ms: (LAG_US[self.class as usize] / 1000.0) as u16,
             wait: Wait::None,
-            abstains: false,
+            meter: nordlicht_wire::Meter::Quick,
         }
     }
 

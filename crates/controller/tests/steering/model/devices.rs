@@ -5,7 +5,7 @@ use std::ops::Range;
 use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Headroom;
-use nordlicht_wire::{Claim, Class, Wait};
+use nordlicht_wire::{Claim, Class, Meter, Wait};
 
 use super::run::ticks;
 use super::{Feeder, Make, Mishap, TICK_S};
@@ -54,6 +54,9 @@ pub struct Group {
     hears_until: f64,
     back_s: Option<f64>,
     joined: Headroom,
+    /// When they last had an ack, and whether their last hello said that they are steady.
+    acked_s: f64,
+    is_steady: bool,
     /// One for each tick.
     past: Vec<Reading>,
     /// What the relay has, and the gateway.
@@ -85,6 +88,8 @@ impl Group {
                 rested_s: 0.0,
                 hears_until: 0.0,
                 back_s: None,
+                acked_s: 0.0,
+                is_steady: false,
                 joined: Headroom::default(),
                 past: Vec::new(),
                 claim: None,
@@ -99,8 +104,16 @@ impl Group {
     }
 
     fn is_unheard(&self, second: f64, for_s: f64) -> bool {
-        self.make.late_s >= for_s
-            || [0.0, for_s].iter().all(|ago_s| self.has(&[Mishap::Unheard], (second - ago_s).max(0.0)))
+        let is_lost = |ago_s: &f64| {
+            let then = (second - ago_s).max(0.0);
+            self.has(&[Mishap::Unheard], then - TICK_S * self.unread_ticks(ticks(then)) as f64)
+        };
+        self.make.late_s >= for_s || [0.0, for_s].iter().all(is_lost)
+    }
+
+    /// Since their last reading.
+    fn unread_ticks(&self, tick: usize) -> usize {
+        (tick + ticks(self.make.reads_s.1)) % ticks(self.make.reads_s.0)
     }
 
     pub fn power_w(&self) -> f64 {
@@ -161,10 +174,13 @@ impl Group {
         let lacks_acks = self.is_unheard(second, 1.0);
         let word =
             Word { second, baseline_w: self.share * demand_w * f64::from(is_on), headroom, lacks_acks };
+        if !self.has(&[Mishap::Unheard], second) {
+            self.acked_s = second;
+        }
         let last = self.tickets.last().map_or(word, |it| it.1);
         self.has_news |= self.has_moved(&word, &last);
-        let tells_change = self.has_news
-            && (lacks_acks || last.lacks_acks)
+        let tells_change = (self.has_news && (lacks_acks || last.lacks_acks)
+            || !make.votes && lacks_acks != last.lacks_acks)
             && self.rested_s <= second + 4.8
             && ticks(second).is_multiple_of(if last.lacks_acks { 80 } else { 40 });
         // They greet in their next window.
@@ -177,6 +193,7 @@ impl Group {
             }
             self.has_news &=
                 !lacks_acks && (second < self.changed_s + 5.0 || self.has_moved(&word, &self.report));
+            self.is_steady = self.changed_s + 5.0 <= self.acked_s && !self.has_moved(&word, &self.report);
             *issued += 1;
             self.tickets.push((*issued, word));
             self.claim = Some(word);
@@ -234,10 +251,15 @@ impl Group {
             if !self.make.votes {
                 claims.abstaining_seats += self.count.round() as u32;
                 claims.abstaining += claim.headroom;
+                claims.unacked_abstainers += self.count.round() as u32 * u32::from(claim.lacks_acks);
             }
             if claim.lacks_acks {
                 claims.unacked_seats += self.count.round() as u32;
                 claims.unacked_baseline_w += claim.baseline_w as i64;
+            }
+            if claim.lacks_acks && self.is_steady {
+                claims.steady_seats += self.count.round() as u32;
+                claims.steady_baseline_w += claim.baseline_w as i64;
             }
             claims.baseline_w += claim.baseline_w as i64;
             claims.headroom[self.make.class as usize] += claim.headroom;
@@ -257,6 +279,7 @@ impl Group {
     /// Adds their newest readings, which are spread over a window. `noise_w` is the error of the whole feeder's meters.
     pub fn add_load(&mut self, second: f64, has_reports: bool, noise_w: f64, load: &mut Load) {
         let end = self.past.len().saturating_sub(ticks(self.make.late_s));
+        let end = end.saturating_sub(self.unread_ticks(end.saturating_sub(1)));
         let window = &self.past[end.saturating_sub(20)..end];
         if let Some(last) = window.last().filter(|it| !self.has(&CUT_OFF, it.second))
             && !self.has(&[Mishap::Unheard], last.second)
@@ -273,7 +296,9 @@ impl Group {
         let current = reading.report.filter(|_| reading.holds && !reading.is_outdated);
         if second >= reading.second + 1.7 {
             let demand_w = current.map_or(reading.power_w, |report| report.baseline_w);
-            load.silent.devices += count;
+            let meter = Meter::from_bits(u8::from(!self.make.votes) + u8::from(self.make.reads_s.0 > 1.2));
+            load.silent.count(count, meter, (1000.0 * (second - reading.second)) as u64);
+            load.silent.unsure += count * u32::from(reading.holds && current.is_none());
             load.silent.headroom += headroom;
             *(if demand_w > 0.0 { &mut load.silent.draw_w } else { &mut load.silent.feed_w }) +=
                 demand_w.abs() as u64;

@@ -30,6 +30,8 @@ pub struct Make {
     pub states_wait: bool,
     /// Otherwise its hellos say that it abstains.
     pub votes: bool,
+    /// The time between its readings, and their phase.
+    pub reads_s: (f64, f64),
     /// Its readings take this long to the gateway.
     pub late_s: f64,
     /// From then on it has no link: it is not heard, doesn't vote, and soon reverts.
@@ -53,6 +55,7 @@ pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
         dead_s: 0.0,
         states_wait: true,
         votes: true,
+        reads_s: (TICK_S, 0.0),
         late_s: 0.02,
         offline_s: f64::MAX,
         says: Some(1.0),

@@ -1,0 +1,76 @@
+//! Half of each feeder's devices have meters that are too slow to vote, and read only every second or two.
+
+use nordlicht_wire::Class;
+
+use crate::limits::overloaded;
+use crate::model::{Feeder, Make, Mishap, Region, make};
+
+const GAPS_S: [f64; 5] = [0.6, 1.0, 1.5, 2.0, 2.5];
+const SLOW: std::ops::Range<usize> = 0..10;
+const DISPATCH_W: f64 = 1.5e6;
+
+/// The slow ones read together, or spread over their gap. Two quick makes follow.
+fn makes(gap_s: f64, is_spread: bool, watts: f64) -> Vec<Make> {
+    let slow = |index| {
+        let reads_s = (gap_s, gap_s * f64::from(is_spread) * index as f64 / 10.0);
+        Make { votes: false, reads_s, ..make(Class::Battery, 50, watts, watts) }
+    };
+    SLOW.map(slow).chain([400, 100].map(|count| make(Class::Battery, count, watts, watts))).collect()
+}
+
+fn dispatching(gap_s: f64, is_spread: bool) -> Region {
+    let feeders = vec![Feeder::of(&makes(gap_s, is_spread, 3000.0)); 2];
+    Region { limit_w: 4e7, dispatch_w: DISPATCH_W, ..Region::of(feeders) }
+}
+
+fn with(mut region: Region, mishap: Mishap, makes: std::ops::Range<usize>, seconds: (f64, f64)) -> Region {
+    for feeder in &mut region.feeders {
+        feeder.mishaps.extend(makes.clone().map(|make| (make, mishap, seconds.0..seconds.1)));
+    }
+    region
+}
+
+/// The worst of a figure for each gap, in calm and through a loss of readings that begins at any phase.
+fn worst(region: impl Fn(f64, bool) -> Region, figure: impl Fn(Region) -> f64) -> [[f64; 2]; 5] {
+    GAPS_S.map(|gap_s| {
+        let regions = [false, true]
+            .map(|is_spread| Region { late_s: [0.3 * f64::from(!is_spread); 2], ..region(gap_s, is_spread) });
+        let losses = [(SLOW, 15.05), (SLOW, 15.9), (0..12, 16.4), (0..12, 17.45)];
+        let lossy = |it: &Region| {
+            losses.clone().map(|(makes, from)| with(it.clone(), Mishap::Unheard, makes, (from, from + 9.0)))
+        };
+        let losing = regions.iter().flat_map(lossy).map(&figure).fold(0.0, f64::max);
+        [regions.into_iter().map(&figure).fold(0.0, f64::max), losing]
+    })
+}
+
+#[test]
+fn a_dispatch_stays_right_between_readings_and_when_they_are_lost() {
+    let misses = worst(dispatching, |region| region.run(32.0).miss(10.0..32.0, DISPATCH_W));
+    assert!(misses.as_flattened().iter().all(|miss| *miss < 0.02), "{misses:.3?}");
+}
+
+#[test]
+fn and_so_does_a_relief_even_if_the_slow_ones_feed_in() {
+    for first_draws in [None, Some(-0.5)] {
+        let region = |gap_s, is_spread| {
+            let mut region = overloaded(&makes(gap_s, is_spread, 12e3), 1.75);
+            region.feeders[0].first_draws = first_draws;
+            region
+        };
+        let misses =
+            worst(region, |region| region.run(32.0).span(10.0..32.0, |it| (it.loads[0] - 0.97).abs()).1);
+        assert!(misses.as_flattened().iter().all(|miss| *miss < 0.02), "{misses:.3?} {first_draws:?}");
+    }
+}
+
+#[test]
+fn those_that_stop_are_made_up_for_once_their_silence_shows_it() {
+    for (gap_s, within_s) in [(1.0, 4.0), (2.5, 5.0)] {
+        for makes in [SLOW, 11..12] {
+            let region = with(dispatching(gap_s, true), Mishap::Off, makes.clone(), (10.0, 99.0));
+            let miss = region.run(25.0).miss(10.0 + within_s..25.0, DISPATCH_W);
+            assert!(miss < 0.02, "{miss:.3} with gaps of {gap_s} s, if {makes:?} are off");
+        }
+    }
+}
