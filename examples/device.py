@@ -4,8 +4,8 @@
     nordlicht device-keys --dir DIR 900000 > keys.json
     examples/device.py keys.json
 
-It prints what it does as JSON lines. It talks to the servers directly, never through a concentrator. Its
-battery is made up, and its meter reads 50 Hz or what `--meter FILE` says. All times are microseconds.
+It prints what it does as JSON lines. It talks to the servers directly or through a tunnel, and has no concentrator.
+Its battery is made up, and its meter reads 50 Hz or what `--meter FILE` says. All times are microseconds.
 """
 
 import argparse
@@ -14,8 +14,6 @@ import ipaddress
 import json
 import os
 import random
-import select
-import socket
 import struct
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -25,6 +23,8 @@ from pathlib import Path
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from pyaegis import Aegis128L, DecryptionError
+
+from uplink import Uplink
 
 Address = tuple[str, int]
 
@@ -272,6 +272,7 @@ class Device:
         Save what `report` gets as `key_list` and as `stop`, and give it back under those names in `keys`.
         """
         self.id, self.boot_count, self.booted = int(keys["id"]), boot_count, now
+        self.is_tunnelled = False
         self.flashed_keys = bytes.fromhex(keys["telemetry_key"] + keys["control_key"] + keys["spare_keys"])
         self.flashed_generation = int(keys["generation"])
         self.root_key = bytes.fromhex(keys["root_public_key"])
@@ -596,7 +597,7 @@ class Device:
         self.headroom, self.must_report = self.battery.headroom_w(), False
         baseline, up, down = self.headroom
         scale = next(s for s in range(6) if abs(baseline) >> s < 2**15 and max(up, down) >> s < 2**16)
-        header = self.counted(HEADROOM + scale, seat) + bytes([self.edition])
+        header = self.counted(HEADROOM + scale, seat) + bytes([self.edition, 8 * self.is_tunnelled])
         report = struct.pack("<hHH", baseline >> scale, up >> scale, down >> scale)
         self.send(seal(self.telemetry_key, header, report), self.gateways[0])
 
@@ -778,26 +779,17 @@ def main() -> None:
         boot_count = raise_boot_count(path.with_name(path.name + ".boots"))
     except (OSError, ValueError) as error:
         parser.error(f"{path}: {error}")
-    # Any server may have either version of IP.
-    is_dual = socket.has_dualstack_ipv6()
-    link = socket.socket(socket.AF_INET6 if is_dual else socket.AF_INET, socket.SOCK_DGRAM)
-    if is_dual:
-        link.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
-
-    def send(datagram: bytes, address: Address) -> None:
-        host, port = address
-        with contextlib.suppress(OSError):  # A link that is down is loss like any other.
-            link.sendto(datagram, (f"::ffff:{host}" if is_dual and ":" not in host else host, port))
+    uplink = Uplink(keys.get("tunnels", []), keys.get("tunnel_authority"))
 
     def report(event: str, **facts: object) -> None:
         if event in flash:
             save(flash[event], facts[event])
         print(json.dumps({"at_us": clock(), "event": event, **facts}), flush=True)
 
-    device = Device(keys, boot_count, clock(), send, battery, report, clock)
+    device = Device(keys, boot_count, clock(), uplink.send, battery, report, clock)
     while True:
-        if select.select([link], [], [], 0.004)[0]:
-            datagram = link.recv(1200)
+        if datagram := uplink.receive(0.004):
+            device.is_tunnelled = any(lane.tried_udp for lane in uplink.lanes.values())
             device.receive(clock(), datagram)
         device.tick(clock())
 

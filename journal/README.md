@@ -27,6 +27,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [One new device among four million](roster.md)
 - [Taking back a token or a key](keys-and-tokens.md)
 - [Replacing the devices' keys](spare-keys.md)
+- [A way through firewalls](tunnel.md)
 
 ## Saving readings
 

@@ -14,9 +14,17 @@ from .plant import RATED_W, Plant
 
 NATIVE = range(20)
 STEERED = ["setpoint", "rates", "cap", "mqtt"]
+TUNNEL = '[[tunnel]]\nname = "a"\npublic = "127.0.9.1:443"\n'
 
 # It logs each unit that the agent tries in vain.
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
+
+
+def udp_ports(pid: int) -> list[int]:
+    """In the order in which the process has opened them."""
+    sockets = subprocess.run(["ss", "-Hunap"], check=True, capture_output=True, text=True).stdout
+    found = re.findall(rf":(\d+) .*pid={pid},fd=(\d+)", sockets)
+    return [int(port) for port, _ in sorted(found, key=lambda it: int(it[1]))]
 
 
 class Home:
@@ -37,7 +45,7 @@ class Home:
         self.plants = {name: it.plant for name, it in self.inverters.items()} | {"mqtt": self.mqtt.plant}
         self.ids = {name: id for id, name in enumerate(self.plants, len(NATIVE))}
 
-        self.cluster = Deployment.init(binary, folder, [len(NATIVE), len(self.plants)])
+        self.cluster = Deployment.init(binary, folder, [len(NATIVE), len(self.plants)], tables=TUNNEL)
         cleanup.callback(self.cluster.stop)
         self.cluster.start()
         self.cluster.order("default-limit", "--w-per-device", "10000")
@@ -73,10 +81,7 @@ class Home:
         self.agent.wait()
 
     def agent_ports(self) -> list[int]:
-        """Those of its devices, in the order in which it has opened them."""
-        sockets = subprocess.run(["ss", "-Hunap"], check=True, capture_output=True, text=True).stdout
-        found = re.findall(rf":(\d+) .*pid={self.agent.pid},fd=(\d+)", sockets)
-        return [int(port) for port, _ in sorted(found, key=lambda it: int(it[1]))]
+        return udp_ports(self.agent.pid)
 
     def to_agent(self) -> str:
         """In nft's terms, the datagrams for its devices."""

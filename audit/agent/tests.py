@@ -10,9 +10,9 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from harness import wait_for
+from harness import DeviceProcess, wait_for
 
-from .home import STEERED, Home
+from .home import STEERED, Home, udp_ports
 from .plant import RATED_W
 
 HOLD_S, TIMER_S, SLACK_S = 2, 3, 0.7
@@ -84,6 +84,43 @@ class Agent(unittest.TestCase):
         with dropping(f"udp sport {set(home.agent_ports())} udp dport {home.cluster.gateway_ports()}"):
             time.sleep(4)
             home.wait_for_power(half_way)
+
+    def test_where_udp_is_blocked_they_follow_through_a_tunnel_and_a_stall_only_ends_that(self) -> None:
+        home, cluster, python_id = self.home, self.home.cluster, max(self.home.ids.values()) + 1
+        tunnel = self.enterContext(
+            subprocess.Popen([cluster.binary, "tunnel", "--config", cluster.dir / "tunnels/a.toml"])
+        )
+        self.addCleanup(tunnel.kill)
+
+        def enrol(action: str) -> None:
+            (rows := cluster.folder / "rows.csv").write_text(f"device,feeder,action\n{python_id},0,{action}\n")
+            cluster.order("enrol", str(rows))
+
+        def connections() -> set[str]:
+            devices = [cluster.get(f"/v1/devices/{id}") for id in (*home.ids.values(), python_id)]
+            return {it["connection"] if it["state"] == "reporting" else it["state"] for it in devices}
+
+        home.push()
+        enrol("enrol")
+        self.addCleanup(enrol, "revoke")
+        python = DeviceProcess(cluster, python_id)
+        self.addCleanup(python.stop)
+        wait_for("UDP", lambda: connections() == {"direct"}, 60)
+        with dropping(f"udp dport { {*home.agent_ports(), *udp_ports(python.process.pid)} }"):
+            wait_for("the tunnel", lambda: connections() == {"tunnel"}, 60)
+            home.set_frequency(50.0)
+            home.wait_for_default()
+            home.push()
+            tunnel.send_signal(signal.SIGSTOP)
+            self.assert_reverts(HOLD_S)
+            home.set_frequency(50.0)
+            time.sleep(1)
+            resumed = time.monotonic()
+            tunnel.send_signal(signal.SIGCONT)
+            time.sleep(2)
+            self.assert_no_setpoint(resumed)
+            home.push()
+        wait_for("UDP again", lambda: connections() == {"direct"}, 120)
 
     def test_each_refresh_is_one_reading_and_a_frozen_meter_gives_none(self) -> None:
         home, frozen = self.home, self.home.plants["rates"]

@@ -1,15 +1,13 @@
 //! Runs one appliance's device and link on real sockets and clocks.
 
 use std::collections::VecDeque;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
+use std::path;
 use std::time::{Duration, UNIX_EPOCH};
-use std::{io, path};
 
 use anyhow::{Context, Result};
 use nordlicht_device::{CommandKeys, Device, DeviceTime, Event, Host, NewKeys, Path, Provision, Stop};
 use nordlicht_wire::{Command, KeyList, Refusal, Rejected, Values};
-use socket2::{Domain, SockRef, Socket, Type};
-use tokio::net::UdpSocket;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::{Instrument, debug, info, warn};
@@ -18,6 +16,7 @@ use crate::config::{Appliance, Link};
 use crate::flash::{Flash, Keys, Saved};
 use crate::follower::Follower;
 use crate::port::{self, Plug, Port, Setpoint};
+use crate::uplink::Uplink;
 use crate::{mqtt, ms_between, now, sunspec};
 
 const RECONNECT: Duration = Duration::from_secs(1);
@@ -26,7 +25,7 @@ const REPEAT_WARNING_MS: u64 = 60_000;
 
 /// All that the device library asks of firmware.
 struct Firmware {
-    socket: UdpSocket,
+    uplink: Uplink,
     keys: Keys,
     command_keys: CommandKeys,
     saved: Saved,
@@ -52,10 +51,11 @@ impl Host for Firmware {
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
-        // The device treats it as any other lost datagram.
-        if let Err(error) = SockRef::from(&self.socket).send_to(frame, &(*path.server).into()) {
-            debug!("cannot send to {}: {error}", path.server);
-        }
+        self.uplink.send(*path.server, frame);
+    }
+
+    fn is_tunnelled(&self) -> bool {
+        self.uplink.is_tunnelled
     }
 
     fn flashed_relay(&self, number: u32) -> SocketAddr {
@@ -105,7 +105,7 @@ impl Agent {
         let keys = Keys::load(&appliance.keys)?;
         let flash = Flash::boot(state, &keys, UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())?;
         let firmware = Firmware {
-            socket: open_socket().context("cannot open a UDP socket")?,
+            uplink: Uplink::open(&keys)?,
             command_keys: keys.command_keys(&flash.saved().key_list).context("the state is damaged")?,
             keys,
             saved: flash.saved().clone(),
@@ -134,11 +134,11 @@ impl Agent {
             stop: host.saved.stop,
         };
         let mut device = Device::boot(&provision, host.saved.boot, now(), VecDeque::new());
-        let (mut datagram, mut logged) = ([0; 1500], String::new());
+        let mut logged = String::new();
         loop {
             let wait = Duration::from_micros(device.next_wake().0.saturating_sub(now().0));
             tokio::select! {
-                Ok(length) = host.socket.recv(&mut datagram) => device.receive(now(), &datagram[..length], host),
+                Ok(datagram) = host.uplink.receive() => device.receive(now(), &datagram, host),
                 Ok(()) = plug.refreshes.changed() => {
                     if let Some(refresh) = plug.refreshes.borrow_and_update().clone() {
                         host.follower.on_refresh(refresh);
@@ -187,17 +187,4 @@ async fn run_link(link: &Link, id: u32, mut port: Port) {
         port.on_disconnected();
         sleep(RECONNECT).await;
     }
-}
-
-/// One socket for both families, or for IPv4 on a machine that has no IPv6.
-fn open_socket() -> io::Result<UdpSocket> {
-    let bind = |address: SocketAddr| {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.bind(&address.into())?;
-        UdpSocket::from_std(socket.into())
-    };
-    bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into()))
 }

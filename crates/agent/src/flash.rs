@@ -33,6 +33,10 @@ pub struct Keys {
     #[serde(with = "hex")]
     key_list: Vec<u8>,
     pub relays: Vec<SocketAddr>,
+    #[serde(default)]
+    pub tunnels: Vec<SocketAddr>,
+    #[serde(default)]
+    pub tunnel_authority: String,
 }
 
 impl Keys {
@@ -166,6 +170,8 @@ mod tests {
             root_public_key: nordlicht_runtime::random(),
             key_list: vec![1; KeyList::LEN],
             relays: Vec::new(),
+            tunnels: Vec::new(),
+            tunnel_authority: String::new(),
         }
     }
 

@@ -13,6 +13,7 @@ mod mqtt;
 mod port;
 mod sample;
 mod sunspec;
+mod uplink;
 
 use nordlicht_device::DeviceTime;
 

@@ -44,6 +44,12 @@ pub trait Host {
     /// Sends one frame, from the socket on which the device hears everything.
     fn send(&mut self, path: Path<'_>, frame: &[u8]);
 
+    /// Whether a [`crate::Fallback`] sends any of its frames through a tunnel.
+    #[inline]
+    fn is_tunnelled(&self) -> bool {
+        false
+    }
+
     /// One of the relays that the device was flashed with. Rising numbers go round them all. Start anywhere, so that a
     /// fleet doesn't ask one relay first.
     fn flashed_relay(&self, number: u32) -> SocketAddr;

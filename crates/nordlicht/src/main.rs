@@ -41,6 +41,8 @@ enum Cli {
     #[command(flatten)]
     Concentrator(nordlicht_concentrator::cli::Command),
     #[command(flatten)]
+    Tunnel(nordlicht_tunnel::cli::Command),
+    #[command(flatten)]
     Coordinator(nordlicht_coordinator::cli::Command),
     #[command(flatten)]
     Simulator(nordlicht_simulator::cli::Command),
@@ -70,6 +72,7 @@ fn main() -> ExitCode {
         Cli::Controller(command) => command.run(),
         Cli::Relay(command) => command.run(),
         Cli::Concentrator(command) => command.run(),
+        Cli::Tunnel(command) => command.run(),
         Cli::Operator(command) => command.run(),
         Cli::Coordinator(command) => command.run(),
         Cli::Simulator(command) => command.run(),

@@ -95,6 +95,9 @@ impl Command {
                 for ConcentratorConfig { name, .. } in &cluster.spec.concentrators {
                     println!("{:<16}{}", "concentrator", cluster.concentrator_path(name).display());
                 }
+                for tunnel in &cluster.spec.tunnels {
+                    println!("{:<16}{}", "tunnel", cluster.tunnel_path(&tunnel.name).display());
+                }
                 println!("Back up {}, and keep it off the nodes.", cluster.path.join("admin").display());
             }
             Self::Config(Config::Check { files, devices }) => {
@@ -132,6 +135,8 @@ fn check(file: &Path, devices: Option<u64>) -> Result<String> {
         let accepted: Vec<_> = link.accepts.iter().map(|keys| keys.generation).collect();
         let drill = if config.drill.is_some() { "; set up for drills" } else { "" };
         format!("valid for {}; speaks link keys {}, accepts {accepted:?}{drill}", config.id, link.speaks)
+    } else if keys.contains_key("tls") {
+        format!("valid for a tunnel on {}", crate::TunnelConfig::load(file)?.listen)
     } else if has_any(["name", "servers"]) {
         format!("valid for concentrator {}", ConcentratorConfig::load(file)?.name)
     } else {
@@ -218,11 +223,13 @@ fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Resu
     let FactoryKeys { root, list, masters } = cluster.factory_keys()?;
     let generation = KeyList::generation(list.number());
     let (root, list) = (hex::encode(root), hex::encode(list.0));
+    let tunnels = Vec::from_iter(cluster.spec.tunnels.iter().map(|tunnel| tunnel.public.to_string()));
+    let tunnel_authority = cluster.tunnel_authority_pem()?;
     let mut out = BufWriter::new(std::io::stdout().lock());
     let mut print = || {
         for id in ids.iter().flat_map(|&(first, last)| first..=last) {
             let keys = Vec::from_iter(masters.iter().flatten().map(|master| master.device_key(id).0));
-            let line = serde_json::json!({
+            let mut line = serde_json::json!({
                 "id": id,
                 "generation": generation,
                 "telemetry_key": hex::encode(keys[0]),
@@ -233,6 +240,10 @@ fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Resu
                 "key_list": list,
                 "relays": relays,
             });
+            if !tunnels.is_empty() {
+                line["tunnels"] = tunnels[..].into();
+                line["tunnel_authority"] = tunnel_authority[..].into();
+            }
             writeln!(out, "{line}")?;
         }
         out.flush()

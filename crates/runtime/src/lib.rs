@@ -28,7 +28,7 @@ pub use anstream::{eprintln, println};
 pub use clock::{steady_us, thread_time, true_monotonic_us};
 pub use config::{
     ApiTls, ArchiveConfig, ArchiveKey, ClusterSpec, ConcentratorConfig, Counts, DrillConfig, Fleet, Initial,
-    NodeConfig, NodeSpec, Retention, Secrets, free_port,
+    NodeConfig, NodeSpec, Retention, Secrets, TUNNEL_NAME, TunnelConfig, TunnelSpec, free_port,
 };
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};

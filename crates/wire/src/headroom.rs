@@ -68,6 +68,16 @@ impl From<ScaledHeadroom> for Headroom {
     }
 }
 
+/// How a device reaches the servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize), serde(rename_all = "snake_case"))]
+pub enum Connection {
+    #[default]
+    Direct,
+    Concentrator,
+    Tunnel,
+}
+
 /// Device to gateway. It is neither acked nor saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HeadroomReport {
@@ -77,6 +87,7 @@ pub struct HeadroomReport {
     /// 1 to 3. The figures hold only for readings whose [`crate::ReadingHead::report`] is the same.
     pub edition: u8,
     pub meter: Meter,
+    pub connection: Connection,
     pub headroom: ScaledHeadroom,
 }
 
@@ -88,7 +99,7 @@ impl HeadroomReport {
         let ScaledHeadroom { baseline, up, down, unit_w } = self.headroom;
         seal(key, Kind::Headroom as u8 | unit_w.ilog2() as u8, |writer| {
             writer.seat(self.seat).uint::<4>(self.number.0).uint::<4>(self.number.1);
-            writer.bytes(&[self.edition, self.meter as u8]);
+            writer.bytes(&[self.edition, self.meter as u8 | (self.connection as u8) << 2]);
             writer.uint::<2>(baseline.cast_unsigned()).uint::<2>(up).uint::<2>(down);
         })
     }
@@ -99,13 +110,10 @@ impl HeadroomReport {
         let unit_w = ScaledHeadroom::unit_w(head.u8() & 15).ok_or(Rejected::Malformed)?;
         let headroom =
             ScaledHeadroom { baseline: body.u16().cast_signed(), up: body.u16(), down: body.u16(), unit_w };
-        Ok(Self {
-            seat: head.seat(),
-            number: (head.u32(), head.u32()),
-            edition: head.u8(),
-            meter: Meter::from_bits(head.u8()),
-            headroom,
-        })
+        let (seat, number, edition, flags) = (head.seat(), (head.u32(), head.u32()), head.u8(), head.u8());
+        let all = [Connection::Direct, Connection::Concentrator, Connection::Tunnel];
+        let connection = *all.get(usize::from(flags >> 2 & 3)).ok_or(Rejected::Malformed)?;
+        Ok(Self { seat, number, edition, meter: Meter::from_bits(flags), connection, headroom })
     }
 }
 
@@ -124,6 +132,7 @@ mod tests {
                 number: (2, 9),
                 edition: 3,
                 meter: Meter::Slower,
+                connection: Connection::Tunnel,
                 headroom: Headroom { baseline_w, up_w, down_w }.into(),
             };
             assert_eq!(HeadroomReport::open(&sent.seal(&key), &key), Ok(sent));

@@ -34,7 +34,7 @@ pub use command::{
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use feeder_region::FeederRegion;
 pub use frame::{HEADER, Kind, Rejected, TAG};
-pub use headroom::{Headroom, HeadroomReport, ScaledHeadroom};
+pub use headroom::{Connection, Headroom, HeadroomReport, ScaledHeadroom};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey, MasterKeys};
 pub use reading::{Class, Mode, Reading, ReadingHead, SlowReading, State, Values};

@@ -58,8 +58,14 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let slow = SlowReading { reading, pace: 1 };
     let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
     let headroom = Headroom { baseline_w: -400, up_w: 3000, down_w: 4500 }.into();
-    let report =
-        HeadroomReport { seat: SEAT, number: (3, 3), edition: 1, meter: Default::default(), headroom };
+    let report = HeadroomReport {
+        seat: SEAT,
+        number: (3, 3),
+        edition: 1,
+        connection: Default::default(),
+        meter: Default::default(),
+        headroom,
+    };
     let route = Route { seat: SEAT, version: 12, servers: Servers::Gateways, addresses: gateways };
     let hello = Hello {
         device: 70_000,

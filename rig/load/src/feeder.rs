@@ -61,6 +61,7 @@ impl Feeder {
                     number: (1, window.0 as u32),
                     edition: 1,
                     meter: Default::default(),
+                    connection: Default::default(),
                     headroom,
                 };
                 out.bundle(self.gateway, &report.seal(&device.key));

@@ -8,7 +8,7 @@ use axum::extract::Path;
 use futures_util::future::join_all;
 use nordlicht_core::message::query::{Cause, Contact, QueryMessage};
 use nordlicht_core::{Message, Role};
-use nordlicht_wire::{DeviceId, Seat};
+use nordlicht_wire::{Connection, DeviceId, Seat};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
@@ -44,6 +44,9 @@ struct Device {
     /// When a reading of it was last accepted, to the second.
     last_heard: Option<u64>,
     last_refusal: Option<DeviceRefusal>,
+    /// `direct`, `concentrator` or `tunnel`, as it last told its gateway, which it does every 20 s.
+    #[schema(value_type = Option<String>)]
+    connection: Option<Connection>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -87,7 +90,7 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
         answers.retain(Result::is_ok);
     }
     let contact = answers.into_iter().reduce(|a, b| Ok(latest(a?, b?))).expect("it has had a seat")?;
-    let Contact { since_ms, heard_ms, refused } = contact;
+    let Contact { since_ms, heard_ms, refused, connection } = contact;
     let enrolled_until = (!term.is_open()).then(|| term.until.start_ms());
     let state = if enrolled_until.is_some() {
         DeviceState::Revoked
@@ -108,13 +111,20 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
         gateway: placement.owner,
         watched_since: since_ms,
         last_heard: heard_ms,
+        connection,
         last_refusal: refused.map(|(time, cause)| DeviceRefusal { time, cause }),
     }))
 }
 
 fn latest(a: Contact, b: Contact) -> Contact {
     let refused = b.refused.into_iter().chain(a.refused).max_by_key(|(time, _)| *time);
-    Contact { since_ms: a.since_ms.max(b.since_ms), heard_ms: a.heard_ms.max(b.heard_ms), refused }
+    let connection = if b.heard_ms > a.heard_ms { b.connection } else { a.connection };
+    Contact {
+        connection,
+        since_ms: a.since_ms.max(b.since_ms),
+        heard_ms: a.heard_ms.max(b.heard_ms),
+        refused,
+    }
 }
 
 async fn ask(api: &Api, gateway: u16, seat: Seat) -> Result<Contact, Failure> {

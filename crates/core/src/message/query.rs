@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, SeatId, Window};
+use nordlicht_wire::{Connection, FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::{DiskStamp, FileId};
@@ -75,6 +75,7 @@ pub struct Recount {
 pub struct Contact {
     pub since_ms: u64,
     pub heard_ms: Option<u64>,
+    pub connection: Option<Connection>,
     pub refused: Option<(u64, Cause)>,
 }
 

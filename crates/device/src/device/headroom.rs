@@ -2,7 +2,7 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::{Claim, Headroom, HeadroomReport, Meter, Window};
+use nordlicht_wire::{Claim, Connection, Headroom, HeadroomReport, Meter, Window};
 
 use super::{Contacts, Device};
 use crate::{Backlog, DeviceTime, Host};
@@ -97,11 +97,17 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let meter = claim.meter;
         reporter.meter = meter;
         let number = (self.boot, self.next_counter());
+        let connection = match (host.is_tunnelled(), self.bundles_readings()) {
+            (true, _) => Connection::Tunnel,
+            (_, true) => Connection::Concentrator,
+            _ => Connection::Direct,
+        };
         let report = HeadroomReport {
             seat: self.seat,
             number,
             edition: self.edition,
             meter,
+            connection,
             headroom: headroom.into(),
         };
         host.send(self.to_gateway(&self.contacts().owner), &report.seal(&self.telemetry_key));

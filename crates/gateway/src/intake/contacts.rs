@@ -1,7 +1,7 @@
 //! When each of a feeder's devices was last heard and last refused, to tell an operator why one is silent.
 
 use nordlicht_core::message::query::{Cause, Contact};
-use nordlicht_wire::{HORIZON_WINDOWS, SeatId, Window};
+use nordlicht_wire::{Connection, HORIZON_WINDOWS, SeatId, Window};
 
 use crate::feeder::{Bit, Ledger};
 
@@ -14,11 +14,13 @@ pub struct Contacts {
     heard: Vec<u32>,
     /// By seat. Most feeders have none.
     refused: Vec<Option<(u32, Cause)>>,
+    /// By seat, as its last headroom report said.
+    connections: Vec<Option<Connection>>,
 }
 
 impl Contacts {
     pub fn new(now: Window) -> Self {
-        Self { since: now, now: second(now), heard: Vec::new(), refused: Vec::new() }
+        Self { since: now, now: second(now), heard: Vec::new(), refused: Vec::new(), connections: Vec::new() }
     }
 
     pub fn on_commit(&mut self, now: Window, seats: usize) {
@@ -39,6 +41,11 @@ impl Contacts {
         self.refused[seat as usize] = Some((self.now, cause));
     }
 
+    pub fn on_headroom(&mut self, seat: SeatId, connection: Connection, seats: usize) {
+        self.connections.resize(seats, None);
+        self.connections[seat as usize] = Some(connection);
+    }
+
     /// The ledger knows of the last minutes before this gateway owned the feeder.
     pub fn of(&self, seat: SeatId, ledger: &mut Ledger) -> Contact {
         let ms = |second: u32| u64::from(second) * 1000;
@@ -54,6 +61,7 @@ impl Contacts {
         Contact {
             since_ms: self.since.start_ms(),
             heard_ms: heard.map(ms),
+            connection: self.connections.get(seat as usize).copied().flatten(),
             refused: refused.map(|(second, cause)| (ms(second), cause)),
         }
     }

@@ -212,7 +212,10 @@ impl Intake {
             Some(_) if !self.headrooms.admit(seat as usize, seats) => &mut counters.shed_headroom_reports,
             Some(seat_state) => {
                 match self.next_keys.open(seat, &mut seat_state.key, |key| HeadroomReport::open(frame, key)) {
-                    Ok(report) if self.headrooms.on_report(&report, seats) => &mut counters.headroom_reports,
+                    Ok(report) if self.headrooms.on_report(&report, seats) => {
+                        self.contacts.on_headroom(seat, report.connection, seats);
+                        &mut counters.headroom_reports
+                    }
                     Ok(_) => &mut counters.shed_headroom_reports,
                     Err(Rejected::Forged) => &mut counters.rejected_forged,
                     Err(Rejected::Malformed) => &mut counters.rejected_malformed,

@@ -181,6 +181,7 @@ mod tests {
                 number,
                 edition: 1,
                 meter: Default::default(),
+                connection: Default::default(),
                 headroom,
             },
             10,
@@ -299,7 +300,17 @@ mod tests {
         {
             let (seat, headroom) =
                 (Seat { feeder: 0, index }, Headroom { baseline_w: 0, up_w: 0, down_w: 0 }.into());
-            headrooms.on_report(&HeadroomReport { seat, number: (1, 1), edition: 1, meter, headroom }, 10);
+            headrooms.on_report(
+                &HeadroomReport {
+                    connection: Default::default(),
+                    seat,
+                    number: (1, 1),
+                    edition: 1,
+                    meter,
+                    headroom,
+                },
+                10,
+            );
             read(&mut headrooms, index, (age_ms, 1), Mode::Scheduled, 0);
         }
         let silent = load(&headrooms, &[]).silent;

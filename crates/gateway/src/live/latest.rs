@@ -289,6 +289,7 @@ mod tests {
             number: (1, 1),
             edition: 1,
             meter: Default::default(),
+            connection: Default::default(),
             headroom,
         });
         seat

@@ -7,7 +7,8 @@ use nordlicht_core::Role;
 use nordlicht_core::settings::Droop;
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS};
 
-use super::problem::{Problem, Table, require};
+use super::TunnelSpec;
+use super::problem::{Problem, Table, require, require_file_name};
 use super::{ClusterSpec, Fleet, NodeSpec, OPERATOR, Retention};
 
 /// They are in every coordinator's config, and in one entry of the log.
@@ -53,6 +54,15 @@ impl ClusterSpec {
         for name in &self.api_names {
             Table::Top.blame(require(name.is_ascii(), || {
                 format!("`api_names` must be DNS names in ASCII; write {name:?} in Punycode")
+            }))?;
+        }
+        let mut names = BTreeSet::new();
+        for (index, TunnelSpec { name, public, .. }) in self.tunnels.iter().enumerate() {
+            let here = Table::Tunnel(index);
+            here.blame(require_file_name(name))?;
+            here.blame(require(names.insert(name), || format!("tunnel {name} is listed twice")))?;
+            here.blame(require(!public.ip().is_unspecified() && public.port() != 0, || {
+                format!("devices can't call tunnel {name} at {public}; put that in `listen`")
             }))?;
         }
         let mut names = BTreeSet::new();

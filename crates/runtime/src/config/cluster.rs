@@ -9,7 +9,7 @@ use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
 use nordlicht_wire::{DeviceId, RegionId};
 use serde::{Deserialize, Serialize};
 
-use super::{ArchiveConfig, ConcentratorConfig};
+use super::{ArchiveConfig, ConcentratorConfig, TunnelSpec};
 use crate::files::{Source, node_id};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub struct ClusterSpec {
     pub nodes: Vec<NodeSpec>,
     #[serde(default, rename = "concentrator", skip_serializing_if = "Vec::is_empty")]
     pub concentrators: Vec<ConcentratorConfig>,
+    #[serde(default, rename = "tunnel", skip_serializing_if = "Vec::is_empty")]
+    pub tunnels: Vec<TunnelSpec>,
 }
 
 impl ClusterSpec {

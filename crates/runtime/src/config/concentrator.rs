@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
-use super::problem::require;
+use super::problem::{require, require_file_name};
 use crate::files::Source;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,10 +36,7 @@ impl ConcentratorConfig {
 
     pub(super) fn check(&self) -> Result<(), String> {
         let name = &self.name;
-        let plain = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
-        require((1..=64).contains(&name.len()) && name.chars().all(plain), || {
-            format!("{name:?} names a file, so it must be 1 to 64 ASCII letters, digits, - or _")
-        })?;
+        require_file_name(name)?;
         require(!self.feeders.is_empty(), || format!("concentrator {name} has no `feeders`"))?;
         require(!self.servers.is_empty(), || format!("concentrator {name} has no `servers`"))
     }

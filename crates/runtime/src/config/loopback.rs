@@ -53,6 +53,7 @@ impl ClusterSpec {
             archive: None,
             nodes,
             concentrators: Vec::new(),
+            tunnels: Vec::new(),
         })
     }
 }

@@ -10,6 +10,7 @@ mod node;
 mod outlook;
 mod problem;
 mod secrets;
+mod tunnel;
 
 pub use archive::{ArchiveConfig, ArchiveKey};
 pub use cluster::{ClusterSpec, Fleet, NodeSpec, Retention};
@@ -19,3 +20,4 @@ pub(crate) use mistakes::refuse_mistakes;
 pub use node::{Coordinator, DrillConfig, Initial, NodeConfig};
 pub use secrets::{ApiTls, ElderKey, Key32, LinkGeneration, LinkSecrets, OPERATOR, Secrets};
 pub(crate) use secrets::{dns_name, read_private};
+pub use tunnel::{TUNNEL_NAME, TunnelConfig, TunnelSpec};

@@ -20,6 +20,7 @@ pub enum Table {
     Archive,
     Node(usize),
     Concentrator(usize),
+    Tunnel(usize),
 }
 
 impl Table {
@@ -39,6 +40,7 @@ impl Problem {
             retention: Option<Spanned<IgnoredAny>>,
             archive: Option<Spanned<IgnoredAny>>,
             node: Vec<Spanned<IgnoredAny>>,
+            tunnel: Vec<Spanned<IgnoredAny>>,
             concentrator: Vec<Spanned<IgnoredAny>>,
         }
         let tables: Tables = source.parse().unwrap_or_default();
@@ -50,6 +52,7 @@ impl Problem {
             Table::Archive => tables.archive.as_ref(),
             Table::Node(index) => tables.node.get(index),
             Table::Concentrator(index) => tables.concentrator.get(index),
+            Table::Tunnel(index) => tables.tunnel.get(index),
         };
         source.error(table.map(Spanned::span), self.cause)
     }
@@ -57,4 +60,11 @@ impl Problem {
 
 pub fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), String> {
     if holds { Ok(()) } else { Err(cause()) }
+}
+
+pub fn require_file_name(name: &str) -> Result<(), String> {
+    let plain = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
+    require((1..=64).contains(&name.len()) && name.chars().all(plain), || {
+        format!("{name:?} names a file, so it must be 1 to 64 ASCII letters, digits, - or _")
+    })
 }

@@ -1,4 +1,4 @@
-//! X.509 certificates for the links and the API.
+//! X.509 certificates for the links, the tunnels and the API.
 //!
 //! None expires, so no step of a wall clock can part the cluster. They end by rotation.
 
@@ -10,7 +10,7 @@ use rcgen::{
 };
 
 use crate::ApiTls;
-use crate::config::{Key32, dns_name};
+use crate::config::{Key32, TUNNEL_NAME, dns_name};
 
 const API_AUTHORITY: &str = "Nordlicht API authority";
 
@@ -22,13 +22,25 @@ pub struct LinkAuthority<'a> {
 
 impl<'a> LinkAuthority<'a> {
     pub fn new(generation: u16, root: &'a Key32) -> Result<Self> {
-        let params = authority(&format!("Nordlicht link authority {generation}"));
+        Self::named(&format!("Nordlicht link authority {generation}"), root)
+    }
+
+    pub fn named(name: &str, root: &'a Key32) -> Result<Self> {
+        let params = authority(name);
         let key = ed25519(root.derive(format_args!("authority")))?;
         Ok(Self { root, issuer: CertifiedIssuer::self_signed(params, key)? })
     }
 
     pub fn pem(&self) -> String {
         self.issuer.pem()
+    }
+
+    /// All tunnels share one, since it proves no more than that the caller has reached one of them.
+    pub fn certify_tunnel(&self) -> Result<ApiTls> {
+        let key = ed25519(self.root.derive(format_args!("certificate")))?;
+        let certificate =
+            server("Nordlicht tunnel", vec![TUNNEL_NAME.into()])?.signed_by(&key, &self.issuer)?;
+        Ok(ApiTls { certificate: certificate.pem(), key: key.serialize_pem() })
     }
 
     /// A node's certificate and its key, in PEM.

@@ -254,6 +254,13 @@ impl RootKeys {
         })
     }
 
+    /// The tunnels' authority in PEM, and their certificate.
+    pub fn tunnel_tls(&self) -> Result<(String, ApiTls)> {
+        let root = self.spares.context("run `nordlicht init` again first")?.derive(format_args!("tunnels"));
+        let authority = LinkAuthority::named("Nordlicht tunnel authority", &root)?;
+        Ok((authority.pem(), authority.certify_tunnel()?))
+    }
+
     pub fn rotate_tokens(&mut self) -> Result<RotationStep> {
         self.former_tokens.insert(0, std::mem::replace(&mut self.token, Key32::random()));
         self.former_tokens.truncate(FORMER_TOKEN_KEYS);

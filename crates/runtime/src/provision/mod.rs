@@ -6,6 +6,7 @@
 //! admin/keys.toml         every root key; stays on the operator's machine
 //! nodes/gateway-0/        node.toml and secrets.toml; data/ unless `data_root` is set
 //! concentrators/NAME.toml
+//! tunnels/NAME.toml
 //! ```
 
 mod certificates;
@@ -24,7 +25,7 @@ use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
 use self::keys::RootKeys;
 use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
-use crate::{ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets};
+use crate::{ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets, TunnelConfig};
 
 /// An empty file in a coordinator's data folder that lets it form a new cluster. An emptied folder lacks it.
 pub const FORM_CLUSTER: &str = "form-cluster";
@@ -136,6 +137,14 @@ impl ClusterDir {
         self.path.join("concentrators").join(format!("{name}.toml"))
     }
 
+    pub fn tunnel_path(&self, name: &str) -> PathBuf {
+        self.path.join("tunnels").join(format!("{name}.toml"))
+    }
+
+    pub fn tunnel_authority_pem(&self) -> Result<String> {
+        Ok(self.keys.tunnel_tls()?.0)
+    }
+
     /// A node obeys it only if the cluster file has `drill = true`.
     pub fn drill_control(&self, id: NodeId) -> DrillControl {
         DrillControl::new(self.node_path(id).join("drill"))
@@ -241,6 +250,16 @@ impl ClusterDir {
         for concentrator in &self.spec.concentrators {
             fs::create_dir_all(self.path.join("concentrators"))?;
             write_toml(&self.concentrator_path(&concentrator.name), MADE, concentrator, PUBLIC)?;
+        }
+        for tunnel in &self.spec.tunnels {
+            let servers = self.spec.with_role(Role::Gateway).chain(self.spec.with_role(Role::Relay));
+            let config = TunnelConfig {
+                listen: tunnel.listen.unwrap_or(tunnel.public),
+                servers: servers.filter_map(|node| node.public).collect(),
+                tls: self.keys.tunnel_tls()?.1,
+            };
+            private_folder(&self.path.join("tunnels"))?;
+            write_toml(&self.tunnel_path(&tunnel.name), MADE, &config, OWNER_ONLY)?;
         }
         write_toml(&self.path.join(IN_FORCE), MADE, &self.spec, PUBLIC)?;
         // The operator may keep the cluster file here, with comments.

@@ -41,6 +41,7 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
         archive: None,
         nodes,
         concentrators: Vec::new(),
+        tunnels: Vec::new(),
     }
 }
 
