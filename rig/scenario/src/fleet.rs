@@ -19,7 +19,6 @@ pub struct Fleet {
     /// Kinds of meter with their shares, which add up to 1.
     pub meters: Vec<(f64, MeterKind)>,
     pub ids: Ids,
-    pub access: Access,
     /// The share of frames sent twice.
     pub duplicate: f64,
     /// The share of frames held [`Fleet::REORDER_US`] longer.
@@ -32,15 +31,9 @@ pub struct Fleet {
 pub struct Feeder {
     pub first_device: DeviceId,
     pub devices: u32,
+    /// So many of them, on its last seats, have no concentrator.
+    pub direct: u32,
     pub links: Links,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Access {
-    #[default]
-    Bundled,
-    Direct,
 }
 
 /// How a feeder's devices get their [`Link`].
@@ -152,13 +145,11 @@ impl Fleet {
         }
     }
 
-    /// Indexed by concentrator. A large feeder is split evenly, and a direct fleet has none.
+    /// Indexed by concentrator. A large feeder's bundled devices are split evenly.
     pub fn concentrators(&self) -> Vec<Concentrator> {
-        if self.access == Access::Direct {
-            return Vec::new();
-        }
         let split = |feeder: FeederId| {
-            let Feeder { first_device, devices, .. } = self.feeders[usize::from(feeder)];
+            let Feeder { first_device, devices, direct, .. } = self.feeders[usize::from(feeder)];
+            let devices = devices - direct;
             let parts = devices.div_ceil(Concentrator::MAX_DEVICES);
             let bound =
                 move |part| first_device + (u64::from(devices) * u64::from(part) / u64::from(parts)) as u32;

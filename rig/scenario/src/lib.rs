@@ -22,7 +22,7 @@ use std::path::Path;
 
 pub use devices::{DeviceChoice, DeviceSet};
 pub use fault::{Action, DeviceEffect, Direction, DiskAtRestart, Fault, NodeEffect, Occurrence, Peer};
-pub use fleet::{Access, Concentrator, Feeder, Fleet, Link, Links};
+pub use fleet::{Concentrator, Feeder, Fleet, Link, Links};
 pub use grid::{Grid, GridEntry, Law, NOMINAL_HZ, Shape, Step, Zone};
 pub use ids::{FeederIds, Ids};
 pub use island::Island;

@@ -30,10 +30,27 @@ fn every_shipped_drill_loads_and_survives_json() {
 }
 
 #[test]
+fn concentrators_serve_only_the_bundled_devices_of_a_mixed_fleet() {
+    let sizes = "[{ feeders = [0], devices = 2_400 }, { feeders = [1], access = 'direct' }, \
+                 { feeders = [2], devices = 2_400, access = 'bundled' }]";
+    let fleet = parse(&format!("direct_share = 0.25\nsizes = {sizes}")).fleet;
+    let served = fleet.concentrators().into_iter().map(|it| (it.feeder, it.devices.len()));
+    assert_eq!(Vec::from_iter(served.take(3)), [(0, 1_800), (2, 1_200), (2, 1_200)]);
+    assert_eq!((fleet.feeders[0].direct, fleet.feeders[1].direct), (600, fleet.feeders[1].devices));
+}
+
+#[test]
 fn errors_name_line_and_cause() {
     let cases = [
         ("colour = 1", 13, "unknown key `colour`"),
         ("access = 'radio'", 13, "unknown variant `radio`"),
+        ("direct_share = 1.5", 13, "must be from"),
+        ("access = 'direct'\ndirect_share = 0.5", 14, "not both"),
+        (
+            "sizes = [{ feeders = [4], access = 'direct' }]\n[[fault]]\nat = 1\ndo = 'kill'\nnode = 'concentrator:feeder=4'",
+            17,
+            "has no concentrators",
+        ),
         ("mix = { battery = 0.5 }", 13, "add up to 0.500"),
         ("sizes = [{ feeders = [30], devices = 5 }]", 13, "numbered 0 to 29"),
         ("sizes = [{ feeders = [0], devices = 50_000 }]", 10, "at least 50029"),

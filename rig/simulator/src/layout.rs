@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use nordlicht_scenario::{Access, Action, DeviceEffect, Scenario};
+use nordlicht_scenario::{Action, DeviceEffect, Feeder, Fleet, Scenario};
 use nordlicht_wire::{DeviceId, FeederId};
 
 use crate::plan::Plan;
@@ -28,10 +28,26 @@ pub struct Piece {
     pub devices: Range<DeviceId>,
 }
 
-/// The threads that so many healthy devices take.
-pub fn threads_for(devices: u64, access: Access) -> usize {
-    let each = if access == Access::Direct { DIRECT_COST } else { 1.0 };
-    (each * devices as f64 / DEVICES_PER_THREAD) as usize
+/// The threads that some feeders take while they are healthy.
+#[derive(Clone, Copy, Default)]
+pub struct Threads {
+    pub all: usize,
+    /// Those for their direct devices alone.
+    pub direct: usize,
+}
+
+impl Threads {
+    pub fn of(fleet: &Fleet, feeders: &[FeederId]) -> Self {
+        let threads = |devices: fn(&Feeder) -> u32| {
+            let each = feeders.iter().map(|&feeder| devices(&fleet.feeders[usize::from(feeder)]));
+            f64::from(each.sum::<u32>()) / DEVICES_PER_THREAD
+        };
+        let direct = DIRECT_COST * threads(|feeder| feeder.direct);
+        Self {
+            all: (direct + threads(|feeder| feeder.devices - feeder.direct)) as usize,
+            direct: direct as usize,
+        }
+    }
 }
 
 /// How many threads to use, and the pieces of each shard. Each gets a like share of every region, since an edge
@@ -40,8 +56,8 @@ pub fn shards(plan: &Plan) -> (usize, Vec<Vec<Piece>>) {
     let mut pieces = pieces(plan);
     let wanted = (pieces.iter().map(|(_, cost)| cost).sum::<f64>() / DEVICES_PER_THREAD).ceil() as usize;
     // After an outage, bundled devices go direct for a while.
-    let direct =
-        if plan.scenario.faults.is_empty() { 0 } else { threads_for(plan.devices(), Access::Direct) + 1 };
+    let all_direct = (DIRECT_COST * plan.devices() as f64 / DEVICES_PER_THREAD) as usize + 1;
+    let direct = if plan.scenario.faults.is_empty() { 0 } else { all_direct };
     let wanted = wanted.max(direct).min(pieces.len());
     let threads = wanted.min(plan.max_threads).max(1);
     let mut shards = vec![(0, Vec::new()); threads * (wanted / threads).clamp(1, MAX_SHARDS_PER_THREAD)];
@@ -80,11 +96,10 @@ fn pieces(plan: &Plan) -> Vec<(Piece, f64)> {
 /// At the scenario's worst.
 fn cost_of_a_device(scenario: &Scenario, feeder: FeederId) -> f64 {
     let (rate, flood) = worst_rate_and_flood(scenario, feeder);
-    let datagrams = (DATAGRAMS_OF_A_CONCENTRATOR / scenario.fleet.devices_on(feeder).len() as f64).min(rate);
-    match scenario.fleet.access {
-        Access::Bundled => rate + (DIRECT_COST - 1.0) * datagrams + FLOOD_COST * flood,
-        Access::Direct => DIRECT_COST * (rate + flood),
-    }
+    let Feeder { devices, direct, .. } = scenario.fleet.feeders[usize::from(feeder)];
+    let datagrams = (DATAGRAMS_OF_A_CONCENTRATOR / f64::from(devices - direct)).min(rate);
+    let bundled = rate + (DIRECT_COST - 1.0) * datagrams + FLOOD_COST * flood;
+    bundled + (DIRECT_COST * (rate + flood) - bundled) * f64::from(direct) / f64::from(devices)
 }
 
 /// The most readings, and frames of a flood, that a feeder's average device sends in a window.
@@ -137,7 +152,7 @@ mod tests {
     fn feeders_too_small_to_bundle_much_get_nearly_the_threads_of_direct_devices() {
         let threads =
             |feeders| shards(&plan(&format!("devices = 12_000, feeders = {feeders}, regions = 1"), 8)).0;
-        assert_eq!([threads(12), threads(2400)], [1, threads_for(12_000, Access::Direct)]);
+        assert_eq!([threads(12), threads(2400)], [1, 4]);
     }
 
     #[test]

@@ -20,4 +20,4 @@ mod shard;
 mod status;
 mod wheel;
 
-pub use layout::threads_for;
+pub use layout::Threads;

@@ -80,7 +80,7 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
         shards.push(Remote { instructions, status: status.clone() });
         unbuilt[number % threads].push_back((pieces, received, status));
     }
-    let crowded = layout::threads_for(plan.devices(), plan.scenario.fleet.access) >= threads;
+    let crowded = layout::Threads::of(&plan.scenario.fleet, &plan.feeders).all >= threads;
     for (thread, mut unbuilt) in unbuilt.into_iter().enumerate() {
         let (plan, verifier, pool, reports) =
             (shared.clone(), verifier.clone(), pool.clone(), sender.clone());

@@ -27,7 +27,7 @@ use nordlicht_core::NodeId;
 use nordlicht_record::past::History;
 use nordlicht_runtime::{ClusterDir, provision};
 use nordlicht_scenario::Scenario;
-use nordlicht_simulator::threads_for;
+use nordlicht_simulator::Threads;
 use nordlicht_wire::FeederId;
 pub use resolve::Resolved;
 use serde::{Deserialize, Serialize};
@@ -67,13 +67,11 @@ pub struct Part {
 impl Part {
     /// Fails if this machine has too few cores for the part.
     pub fn machine(&self, Script { name, scenario, .. }: &Script) -> Result<Machine> {
-        let fleet = &scenario.fleet;
-        let devices = self.feeders.iter().map(|&feeder| fleet.devices_on(feeder).len() as u64).sum();
         Machine::share(
             machine::allowed_cores()?,
             &scenario.cores,
             &self.nodes,
-            threads_for(devices, fleet.access),
+            Threads::of(&scenario.fleet, &self.feeders),
         )
         .with_context(|| name.clone())
     }

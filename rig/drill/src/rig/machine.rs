@@ -5,6 +5,12 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_scenario::CoreGroup;
+use nordlicht_simulator::Threads;
+
+/// The niceness of each rank on crowded cores.
+const FIRST: u8 = 0;
+const SECOND: u8 = 5;
+const LAST: u8 = 12;
 
 /// Where one process runs. The default is wherever its parent does.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]
@@ -53,11 +59,13 @@ pub struct Machine {
     pub shared: Vec<usize>,
     /// Whether an edge keeps every shared core busy, so that their processes must be ranked.
     crowded: bool,
+    /// Whether direct devices are most of the work.
+    is_direct: bool,
 }
 
 impl Machine {
-    /// Deals the cores out to the groups that have any of `nodes`. The simulator would like `threads` threads.
-    pub fn share(all: Vec<usize>, groups: &[CoreGroup], nodes: &[NodeId], threads: usize) -> Result<Self> {
+    /// Deals the cores out to the groups that have any of `nodes`. The simulator would like `threads`.
+    pub fn share(all: Vec<usize>, groups: &[CoreGroup], nodes: &[NodeId], threads: Threads) -> Result<Self> {
         let members = |group: &CoreGroup| -> Vec<_> {
             nodes.iter().copied().filter(|node| group.roles.contains(&node.role)).collect()
         };
@@ -76,19 +84,26 @@ impl Machine {
             cores: shared.drain(..group.cores).collect(),
         };
         let reserved = groups.into_iter().map(reserve).collect();
-        Ok(Self { crowded: threads >= shared.len().min(super::cores()), all, reserved, shared })
+        let crowded = threads.all >= shared.len().min(super::cores());
+        Ok(Self { crowded, is_direct: 2 * threads.direct > threads.all, all, reserved, shared })
     }
 
     /// On crowded cores the control path, which would have machines of its own, goes first. Telemetry can wait.
+    ///
+    /// But the relays of direct devices fill every core that they get for as long as a swing lasts, so they go last.
     pub fn place(&self, node: NodeId) -> Place {
         match self.reserved.iter().find(|reserved| reserved.nodes.contains(&node)) {
             Some(reserved) => Place { niceness: 0, cores: reserved.cores.clone() },
-            None => self.ranked(if matches!(node.role, Role::Gateway | Role::Aggregator) { 12 } else { 0 }),
+            None => self.ranked(match (node.role, self.is_direct) {
+                (Role::Gateway | Role::Aggregator, false) | (Role::Relay, true) => LAST,
+                (Role::Gateway | Role::Aggregator, true) => SECOND,
+                _ => FIRST,
+            }),
         }
     }
 
     pub fn simulator(&self) -> Place {
-        self.ranked(5)
+        self.ranked(SECOND)
     }
 
     fn ranked(&self, niceness: u8) -> Place {
@@ -103,7 +118,23 @@ mod tests {
 
     fn share(all: &[usize], nodes: &[NodeId]) -> Result<Machine> {
         let group = |role: Role, cores| CoreGroup { name: role.name().into(), roles: vec![role], cores };
-        Machine::share(all.to_vec(), &[group(Role::Gateway, 1), group(Role::Relay, 2)], nodes, 0)
+        Machine::share(
+            all.to_vec(),
+            &[group(Role::Gateway, 1), group(Role::Relay, 2)],
+            nodes,
+            Threads::default(),
+        )
+    }
+
+    #[test]
+    fn relays_go_before_the_simulator_unless_the_fleet_is_direct() {
+        for (direct, relays_first) in [(10, true), (90, false)] {
+            let machine = Machine::share(vec![0, 1], &[], &[], Threads { all: 100, direct }).unwrap();
+            assert_eq!(
+                machine.place(Role::Relay.node(0)).niceness < machine.simulator().niceness,
+                relays_first
+            );
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ use nordlicht_wire::Interval;
 
 use super::table::{Result, Table};
 use super::{MAX_SECONDS, times};
-use crate::{Access, Action, DeviceChoice, DeviceEffect, Fault, NodeEffect, Peer, Scenario, Selector};
+use crate::{Action, DeviceChoice, DeviceEffect, Fault, NodeEffect, Peer, Scenario, Selector};
 
 const COMMON: [&str; 5] = ["at", "until", "do", "every_s", "for_s"];
 /// Each `do`, and the keys that go with it.
@@ -174,8 +174,12 @@ fn choice(table: &Table, scenario: &Scenario) -> Result<DeviceChoice> {
 fn selector(table: &Table, key: &str, text: &str, scenario: &Scenario) -> Result<Selector> {
     let selector: Selector = text.parse().map_err(|cause| table.error(key, cause))?;
     let Scenario { cluster, fleet, .. } = scenario;
-    let direct = selector.is_concentrator() && fleet.access == Access::Direct;
-    table.ensure(!direct, key, "a fleet with `access` = \"direct\" has no concentrators")?;
+    let among = match selector {
+        Selector::ConcentratorOf(feeder) => fleet.feeders.get(feeder.into()..=feeder.into()),
+        _ => selector.is_concentrator().then_some(&fleet.feeders[..]),
+    };
+    let direct = among.is_some_and(|feeders| feeders.iter().all(|feeder| feeder.direct == feeder.devices));
+    table.ensure(!direct, key, "a fleet or feeder whose devices are all direct has no concentrators")?;
     let alone = selector == Selector::Follower && cluster.coordinators == 1;
     table.ensure(!alone, key, "a single coordinator has no follower")?;
     let (what, index, count) = match selector {

@@ -1,5 +1,7 @@
 //! The `[fleet]` table.
 
+use serde::Deserialize;
+
 use super::table::{Result, Table};
 use crate::fleet::share_out;
 use crate::{Feeder, FeederIds, Fleet, Ids, Links, MeterKind};
@@ -18,6 +20,7 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         "meters",
         "ids",
         "access",
+        "direct_share",
         "links",
         "duplicate",
         "reorder",
@@ -43,23 +46,55 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         mix: table.table("mix")?.map_or(Ok(Fleet::DEFAULT_MIX), |table| mix(&table))?,
         meters: meters(table)?,
         ids,
-        access: table.get("access")?.unwrap_or_default(),
         duplicate: table.within("duplicate", 0.0..=1.0)?.unwrap_or(0.0),
         reorder: table.within("reorder", 0.0..=1.0)?.unwrap_or(0.0),
         battery_wh: table.within("battery_wh", 1.0..=1e6)?.unwrap_or(9000.0),
     })
 }
 
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Access {
+    Bundled,
+    Direct,
+}
+
+/// How a feeder's devices reach the servers.
+#[derive(Clone, Copy, Default)]
+struct Wiring {
+    links: Links,
+    direct_share: f64,
+}
+
+impl Wiring {
+    const KEYS: [&str; 3] = ["links", "access", "direct_share"];
+
+    fn changed_by(self, table: &Table) -> Result<Self> {
+        let (access, share) = (table.get::<Access>("access")?, table.within("direct_share", 0.0..=1.0)?);
+        table.ensure(
+            access.and(share).is_none(),
+            "direct_share",
+            "give `access` or `direct_share`, not both",
+        )?;
+        let share = share.or(access.map(|access| f64::from(access == Access::Direct)));
+        Ok(Self {
+            links: table.get("links")?.unwrap_or(self.links),
+            direct_share: share.unwrap_or(self.direct_share),
+        })
+    }
+}
+
 fn feeders(table: &Table, devices: u32, count: u16) -> Result<Vec<Feeder>> {
-    let usual: Links = table.get("links")?.unwrap_or_default();
-    let mut listed: Vec<Option<(Option<u32>, Links)>> = vec![None; count.into()];
+    let usual = Wiring::default().changed_by(table)?;
+    let mut listed: Vec<Option<(Option<u32>, Wiring)>> = vec![None; count.into()];
     for entry in table.tables("sizes")? {
-        entry.allow(&["feeders", "devices", "links"])?;
+        entry.allow(&[&["feeders", "devices"][..], &Wiring::KEYS].concat())?;
         let size = entry.within("devices", 1..=MAX_FEEDER_DEVICES)?;
-        entry.ensure(size.is_some() || entry.has("links"), "devices", "a `sizes` entry needs `devices`")?;
-        let links = entry.get("links")?.unwrap_or(usual);
+        let rewires = Wiring::KEYS.iter().any(|key| entry.has(key));
+        entry.ensure(size.is_some() || rewires, "devices", "a `sizes` entry needs `devices`")?;
+        let wiring = usual.changed_by(&entry)?;
         for feeder in entry.need("feeders", |entry, key| entry.ids(key, count))? {
-            let earlier = listed[usize::from(feeder)].replace((size, links));
+            let earlier = listed[usize::from(feeder)].replace((size, wiring));
             entry.ensure(earlier.is_none(), "feeders", format!("feeder {feeder} is in `sizes` twice"))?;
         }
     }
@@ -77,7 +112,7 @@ fn feeders(table: &Table, devices: u32, count: u16) -> Result<Vec<Feeder>> {
     let mut shares = share_out(devices - fixed as u32, others).into_iter();
     let mut feeders = Vec::new();
     let mut first_device = 0;
-    for (size, links) in wanted {
+    for (size, Wiring { links, direct_share }) in wanted {
         let devices =
             size.or_else(|| shares.next()).expect("there is a share for each feeder without a size");
         if devices > MAX_FEEDER_DEVICES {
@@ -85,7 +120,8 @@ fn feeders(table: &Table, devices: u32, count: u16) -> Result<Vec<Feeder>> {
                 table.error("feeders", format!("a feeder holds at most {MAX_FEEDER_DEVICES} devices"))
             );
         }
-        feeders.push(Feeder { first_device, devices, links });
+        let direct = (f64::from(devices) * direct_share).round() as u32;
+        feeders.push(Feeder { first_device, devices, direct, links });
         first_device += devices;
     }
     Ok(feeders)

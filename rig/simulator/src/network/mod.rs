@@ -149,7 +149,7 @@ impl Network {
         let mut neighbours = Vec::new();
         if !relays.iter().all(|relay| relay.is_ipv4() && relay.ip().is_loopback()) {
             let size = devices.div_ceil(sockets.saturating_sub(concentrators.len()).max(1) as u32);
-            if size > 1 && concentrators.is_empty() {
+            if size > 1 && lines.iter().any(|line| line.concentrator == NO_CONCENTRATOR) {
                 eprintln!(
                     "warning: {size} devices share each port, so relays send that many times fewer commands"
                 );

@@ -12,6 +12,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nordlicht_runtime::{DeviceSocket, RecvBatch, SendBatch};
 use nordlicht_scenario::{Action, DeviceEffect, Fault, Scenario};
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
 /// A device that is readdressed goes round this many addresses.
 pub const ADDRESSES: u8 = 3;
@@ -126,10 +127,7 @@ impl Ports {
         } else {
             0
         } {
-            let socket = DeviceSocket::bind((Ipv4Addr::UNSPECIFIED, 0).into());
-            ports
-                .add(socket.and_then(|socket| socket.loopback_only()?.with_local_ips()), None)
-                .context(no_socket)?;
+            ports.add(for_loopback_hosts(), None).context(no_socket)?;
         }
         Ok(ports)
     }
@@ -214,6 +212,14 @@ impl Ports {
     pub fn lost(&self) -> u64 {
         self.unsent + self.ports.iter().map(|port| port.socket.kernel_drops()).sum::<u64>()
     }
+}
+
+/// A socket that stands for many addresses in 127.0.0.0/8.
+fn for_loopback_hosts() -> std::io::Result<DeviceSocket> {
+    let socket = DeviceSocket::bind((Ipv4Addr::UNSPECIFIED, 0).into())?.loopback_only()?.with_local_ips()?;
+    // A datagram that may be fragmented gets its id from a table over which all cores fight.
+    set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
+    Ok(socket)
 }
 
 fn addressee_at(ip: Ipv4Addr) -> Addressee {
