@@ -57,6 +57,7 @@ class Lane:
             time.sleep(0.25)
 
     def carry(self, stream: ssl.SSLSocket) -> None:
+        stream.setblocking(False)
         received = b""
         while True:
             readable = select.select([stream, self.threads_end], [], [])[0]
@@ -64,9 +65,11 @@ class Lane:
                 datagram = self.threads_end.recv(1218)
                 stream.sendall(struct.pack("<H", len(datagram)) + datagram)
             if stream in readable:
-                if not (more := stream.recv(1 << 16)):
-                    return
-                received += more
+                # A record need not hold data.
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    if not (more := stream.recv(1 << 16)):
+                        return
+                    received += more
             while len(received) >= (end := 2 + int.from_bytes(received[:2], "little")):
                 self.threads_end.send(received[2:end])
                 received = received[end:]

@@ -85,6 +85,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Gateways keep memos for a restore](restore-memos.md)
 - [Cluster time](cluster-time.md)
 - [A clock that NTP can't bend, and a time that follows NTP](steady-clock.md)
+- [Rolling upgrades and reloads](rolling-upgrades.md)
 
 ## Placement and overload
 

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use nordlicht_core::Role;
 use nordlicht_runtime::NodeConfig;
 
+use crate::raft::backup;
 use crate::{driver, rebuild};
 
 #[derive(clap::Subcommand)]
@@ -21,6 +22,13 @@ pub enum Command {
         /// Form a new cluster, once all founders answer and none knows of one. Give it only at the first start
         #[arg(long)]
         form: bool,
+    },
+    /// Copy a coordinator's log to a new file, and check that it can be restored
+    Backup {
+        /// The coordinator's data folder. It may be running. Without this, FILE is only checked
+        #[arg(long, value_name = "DIR")]
+        data: Option<PathBuf>,
+        file: PathBuf,
     },
     /// Prepare a new cluster with the readings, roster and settings of the archive, after all disks were lost
     Rebuild {
@@ -39,6 +47,12 @@ impl Command {
             Self::Coordinator { config, form } => {
                 driver::run(&NodeConfig::load_for(Role::Coordinator, &config)?, form)
                     .map(|()| ExitCode::SUCCESS)
+            }
+            Self::Backup { data, file } => {
+                let summary =
+                    data.map_or_else(|| backup::verify(&file), |data| backup::make(&data, &file))?;
+                nordlicht_runtime::println!("{} is a sound backup of {summary}.", file.display());
+                Ok(ExitCode::SUCCESS)
             }
             Self::Rebuild { dir, founded } => rebuild::run(&dir, founded),
         }

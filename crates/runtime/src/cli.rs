@@ -1,5 +1,6 @@
 //! This crate's subcommands.
 
+use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -32,7 +33,7 @@ pub enum Command {
     /// Work with config files.
     #[command(subcommand)]
     Config(Config),
-    /// Replace keys of a cluster. Nodes take them up when they restart.
+    /// Replace keys of a cluster. It says which nodes must then restart or reload.
     Rotate {
         keys: Rotated,
         #[arg(long)]
@@ -79,10 +80,13 @@ impl Command {
         match self {
             Self::Init { cluster_file, dir, force } => {
                 let spec = ClusterSpec::load(&cluster_file)?;
+                let old = ClusterDir::open(&dir).ok();
                 if !force {
                     refuse_mistakes(&spec, None, Some(&dir))?;
+                    old.iter().try_for_each(ClusterDir::require_same_master_keys)?;
                 }
                 let moved: Vec<_> = spec.nodes.iter().filter_map(|node| readdressed(&dir, node)).collect();
+                let before = old.map(|it| it.servers_files());
                 let cluster = provision(&spec, &dir)?;
                 let outlook = spec.outlook(None);
                 [moved, outlook.faults, outlook.warnings]
@@ -98,6 +102,7 @@ impl Command {
                 for tunnel in &cluster.spec.tunnels {
                     println!("{:<16}{}", "tunnel", cluster.tunnel_path(&tunnel.name).display());
                 }
+                before.iter().for_each(|before| print_changes(before, &cluster));
                 println!("Back up {}, and keep it off the nodes.", cluster.path.join("admin").display());
             }
             Self::Config(Config::Check { files, devices }) => {
@@ -109,6 +114,25 @@ impl Command {
             Self::DeviceKeys { dir, ids } => print_device_keys(&ClusterDir::open(&dir)?, &ids)?,
         }
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn print_changes(before: &BTreeMap<PathBuf, toml::Table>, cluster: &ClusterDir) {
+    let mut after = cluster.servers_files();
+    after.retain(|path, now| before.get(path) != Some(now));
+    for (path, now) in &after {
+        let then = match before.get(path).map(|old| crate::reload::needing_restart(old, now)) {
+            None => "start it",
+            // Only a tunnel has `tls`, and it reloads its servers.
+            Some(names) if names.is_empty() || names == "servers" && now.contains_key("tls") => {
+                "send it SIGHUP"
+            }
+            Some(_) => "restart it",
+        };
+        println!("Changed {}: copy it to its server, and {then}.", path.display());
+    }
+    if after.is_empty() {
+        println!("No server's file has changed.");
     }
 }
 
@@ -215,7 +239,8 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
             )
         }
     };
-    Ok(format!("{done}\nCopy secrets.toml to each {nodes} and restart it, one at a time.\n{then}"))
+    let reload = if matches!(keys, Rotated::Links | Rotated::Api) { " SIGHUP does as well." } else { "" };
+    Ok(format!("{done}\nCopy secrets.toml to each {nodes} and restart it, one at a time.{reload}\n{then}"))
 }
 
 fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Result<()> {

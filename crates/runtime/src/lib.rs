@@ -18,6 +18,7 @@ mod logging;
 mod memory;
 mod node;
 mod provision;
+mod reload;
 mod space;
 mod udp;
 mod wake;

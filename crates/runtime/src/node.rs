@@ -43,6 +43,8 @@ pub struct Handle {
     clients: Option<SocketAddr>,
     /// As the map should have it.
     place: Place,
+    /// The config, as SIGHUP last read it.
+    pub reloaded: tokio::sync::watch::Receiver<NodeConfig>,
     device_keys: Option<DeviceKeysHeld>,
 }
 
@@ -57,6 +59,7 @@ impl Node {
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
         let (links, thread) = Links::start(config, drill.clone())?;
         let mut receiver = Receiver::new(links.clone());
+        let reloaded = crate::reload::on_hangup(config, &links)?;
         match found {
             // It asks the others whose its log is, and names the folder with its first write.
             Found::Unnamed { .. } if id.role == Role::Coordinator => {}
@@ -78,8 +81,19 @@ impl Node {
         let last_version = keeps_version.then(|| LastVersion::start(&disk, config)).transpose()?;
         last_version.iter().for_each(|last| links.try_also(&last.coordinators()));
         let device_keys = config.secrets.device_keys();
-        let handle =
-            Handle { id, boot, links, disk, space, last_version, drill, clients, place, device_keys };
+        let handle = Handle {
+            id,
+            boot,
+            links,
+            disk,
+            space,
+            last_version,
+            drill,
+            clients,
+            place,
+            reloaded,
+            device_keys,
+        };
         Ok(Self { handle, receiver, _thread: thread })
     }
 

@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::{STALL, provider, read_datagram, tune, write_datagram};
+use crate::{STALL, read_datagram, tune, write_datagram};
 
 /// More datagrams than these don't wait for a connection: the device sends again what matters.
 const QUEUE: usize = 16;
@@ -32,7 +32,8 @@ impl Dialler {
     pub fn new(authority: &str, tunnels: Vec<SocketAddr>) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority.as_bytes())?)?;
-        let config = ClientConfig::builder_with_provider(provider())
+        #[allow(deprecated, reason = "the provider that the links use")]
+        let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_no_client_auth();

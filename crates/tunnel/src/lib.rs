@@ -7,12 +7,10 @@ mod client;
 mod server;
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 pub use client::Dialler;
 use nordlicht_wire::{ENVELOPE, MAX_DATAGRAM};
-use rustls::crypto::CryptoProvider;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -38,9 +36,4 @@ async fn write_datagram(stream: &mut (impl AsyncWrite + Unpin), datagram: &[u8])
 fn tune(tcp: &TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
     SockRef::from(tcp).set_tcp_user_timeout(Some(STALL))
-}
-
-fn provider() -> Arc<CryptoProvider> {
-    #[allow(deprecated, reason = "the provider that the links use")]
-    Arc::new(rustls::crypto::ring::default_provider())
 }

@@ -8,18 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use nordlicht_runtime::{ApiTls, TunnelConfig};
+use nordlicht_runtime::TunnelConfig;
 use nordlicht_wire::{MAX_DATAGRAM, unwrap_envelope};
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::{STALL, provider, read_datagram, tune, write_datagram};
+use crate::{STALL, read_datagram, tune, write_datagram};
 
 /// Each takes one of the 28,000 ports that Linux gives out.
 const MAX_CONNECTIONS: usize = 20_000;
@@ -31,7 +28,7 @@ type Servers = watch::Receiver<Vec<SocketAddr>>;
 /// It keeps no state, so it runs until it is killed.
 pub async fn run(path: &Path) -> Result<()> {
     let TunnelConfig { listen, servers, tls } = TunnelConfig::load(path)?;
-    let acceptor = acceptor(&tls).with_context(|| format!("{}: bad `tls`", path.display()))?;
+    let acceptor = TlsAcceptor::from(tls.server_config().with_context(|| path.display().to_string())?);
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let mut reloads = signal(SignalKind::hangup())?;
@@ -73,17 +70,6 @@ fn reload(path: &Path, servers: &watch::Sender<Vec<SocketAddr>>) {
         }
         Err(error) => tracing::warn!("the old settings stay in force: {error:#}"),
     }
-}
-
-fn acceptor(tls: &ApiTls) -> Result<TlsAcceptor> {
-    let certificate = CertificateDer::from_pem_slice(tls.certificate.as_bytes())?;
-    let mut config = ServerConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_no_client_auth()
-        .with_single_cert(vec![certificate], PrivateKeyDer::from_pem_slice(tls.key.as_bytes())?)?;
-    // Every record that a device gets then holds data.
-    config.send_tls13_tickets = 0;
-    Ok(Arc::new(config).into())
 }
 
 async fn carry(tcp: TcpStream, acceptor: TlsAcceptor, servers: Servers) -> io::Result<()> {

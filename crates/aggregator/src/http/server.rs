@@ -11,14 +11,13 @@ use futures_util::TryFutureExt;
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use nordlicht_runtime::{ApiTls, NodeConfig};
+use nordlicht_runtime::NodeConfig;
 use rustix::process::{Resource, Rlimit};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use super::admission::Admission;
 use super::connection::Connection;
@@ -39,7 +38,7 @@ const QUERY_NICENESS: i32 = 10;
 /// Binds the public address, and serves it until the process ends. Only loopback goes without TLS.
 pub fn start(config: &NodeConfig, api: Arc<Api>) -> anyhow::Result<()> {
     let address = config.public_listen()?;
-    let tls = if config.spec().is_plain() { None } else { Some(acceptor(config.secrets.api_tls()?)?) };
+    let tls = if config.spec().is_plain() { None } else { Some(Certificates::of(config)?) };
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(Lane::threads())
@@ -65,14 +64,19 @@ fn yield_to_the_loop() {
     }
 }
 
-fn acceptor(tls: &ApiTls) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_slice_iter(tls.certificate.as_bytes()).collect::<Result<_, _>>()?;
-    let config = rustls::ServerConfig::builder_with_provider(nordlicht_api::client::crypto())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(chain, PrivateKeyDer::from_pem_slice(tls.key.as_bytes())?)
-        .context("the API's certificate and key don't work")?;
-    Ok(Arc::new(config).into())
+#[derive(Clone)]
+struct Certificates {
+    /// The subcommands call an address, and trust only the cluster's authority.
+    for_address: Arc<ServerConfig>,
+    for_name: Arc<ServerConfig>,
+}
+
+impl Certificates {
+    fn of(NodeConfig { secrets, .. }: &NodeConfig) -> anyhow::Result<Self> {
+        let made = secrets.api_tls()?;
+        let own = secrets.api_own_tls.as_ref().unwrap_or(made);
+        Ok(Self { for_address: made.server_config()?, for_name: own.server_config()? })
+    }
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -85,7 +89,8 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, api: Arc<Api>) {
+async fn accept(listener: TcpListener, mut tls: Option<Certificates>, api: Arc<Api>) {
+    let mut reloaded = api.node.reloaded.clone();
     let (router, mut chores) = (super::router(api.clone()), tokio::time::interval(Duration::from_secs(1)));
     for round in (0..ACCEPTS_IN_A_ROW).cycle() {
         if round == 0 {
@@ -93,6 +98,10 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, api: Arc<Api>) 
         }
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
+            Ok(()) = reloaded.changed(), if tls.is_some() => {
+                tls = Some(Certificates::of(&reloaded.borrow()).expect("loading has checked it"));
+                continue;
+            }
             _ = chores.tick() => {
                 api.admission.evict_overdue();
                 continue;
@@ -128,9 +137,14 @@ struct Service {
 }
 
 impl Service {
-    async fn shake_hands(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
+    async fn shake_hands(self, stream: TcpStream, tls: Option<Certificates>) {
         let Some(tls) = tls else { return self.serve(stream).await };
-        if let Ok(Ok(stream)) = timeout(HEAD_PATIENCE, tls.accept(stream)).await {
+        let handshake = async {
+            let start = LazyConfigAcceptor::new(Default::default(), stream).await?;
+            let is_named = start.client_hello().server_name().is_some();
+            start.into_stream(if is_named { tls.for_name } else { tls.for_address }).await
+        };
+        if let Ok(Ok(stream)) = timeout(HEAD_PATIENCE, handshake).await {
             self.serve(stream).await;
         }
     }

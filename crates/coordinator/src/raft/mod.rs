@@ -2,6 +2,7 @@
 //! nothing that it waits for can delay a lease.
 
 mod agreement;
+pub mod backup;
 mod file;
 mod fitness;
 mod guard;

@@ -36,8 +36,18 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     let coordinators = [0, 1, 2].map(|index| Role::Coordinator.node(index));
     let leader = cluster.leader();
     let everything: Vec<_> = cluster.nodes().into_iter().map(|node| (node, cluster.files(node))).collect();
-    let documented: Files =
-        cluster.files(leader).into_iter().filter(|(name, _)| name == "raft.log").collect();
+    let back_up = |line: &str| {
+        let output = cluster.command(&format!("backup {line}")).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let make = format!("--data nodes/coordinator-{}/data backup.log", leader.index);
+    assert!(back_up(&make).contains("11 nodes, 4 feeders and 600 devices"));
+    assert!(back_up(&make).contains("File exists") && back_up("backup.log").contains("is a sound backup"));
+    let documented = Files::from([("raft.log".into(), std::fs::read(cluster.path("backup.log")).unwrap())]);
+    let mut damaged = documented["raft.log"].clone();
+    damaged[300] ^= 1;
+    std::fs::write(cluster.path("backup.log"), damaged).unwrap();
+    assert!(back_up("backup.log").contains("it is damaged"));
     cluster.run("disarm 1");
 
     // A power cut, during which one coordinator's folder moves to another disk.

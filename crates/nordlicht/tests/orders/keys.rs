@@ -1,9 +1,10 @@
-//! Both master keys are replaced under load, by the manual's steps.
+//! Keys are replaced in a running cluster, by the manual's steps.
 
 use std::net::UdpSocket;
 use std::time::Duration;
 
-use nordlicht_core::Role;
+use nix::sys::signal::Signal;
+use nordlicht_core::{NodeState, Role};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_simulator::protocol::Order;
 use nordlicht_wire::{Hello, Join, KeyList, MasterKey, Seat, Servers};
@@ -74,4 +75,45 @@ fn the_fleet_changes_its_keys_with_nothing_lost_and_the_old_ones_end() {
     eventually("the sleepers", || {
         Some(cluster.devices()).filter(|it| (it.attached, it.following) == (600, 600))
     });
+}
+
+#[test]
+fn sighup_takes_up_link_keys_names_what_needs_a_restart_and_survives_a_bad_file() {
+    let (_permit, mut cluster) = (permit(), Cluster::start(&spec()));
+    let reload = |cluster: &Cluster, node, says: &str| {
+        let before = cluster.log(node).len();
+        cluster.signal(node, Signal::SIGHUP);
+        eventually(says, || cluster.log(node)[before..].contains(says).then_some(()));
+    };
+    // This one never gets the new keys, and keeps its connections open.
+    let stolen = Role::Controller.node(1);
+    for _ in 0..3 {
+        cluster.run("rotate links");
+        cluster
+            .nodes()
+            .into_iter()
+            .filter(|it| *it != stolen)
+            .for_each(|node| reload(&cluster, node, "reloaded\n"));
+    }
+    cluster.await_status("the old keys to end", |status| {
+        status.nodes.iter().all(|node| (node.state == NodeState::Down) == (node.node_id() == stolen))
+    });
+    cluster.restart(stolen);
+
+    let relay = Role::Relay.node(0);
+    cluster.run("rotate devices");
+    reload(&cluster, relay, "need a restart: next_master_key");
+    std::fs::write(cluster.dir.config_path(relay), "peer = ").unwrap();
+    reload(&cluster, relay, "the old settings stay in force");
+    cluster.await_running();
+    let printed = cluster.run("init cluster.toml");
+    assert!(
+        printed.matches("Changed").count() == 1 && printed.contains("relay-0/node.toml: copy"),
+        "{printed}"
+    );
+
+    let keys = std::fs::read(cluster.path("admin/keys.toml")).unwrap();
+    (0..2).for_each(|_| _ = cluster.run("rotate devices"));
+    std::fs::write(cluster.path("admin/keys.toml"), keys).unwrap();
+    assert!(cluster.refused("init cluster.toml").contains("would lock the devices out"));
 }

@@ -20,6 +20,8 @@ pub struct ClusterSpec {
     /// DNS names under which clients reach the API, besides the aggregators' addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub api_names: Vec<String>,
+    /// A PEM file with the operator's own certificate chain and key for the API. A relative path is in the cluster's folder.
+    pub api_certificate: Option<PathBuf>,
     // Gains faults on order, and the witness lines that the judge reads; its cost was not measured. Off, since
     // whoever can write that folder can make a node fail. Turn it on for drills only, never in production. See
     // journal/drills.md.

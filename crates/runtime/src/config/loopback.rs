@@ -54,6 +54,7 @@ impl ClusterSpec {
             nodes,
             concentrators: Vec::new(),
             tunnels: Vec::new(),
+            api_certificate: None,
         })
     }
 }

@@ -38,6 +38,9 @@ pub struct NodeConfig {
     pub initial: Option<Initial>,
     #[serde(skip)]
     pub secrets: Secrets,
+    /// The file that it was loaded from.
+    #[serde(skip)]
+    pub path: PathBuf,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -90,6 +93,7 @@ impl NodeConfig {
         for relative in [&mut config.data, &mut config.secrets_file].into_iter().chain(drill) {
             *relative = folder_of(path).join(&*relative);
         }
+        config.path = path.to_owned();
         config.secrets = Secrets::load(&config.secrets_file, config.id)?;
         crate::link::Tls::new(config.id, &config.secrets.link)
             .with_context(|| format!("{} is not for {}", config.secrets_file.display(), config.id))?;

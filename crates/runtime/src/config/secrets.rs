@@ -3,11 +3,15 @@
 use std::fmt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use nordlicht_core::message::member::DeviceKeysHeld;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{KeyList, MasterKey, MasterKeys, SigningKey, VerifyingKey};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 
 use super::ArchiveKey;
@@ -55,6 +59,8 @@ pub struct Secrets {
     pub(crate) key_list: Option<String>,
     pub(crate) token_public_key: Option<Key32>,
     pub(crate) api_tls: Option<ApiTls>,
+    /// The operator's own, for clients that call the API by a name.
+    pub api_own_tls: Option<ApiTls>,
     pub(crate) archive_key: Option<ArchiveKey>,
     pub(crate) link: LinkSecrets,
 }
@@ -65,6 +71,22 @@ pub struct Secrets {
 pub struct ApiTls {
     pub certificate: String,
     pub key: String,
+}
+
+impl ApiTls {
+    /// Fails unless the key is that of the first certificate.
+    pub fn server_config(&self) -> Result<Arc<ServerConfig>> {
+        #[allow(deprecated, reason = "the provider that the links use")]
+        let provider = rustls::crypto::ring::default_provider();
+        let chain = CertificateDer::pem_slice_iter(self.certificate.as_bytes()).collect::<Result<_, _>>();
+        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())
+            .context("the key is not in PEM, or has a password")?;
+        let config = ServerConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain.context("the certificate is not in PEM")?, key);
+        Ok(config.context("the certificate and the key don't work together")?.into())
+    }
 }
 
 /// A node speaks with one generation of keys. During a rotation it accepts two.
@@ -178,7 +200,12 @@ impl Secrets {
             Role::Gateway => self.telemetry_key().map(drop),
             Role::Relay => self.control_key().and(self.key_list()).map(drop),
             Role::Controller => self.signing_key().map(drop),
-            Role::Aggregator => self.api_tls().and(self.token_public_key()).map(drop),
+            Role::Aggregator => {
+                for tls in self.api_own_tls.iter().chain([self.api_tls()?]) {
+                    tls.server_config()?;
+                }
+                self.token_public_key().map(drop)
+            }
             Role::Coordinator => self.token_public_key().map(drop),
         }
     }

@@ -29,8 +29,14 @@ const KEEP_BUFFER_BYTES: usize = 1 << 20;
 pub async fn serve(links: Arc<Links>, listener: TcpListener) {
     let (mut handshakes, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     let mut readers: BTreeMap<(NodeId, bool), (Arc<Semaphore>, Option<AbortHandle>)> = BTreeMap::new();
+    let mut keys = links.tls.subscribe();
     loop {
         tokio::select! {
+            // Every caller must prove itself anew.
+            _ = keys.changed() => {
+                handshakes.shutdown().await;
+                readers.values().filter_map(|(_, reader)| reader.as_ref()).for_each(AbortHandle::abort);
+            }
             accepted = listener.accept() => match accepted {
                 Ok((tcp, _)) => {
                     oldest_first.retain(|handshake| !handshake.is_finished());
@@ -66,7 +72,8 @@ pub async fn serve(links: Arc<Links>, listener: TcpListener) {
 }
 
 async fn answer(links: Arc<Links>, tcp: TcpStream) -> io::Result<(Incoming, NodeId, SocketAddr)> {
-    timeout(HANDSHAKE_WITHIN, links.tls.answer(tcp)).await?
+    let tls = links.tls.borrow().clone();
+    timeout(HANDSHAKE_WITHIN, tls.answer(tcp)).await?
 }
 
 async fn read(

@@ -91,14 +91,18 @@ impl Queue {
         loop {
             self.not_empty().await;
             let Some(address) = links.address_of(peer) else { return };
-            let dialled = Instant::now();
+            let (dialled, mut keys) = (Instant::now(), links.tls.subscribe());
             match connect(&links, peer, address).await {
                 Ok(stream) => {
                     links.counters.connects.add(1);
                     if std::mem::take(&mut lock(&self.waiting).unreachable) {
                         tracing::info!(%peer, "reached again");
                     }
-                    let error = self.pump(&links, peer, address, stream).await;
+                    let error = tokio::select! {
+                        error = self.pump(&links, peer, address, stream) => error,
+                        _ = keys.changed() => io::Error::other("the keys have changed"),
+                    };
+                    lock(&self.waiting).writing = false;
                     tracing::debug!(%peer, "the connection ended: {error}");
                 }
                 Err(error) => self.note_failure(&links, peer, &error),
@@ -174,7 +178,8 @@ async fn connect(links: &Links, peer: NodeId, address: SocketAddr) -> io::Result
     nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
     socket.bind(SocketAddr::new(links.address.ip(), 0))?;
     let tcp = timeout(CONNECT_WITHIN, socket.connect(address)).await??;
-    let stream = timeout(HANDSHAKE_WITHIN, links.tls.call(tcp, peer, links.address.port())).await;
+    let tls = links.tls.borrow().clone();
+    let stream = timeout(HANDSHAKE_WITHIN, tls.call(tcp, peer, links.address.port())).await;
     stream.unwrap_or_else(|late| Err(late.into())).inspect_err(|_| links.counters.handshakes_failed.add(1))
 }
 

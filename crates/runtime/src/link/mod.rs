@@ -29,13 +29,13 @@ pub use operator::ask_coordinator;
 pub use receiver::Receiver;
 pub use thread::LinkThread;
 pub use tls::Tls;
-use tokio::sync::broadcast;
+use tokio::sync::{broadcast, watch};
 
 use self::dial::Queue;
 use self::gather::Gather;
 use self::inbox::Inbox;
 use self::urgent::Sealer;
-use crate::config::OPERATOR;
+use crate::config::{LinkSecrets, OPERATOR};
 use crate::counters::{add_to, counters};
 use crate::drill::{Drill, Fate};
 use crate::{DeviceSocket, Direction, NodeConfig, SendBatch, Waker};
@@ -77,7 +77,8 @@ counters!(Counters {
 pub struct Links {
     me: NodeId,
     address: SocketAddr,
-    tls: Tls,
+    /// It changes after `sealer` has, and ends every connection.
+    tls: watch::Sender<Arc<Tls>>,
     socket: DeviceSocket,
     sealer: Mutex<Sealer>,
     peers: Mutex<BTreeMap<NodeId, Peer>>,
@@ -90,7 +91,7 @@ pub struct Links {
     pub starts_again: AtomicBool,
     /// See [`Self::seek_coordinators`].
     seeking: AtomicBool,
-    runtime: tokio::runtime::Handle,
+    pub runtime: tokio::runtime::Handle,
     drill: Option<Arc<Drill>>,
     counters: Counters,
 }
@@ -132,7 +133,7 @@ impl Links {
         let links = Arc::new(Self {
             me,
             address,
-            tls: Tls::new(me, &config.secrets.link)?,
+            tls: watch::Sender::new(Tls::new(me, &config.secrets.link)?.into()),
             socket: socket.impatient(),
             sealer: Mutex::new(Sealer::new(me, config.secrets.link.clone())),
             peers: Mutex::new(listed.map(|(id, address)| (id, Peer::new(address, true))).collect()),
@@ -150,6 +151,13 @@ impl Links {
         });
         let thread = LinkThread::start(runtime, links.clone()).with_context(cannot_listen)?;
         Ok((links, thread))
+    }
+
+    pub fn change_keys(&self, secrets: &LinkSecrets) -> Result<()> {
+        let tls = Tls::new(self.me, secrets)?;
+        *lock(&self.sealer) = Sealer::new(self.me, secrets.clone());
+        self.tls.send_replace(tls.into());
+        Ok(())
     }
 
     pub fn stopping(&self) -> bool {

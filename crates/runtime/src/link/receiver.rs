@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::{Message, NodeId, lock};
+use tokio::sync::watch;
 
-use super::Links;
 use super::packing::unpack;
 use super::urgent::{Opener, Refused};
+use super::{Links, Tls};
 use crate::RecvBatch;
 
 const SLOTS: usize = 32;
@@ -17,6 +18,7 @@ const SLOTS: usize = 32;
 pub struct Receiver {
     links: Arc<Links>,
     opener: Opener,
+    keys: watch::Receiver<Arc<Tls>>,
     batch: RecvBatch,
     /// Opened from the last batch.
     urgent: VecDeque<(NodeId, Message)>,
@@ -26,8 +28,9 @@ pub struct Receiver {
 
 impl Receiver {
     pub fn new(links: Arc<Links>) -> Self {
+        let keys = links.tls.subscribe();
         let opener = lock(&links.sealer).opener();
-        Self { links, opener, batch: RecvBatch::new(SLOTS), urgent: VecDeque::new(), drained: false }
+        Self { links, opener, keys, batch: RecvBatch::new(SLOTS), urgent: VecDeque::new(), drained: false }
     }
 
     pub fn try_recv(&mut self) -> Option<(NodeId, Message)> {
@@ -49,6 +52,10 @@ impl Receiver {
 
     fn read_socket(&mut self) {
         let links = &self.links;
+        if self.keys.has_changed().unwrap_or(false) {
+            self.keys.mark_unchanged();
+            lock(&links.sealer).update(&mut self.opener);
+        }
         links.socket.recv(&mut self.batch);
         self.drained = !self.batch.is_full();
         for (source, datagram) in self.batch.iter() {

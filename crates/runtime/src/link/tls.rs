@@ -21,8 +21,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use super::{id_bytes, id_from_bytes};
 use crate::config::{LinkSecrets, dns_name};
 
-/// Names the version of the greeting, the framing and the messages.
-const PROTOCOL: &[u8] = b"nordlicht/2";
+/// Names the version of the greeting, the framing and the messages. See docs/upgrading.md before you change any.
+pub const VERSION: &str = "nordlicht/3";
 /// The kernel ends a connection whose data or probes go unanswered for this long.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
 const PROBE_AFTER: Duration = Duration::from_secs(1);
@@ -58,13 +58,13 @@ impl Tls {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.alpn_protocols = vec![VERSION.into()];
         let callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(callers)
             .with_single_cert(vec![certificate], key)?;
-        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.alpn_protocols = vec![VERSION.into()];
         server.send_tls13_tickets = 0;
         Ok(Self { me, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
     }
@@ -77,7 +77,7 @@ impl Tls {
         port: u16,
     ) -> io::Result<client::TlsStream<TcpStream>> {
         tune(&tcp)?;
-        let mut stream = self.connector.connect(server_name(peer), tcp).await?;
+        let mut stream = self.connector.connect(server_name(peer), tcp).await.map_err(explain)?;
         stream.write_all(&[&id_bytes(self.me)[..], &port.to_be_bytes()].concat()).await?;
         stream.flush().await?;
         // In TLS 1.3 a caller would otherwise learn of its rejection only after it had sent messages.
@@ -89,7 +89,8 @@ impl Tls {
     pub async fn answer(&self, tcp: TcpStream) -> io::Result<(Incoming, NodeId, SocketAddr)> {
         tune(&tcp)?;
         let mut address = tcp.peer_addr()?;
-        let mut stream = self.acceptor.accept(BufReader::with_capacity(READ_BYTES, tcp)).await?;
+        let mut stream =
+            self.acceptor.accept(BufReader::with_capacity(READ_BYTES, tcp)).await.map_err(explain)?;
         let mut claimed = [0; 3];
         stream.read_exact(&mut claimed).await?;
         address.set_port(stream.read_u16().await?);
@@ -100,6 +101,19 @@ impl Tls {
         stream.write_u8(0).await?;
         stream.flush().await?;
         Ok((stream, id, address))
+    }
+}
+
+fn explain(error: io::Error) -> io::Error {
+    use rustls::{AlertDescription, Error};
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(
+            Error::NoApplicationProtocol | Error::AlertReceived(AlertDescription::NoApplicationProtocol),
+        ) => io::Error::other(format!(
+            "its release doesn't speak link version {VERSION}, as this node's {} does; the changelog says which releases can run together",
+            env!("CARGO_PKG_VERSION")
+        )),
+        _ => error,
     }
 }
 

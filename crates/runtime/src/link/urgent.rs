@@ -8,11 +8,13 @@
 //! each start, and the counter. So there is no handshake, and nothing to save.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use aegis::aegis128l::Aegis128L;
 use nordlicht_core::NodeId;
 use rustc_hash::FxHashMap;
 
+use super::tls::VERSION;
 use super::{id_bytes, id_from_bytes};
 use crate::config::LinkSecrets;
 use crate::random;
@@ -26,9 +28,10 @@ const TAG: usize = 16;
 /// The starts of one peer whose datagrams can't be replayed. Only whoever has its key can add one, of about 70 bytes.
 const SESSIONS: usize = 1 << 18;
 
+/// A message of another link version might decode as something else, so it must not open.
 fn key(secrets: &LinkSecrets, generation: u16, peer: NodeId, sender: NodeId) -> Option<[u8; 16]> {
     let keys = secrets.accepts.iter().find(|keys| keys.generation == generation)?;
-    keys.pair_key(peer).derive(format_args!("from {sender}")).0.first_chunk().copied()
+    keys.pair_key(peer).derive(format_args!("{VERSION} from {sender}")).0.first_chunk().copied()
 }
 
 fn cipher(key: &[u8; 16], header: &[u8]) -> Aegis128L<TAG> {
@@ -37,7 +40,7 @@ fn cipher(key: &[u8; 16], header: &[u8]) -> Aegis128L<TAG> {
 
 pub struct Sealer {
     me: NodeId,
-    secrets: LinkSecrets,
+    secrets: Arc<LinkSecrets>,
     session: [u8; 8],
     /// Each peer's key and last counter. Entries are never removed, or a counter would repeat.
     peers: FxHashMap<NodeId, ([u8; 16], u64)>,
@@ -46,11 +49,25 @@ pub struct Sealer {
 
 impl Sealer {
     pub fn new(me: NodeId, secrets: LinkSecrets) -> Self {
-        Self { me, secrets, session: random(), peers: FxHashMap::default(), datagram: Vec::new() }
+        Self {
+            me,
+            secrets: secrets.into(),
+            session: random(),
+            peers: FxHashMap::default(),
+            datagram: Vec::new(),
+        }
     }
 
     pub fn opener(&self) -> Opener {
         Opener { secrets: self.secrets.clone(), peers: FxHashMap::default(), plain: Vec::new() }
+    }
+
+    /// Gives the opener this one's keys. It goes on refusing replays under those that stay.
+    pub fn update(&self, opener: &mut Opener) {
+        opener.secrets = self.secrets.clone();
+        opener
+            .peers
+            .retain(|&(from, generation), it| key(&self.secrets, generation, from, from) == Some(it.key));
     }
 
     /// The generation of keys that the node speaks, and how many it accepts.
@@ -84,7 +101,7 @@ pub enum Refused {
 }
 
 pub struct Opener {
-    secrets: LinkSecrets,
+    secrets: Arc<LinkSecrets>,
     /// Only an authentic datagram adds an entry.
     peers: FxHashMap<(NodeId, u16), Heard>,
     plain: Vec<u8>,

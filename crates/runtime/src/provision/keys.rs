@@ -310,6 +310,7 @@ impl RootKeys {
             command_public_key: Some(public(self.command)),
             key_list: rotated.filter(|_| id.role == Role::Relay).map(|list| hex::encode(list.0)),
             token_public_key: only(&[Role::Aggregator, Role::Coordinator], public(self.token)),
+            api_own_tls: None,
             api_tls: self.api_certificates.get(&id.to_string()).map(|issued| issued.tls.clone()),
             link: self.link_secrets(id)?,
         })

@@ -12,6 +12,7 @@
 mod certificates;
 mod keys;
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
@@ -25,7 +26,9 @@ use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
 use self::keys::RootKeys;
 use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
-use crate::{ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets, TunnelConfig};
+use crate::{
+    ApiTls, ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets, TunnelConfig,
+};
 
 /// An empty file in a coordinator's data folder that lets it form a new cluster. An emptied folder lacks it.
 pub const FORM_CLUSTER: &str = "form-cluster";
@@ -82,6 +85,7 @@ impl ClusterDir {
     pub fn open_edited(dir: &Path) -> Result<Self> {
         let cluster = Self::open_with(dir, ClusterSpec::load)?;
         refuse_mistakes(&cluster.spec, None, Some(dir))?;
+        cluster.require_same_master_keys()?;
         Ok(cluster)
     }
 
@@ -167,6 +171,44 @@ impl ClusterDir {
         self.keys.api_authorities()
     }
 
+    fn own_certificate(&self) -> Result<Option<ApiTls>> {
+        let read = |file: &PathBuf| {
+            let path = self.path.join(file);
+            let read = || {
+                let pem = fs::read_to_string(&path)?.trim_start_matches('\u{feff}').to_owned();
+                let tls = ApiTls { certificate: pem.clone(), key: pem };
+                tls.server_config().map(|_| tls)
+            };
+            read().with_context(|| format!("bad `api_certificate` {}", path.display()))
+        };
+        self.spec.api_certificate.as_ref().map(read).transpose()
+    }
+
+    /// Every file that `init` makes for a server, with what it holds now.
+    pub(crate) fn servers_files(&self) -> BTreeMap<PathBuf, toml::Table> {
+        let nodes = self.spec.nodes.iter().map(|node| self.node_path(node.id));
+        let paths = nodes.flat_map(|folder| ["node.toml", "secrets.toml"].map(|name| folder.join(name)));
+        let paths = paths.chain(self.spec.concentrators.iter().map(|it| self.concentrator_path(&it.name)));
+        let paths = paths.chain(self.spec.tunnels.iter().map(|it| self.tunnel_path(&it.name)));
+        paths.filter_map(|path| Some((path.clone(), fs::read_to_string(path).ok()?.parse().ok()?))).collect()
+    }
+
+    /// Fails if writing would take a master key from a node's file, as after `admin/` was restored from an old backup.
+    pub(crate) fn require_same_master_keys(&self) -> Result<()> {
+        for node in self.spec.nodes.iter().filter(|_| !self.keys.unfinished.contains_key("devices")) {
+            let path = self.node_path(node.id).join("secrets.toml");
+            let masters =
+                |it: Secrets| [it.telemetry_key, it.control_key, it.next_master_key].map(|key| Some(key?.0));
+            let new = masters(self.keys.secrets(node.id)?);
+            ensure!(
+                Secrets::load(&path, node.id).ok().is_none_or(|old| masters(old) == new),
+                "{KEYS} has another master key than {}, which would lock the devices out; restore the newest admin/, or give `init --force`",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
     /// What this cluster's aggregators know of the archive.
     pub fn archive_secrets(&self) -> Result<Secrets> {
         self.keys.secrets(
@@ -237,6 +279,7 @@ impl ClusterDir {
 
     /// The root keys go first, so that nothing made from them exists without them.
     fn write(&mut self) -> Result<()> {
+        let own_certificate = self.own_certificate()?;
         self.keys.admit(&self.spec)?;
         self.write_keys()?;
         let initial = self.initial()?;
@@ -244,7 +287,9 @@ impl ClusterDir {
         for node in &self.spec.nodes {
             let (config, folder) = (self.node_config(node, &initial), self.node_path(node.id));
             private_folder(&folder)?;
-            write_toml(&folder.join(&config.secrets_file), MADE, &self.keys.secrets(node.id)?, OWNER_ONLY)?;
+            let mut secrets = self.keys.secrets(node.id)?;
+            secrets.api_own_tls = own_certificate.clone().filter(|_| node.id.role == Role::Aggregator);
+            write_toml(&folder.join(&config.secrets_file), MADE, &secrets, OWNER_ONLY)?;
             write_toml(&self.config_path(node.id), MADE, &config, PUBLIC)?;
         }
         for concentrator in &self.spec.concentrators {
@@ -314,6 +359,7 @@ impl ClusterDir {
             coordinators: coordinators.map(|node| Coordinator { id: node.id, peer: node.peer }).collect(),
             initial: (node.id.role == Role::Coordinator).then(|| initial.clone()),
             secrets: Secrets::default(),
+            path: self.config_path(node.id),
         }
     }
 

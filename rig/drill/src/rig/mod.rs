@@ -42,6 +42,7 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
         nodes,
         concentrators: Vec::new(),
         tunnels: Vec::new(),
+        api_certificate: None,
     }
 }
 

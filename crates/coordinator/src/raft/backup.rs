@@ -1,0 +1,60 @@
+//! `nordlicht backup`: a copy of a coordinator's log, proven by replaying it as a restore would.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use nordlicht_runtime::files::folder_of;
+use openraft::EntryPayload;
+
+use super::file::{Contents, Ending};
+use super::record::NAME;
+use crate::state::State;
+
+/// The coordinator may be running, since any beginning of its file is an earlier state. Returns a summary.
+pub fn make(data: &Path, out: &Path) -> Result<String> {
+    let source = data.join(NAME);
+    let bytes = fs::read(&source).with_context(|| format!("cannot read {}", source.display()))?;
+    let summary = replay(&bytes)
+        .with_context(|| format!("{} is no use as a backup; try another coordinator's", source.display()))?;
+    let write = || {
+        let mut draft = tempfile::NamedTempFile::new_in(folder_of(out))?;
+        draft.write_all(&bytes)?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(out)?;
+        File::open(folder_of(out))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", out.display()))?;
+    Ok(summary)
+}
+
+pub fn verify(backup: &Path) -> Result<String> {
+    let bytes = fs::read(backup).with_context(|| format!("cannot read {}", backup.display()))?;
+    replay(&bytes).with_context(|| format!("{} can't be restored", backup.display()))
+}
+
+fn replay(bytes: &[u8]) -> Result<String> {
+    let (contents, ending) = Contents::decode(bytes)?;
+    ensure!(ending != Ending::Damaged, "it is damaged, or no coordinator's log");
+    ensure!(contents.whole, "it is cut short, or its coordinator had not caught up");
+    let mut state = match &contents.snapshot {
+        Some((_, data)) => State::decode(data).context("its snapshot can't be read")?,
+        None => State::default(),
+    };
+    for entry in contents.entries.iter().filter(|entry| Some(entry.log_id) > contents.purged) {
+        if let EntryPayload::Normal(command) = &entry.payload {
+            state.apply(entry.log_id.index, command);
+        }
+    }
+    let cluster = state.cluster.context("no cluster had been formed")?;
+    let feeders = cluster.roster.feeders();
+    let devices: u64 = feeders.iter().map(|roll| u64::from(roll.open())).sum();
+    Ok(format!(
+        "cluster {} at map version {}, with {} nodes, {} feeders and {devices} devices",
+        contents.cluster.unwrap_or_default(),
+        cluster.map.version,
+        cluster.map.nodes.len(),
+        feeders.len()
+    ))
+}
