@@ -28,6 +28,7 @@ pub struct Ledger {
     record: PathBuf,
     log: File,
     usage: File,
+    gateways: File,
     zero: Option<Micros>,
 }
 
@@ -83,6 +84,7 @@ impl Ledger {
             record: setup.folders.record.clone(),
             log,
             usage,
+            gateways: open("gateways.jsonl")?,
             zero: None,
         })
     }
@@ -101,6 +103,20 @@ impl Ledger {
             format!("{},{node},{:.3},{mb:.1}\n", t / SECOND, cpu.as_secs_f64())
         };
         let _ = self.usage.write_all(nodes.map(row).collect::<String>().as_bytes());
+    }
+
+    /// For people too: what each gateway took and shed, and how busy it was.
+    pub fn note_gateways(&mut self, view: &mut View) {
+        for (at, it) in std::mem::take(&mut view.gateways).into_values() {
+            let row = serde_json::json!({
+                "t_s": (at - self.zero.unwrap_or(at)) as f64 / 1e6,
+                "node": it.node_id().to_string(),
+                "feeders": it.feeders,
+                "counters": it.counters,
+                "gauges": it.gauges,
+            });
+            let _ = self.gateways.write_all(format!("{row}\n").as_bytes());
+        }
     }
 
     pub fn set_clock(&mut self, clock: Host) {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_api::reply::{FeederPlacement, Placements, Status};
-use nordlicht_core::{NodeId, NodeState};
+use nordlicht_api::reply::{FeederPlacement, Node, Placements, Status};
+use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_record::Micros;
 use nordlicht_wire::RegionId;
 
@@ -22,6 +22,8 @@ pub struct View {
     troubles: BTreeMap<u16, Option<(Health, String)>>,
     /// When an aggregator last said that every feeder has two copies.
     pub two_copies_at: Option<Micros>,
+    /// The last report of each gateway, and when an aggregator heard it.
+    pub gateways: BTreeMap<u16, (Micros, Node)>,
 }
 
 impl View {
@@ -36,6 +38,10 @@ impl View {
             if let Some(ago_ms) = node.heard_ms_ago {
                 self.on_leader(now - ago_ms as Micros * 1000, node.node_id());
             }
+        }
+        for node in status.nodes.iter().filter(|node| node.role == Role::Gateway) {
+            let heard = node.heard_ms_ago.map(|ms| now - ms as Micros * 1000);
+            self.gateways.extend(heard.map(|at| (node.id, (at, node.clone()))));
         }
         if status.one_copy.is_empty() {
             self.two_copies_at = Some(now);

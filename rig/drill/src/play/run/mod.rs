@@ -264,6 +264,7 @@ impl Drill<'_> {
             let simulator =
                 self.simulator.iter().map(|it| ("simulator".into(), it.cpu(), it.memory_mb("VmRSS")));
             self.ledger.note_usage(t, self.servers.now_using().chain(simulator));
+            self.ledger.note_gateways(&mut self.view);
         }
         let resolution = self.faults.next_resolution();
         if resolution.is_some_and(|due| due <= t) {
