@@ -5,6 +5,7 @@
 //! that has changed in another way gets a `Serialize` of its own here, which writes what today's type reads.
 //! What needs the whole state belongs in [`upgrade`].
 
+pub mod holders;
 pub mod upgrade;
 mod v1;
 mod v2;

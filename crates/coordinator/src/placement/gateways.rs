@@ -4,27 +4,21 @@
 //! fetch the feeder's readings, so few are started by choice at a time.
 
 use std::cmp::Reverse;
-use std::net::IpAddr;
 
-use nordlicht_core::{ClusterMap, NodeId, NodeInfo, Placement, Role};
+use nordlicht_core::{ClusterMap, Placement};
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, GatewayCondition, Pace, Readiness, has_several_sites, moves_at_once, worth_moving};
+use super::{Conditions, GatewayCondition, Pace, Partners, Readiness, moves_at_once, worth_moving};
 
 /// A move by choice may load a gateway up to the first of these, and up to the second if it comes from one with more.
 pub const FULL: f32 = 0.8;
 pub const SATURATED: f32 = 0.9;
-/// Each gateway that has copies of an owner's feeders costs both some messages a second. This many can share its
-/// death well enough, and keep that cost from growing with the cluster.
-const ENOUGH_HEIRS: u64 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
     owned: u64,
     /// As owner or as copy.
     held: u64,
-    /// The gateways that have copies of what it owns.
-    heirs: u64,
 }
 
 /// What one round of moves by choice may still do.
@@ -48,10 +42,7 @@ impl Round {
 /// The load on each gateway, kept up to date as placements change.
 pub struct Holders<'a> {
     conditions: &'a Conditions,
-    several_machines: bool,
-    several_sites: bool,
-    /// The machine of each gateway, and a number for its site. A site's loss asks for these a million times.
-    places: FxHashMap<u16, (IpAddr, usize)>,
+    partners: Partners,
     loads: FxHashMap<u16, Load>,
     /// What the second would inherit if the first died.
     heirs: FxHashMap<[u16; 2], u64>,
@@ -59,17 +50,9 @@ pub struct Holders<'a> {
 
 impl<'a> Holders<'a> {
     pub fn new(map: &ClusterMap, conditions: &'a Conditions) -> Self {
-        let mut addresses = map.with_role(Role::Gateway).map(|(_, info)| info.peer.ip());
-        let several_machines = addresses.next().is_some_and(|first| addresses.any(|other| other != first));
-        let sites: Vec<_> = map.with_role(Role::Gateway).map(|(_, info)| &info.site).collect();
-        let place = |(node, info): (NodeId, &NodeInfo)| {
-            (node.index, (info.peer.ip(), sites.iter().take_while(|site| ***site != info.site).count()))
-        };
         let mut holders = Self {
             conditions,
-            several_machines,
-            several_sites: has_several_sites(map, Role::Gateway),
-            places: map.with_role(Role::Gateway).map(place).collect(),
+            partners: Partners::of(map),
             loads: FxHashMap::default(),
             heirs: FxHashMap::default(),
         };
@@ -79,12 +62,14 @@ impl<'a> Holders<'a> {
         holders
     }
 
-    /// An owner and a copy for a new feeder: the best there are, even if they are down.
-    pub fn place(&mut self, feeder: usize) -> [u16; 2] {
-        let owner = self.best_owner(Readiness::Gone).unwrap_or(0);
-        let pair = [owner, self.best_copy(owner, Readiness::Gone, |_| true).unwrap_or(owner)];
-        self.count(feeder, pair, 1);
-        pair
+    /// Gives new feeders an owner and a copy: the best there are, even if they are down.
+    pub fn place(&mut self, order: &[usize], placements: &mut [Placement]) {
+        for &feeder in order {
+            let owner = self.best_owner(Readiness::Gone).unwrap_or(0);
+            let copy = self.best_copy(owner, Readiness::Gone, |_| true).unwrap_or(owner);
+            self.count(feeder, [owner, copy], 1);
+            placements[feeder] = Placement { owner, copy, ..placements[feeder] };
+        }
     }
 
     /// Replaces holders that can't do their work.
@@ -135,11 +120,11 @@ impl<'a> Holders<'a> {
                 Some([copy, owner])
             }
             // Every ack of such a pair is in one site, so it waits for no turn.
-            _ if self.several_sites && self.share_a_site(owner, copy) => Some([
+            _ if self.partners.are_in_one_of_several_sites(owner, copy) => Some([
                 owner,
                 self.best_copy(owner, Readiness::Wary, |other| {
                     !(self.condition(other).is_suspect
-                        || self.share_a_site(owner, other)
+                        || self.partners.share_a_site(owner, other)
                         || self.are_apart(owner, other))
                 })?,
             ]),
@@ -197,8 +182,6 @@ impl<'a> Holders<'a> {
         if ready.iter().any(goes_home) {
             return;
         }
-        let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway));
-        let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
         if !round.to_shed.is_empty() {
             // The hottest feeders go first, and those that need only a swap before those that need a new copy.
             let needs_copy = |feeder: usize| !self.has_room(placements[feeder].copy);
@@ -216,10 +199,6 @@ impl<'a> Holders<'a> {
             let relieves = round.to_shed.get(&owner).is_some_and(|it| *it > 0)
                 && self.load(owner).owned > feeders[feeder].weight;
             let fits = |other| self.fits([owner, other], cost, &round);
-            // This spares a cluster at rest the search through every gateway for every feeder.
-            let misplaced = self.condition(copy).readiness == Readiness::Draining
-                || worth_moving(self.load(copy).held, lightest, feeders[feeder].weight)
-                || self.several_sites && self.share_a_site(owner, copy);
             let (pair, heir) = if round.swaps > 0
                 && self.should_swap(feeder, [owner, copy], relieves, fits(copy))
             {
@@ -234,7 +213,7 @@ impl<'a> Holders<'a> {
             {
                 round.new_copies -= 1;
                 ([owner, new], Some(new))
-            } else if let Some(new) = misplaced.then(|| self.better_copy(feeder, [owner, copy])).flatten() {
+            } else if let Some(new) = self.better_copy(feeder, [owner, copy]) {
                 round.new_copies -= 1;
                 ([owner, new], None)
             } else {
@@ -249,7 +228,7 @@ impl<'a> Holders<'a> {
     }
 
     fn copy_with_room(&self, [owner, copy]: [u16; 2], fits: impl Fn(u16) -> bool) -> Option<u16> {
-        let keeps_sites = |other| !self.share_a_site(owner, other) || self.share_a_site(owner, copy);
+        let keeps_sites = |other| !self.partners.share_a_site(owner, other) || self.partners.share_a_site(owner, copy);
         self.best_copy(owner, Readiness::Fit, |it| fits(it) && keeps_sites(it) && !self.are_apart(owner, it))
     }
 
@@ -311,16 +290,14 @@ impl<'a> Holders<'a> {
         if feeder.new_copy {
             return None;
         }
-        let together = |other| self.share_a_site(owner, other);
-        let better = |other| match (together(copy), together(other)) {
-            (true, false) => true,
-            (false, true) => false,
-            _ => worth_moving(self.load(copy).held, self.load(other).held, feeder.weight),
-        };
-        self.best_copy(owner, Readiness::Fit, |other| {
-            let is_free = pace(other) == Pace::KeepsUp && self.has_room(other);
-            other != copy && is_free && !self.are_apart(owner, other) && better(other)
-        })
+        let is_free = |it| pace(it) == Pace::KeepsUp && self.has_room(it) && !self.are_apart(owner, it);
+        if self.partners.are_in_one_of_several_sites(owner, copy) {
+            return self.best_copy(owner, Readiness::Fit, |it| is_free(it) && !self.partners.share_a_site(owner, it));
+        }
+        let free = self.partners.of_gateway(owner).iter().copied().filter(|it| is_free(*it));
+        let best = free.min_by_key(|it| self.burden(owner, *it))?;
+        let [from, to] = [copy, best].map(|it| self.burden(owner, it));
+        (!self.partners.are(owner, copy) || worth_moving(from, to, burden(feeder.weight, feeder.weight))).then_some(best)
     }
 
     fn best_owner(&self, worst: Readiness) -> Option<u16> {
@@ -337,40 +314,31 @@ impl<'a> Holders<'a> {
         able.map(rank).min().map(|rank| rank.4)
     }
 
-    /// Prefers another site, then one that keeps up and has a light load, and spreads one owner's copies so that its death does too.
+    /// Prefers another site, then one that keeps up, then a partner, and then the least burden.
     fn best_copy(&self, owner: u16, worst: Readiness, allowed: impl Fn(u16) -> bool) -> Option<u16> {
         let able = self.conditions.gateways.iter().filter(|&(&gateway, condition)| {
             gateway != owner
-                && !self.share_a_machine(owner, gateway)
+                && !self.partners.share_a_machine(owner, gateway)
                 && condition.readiness <= worst
                 && allowed(gateway)
         });
-        let has_enough_heirs = self.load(owner).heirs >= ENOUGH_HEIRS;
         let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
-            let inherits = self.heirs.get(&[owner, gateway]).copied().unwrap_or(0);
             let has_recovered = condition.readiness == Readiness::Wary && !condition.is_suspect;
             (
                 (
                     self.are_apart(owner, gateway),
                     if has_recovered { Readiness::Fit } else { condition.readiness },
                 ),
-                (self.share_a_site(owner, gateway), condition.readiness, condition.pace >= Pace::Behind),
-                (inherits == 0 && has_enough_heirs, self.load(gateway).held + 2 * inherits),
+                (self.partners.share_a_site(owner, gateway), condition.readiness, condition.pace >= Pace::Behind),
+                (!self.partners.are(owner, gateway), self.burden(owner, gateway)),
                 gateway,
             )
         };
         able.map(rank).min().map(|rank| rank.3)
     }
 
-    /// Two copies on one machine are one copy, unless the whole cluster is a rehearsal on that machine.
-    fn share_a_machine(&self, owner: u16, copy: u16) -> bool {
-        let address = |gateway| self.places.get(&gateway).map(|place| place.0);
-        self.several_machines && address(owner) == address(copy)
-    }
-
-    fn share_a_site(&self, owner: u16, copy: u16) -> bool {
-        let site = |gateway| self.places.get(&gateway).map(|place| place.1);
-        site(owner) == site(copy)
+    fn burden(&self, owner: u16, copy: u16) -> u64 {
+        burden(self.load(copy).held, self.heirs.get(&[owner, copy]).copied().unwrap_or(0))
     }
 
     fn are_apart(&self, owner: u16, copy: u16) -> bool {
@@ -410,13 +378,16 @@ impl<'a> Holders<'a> {
     fn count(&mut self, feeder: usize, pair: [u16; 2], sign: i64) {
         let change = sign * self.conditions.feeders[feeder].weight.cast_signed();
         let add = |total: &mut u64| *total = total.wrapping_add_signed(change);
-        let (owner, inherits) = (self.loads.entry(pair[0]).or_default(), self.heirs.entry(pair).or_default());
-        owner.heirs -= u64::from(*inherits > 0);
-        add(&mut owner.owned);
-        add(inherits);
-        owner.heirs += u64::from(*inherits > 0);
+        add(&mut self.loads.entry(pair[0]).or_default().owned);
+        add(self.heirs.entry(pair).or_default());
         for gateway in pair {
             add(&mut self.loads.entry(gateway).or_default().held);
         }
     }
+}
+
+/// How poor a place a gateway is for more of an owner's copies. What it `inherits` from that owner counts again, since it
+/// would come all at once.
+fn burden(held: u64, inherits: u64) -> u64 {
+    2 * held + 3 * inherits
 }

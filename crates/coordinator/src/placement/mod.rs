@@ -4,6 +4,8 @@
 
 pub mod aggregators;
 mod gateways;
+mod partners;
+mod regions;
 mod relays;
 pub(crate) mod watch;
 
@@ -13,7 +15,11 @@ use gateways::Holders;
 pub use gateways::{FULL, SATURATED};
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
 use nordlicht_wire::{FeederId, WINDOW_MS};
+pub use partners::Partners;
 use relays::Relays;
+
+use crate::legacy;
+use crate::state::Format;
 
 const FIRST_ROUNDS: usize = 50;
 
@@ -121,36 +127,47 @@ impl Conditions {
 }
 
 /// Places the feeders and regions that the map doesn't have yet.
-pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster) {
+///
+/// The log's entries call this, so every release must get the same result for one `format`.
+pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster, format: Format) {
     let mut conditions = Conditions::nominal(map, roster);
     conditions.feeders.iter_mut().for_each(|feeder| feeder.two_copies = true);
     let order = conditions.heaviest_first(map.placements.len()..roster.feeders().len());
-    let (mut holders, mut relays) = (Holders::new(map, &conditions), Relays::new(map, roster, &conditions));
+    let mut relays = Relays::new(map, roster, &conditions);
     let mut placements = map.placements.clone();
     placements
         .resize(roster.feeders().len(), Placement { epoch: map.version, owner: 0, copy: 0, relays: [0; 2] });
-    for &feeder in &order {
-        let placement = &mut placements[feeder];
-        [placement.owner, placement.copy] = holders.place(feeder);
-        placement.relays = relays.place(feeder);
+    if format < Format::V4 {
+        legacy::holders::place(map, |feeder| conditions.feeders[feeder].weight, &order, &mut placements);
+    } else {
+        Holders::new(map, &conditions).place(&order, &mut placements);
+        regions::gather(roster, &conditions, &order, &mut placements);
+        let mut holders = Holders::new(&ClusterMap { placements: placements.clone(), ..map.clone() }, &conditions);
+        settle(&mut placements, |placements| holders.improve(&order, placements));
     }
-    // Moves cost nothing yet, so make now those that would otherwise be made under load.
+    for &feeder in &order {
+        placements[feeder].relays = relays.place(feeder);
+    }
+    settle(&mut placements, |placements| relays.improve(&order, placements));
+    map.placements = placements;
+    aggregators::place_new_regions(map, roster);
+}
+
+/// Moves of new feeders cost nothing, so this makes those now that would otherwise be made under load.
+fn settle(placements: &mut [Placement], mut improve: impl FnMut(&mut [Placement])) {
     for _ in 0..FIRST_ROUNDS {
-        let before = placements.clone();
-        holders.improve(&order, &mut placements);
-        relays.improve(&order, &mut placements);
-        if placements == before {
+        let before = placements.to_vec();
+        improve(placements);
+        if *placements == before {
             break;
         }
     }
-    map.placements = placements;
-    aggregators::place_new_regions(map, roster);
 }
 
 /// Gives every feeder two relays, whichever it had.
 pub fn place_relays_anew(map: &mut ClusterMap, roster: &Roster) {
     let mut fresh = ClusterMap { placements: Vec::new(), ..map.clone() };
-    place_new_feeders(&mut fresh, roster);
+    place_new_feeders(&mut fresh, roster, Format::V2);
     map.placements.iter_mut().zip(fresh.placements).for_each(|(placed, fresh)| placed.relays = fresh.relays);
 }
 

@@ -229,6 +229,6 @@ impl<'a> Relays<'a> {
 }
 
 /// No two numbers have the same result.
-fn scrambled(number: u32) -> u32 {
+pub fn scrambled(number: u32) -> u32 {
     (0..3).fold(number, |it, _| (it ^ it >> 15).wrapping_add(1).wrapping_mul(0x9E37_79B1))
 }

@@ -341,7 +341,7 @@ impl State {
 
     fn found(&mut self, position: u64, at: ClusterTime, founding: &Founding, follows: bool) {
         let version = if follows { self.history.leap(position, 0, at.0) } else { position };
-        let mut cluster = Cluster::found(version, at, founding);
+        let mut cluster = Cluster::found(version, at, founding, self.format);
         if self.format >= Format::V3 {
             Arc::make_mut(&mut cluster.catalogue).expect_backlogs();
         }
@@ -448,7 +448,7 @@ fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, limit: usize) {
 }
 
 impl Cluster {
-    fn found(version: u64, at: ClusterTime, founding: &Founding) -> Self {
+    fn found(version: u64, at: ClusterTime, founding: &Founding, format: Format) -> Self {
         let roster = Roster::new(version, founding.roster.feeders().to_vec());
         roster.index();
         let mut map = ClusterMap {
@@ -462,7 +462,7 @@ impl Cluster {
         // An archive's roster may be newer than its settings.
         let regions = roster.feeders().iter().map(|roll| usize::from(roll.region) + 1).max();
         enrolment::add_regions(&mut map.settings, regions.unwrap_or(0));
-        placement::place_new_feeders(&mut map, &roster);
+        placement::place_new_feeders(&mut map, &roster, format);
         let mut catalogue =
             founding.archived.as_ref().map(|(catalogue, _)| catalogue.clone()).unwrap_or_default();
         // `rebuild` has dated them by its own machine's clock.

@@ -8,6 +8,7 @@ mod logs;
 mod missing;
 mod owners;
 mod pairs;
+mod partners;
 mod placement;
 mod precedence;
 mod products;

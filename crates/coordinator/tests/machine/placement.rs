@@ -4,15 +4,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use nordlicht_coordinator::placement::{Conditions, place_new_feeders, replan};
+use nordlicht_coordinator::state::{Format, Founding};
 use nordlicht_core::message::admin::{Order, Refusal};
 use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterMap, Homes, NodeId, NodeState, Placement, Role, Roster};
 use nordlicht_wire::Window;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::world::{World, founding, info};
 
 pub const fn gateway(index: u16) -> NodeId {
     Role::Gateway.node(index)
+}
+
+pub fn unplaced(founding: &Founding) -> ClusterMap {
+    ClusterMap {
+        version: 1,
+        nodes: founding.nodes.clone(),
+        placements: Vec::new(),
+        owners: Vec::new(),
+        roster_version: 1,
+        settings: founding.settings.clone(),
+    }
 }
 
 /// Seats by node, for whichever nodes `of` names in a placement.
@@ -74,19 +88,35 @@ fn new_feeders_are_placed_as_every_release_has_placed_them() {
     let digests =
         [(3, 2, 30, 3), (4, 2, 480, 6), (7, 3, 300, 3), (20, 9, 900, 12)].map(|(g, r, feeders, regions)| {
             let founding = founding(g, r, feeders, regions);
-            let mut map = ClusterMap {
-                version: 1,
-                nodes: founding.nodes.clone(),
-                placements: Vec::new(),
-                owners: Vec::new(),
-                roster_version: 1,
-                settings: founding.settings.clone(),
-            };
-            place_new_feeders(&mut map, &founding.roster);
+            let mut map = unplaced(&founding);
+            place_new_feeders(&mut map, &founding.roster, Format::V3);
             let all = map.placements.iter().flat_map(|it| [it.owner, it.copy, it.relays[0], it.relays[1]]);
             all.fold(0u32, |digest, index| digest.wrapping_mul(31).wrapping_add(index.into()))
         });
     assert_eq!(digests, [4_102_595_422, 1_263_097_186, 2_907_456_506, 1_555_353_132]);
+}
+
+#[test]
+fn so_are_those_of_an_old_enrolment_into_a_lopsided_cluster_with_gateways_that_are_down_or_draining() {
+    let (mut rng, mut digest) = (StdRng::seed_from_u64(1), 0u32);
+    for gateways in (2..30).cycle().take(100) {
+        let founding = founding(gateways, 2, rng.random_range(100..400), 3);
+        let (mut map, sites) = (unplaced(&founding), rng.random_range(1..4));
+        for index in 0..gateways {
+            let mut info = info(1000 + index, index % sites);
+            info.state = *[NodeState::Down, NodeState::Draining].get(rng.random_range(0..5)).unwrap_or(&info.state);
+            info.peer.set_ip([127, 0, 0, rng.random_range(1..9)].into());
+            map.nodes.insert(gateway(index), info);
+        }
+        for _ in 0..rng.random_range(0..100) {
+            let owner = rng.random_range(1..gateways);
+            map.placements.push(Placement { epoch: 1, owner, copy: rng.random_range(0..owner), relays: [0, 1] });
+        }
+        place_new_feeders(&mut map, &founding.roster, Format::V3);
+        let all = map.placements.iter().flat_map(|it| [it.owner, it.copy]);
+        digest = all.fold(digest, |digest, index| digest.wrapping_mul(31).wrapping_add(index.into()));
+    }
+    assert_eq!(digest, 2_286_343_692);
 }
 
 #[test]
@@ -319,7 +349,7 @@ fn a_gateways_load_and_partners_do_not_grow_with_the_cluster() {
         let world = World::start(founding(gateways, gateways / 2, 150 * u32::from(gateways), 12));
         let pairs: BTreeSet<[u16; 2]> = world.map().placements.iter().map(|it| [it.owner, it.copy]).collect();
         let partners = |gateway| pairs.iter().filter(|pair| pair.contains(&gateway)).count();
-        assert!((0..gateways).map(partners).all(|partners| partners <= 36), "with {gateways} gateways");
+        assert!((0..gateways).map(partners).all(|partners| partners <= 12), "with {gateways} gateways");
         assert_even(&owned(&world), gateways.into(), 0.02);
         assert_even(&seats(&world, |placement| [placement.owner, placement.copy]), gateways.into(), 0.1);
     }
@@ -349,7 +379,7 @@ fn a_site_of_a_large_cluster_is_lost() {
     println!("founded, and run for 3 s, in {:.2?}", start.elapsed());
     let (mut map, roster) = (world.map().clone(), world.roster().clone());
     let start = Instant::now();
-    place_new_feeders(&mut ClusterMap { placements: Vec::new(), ..map.clone() }, &roster);
+    place_new_feeders(&mut ClusterMap { placements: Vec::new(), ..map.clone() }, &roster, Format::V4);
     println!("placing all feeders: {:.2?}", start.elapsed());
     let plan = |map: &ClusterMap, what: &str| {
         let start = Instant::now();

@@ -184,7 +184,7 @@ pub fn enrol(
             // Their sizes were not known, and nothing has to be copied yet.
             map.placements.clear();
         }
-        placement::place_new_feeders(map, &cluster.roster);
+        placement::place_new_feeders(map, &cluster.roster, state.format);
         // The restore's time is tentative, so windows after `from` may have been published before it.
         let is_undated = cluster.catalogue.undone().last().is_some_and(|undone| undone.end == Window::NEVER);
         if is_undated && cluster.catalogue.recalled.is_kept {

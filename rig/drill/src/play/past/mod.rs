@@ -9,6 +9,7 @@ use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
 use nordlicht_coordinator::placement::place_new_feeders;
+use nordlicht_coordinator::state::Format;
 use nordlicht_core::disk::Disk;
 use nordlicht_core::{ClusterMap, Placement, Role, Roster};
 use nordlicht_record::past::{History, PastFile, PastMinute};
@@ -75,7 +76,7 @@ fn first_map(setup: &Setup, roster: &Roster) -> ClusterMap {
         roster_version: 1,
         settings: spec.fleet.settings(spec.droop),
     };
-    place_new_feeders(&mut map, roster);
+    place_new_feeders(&mut map, roster, Format::V4);
     map
 }
 
