@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_core::Role;
+use nordlicht_core::{Role, Roster};
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::member::GatewayReport;
 
@@ -111,10 +111,21 @@ fn gateways_that_cannot_reach_each_other_are_not_paired() {
     }
 }
 
+/// A device sends its first join when it has had no ack for a second.
+fn go_deaf_until_devices_notice(world: &mut World) {
+    world.ailment = Box::new(|index, _, report| {
+        report.owned.iter_mut().filter(|_| index == 0).for_each(|feeder| feeder.offered_per_s = 0);
+    });
+    world.run(1000);
+}
+
 #[test]
 fn a_gateway_cut_off_from_devices_or_aggregators_owns_nothing() {
     for (cut, within_ms) in [("deaf", 1500), ("mute", 5000), ("aggregators", 1600)] {
         let mut world = World::start(founding(3, 2, 60, 3));
+        if cut == "deaf" {
+            go_deaf_until_devices_notice(&mut world);
+        }
         world.ailment = Box::new(move |index, map, report| match (cut, index) {
             ("aggregators", 0) => report.unreachable = vec![Role::Aggregator.node(0)],
             ("deaf", 0) => report.owned.iter_mut().for_each(|feeder| feeder.offered_per_s = 0),
@@ -137,6 +148,9 @@ fn silent_feeders_do_not_hide_a_gateway_that_is_cut_off_from_the_rest() {
     for (deaf, within_ms) in [(true, 1500), (false, 5000)] {
         let mut world = World::start(founding(3, 2, 60, 3));
         let active = world.map().placements.iter().position(|placement| placement.owner == 0).unwrap() as u16;
+        if deaf {
+            go_deaf_until_devices_notice(&mut world);
+        }
         world.ailment = Box::new(move |index, map, report| {
             let unheard = report.owned.iter_mut().filter(|it| index == 0 && (deaf || it.feeder != active));
             unheard.for_each(|feeder| feeder.offered_per_s = 0);
@@ -222,6 +236,25 @@ fn a_few_joins_from_feeders_that_have_fallen_silent_move_nothing() {
     });
     world.run(30_000);
     assert_eq!(world.moves, 0);
+}
+
+#[test]
+fn devices_that_miss_their_acks_in_a_silent_fleet_do_not_make_a_gateway_deaf() {
+    // Many whose retries arrive every 1.5 s, and two that lose every second one.
+    for (feeders, joins_per_s, reports_between_retries) in [(20, 500, 6), (1, 8, 12)] {
+        let mut small = (*founding(3, 2, 0, 3)).clone();
+        small.roster = Roster::numbered(&[joins_per_s; 60], 3);
+        let (mut world, reports) = (World::start(small.into()), std::cell::Cell::new(0));
+        world.ailment = Box::new(move |index, map, report| {
+            reports.set(reports.get() + u32::from(index == 0));
+            let retries = u32::from(index == 0 && reports.get().is_multiple_of(reports_between_retries));
+            report.owned.iter_mut().for_each(|it| (it.offered_per_s, it.accepted_per_s) = (4 * retries, 0));
+            let owned_by_first = (0..).zip(&map.placements).filter(|(_, it)| it.owner == 0 && index != 0);
+            report.strays = owned_by_first.map(|(feeder, _)| (feeder, joins_per_s)).take(feeders).collect();
+        });
+        world.run(3500);
+        assert_eq!(world.moves, 0, "with {joins_per_s} joins a second");
+    }
 }
 
 #[test]

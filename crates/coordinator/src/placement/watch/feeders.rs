@@ -24,7 +24,9 @@ const TURN: Duration = Duration::from_secs(120);
 const TRICKLE: f32 = 0.02;
 const MANY: f32 = 0.1;
 /// A second, in a report that has one of each.
-const JOINS_OF_TWO: f32 = 8.0;
+pub const JOINS_OF_TWO: f32 = 8.0;
+/// A device that lacks an ack sends its owner something at least this often, even if it takes no new readings.
+const RETRY: Duration = Duration::from_millis(1200);
 /// After this, a gateway that was down has no readings left that a copy needs.
 const HOME_LIFE: Duration = Duration::from_secs(600);
 /// For so long the feeder doesn't go back by choice.
@@ -68,6 +70,8 @@ struct Feeder {
     /// Averages over about two seconds, without any backlog.
     accepted: u64,
     offered: u64,
+    /// When its owner last reported a frame of it, or got it.
+    heard: Mono,
     joins: Peak,
     /// As many as there were when its owner last changed, for as long as they go on. A move doesn't end those, so they
     /// say nothing of any gateway.
@@ -131,6 +135,7 @@ impl Feeders {
             feeder.owner_changed = mark(new.owner != old.owner && !is_failover, feeder.owner_changed);
             if new.owner != old.owner {
                 (feeder.deserted, feeder.usual_joins) = (None, feeder.usual_joins.max(feeder.joins(now)));
+                feeder.heard = now;
             }
             feeder.follow_home(now, old, is_failover);
             feeder.copy_changed = mark(![old.owner, old.copy].contains(&new.copy), feeder.copy_changed);
@@ -149,6 +154,7 @@ impl Feeders {
             home: None,
             accepted: 0,
             offered: 0,
+            heard: now,
             joins: Peak::default(),
             usual_joins: 0.0,
             deserted: None,
@@ -171,6 +177,7 @@ impl Feeders {
                     let live = live(entry.accepted_per_s);
                     let reports = if 8 * live < feeder.accepted { 256 } else { 8 };
                     feeder.accepted = ((reports - 1) * feeder.accepted + live) / reports;
+                    feeder.heard = now;
                 }
                 feeder.offered = (7 * feeder.offered + live(entry.offered_per_s)) / 8;
                 // It halves in 5 s, since devices take a while to find the new copy.
@@ -221,6 +228,11 @@ impl Feeders {
             ..=TRICKLE => Some(0.0),
             share => (!feeder.joins_as_usual(now)).then_some(share),
         }
+    }
+
+    /// Its joins a second, if its owner hears not even the retries of the devices that send them.
+    pub fn unheard_joins(&self, now: Mono, feeder: FeederId) -> Option<f32> {
+        self.all.get(usize::from(feeder)).filter(|it| now.since(it.heard) > RETRY).map(|it| it.joins(now))
     }
 
     /// `conditions` come with their nominal weights, which stand unless a feeder is clearly hotter.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Role};
 
-use super::feeders::{Feeders, REPORT_LIFE};
+use super::feeders::{Feeders, JOINS_OF_TWO, REPORT_LIFE};
 use super::probation::Probation;
 use crate::placement::{Conditions, FULL, Pace, Readiness, SATURATED};
 
@@ -83,7 +83,7 @@ struct Evidence {
     lacks_aggregator: bool,
     /// On most of its active feeders, this share of the devices or more looks for another gateway.
     deserting: f32,
-    /// On most, some do and it hears none.
+    /// On most, some do and it hears none. One or two devices may just have lost their retries.
     is_deaf: bool,
     /// It reaches the copy of some feeder that it owns, or holds nothing and so is untried.
     may_pair: bool,
@@ -101,15 +101,16 @@ impl Evidence {
         };
         // A feeder whose devices send nothing to anyone doesn't speak for the gateway, nor one that no owner satisfies.
         let active =
-            report.owned.iter().filter_map(|it| Some((feeders.deserting(now, it.feeder)?, it.offered_per_s)));
-        let mut active = Vec::from_iter(active.filter(|(share, offered)| *share > 0.0 || *offered > 0));
+            report.owned.iter().filter_map(|it| Some((feeders.deserting(now, it.feeder)?, it)));
+        let mut active = Vec::from_iter(active.filter(|(share, it)| *share > 0.0 || it.offered_per_s > 0));
         active.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let unheard = Vec::from_iter(active.iter().filter_map(|(_, it)| feeders.unheard_joins(now, it.feeder)));
         Self {
             at: now,
             holds_feeders,
             lacks_aggregator: !report.unreachable.is_empty() && map.owners.iter().any(reaches_none),
             deserting: active.get(active.len() / 2).map_or(0.0, |(share, _)| *share),
-            is_deaf: 2 * active.iter().filter(|(_, offered)| *offered == 0).count() > active.len(),
+            is_deaf: 2 * unheard.len() > active.len() && unheard.iter().sum::<f32>() > JOINS_OF_TWO,
             may_pair: !holds_feeders || copies.any(|copy| !report.unreachable.contains(&copy)),
             report,
         }
