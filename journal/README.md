@@ -97,6 +97,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Acks that repeat](repeated-acks.md)
 - [Overload in the deterministic simulation](simulated-overload.md)
 - [One budget, and placement by live load](one-budget.md)
+- [Four fixed partners for each gateway](fixed-partners.md)
 - [Waiting for the dead, and for the log](dead-neighbours.md)
 
 ## Scale

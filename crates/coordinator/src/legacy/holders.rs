@@ -47,7 +47,8 @@ pub fn place(map: &ClusterMap, weight: impl Fn(usize) -> u64, new: &[usize], pla
             if swaps < most && all.should_swap(old, weight) {
                 swaps += 1;
                 std::mem::swap(owner, copy);
-            } else if let Some(better) = all.better_copy(old, weight, lightest).filter(|_| new_copies < most) {
+            } else if let Some(better) = all.better_copy(old, weight, lightest).filter(|_| new_copies < most)
+            {
                 (*copy, new_copies) = (better, new_copies + 1);
             }
             all.count(old, -weight);

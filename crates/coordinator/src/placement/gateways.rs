@@ -199,26 +199,25 @@ impl<'a> Holders<'a> {
             let relieves = round.to_shed.get(&owner).is_some_and(|it| *it > 0)
                 && self.load(owner).owned > feeders[feeder].weight;
             let fits = |other| self.fits([owner, other], cost, &round);
-            let (pair, heir) = if round.swaps > 0
-                && self.should_swap(feeder, [owner, copy], relieves, fits(copy))
-            {
-                round.swaps -= 1;
-                ([copy, owner], Some(copy))
-            } else if round.new_copies == 0 {
-                continue;
-            } else if relieves
-                && !feeders[feeder].new_copy
-                && !fits(copy)
-                && let Some(new) = self.copy_with_room([owner, copy], fits)
-            {
-                round.new_copies -= 1;
-                ([owner, new], Some(new))
-            } else if let Some(new) = self.better_copy(feeder, [owner, copy]) {
-                round.new_copies -= 1;
-                ([owner, new], None)
-            } else {
-                continue;
-            };
+            let (pair, heir) =
+                if round.swaps > 0 && self.should_swap(feeder, [owner, copy], relieves, fits(copy)) {
+                    round.swaps -= 1;
+                    ([copy, owner], Some(copy))
+                } else if round.new_copies == 0 {
+                    continue;
+                } else if relieves
+                    && !feeders[feeder].new_copy
+                    && !fits(copy)
+                    && let Some(new) = self.copy_with_room([owner, copy], fits)
+                {
+                    round.new_copies -= 1;
+                    ([owner, new], Some(new))
+                } else if let Some(new) = self.better_copy(feeder, [owner, copy]) {
+                    round.new_copies -= 1;
+                    ([owner, new], None)
+                } else {
+                    continue;
+                };
             if let Some(heir) = heir {
                 round.shift([owner, heir], cost);
                 round.to_shed.entry(owner).and_modify(|left| *left = left.saturating_sub(offered));
@@ -228,7 +227,8 @@ impl<'a> Holders<'a> {
     }
 
     fn copy_with_room(&self, [owner, copy]: [u16; 2], fits: impl Fn(u16) -> bool) -> Option<u16> {
-        let keeps_sites = |other| !self.partners.share_a_site(owner, other) || self.partners.share_a_site(owner, copy);
+        let keeps_sites =
+            |other| !self.partners.share_a_site(owner, other) || self.partners.share_a_site(owner, copy);
         self.best_copy(owner, Readiness::Fit, |it| fits(it) && keeps_sites(it) && !self.are_apart(owner, it))
     }
 
@@ -292,12 +292,15 @@ impl<'a> Holders<'a> {
         }
         let is_free = |it| pace(it) == Pace::KeepsUp && self.has_room(it) && !self.are_apart(owner, it);
         if self.partners.are_in_one_of_several_sites(owner, copy) {
-            return self.best_copy(owner, Readiness::Fit, |it| is_free(it) && !self.partners.share_a_site(owner, it));
+            return self.best_copy(owner, Readiness::Fit, |it| {
+                is_free(it) && !self.partners.share_a_site(owner, it)
+            });
         }
         let free = self.partners.of_gateway(owner).iter().copied().filter(|it| is_free(*it));
         let best = free.min_by_key(|it| self.burden(owner, *it))?;
         let [from, to] = [copy, best].map(|it| self.burden(owner, it));
-        (!self.partners.are(owner, copy) || worth_moving(from, to, burden(feeder.weight, feeder.weight))).then_some(best)
+        (!self.partners.are(owner, copy) || worth_moving(from, to, burden(feeder.weight, feeder.weight)))
+            .then_some(best)
     }
 
     fn best_owner(&self, worst: Readiness) -> Option<u16> {
@@ -329,7 +332,11 @@ impl<'a> Holders<'a> {
                     self.are_apart(owner, gateway),
                     if has_recovered { Readiness::Fit } else { condition.readiness },
                 ),
-                (self.partners.share_a_site(owner, gateway), condition.readiness, condition.pace >= Pace::Behind),
+                (
+                    self.partners.share_a_site(owner, gateway),
+                    condition.readiness,
+                    condition.pace >= Pace::Behind,
+                ),
                 (!self.partners.are(owner, gateway), self.burden(owner, gateway)),
                 gateway,
             )

@@ -142,7 +142,8 @@ pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster, format: Format) 
     } else {
         Holders::new(map, &conditions).place(&order, &mut placements);
         regions::gather(roster, &conditions, &order, &mut placements);
-        let mut holders = Holders::new(&ClusterMap { placements: placements.clone(), ..map.clone() }, &conditions);
+        let mut holders =
+            Holders::new(&ClusterMap { placements: placements.clone(), ..map.clone() }, &conditions);
         settle(&mut placements, |placements| holders.improve(&order, placements));
     }
     for &feeder in &order {

@@ -33,7 +33,8 @@ impl Partners {
         for (node, info) in map.with_role(Role::Gateway) {
             let next = sites.len();
             let site = *sites.entry(&info.site).or_insert(next);
-            gateways.insert(node.index, Gateway { machine: Some(info.peer.ip()), site, partners: Vec::new() });
+            gateways
+                .insert(node.index, Gateway { machine: Some(info.peer.ip()), site, partners: Vec::new() });
         }
         let mut machines = gateways.values().map(|it| it.machine);
         let several_machines = machines.next().is_some_and(|first| machines.any(|other| other != first));
@@ -47,7 +48,8 @@ impl Partners {
     /// partners apart, so loads even out quickly.
     fn choose(&mut self) {
         let all = || self.gateways.keys().copied();
-        let pairs = all().flat_map(|one| all().filter(move |other| one < *other).map(move |other| [one, other]));
+        let pairs =
+            all().flat_map(|one| all().filter(move |other| one < *other).map(move |other| [one, other]));
         let mut pairs = Vec::from_iter(pairs.filter(|&[one, other]| {
             !(self.share_a_machine(one, other) || self.are_in_one_of_several_sites(one, other))
         }));

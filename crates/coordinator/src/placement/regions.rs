@@ -19,7 +19,8 @@ pub fn gather(roster: &Roster, conditions: &Conditions, new: &[usize], placement
     for &feeder in new {
         *room.entry([placements[feeder].owner, placements[feeder].copy]).or_default() += weight(feeder);
     }
-    let mut pairs = Vec::from_iter(room.keys().copied().filter(|&[a, b]| a <= b || !room.contains_key(&[b, a])));
+    let mut pairs =
+        Vec::from_iter(room.keys().copied().filter(|&[a, b]| a <= b || !room.contains_key(&[b, a])));
     if pairs.len() <= PAIRS_OF_A_SMALL_CLUSTER {
         return;
     }

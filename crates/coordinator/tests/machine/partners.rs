@@ -35,10 +35,11 @@ impl Cluster {
     fn plan(&mut self, by_choice: bool) -> Option<usize> {
         let mut conditions = Conditions::nominal(&self.map, &self.roster);
         conditions.feeders.iter_mut().for_each(|feeder| feeder.two_copies = true);
-        let changes = replan(&self.map, &self.roster, &conditions, by_choice).into_iter().map(|(feeder, new)| {
-            let old = std::mem::replace(&mut self.map.placements[usize::from(feeder)], new);
-            usize::from(![old.owner, old.copy].contains(&new.copy))
-        });
+        let changes =
+            replan(&self.map, &self.roster, &conditions, by_choice).into_iter().map(|(feeder, new)| {
+                let old = std::mem::replace(&mut self.map.placements[usize::from(feeder)], new);
+                usize::from(![old.owner, old.copy].contains(&new.copy))
+            });
         changes.reduce(|a, b| a + b)
     }
 
@@ -111,7 +112,10 @@ fn pairs_grow_with_the_gateways_and_share_any_loss() {
     for (gateways, sites) in [(6, 3), (15, 3), (16, 3), (33, 3), (12, 1), (12, 2), (20, 5), (12, 12)] {
         let (mut cluster, case) = (Cluster::new(gateways, sites), format!("{gateways} in {sites} sites"));
         assert_eq!(cluster.plan(true), None, "{case}");
-        assert!(cluster.has_only_partners() && cluster.pairs().len() <= 2 * usize::from(gateways) + 6, "{case}");
+        assert!(
+            cluster.has_only_partners() && cluster.pairs().len() <= 2 * usize::from(gateways) + 6,
+            "{case}"
+        );
         assert!(cluster.peak_without_a_gateway(6) < 1.35, "{case}");
         let even = f64::from(sites) / f64::from(sites - 1);
         assert!(!(2..=5).contains(&sites) || cluster.peak_without_a_site(sites) < 1.2 * even, "{case}");

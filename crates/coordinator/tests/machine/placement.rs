@@ -104,13 +104,19 @@ fn so_are_those_of_an_old_enrolment_into_a_lopsided_cluster_with_gateways_that_a
         let (mut map, sites) = (unplaced(&founding), rng.random_range(1..4));
         for index in 0..gateways {
             let mut info = info(1000 + index, index % sites);
-            info.state = *[NodeState::Down, NodeState::Draining].get(rng.random_range(0..5)).unwrap_or(&info.state);
+            info.state =
+                *[NodeState::Down, NodeState::Draining].get(rng.random_range(0..5)).unwrap_or(&info.state);
             info.peer.set_ip([127, 0, 0, rng.random_range(1..9)].into());
             map.nodes.insert(gateway(index), info);
         }
         for _ in 0..rng.random_range(0..100) {
             let owner = rng.random_range(1..gateways);
-            map.placements.push(Placement { epoch: 1, owner, copy: rng.random_range(0..owner), relays: [0, 1] });
+            map.placements.push(Placement {
+                epoch: 1,
+                owner,
+                copy: rng.random_range(0..owner),
+                relays: [0, 1],
+            });
         }
         place_new_feeders(&mut map, &founding.roster, Format::V3);
         let all = map.placements.iter().flat_map(|it| [it.owner, it.copy]);

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_core::{Role, Roster};
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::{Role, Roster};
 
 use crate::placement::{assert_at_rest, assert_even, gateway, holds_anything, owned};
 use crate::world::{World, founding};

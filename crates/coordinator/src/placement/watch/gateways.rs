@@ -100,11 +100,11 @@ impl Evidence {
             running.peek().is_some() && running.all(|it| report.unreachable.contains(&it))
         };
         // A feeder whose devices send nothing to anyone doesn't speak for the gateway, nor one that no owner satisfies.
-        let active =
-            report.owned.iter().filter_map(|it| Some((feeders.deserting(now, it.feeder)?, it)));
+        let active = report.owned.iter().filter_map(|it| Some((feeders.deserting(now, it.feeder)?, it)));
         let mut active = Vec::from_iter(active.filter(|(share, it)| *share > 0.0 || it.offered_per_s > 0));
         active.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let unheard = Vec::from_iter(active.iter().filter_map(|(_, it)| feeders.unheard_joins(now, it.feeder)));
+        let unheard =
+            Vec::from_iter(active.iter().filter_map(|(_, it)| feeders.unheard_joins(now, it.feeder)));
         Self {
             at: now,
             holds_feeders,
