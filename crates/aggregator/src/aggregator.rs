@@ -29,7 +29,7 @@ use crate::window::layout::Layout;
 
 const CHORES_EVERY: Duration = Duration::from_millis(180);
 /// A third of the time after which a gateway takes an aggregator for unreachable.
-const SEEN_EVERY: Duration = Duration::from_millis(500);
+const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 
 /// While so many repeated chunks wait for history, only recent ones are asked for. Beyond the second number, those are
 /// asked for again later.
@@ -67,9 +67,9 @@ pub struct Aggregator {
     headcount: Headcount,
     fleet: Option<Fleet>,
     regions: BTreeMap<RegionId, OwnedRegion>,
-    /// The boot and number of each gateway's newest `Publish`, until that is confirmed.
-    seen: BTreeMap<NodeId, (u64, u64)>,
-    next_seen: Mono,
+    /// The time of each gateway's newest `Publish`, until that is confirmed.
+    seen: BTreeMap<u16, ClusterTime>,
+    next_follow: Mono,
     next_chores: Mono,
     /// The window in which the command log was last held against the leases, unless those have changed since.
     leases_checked: Option<Window>,
@@ -92,7 +92,7 @@ impl Aggregator {
             fleet: None,
             regions: BTreeMap::new(),
             seen: BTreeMap::new(),
-            next_seen: Mono(0),
+            next_follow: Mono(0),
             next_chores: Mono(0),
             leases_checked: None,
             signers: Signers::default(),
@@ -177,6 +177,7 @@ impl Aggregator {
         let (map, window) = (&fleet.map, time.window());
         let checks_leases = self.leases_checked.replace(window) != Some(window);
         let current_at = self.cluster.currency.at().window();
+        let moved_from = self.cluster.moved_from(map, time);
         self.headcount.on_current(current_at, &self.cluster.currency.voters);
         self.headcount.warned_since = self.member.warned_since();
         for (&id, region) in &mut self.regions {
@@ -184,7 +185,7 @@ impl Aggregator {
                 .catalogue()
                 .into_iter()
                 .for_each(|catalogue| region.follow_catalogue(catalogue, window));
-            region.feeds.map_current_at = current_at;
+            region.moved_from = moved_from;
             region.balancer.missed.is_held_up = self.repeated.len() >= FEW_REPEATED;
             for remade in region.balance((now, time), map, &fleet.roster, out) {
                 if self.repeated.len() < MOST_REPEATED {
@@ -203,10 +204,17 @@ impl Aggregator {
         fleet.current = fleet.current.max(settled.unwrap_or(ended_before(time, SETTLE_MS)));
 
         self.regions.iter_mut().for_each(|(id, region)| region.feeds.ask(now, *id, out));
-        if now >= self.next_seen {
-            self.next_seen = now + SEEN_EVERY;
-            for (gateway, (boot, seq)) in std::mem::take(&mut self.seen) {
-                out.send(gateway, Message::Windows(WindowsMessage::Seen { boot, seq }));
+        if now >= self.next_follow {
+            self.next_follow = now + FOLLOW_EVERY;
+            let seen = std::mem::take(&mut self.seen);
+            let mut followed = BTreeMap::from_iter(seen.keys().map(|gateway| (*gateway, Vec::new())));
+            for (&id, region) in &self.regions {
+                let gateways = region.feeds.gateways(self.cluster.catalogue(), window).into_iter();
+                gateways.for_each(|gateway| followed.entry(gateway).or_default().push(id));
+            }
+            for (gateway, regions) in followed {
+                let follow = WindowsMessage::Follow { regions, seen: seen.get(&gateway).copied() };
+                out.send(Role::Gateway.node(gateway), Message::Windows(follow));
             }
         }
         if now >= self.next_chores {
@@ -318,11 +326,11 @@ impl Aggregator {
     }
 
     /// What comes for a region before this aggregator has taken it shows as a gap, and is asked for again.
-    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, seq, regions, watermark }: Publish) {
+    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, regions }: Publish) {
         let (Some(time), Some(fleet)) = (self.follow(now), &self.fleet) else { return };
-        let (watermark, mut has_gap) = (Arc::new(watermark), false);
-        self.seen.insert(from, (boot, seq));
+        let mut has_gap = false;
         for part in regions {
+            self.seen.insert(from.index, part.watermark.time);
             let Some(region) = self.regions.get_mut(&part.region) else { continue };
             let (feeders, mut all_kept) = (region.feeds.feeders().len(), true);
             self.counters.feeder_windows += part.windows.len() as u64;
@@ -337,8 +345,8 @@ impl Aggregator {
                 }
             }
             region.recent.close_column();
-            let head = Head { boot, seq, refilled: part.refilled };
-            has_gap |= region.feeds.on_publish(now, time, from.index, head, watermark.clone(), all_kept);
+            let head = Head { boot, seq: part.seq, refilled: part.refilled };
+            has_gap |= region.feeds.on_publish((now, time), from.index, head, part.watermark, all_kept);
             if let Some(catalogue) = self.cluster.catalogue() {
                 region.feeds.settle(from.index, catalogue, now, time.window());
             }
@@ -378,7 +386,9 @@ impl Aggregator {
                 let feeders = fleet.layout.feeders(id);
                 let new = || OwnedRegion::new(id, self.boot, feeders.clone(), map.clone(), window);
                 let region = self.regions.entry(id).or_insert_with(new);
-                region.feeds.follow(feeders, map, window);
+                if region.feeds.follow(feeders, map, window) {
+                    self.next_follow = now;
+                }
                 region.make_room(window);
             }
             self.give_up(now, window, &owned);

@@ -100,6 +100,11 @@ impl ClusterMap {
         self.placements.get(usize::from(feeder))
     }
 
+    /// The version at which any of these feeders last changed its owner or copy.
+    pub fn epoch_of(&self, feeders: &[FeederId]) -> u64 {
+        feeders.iter().filter_map(|feeder| self.placement(*feeder)).map(|it| it.epoch).max().unwrap_or(0)
+    }
+
     /// Every node of a role, in any state.
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
         self.nodes.range(role.node(0)..=role.node(u16::MAX)).map(|(id, info)| (*id, info))

@@ -9,10 +9,11 @@ use nordlicht_core::deaf_relays::DeafRelays;
 use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_wire::Window;
 
 use crate::cluster::copies::Copies;
-use crate::cluster::currency::Currency;
+use crate::cluster::currency::{Currency, moved_from};
 
 /// What a node said longer ago than this is no longer believed.
 pub const FRESH: Duration = Duration::from_secs(2);
@@ -21,6 +22,9 @@ const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
 
 /// For how long the copies of a gateway count after its last report.
 const FRESH_COPIES: Duration = Duration::from_secs(1);
+
+/// A gateway reports four times a second, so it has missed one by then.
+const UNHEARD_AFTER_MS: u64 = 600;
 
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
@@ -94,6 +98,17 @@ impl Cluster {
         let mut copies = Copies::new(map.clone(), self.catalogue.clone(), reports);
         copies.current_at = self.currency.at();
         copies
+    }
+
+    /// See [`moved_from`]. It goes by all gateways' reports, since a feeder may have gone to any.
+    pub fn moved_from(&self, map: &ClusterMap, time: ClusterTime) -> Window {
+        let is_heard = |gateway| {
+            let report = self.gateways.get(&Role::Gateway.node(gateway)).and_then(|it| it.1.gateway.as_ref());
+            report.is_some_and(|it| {
+                it.map_version <= map.version && time.ms() < it.time.ms() + UNHEARD_AFTER_MS
+            })
+        };
+        moved_from(map, self.currency.at().window()..time.window(), is_heard).unwrap_or(Window::NEVER)
     }
 
     pub fn fresh_overviews(&self, now: Mono) -> impl Iterator<Item = (NodeId, &Overview)> {

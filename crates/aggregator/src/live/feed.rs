@@ -1,13 +1,11 @@
 //! One gateway's stream of a region's windows: noticing what was lost, and asking for it again.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_api::reply::StaleCause;
 use nordlicht_core::catalogue::{SPAN_WINDOWS, settled_before};
-use nordlicht_core::message::windows::{Copied, Watermark};
-use nordlicht_core::{ClusterTime, Mono, Placement};
+use nordlicht_core::message::windows::Watermark;
+use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
 
 use crate::window::doubts::Doubts;
@@ -58,7 +56,7 @@ pub struct Feed {
     newest: Option<(u64, u64)>,
     /// When the gateway sent it.
     heard: Mono,
-    watermark: Option<Arc<Watermark>>,
+    watermark: Option<Watermark>,
     /// The last time at which nothing was missing.
     whole_at: Window,
     /// It has published every window from here on since its stream last broke.
@@ -116,9 +114,9 @@ impl Feed {
     }
 
     /// A message speaks for the time when it was sent, and not for owners that only a newer map names. The map of the one
-    /// before may have come since, so a run of orders is no silence.
-    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, watermark: Arc<Watermark>) {
-        for word in self.watermark.iter().chain([&watermark]).filter(|it| it.map_version <= map_version) {
+    /// before may have come since, so a run of moves is no silence.
+    pub fn hear(&mut self, now: Mono, time: ClusterTime, epoch: u64, watermark: Watermark) {
+        for word in self.watermark.iter().chain([&watermark]).filter(|it| it.epoch <= epoch) {
             let age_us = time.0.saturating_sub(word.time.0);
             self.heard = self.heard.max(Mono(now.0.saturating_sub(age_us)));
         }
@@ -126,20 +124,20 @@ impl Feed {
     }
 
     /// The time of its newest word, if that says that it has nothing of a feeder left to compare or pass on.
-    pub fn has_cleared(&self, feeder: FeederId, now: Mono, map_version: u64) -> Option<ClusterTime> {
-        let word = self.word(now, map_version)?;
+    pub fn has_cleared(&self, feeder: FeederId, now: Mono, epoch: u64) -> Option<ClusterTime> {
+        let word = self.word(now, epoch)?;
         word.uncompared.binary_search(&feeder).is_err().then_some(word.time)
     }
 
-    /// Its newest word, if that is recent and by this map.
-    pub fn word(&self, now: Mono, map_version: u64) -> Option<&Watermark> {
-        self.pause(now).and(self.watermark.as_deref()).filter(|word| word.map_version == map_version)
+    /// Its newest word, if that is recent and by these placements.
+    pub fn word(&self, now: Mono, epoch: u64) -> Option<&Watermark> {
+        self.pause(now).and(self.watermark.as_ref()).filter(|word| word.epoch == epoch)
     }
 
     /// Whether it is heard, and may yet publish a feeder that it lost with the map of version `epoch`.
     pub fn is_parting(&self, feeder: FeederId, epoch: u64, now: Mono) -> bool {
         let word = self.pause(now).and(self.watermark.as_ref());
-        word.is_some_and(|word| word.map_version < epoch || word.parting.binary_search(&feeder).is_ok())
+        word.is_some_and(|word| word.epoch < epoch || word.parting.binary_search(&feeder).is_ok())
     }
 
     /// The first window that may be incomplete if the stream breaks off here. What is lost may be a backlog of any
@@ -195,63 +193,5 @@ impl Feed {
     pub fn doubt(&self, now: Mono, window: Window, doubts: &mut Doubts) {
         doubts.add(StaleCause::CatchingUp, Window(0)..self.whole_from);
         doubts.add(StaleCause::GatewayUnheard, self.owned_until(now, window)..Window::NEVER);
-    }
-}
-
-/// Devices have left a former owner that has committed nothing for this long.
-const OVER_AFTER: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Pair {
-    pub feeder: FeederId,
-    pub owner: u16,
-    pub copy: u16,
-}
-
-struct Watch {
-    /// The version of the map that ended the pair.
-    epoch: u64,
-    /// Since when its copy has been heard, and has named no commit of its owner's.
-    idle_since: Option<Mono>,
-}
-
-/// A feeder's former owner and copy can go on saving it together while neither is heard. The catalogue knows of that
-/// only while the coordinators don't hear the two either.
-#[derive(Default)]
-pub struct Unheard(BTreeMap<Pair, Watch>);
-
-impl Unheard {
-    pub fn on_move(&mut self, feeder: FeederId, was: &Placement, epoch: u64) {
-        self.0.insert(Pair { feeder, owner: was.owner, copy: was.copy }, Watch { epoch, idle_since: None });
-    }
-
-    /// The pairs of which neither is heard, each with the first window that it may have saved unnoticed.
-    pub fn silent(
-        &self,
-        streams: &BTreeMap<u16, Feed>,
-        now: Mono,
-        window: Window,
-    ) -> impl Iterator<Item = (Pair, Window)> {
-        let silent_from = move |it| streams.get(&it).map_or(Window(0), |feed| feed.silent_from(now, window));
-        let pairs = self.0.keys().map(move |it| (*it, silent_from(it.owner).max(silent_from(it.copy))));
-        pairs.filter(|(_, from)| *from != Window::NEVER)
-    }
-
-    /// Forgets the pairs that the newest word of `gateway` shows to be over. `strays` are from that word.
-    pub fn on_word(&mut self, now: Mono, gateway: u16, feed: &Feed, was_heard: bool, strays: &[Copied]) {
-        let is_heard = feed.pause(now).is_some();
-        self.0.retain(|pair, watch| {
-            if pair.copy == gateway {
-                let commits = strays.iter().any(|it| (it.feeder, it.sender) == (pair.feeder, pair.owner));
-                let idle_since = watch.idle_since.filter(|_| was_heard && !commits).unwrap_or(now);
-                watch.idle_since = Some(idle_since);
-                return now.since(idle_since) < OVER_AFTER;
-            }
-            pair.owner != gateway || !is_heard || feed.is_parting(pair.feeder, watch.epoch, now)
-        });
-    }
-
-    pub fn retain(&mut self, is_member: impl Fn(u16) -> bool) {
-        self.0.retain(|pair, _| is_member(pair.owner) && is_member(pair.copy));
     }
 }

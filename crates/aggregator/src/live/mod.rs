@@ -1,6 +1,7 @@
 //! A region's recent windows, as the gateways' and controllers' streams build them in memory.
 
 pub mod balancer;
+mod debt;
 pub mod feed;
 pub mod feeds;
 pub mod loads;

@@ -17,7 +17,7 @@ use crate::live::recall::{Recall, Signers, whole_by_fences};
 use crate::live::recent::Recent;
 use crate::live::region_view::{RegionView, is_partial};
 use crate::window::chunk::{Chunk, Logged};
-use crate::window::doubts::Doubts;
+use crate::window::doubts::{Doubts, RegionDoubts};
 
 /// A window becomes the current one this long after its end, however little has arrived.
 pub const SETTLE_MS: u64 = 700;
@@ -41,6 +41,8 @@ pub struct OwnedRegion {
     known_from: Window,
     /// After a restore, two gateways that have not been heard may go on acking for any feeder, from this window on.
     strays_from: Window,
+    /// From this window on, a map that has yet to arrive may have moved any feeder to gateways that aren't heard.
+    pub moved_from: Window,
     pub current: Window,
     /// The command with the highest fence, and when it came.
     newest: Option<(Mono, Logged)>,
@@ -67,6 +69,7 @@ impl OwnedRegion {
             started,
             known_from,
             strays_from,
+            moved_from: Window::NEVER,
             current,
             newest,
             standing,
@@ -151,7 +154,8 @@ impl OwnedRegion {
         // A gateway that has not spoken since a window's last piece was due holds that window back, until
         // it speaks or counts as silent. Otherwise a lost piece would pass for silent devices.
         if self.current < ended_before(time, SETTLE_MS) {
-            let settle_ms = SETTLE_MS.max(LAST_PIECE_MS + self.feeds.pause(now).as_millis() as u64);
+            let settle_ms =
+                SETTLE_MS.max(LAST_PIECE_MS + self.feeds.pause(now, time.window()).as_millis() as u64);
             self.current = self.current.max(ended_before(time, settle_ms));
         }
         while self.balancer.has_passed(self.current.plus(1)) && self.is_in(self.current.plus(1), roster) {
@@ -202,9 +206,10 @@ impl OwnedRegion {
     }
 
     /// By each feeder's place.
-    fn doubts(&self, now: Mono, window: Window) -> Vec<Doubts> {
+    fn doubts(&self, now: Mono, window: Window) -> RegionDoubts {
         let mut all = self.feeds.doubts(now, window);
-        all.iter_mut().for_each(|it| it.add(StaleCause::Restore, self.strays_from..Window::NEVER));
+        all.add_to_all(StaleCause::Restore, self.strays_from..Window::NEVER);
+        all.add_to_all(StaleCause::CutOff, self.moved_from..Window::NEVER);
         all
     }
 

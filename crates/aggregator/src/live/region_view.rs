@@ -20,7 +20,7 @@ use crate::query::unknown::Unknown;
 use crate::window::balance::Balance;
 use crate::window::certainty::{Certainty, Evidence, certainty};
 use crate::window::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::window::doubts::Doubts;
+use crate::window::doubts::RegionDoubts;
 
 /// What has left the gateways' ledgers is usually counted again this soon.
 const COUNTED_WITHIN_WINDOWS: u64 = 5;
@@ -46,7 +46,7 @@ pub struct RegionView {
     pub(crate) copies: Arc<Copies>,
     pub(crate) chunks: BTreeMap<u64, HeldChunk>,
     /// What the gateways' streams leave open, by each feeder's place.
-    pub(crate) doubts: Vec<Doubts>,
+    pub(crate) doubts: RegionDoubts,
     pub(crate) started: Window,
     pub(crate) known_from: Window,
     /// The command with the highest fence, and how long ago it came.
@@ -60,7 +60,7 @@ pub struct RegionView {
 #[derive(Default)]
 pub(crate) struct Cache {
     /// By place, with those that the catalogue adds.
-    doubts: OnceLock<Vec<Doubts>>,
+    doubts: OnceLock<RegionDoubts>,
     is_in_touch: OnceLock<bool>,
     windows: Mutex<BTreeMap<Window, Aggregate>>,
     pub responses: Mutex<BTreeMap<Window, Response>>,
@@ -105,7 +105,7 @@ impl RegionView {
     }
 
     /// Of the windows in memory, by each feeder's place.
-    fn doubts(&self) -> &[Doubts] {
+    fn doubts(&self) -> &RegionDoubts {
         // A doubt of what has left the ledgers is no doubt of later windows.
         let settled = republished_from(self.time.window()).min(self.started);
         let parts = [self.memory_from().max(settled)..self.started, self.memory_from()..settled];
@@ -113,8 +113,10 @@ impl RegionView {
             let mut all = self.doubts.clone();
             for windows in parts.iter().filter(|it| !it.is_empty()) {
                 let cause_of = self.copies.may_have_forgotten(windows, self.started);
-                for (&feeder, doubts) in self.feeders.iter().zip(&mut all) {
-                    cause_of(feeder).into_iter().for_each(|cause| doubts.add(cause, Window(0)..windows.end));
+                for (place, &feeder) in self.feeders.iter().enumerate() {
+                    cause_of(feeder)
+                        .into_iter()
+                        .for_each(|cause| all.add(place, cause, Window(0)..windows.end));
                 }
             }
             all
@@ -217,7 +219,7 @@ impl RegionView {
         for group in groups {
             let is_clear = |window: &Window| {
                 (self.memory_from()..self.roster_until).contains(window)
-                    && self.doubts()[group.places.clone()].iter().all(|it| it.of(*window).next().is_none())
+                    && group.places.clone().all(|place| self.doubts()[place].of(*window).next().is_none())
                     && !self.copies.may_have_undone(&(*window..window.plus(1)), |_| false)
             };
             let own = marked[marked.partition_point(|(id, _)| *id < group.id)..].iter();
@@ -247,9 +249,7 @@ impl RegionView {
             let catalogue = it.copies.catalogue().map(|catalogue| catalogue.version);
             (it.map.version, it.roster.version, catalogue, it.roster_until)
         };
-        let differences =
-            self.doubts().iter().zip(other.doubts()).map(|(ours, theirs)| ours.first_difference(theirs));
-        if basis(self) == basis(other) { differences.fold(Window::NEVER, Window::min) } else { Window(0) }
+        if basis(self) == basis(other) { self.doubts().first_difference(other.doubts()) } else { Window(0) }
     }
 
     /// Whether an earlier life may have shown more than this stale window from the disk, which running gateways are

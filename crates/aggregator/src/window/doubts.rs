@@ -1,6 +1,7 @@
 //! The windows for which an aggregator can't vouch, each with the reason.
 
-use std::ops::Range;
+use std::ops::{Index, Range};
+use std::sync::Arc;
 
 use nordlicht_api::reply::StaleCause;
 use nordlicht_core::ranges::{hull, overlap};
@@ -57,6 +58,60 @@ impl Doubts {
             StaleCause::GatewayUnheard | StaleCause::Handover | StaleCause::CutOff => false,
             _ => true,
         })
+    }
+}
+
+/// The doubts of each of a region's feeders, by its place. Most feeders share those of their owner.
+#[derive(Clone, Debug)]
+pub struct RegionDoubts {
+    all: Vec<Doubts>,
+    /// So many of those are shared. Each later one is a single feeder's.
+    shared: usize,
+    of_place: Arc<[u32]>,
+}
+
+impl RegionDoubts {
+    /// Each feeder has those of `all` that `of_place` names.
+    pub fn shared(all: Vec<Doubts>, of_place: Arc<[u32]>) -> Self {
+        Self { shared: all.len(), all, of_place }
+    }
+
+    pub fn add(&mut self, place: usize, cause: StaleCause, windows: Range<Window>) {
+        if windows.is_empty() {
+            return;
+        }
+        if (self.of_place[place] as usize) < self.shared {
+            self.all.push(self[place].clone());
+            Arc::make_mut(&mut self.of_place)[place] = self.all.len() as u32 - 1;
+        }
+        self.all[self.of_place[place] as usize].add(cause, windows);
+    }
+
+    pub fn add_to_all(&mut self, cause: StaleCause, windows: Range<Window>) {
+        self.all.iter_mut().for_each(|it| it.add(cause, windows.clone()));
+    }
+
+    /// Between them these have every doubt of any feeder, and no other.
+    pub fn iter(&self) -> impl Iterator<Item = &Doubts> {
+        self.all.iter()
+    }
+
+    /// The two agree on every feeder's windows before this one.
+    pub fn first_difference(&self, other: &Self) -> Window {
+        let first = |(ours, theirs): (&Doubts, &Doubts)| ours.first_difference(theirs);
+        if Arc::ptr_eq(&self.of_place, &other.of_place) {
+            return self.iter().zip(other.iter()).map(first).fold(Window::NEVER, Window::min);
+        }
+        let places = 0..self.of_place.len().min(other.of_place.len());
+        places.map(|place| first((&self[place], &other[place]))).fold(Window::NEVER, Window::min)
+    }
+}
+
+impl Index<usize> for RegionDoubts {
+    type Output = Doubts;
+
+    fn index(&self, place: usize) -> &Doubts {
+        &self.all[self.of_place[place] as usize]
     }
 }
 

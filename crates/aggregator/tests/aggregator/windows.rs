@@ -215,9 +215,9 @@ fn only_gateways_publish() {
     let totals = Totals { readings: 99, ..Totals::default() };
     let windows = vec![FeederWindow { feeder: 0, window, totals }];
     let time = ClusterTime(world.window().start_ms() * 1_000);
-    let watermark = Watermark { time, map_version: 1, ..Watermark::default() };
-    let regions = vec![RegionWindows { region: 0, refilled: 0, windows }];
-    let publish = WindowsMessage::Publish(Publish { boot: 0, seq: 1, regions, watermark });
+    let watermark = Watermark { time, epoch: 1, ..Watermark::default() };
+    let regions = vec![RegionWindows { region: 0, seq: 1, refilled: 0, windows, watermark }];
+    let publish = WindowsMessage::Publish(Publish { boot: 0, regions });
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }

@@ -480,22 +480,25 @@ impl World {
         stream.seq += 1;
         let (seq, refilled, windows) = (stream.seq, stream.refilled, std::mem::take(&mut stream.pending));
         let uncompared = if self.compared { Vec::new() } else { vec![gateway * 2, gateway * 2 + 1] };
+        let time = ClusterTime(EPOCH_US + self.now.0);
         let regions = self.map.regions_of(index as u16).map(|region| RegionWindows {
             region,
+            seq,
             refilled: refilled[usize::from(region)],
             windows: windows.iter().copied().filter(|it| it.feeder % 2 == region).collect(),
+            watermark: Watermark {
+                time,
+                epoch: self.map.epoch_of(&[region, region + 2]),
+                uncompared: uncompared.clone(),
+                withheld: self.withheld.iter().filter(|(feeder, _)| feeder / 2 == gateway).cloned().collect(),
+                ..Watermark::default()
+            },
         });
         let regions = regions.collect();
-        let watermark = Watermark {
-            time: ClusterTime(EPOCH_US + self.now.0),
-            map_version: self.map.version,
-            uncompared,
-            withheld: self.withheld.iter().filter(|(feeder, _)| feeder / 2 == gateway).cloned().collect(),
-            ..Watermark::default()
-        };
         let gathered =
             (0..2).filter(|_| self.has_gathered).map(|gateway| Gathered { gateway, boot: 0, map_version: 1 });
         let own = Some(GatewayReport {
+            time,
             gathered: gathered.collect(),
             deleted_by: self.deleted_by,
             ..GatewayReport::default()
@@ -504,7 +507,7 @@ impl World {
         report.roster = Some(RosterHeld { version: self.gateways_roster, window: self.window() });
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
-            let publish = WindowsMessage::Publish(Publish { boot: 0, seq, regions, watermark });
+            let publish = WindowsMessage::Publish(Publish { boot: 0, regions });
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
             self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
         }

@@ -300,6 +300,8 @@ impl SettingsHeld {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GatewayReport {
+    /// When it was made.
+    pub time: ClusterTime,
     pub stamp: DiskStamp,
     /// For each gateway that has copies of its feeders, the boot that they were compared with.
     pub copy_boots: BTreeMap<u16, u64>,
@@ -329,6 +331,8 @@ pub struct GatewayReport {
     pub is_cramped: bool,
     /// Gateways that have left its copies unanswered for half a second, and aggregators that it can't reach.
     pub unreachable: Vec<NodeId>,
+    /// The aggregators that have none of its feeders' regions, so that it can't tell whether it reaches them.
+    pub unserved: Vec<u16>,
     /// One entry for each feeder that it owns.
     pub owned: Vec<FeederReport>,
     /// Feeders that it doesn't own, with the joins a second from devices that get no acks from the owner.

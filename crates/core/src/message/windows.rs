@@ -9,40 +9,49 @@ use crate::{ClusterTime, Totals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WindowsMessage {
-    /// Gateway to every aggregator that has regions, at least five times a second even when it has nothing to say.
+    /// Gateway to aggregator, ten times a second while any stream between the two is running.
     Publish(Publish),
     /// Aggregator to gateway: publish everything of a region since `from` again, as far back as its ledgers go.
     /// Repeating an id changes nothing, and a new id replaces the region's refill in progress.
     Refill { region: RegionId, id: u64, from: Window },
-    /// Aggregator to gateway, twice a second: the newest `Publish` that it has.
-    Seen { boot: u64, seq: u64 },
+    /// Aggregator to each gateway that it hears or depends on, twice a second. It replaces the last.
+    Follow {
+        /// Their streams must run even if the gateway has nothing of them.
+        regions: Vec<RegionId>,
+        /// The time of the newest `Publish` that has come since the last `Follow`.
+        seen: Option<ClusterTime>,
+    },
 }
 
-/// A gap in `seq`, or a new `boot`, means that some were lost.
+/// The next piece of some regions' streams. Of other regions it proves nothing.
+///
+/// A stream runs while the gateway holds a feeder of its region, has anything to say of one, or is asked for it.
+/// Otherwise it rests, and goes on later with the next `seq`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Publish {
     pub boot: u64,
-    pub seq: u64,
-    /// One for each region that the gateway's map gives the receiver. Of others it proves nothing.
     pub regions: Vec<RegionWindows>,
-    pub watermark: Watermark,
 }
 
+/// A gap in `seq`, or a new boot, means that some were lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegionWindows {
     pub region: RegionId,
+    pub seq: u64,
     /// The id of the last refill that is complete with this message, or 0.
     pub refilled: u64,
     pub windows: Vec<FeederWindow>,
+    pub watermark: Watermark,
 }
 
-/// How far a gateway's stream is complete, with the message that carries this.
+/// How far a gateway's stream of a region is complete, with the message that carries this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     /// When it was sent.
     pub time: ClusterTime,
-    /// The map by which the gateway owns its feeders.
-    pub map_version: u64,
+    /// The latest epoch among the placements of the region's feeders, by the gateway's map. So two maps that differ only
+    /// in orders, or in other regions, are the same to a stream.
+    pub epoch: u64,
     /// In rising order, the feeders that it owns and whose copy may differ, and those of which it may have readings
     /// that their owner lacks. Of every other feeder that it owns, it has published all that the two hold.
     pub uncompared: Vec<FeederId>,
@@ -52,6 +61,12 @@ pub struct Watermark {
     pub copied: Vec<Copied>,
     /// In the order of feeders, the windows with acked readings that it can't publish yet, since the copy lacks others.
     pub withheld: Vec<(FeederId, Range<Window>)>,
+}
+
+impl Watermark {
+    pub fn names_a_feeder(&self) -> bool {
+        self.uncompared.len() + self.parting.len() + self.copied.len() + self.withheld.len() > 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -127,7 +127,7 @@ impl Gateway {
             replication: Replication::new(boot),
             ack_queue: AckQueue::default(),
             backlogs: Backlogs::default(),
-            publisher: Publisher::new(boot),
+            publisher: Publisher::new(me, boot),
             fetcher: Fetcher::new(boot),
             copy_boots: BTreeMap::new(),
             gathered: Vec::new(),

@@ -22,10 +22,8 @@ impl Gateway {
     pub(super) fn watermark(&mut self, now: Mono, time: ClusterTime) -> Watermark {
         let mut silent = self.replication.unreachable(now);
         silent.extend(self.replication.stalled(now));
-        let (map_version, placed) =
-            self.view.as_ref().map_or((0, 0), |(map, _)| (map.version, map.placements.len()));
-        let (floor, mut word) =
-            (self.feeders.floor(), Watermark { time, map_version, ..Watermark::default() });
+        let placed = self.view.as_ref().map_or(0, |(map, _)| map.placements.len());
+        let (floor, mut word) = (self.feeders.floor(), Watermark { time, ..Watermark::default() });
         for (id, feeder) in self.feeders.iter_mut().filter(|(_, feeder)| !feeder.is_blank()) {
             let taking = feeder.role.taking();
             let copy_may_differ =
@@ -79,6 +77,7 @@ impl Gateway {
             caught_up.extend(catching_up.claim(now, ledger, floor, &self.log));
         }
         let gateway = GatewayReport {
+            time,
             map_version: self.view.as_ref().map_or(0, |(map, _)| map.version),
             parting,
             with_new_keys: self.feeders.all_owned().map(|owned| owned.intake.next_keys.taken).sum(),
@@ -95,6 +94,7 @@ impl Gateway {
             log: LogReport { caught_up, ..self.log.report(now, time, self.files.stamp) }.into(),
             disk_failed: self.log.state.failed || self.files.stamp.unreadable,
             unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),
+            unserved: self.publisher.unserved(),
             owned,
             strays: joins.map(|(feeder, joins)| (feeder, per_s(joins))).collect(),
         };

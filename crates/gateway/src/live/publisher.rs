@@ -1,154 +1,203 @@
 //! Sends each region's aggregators the totals of readings that are on two disks.
+//!
+//! There is a stream for each region and aggregator. It costs nothing while the gateway has no part in the region.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
-use crate::feeder::{Feeder, Feeders};
+use crate::feeder::Feeders;
 
 const EVERY: Duration = Duration::from_millis(100);
 /// About as many windows of a refill as go out with one message.
 const REFILL_STEP: usize = 20_000;
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1500);
 
+/// A region by the map, and what its next piece will say.
 #[derive(Default)]
-struct Subscriber {
-    seq: u64,
-    /// The newest message that it has confirmed, and when.
-    seen: (u64, Mono),
-    regions: BTreeMap<RegionId, Refills>,
+struct Region {
+    feeders: Vec<FeederId>,
+    /// This gateway is the owner or copy of one of them.
+    is_held: bool,
+    fresh: Vec<FeederWindow>,
+    watermark: Watermark,
 }
 
 #[derive(Default)]
-struct Refills {
-    /// The id and first window of the one under way, and the next feeder.
-    running: Option<(u64, Window, usize)>,
-    done: u64,
+struct Subscriber {
+    /// By the map.
+    regions: Vec<RegionId>,
+    /// By its own word.
+    followed: Vec<RegionId>,
+    /// Whether any of its `regions` is held here.
+    is_served: bool,
+    /// The newest message that it has confirmed, and when.
+    seen: (ClusterTime, Mono),
+    streams: BTreeMap<RegionId, Stream>,
+}
+
+#[derive(Default)]
+struct Stream {
+    seq: u64,
+    /// The id and first window of the refill under way, and the place of the next feeder.
+    refilling: Option<(u64, Window, usize)>,
+    refilled: u64,
 }
 
 pub struct Publisher {
+    me: u16,
     boot: u64,
     due: Mono,
     /// Indexed by feeder.
-    regions: Vec<RegionId>,
-    fresh: BTreeMap<RegionId, Vec<FeederWindow>>,
+    region_of: Vec<RegionId>,
+    regions: Vec<Region>,
     subscribers: BTreeMap<NodeId, Subscriber>,
 }
 
 impl Publisher {
-    pub fn new(boot: u64) -> Self {
-        Self { boot, due: Mono(0), regions: Vec::new(), fresh: BTreeMap::new(), subscribers: BTreeMap::new() }
+    pub fn new(me: NodeId, boot: u64) -> Self {
+        let (due, region_of, regions, subscribers) = Default::default();
+        Self { me: me.index, boot, due, region_of, regions, subscribers }
     }
 
     pub fn publish(&mut self, window: FeederWindow) {
-        if let Some(&region) = self.regions.get(usize::from(window.feeder)) {
-            self.fresh.entry(region).or_default().push(window);
+        self.add(window.feeder, |region| region.fresh.push(window));
+    }
+
+    fn add(&mut self, feeder: FeederId, to: impl FnOnce(&mut Region)) {
+        if let Some(&region) = self.region_of.get(usize::from(feeder)) {
+            to(&mut self.regions[usize::from(region)]);
         }
     }
 
     pub fn configure(&mut self, now: Mono, map: &ClusterMap, roster: &Roster) {
-        self.regions.extend(roster.feeders().iter().skip(self.regions.len()).map(|roll| roll.region));
+        self.regions.resize_with(self.regions.len().max(map.owners.len()), Region::default);
+        for (feeder, roll) in (0..=FeederId::MAX).zip(roster.feeders()).skip(self.region_of.len()) {
+            let region = usize::from(roll.region);
+            self.regions.resize_with(self.regions.len().max(region + 1), Region::default);
+            self.regions[region].feeders.push(feeder);
+            self.region_of.push(roll.region);
+        }
+        for region in &mut self.regions {
+            let placements = || region.feeders.iter().filter_map(|feeder| map.placement(*feeder));
+            region.is_held = placements().any(|it| [it.owner, it.copy].contains(&self.me));
+            region.watermark.epoch = map.epoch_of(&region.feeders);
+        }
         self.subscribers.retain(|id, _| map.nodes.contains_key(id));
         for (id, _) in map.with_role(Role::Aggregator) {
             let subscriber = self.subscribers.entry(id).or_default();
-            let mut old = std::mem::take(&mut subscriber.regions);
-            if old.is_empty() {
+            subscriber.regions = map.regions_of(id.index).collect();
+            let is_served = subscriber.regions.iter().any(|it| self.regions[usize::from(*it)].is_held);
+            if !std::mem::replace(&mut subscriber.is_served, is_served) {
                 subscriber.seen.1 = now;
             }
-            let regions =
-                map.regions_of(id.index).map(|region| (region, old.remove(&region).unwrap_or_default()));
-            subscriber.regions = regions.collect();
             // If it is given a region back, what it has missed must show as a gap.
-            subscriber.seq += u64::from(subscriber.regions.is_empty());
+            for (_, stream) in subscriber.streams.iter_mut().filter(|it| !subscriber.regions.contains(it.0)) {
+                *stream = Stream { seq: stream.seq + 1, ..Stream::default() };
+            }
         }
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: &WindowsMessage) {
-        let Some(subscriber) = self.subscribers.get_mut(&from) else { return };
+        let subscriber = self.subscribers.entry(from).or_default();
         match *message {
-            WindowsMessage::Seen { boot, seq } if boot == self.boot && seq > subscriber.seen.0 => {
-                subscriber.seen = (seq, now);
-            }
-            WindowsMessage::Refill { region, id, from } => {
-                let is_new =
-                    |it: &&mut Refills| id != it.done && it.running.is_none_or(|(running, ..)| running != id);
-                if let Some(refills) = subscriber.regions.get_mut(&region).filter(is_new) {
-                    refills.running = Some((id, from, 0));
+            WindowsMessage::Follow { ref regions, seen } => {
+                subscriber.followed.clone_from(regions);
+                if let Some(seen) = seen.filter(|it| *it != subscriber.seen.0) {
+                    subscriber.seen = (seen, now);
                 }
             }
-            _ => {}
+            WindowsMessage::Refill { region, id, from } => {
+                let is_new = |it: &&mut Stream| id != it.refilled && it.refilling.is_none_or(|it| it.0 != id);
+                if let Some(stream) = subscriber.streams.get_mut(&region).filter(is_new) {
+                    stream.refilling = Some((id, from, 0));
+                }
+            }
+            WindowsMessage::Publish(_) => {}
         }
     }
 
+    /// The `watermark` is of all regions together.
     pub fn tick(&mut self, now: Mono, feeders: &Feeders, watermark: &Watermark, out: &mut Outbox) {
         if now < self.due {
             return;
         }
         // A little early, so that it falls on every second tick of the gateway.
         self.due = now + (EVERY - EVERY / 10);
-        for (id, subscriber) in self.subscribers.iter_mut().filter(|(_, it)| !it.regions.is_empty()) {
+        self.share_out(watermark);
+        for (id, subscriber) in &mut self.subscribers {
             let (mut regions, mut room) = (Vec::new(), REFILL_STEP);
-            for (&region, refills) in &mut subscriber.regions {
-                let mut windows = self.fresh.get(&region).cloned().unwrap_or_default();
-                let is_its = |feeder: usize| self.regions.get(feeder) == Some(&region);
-                refills.go_on(feeders, is_its, &mut room, &mut windows);
-                regions.push(RegionWindows { region, refilled: refills.done, windows });
+            for &id in &subscriber.regions {
+                let (region, stream) =
+                    (&self.regions[usize::from(id)], subscriber.streams.entry(id).or_default());
+                let has_news = !region.fresh.is_empty() || region.watermark.names_a_feeder();
+                let is_asked = stream.refilling.is_some() || subscriber.followed.contains(&id);
+                if region.is_held || has_news || is_asked {
+                    let (mut windows, watermark) = (region.fresh.clone(), region.watermark.clone());
+                    stream.refill(&region.feeders, feeders, &mut room, &mut windows);
+                    stream.seq += 1;
+                    let Stream { seq, refilled, .. } = *stream;
+                    regions.push(RegionWindows { region: id, seq, refilled, windows, watermark });
+                }
             }
-            let is_its = |feeder: &FeederId| {
-                self.regions
-                    .get(usize::from(*feeder))
-                    .is_some_and(|region| subscriber.regions.contains_key(region))
-            };
-            let watermark = Watermark {
-                uncompared: watermark.uncompared.iter().copied().filter(is_its).collect(),
-                parting: watermark.parting.iter().copied().filter(is_its).collect(),
-                copied: watermark.copied.iter().copied().filter(|it| is_its(&it.feeder)).collect(),
-                withheld: watermark.withheld.iter().filter(|(it, _)| is_its(it)).cloned().collect(),
-                ..*watermark
-            };
-            subscriber.seq += 1;
-            let publish = Publish { boot: self.boot, seq: subscriber.seq, regions, watermark };
-            out.send(*id, Message::Windows(WindowsMessage::Publish(publish)));
+            if !regions.is_empty() {
+                out.send(
+                    *id,
+                    Message::Windows(WindowsMessage::Publish(Publish { boot: self.boot, regions })),
+                );
+            }
         }
-        self.fresh.values_mut().for_each(Vec::clear);
+        self.regions.iter_mut().for_each(|region| region.fresh.clear());
     }
 
+    fn share_out(&mut self, all: &Watermark) {
+        for Region { watermark, .. } in &mut self.regions {
+            *watermark = Watermark { time: all.time, epoch: watermark.epoch, ..Watermark::default() };
+        }
+        all.uncompared.iter().for_each(|&it| self.add(it, |to| to.watermark.uncompared.push(it)));
+        all.parting.iter().for_each(|&it| self.add(it, |to| to.watermark.parting.push(it)));
+        all.copied.iter().for_each(|&it| self.add(it.feeder, |to| to.watermark.copied.push(it)));
+        all.withheld.iter().for_each(|it| self.add(it.0, |to| to.watermark.withheld.push(it.clone())));
+    }
+
+    /// The aggregators of its feeders' regions that confirm nothing.
     pub fn unreachable(&self, now: Mono) -> impl Iterator<Item = NodeId> {
-        self.subscribers
-            .iter()
-            .filter(move |(_, it)| !it.regions.is_empty() && now.since(it.seen.1) > UNREACHABLE_AFTER)
-            .map(|(id, _)| *id)
+        let served = self.subscribers.iter().filter(|(_, it)| it.is_served);
+        served.filter(move |(_, it)| now.since(it.seen.1) > UNREACHABLE_AFTER).map(|(id, _)| *id)
+    }
+
+    /// The aggregators that have none of its feeders' regions.
+    pub fn unserved(&self) -> Vec<u16> {
+        self.subscribers.iter().filter(|(_, it)| !it.is_served).map(|(id, _)| id.index).collect()
     }
 }
 
-impl Refills {
-    fn go_on(
+impl Stream {
+    /// Goes on with the refill under way, if any. `ids` are the region's feeders.
+    fn refill(
         &mut self,
+        ids: &[FeederId],
         feeders: &Feeders,
-        is_its: impl Fn(usize) -> bool,
         room: &mut usize,
         windows: &mut Vec<FeederWindow>,
     ) {
-        let Some((id, from, next)) = &mut self.running else { return };
+        let Some((id, from, next)) = &mut self.refilling else { return };
         while *room > 0 {
-            let Some(Feeder { ledger, .. }) = FeederId::try_from(*next).ok().and_then(|it| feeders.get(it))
-            else {
-                (self.done, self.running) = (*id, None);
+            let Some(&feeder) = ids.get(*next) else {
+                (self.refilled, self.refilling) = (*id, None);
                 return;
             };
-            if is_its(*next) {
-                let (feeder, before) = (*next as FeederId, windows.len());
-                let published = ledger.since(*from).filter(|(_, entry)| entry.published.readings > 0);
-                windows.extend(published.map(|(window, entry)| FeederWindow {
-                    feeder,
-                    window,
-                    totals: entry.published,
-                }));
-                *room = room.saturating_sub(windows.len() - before);
-            }
+            let (before, entries) = (windows.len(), feeders.get(feeder).map(|it| it.ledger.since(*from)));
+            let published = entries.into_iter().flatten().filter(|(_, entry)| entry.published.readings > 0);
+            windows.extend(published.map(|(window, entry)| FeederWindow {
+                feeder,
+                window,
+                totals: entry.published,
+            }));
+            *room = room.saturating_sub(windows.len() - before);
             *next += 1;
         }
     }

@@ -7,7 +7,7 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Aggregate;
 use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::message::control::ControlMessage;
-use nordlicht_core::message::windows::{Publish, Watermark, WindowsMessage};
+use nordlicht_core::message::windows::{Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::{Message, NodeId};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
@@ -33,8 +33,8 @@ pub struct Told {
     given: BTreeMap<(NodeId, FeederId, Window), u64>,
     /// The same at any time.
     most: BTreeMap<(FeederId, Window), u32>,
-    /// Each gateway's last word to each aggregator.
-    words: BTreeMap<[NodeId; 2], Watermark>,
+    /// Each gateway's last word to each aggregator, of each region.
+    words: BTreeMap<([NodeId; 2], RegionId), Watermark>,
     /// Every command's region, time, epoch and sequence.
     issued: BTreeSet<(RegionId, u64, u64, u64)>,
 }
@@ -44,21 +44,20 @@ impl Told {
         if let Message::Control(ControlMessage::Issued(it)) = message {
             self.issued.insert((it.region, it.time.ms(), it.fence.epoch.0, it.fence.seq));
         }
-        let Message::Windows(WindowsMessage::Publish(Publish { regions, watermark: sent, .. })) = message
-        else {
-            return;
-        };
-        for new in regions
-            .iter()
-            .flat_map(|it| &it.windows)
-            .filter(|new| sent.time.ms() <= new.window.end_ms() + ON_TIME_MS)
-        {
+        if let Message::Windows(WindowsMessage::Publish(Publish { regions, .. })) = message {
+            regions.iter().for_each(|piece| self.on_published(between, piece, tally));
+        }
+    }
+
+    fn on_published(&mut self, between: [NodeId; 2], piece: &RegionWindows, tally: &mut Tally) {
+        let RegionWindows { region, windows, watermark: sent, .. } = piece;
+        for new in windows.iter().filter(|new| sent.time.ms() <= new.window.end_ms() + ON_TIME_MS) {
             let most = self.published.entry((new.feeder, new.window)).or_default();
             *most = new.totals.readings.max(*most);
         }
         tally.withheld += sent.withheld.iter().map(|(_, it)| it.end.0 - it.start.0).sum::<u64>();
-        let Some(word) = self.words.insert(between, sent.clone()) else { return };
-        for new in regions.iter().flat_map(|it| &it.windows) {
+        let Some(word) = self.words.insert((between, *region), sent.clone()) else { return };
+        for new in windows {
             let most = self.most.entry((new.feeder, new.window)).or_default();
             if new.totals.readings > *most
                 && new.window.plus(HORIZON_WINDOWS + SPAN_WINDOWS) < word.time.window()

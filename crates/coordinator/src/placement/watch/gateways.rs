@@ -225,9 +225,10 @@ impl Gateways {
         self.0.get(&index).is_some_and(|it| it.evidence.is_fresh(now) && it.evidence.is_at_ease())
     }
 
-    /// Whether most of the gateways with feeders say that they can't reach this node, though they are at ease.
+    /// Whether most of the gateways that publish to this aggregator can't reach it, though they are at ease.
     pub fn miss(&self, now: Mono, node: NodeId) -> bool {
-        let owners = || self.fresh(now).filter(|it| !it.report.owned.is_empty());
+        let serves = |it: &GatewayReport| !it.owned.is_empty() && !it.unserved.contains(&node.index);
+        let owners = || self.fresh(now).filter(|it| serves(&it.report));
         2 * owners().filter(|it| it.is_at_ease() && it.report.unreachable.contains(&node)).count()
             > owners().count()
     }

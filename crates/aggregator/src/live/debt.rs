@@ -1,0 +1,298 @@
+//! What an aggregator may lack of one feeder although the stream of its owner is whole.
+//!
+//! An unbroken stream proves only that this aggregator has what one gateway has published since its start. What was
+//! published before that, or by a former owner, is owed until the owner says in that same stream that the feeder equals
+//! its copy. A feeder at rest has no debt, and costs nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use nordlicht_api::reply::StaleCause;
+use nordlicht_core::catalogue::{Catalogue, settled_before};
+use nordlicht_core::ranges::hull;
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeState, Placement, Role};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+
+use crate::live::feed::{Feed, republished_from};
+use crate::live::recent::KEPT_WINDOWS;
+
+/// Devices have left a former owner that has committed nothing for this long.
+const OVER_AFTER: Duration = Duration::from_secs(3);
+
+/// An owner and its copy.
+type Pair = [u16; 2];
+
+/// What is known of a region's gateways at one moment.
+#[derive(Clone, Copy)]
+pub struct Heard<'a> {
+    pub map: &'a ClusterMap,
+    /// The latest of the region's placements in that map.
+    pub epoch: u64,
+    pub streams: &'a BTreeMap<u16, Feed>,
+    pub now: Mono,
+    pub window: Window,
+}
+
+pub fn is_up(map: &ClusterMap, gateway: u16) -> bool {
+    map.nodes.get(&Role::Gateway.node(gateway)).is_some_and(|it| it.state != NodeState::Down)
+}
+
+pub fn is_member(map: &ClusterMap, gateway: u16) -> bool {
+    map.nodes.contains_key(&Role::Gateway.node(gateway))
+}
+
+/// Windows from before the feeder changed hands.
+#[derive(Default)]
+struct Gap {
+    /// Where a stream broke off for good, or [`Window::NEVER`].
+    from: Window,
+    until: Window,
+    /// Former owners. Nothing is lacking for as long as their streams go on.
+    formers: BTreeSet<u16>,
+    /// Pairs that may have saved more since the catalogue ended their tenure.
+    pairs: BTreeSet<Pair>,
+    /// By then one of each pair, and one holder of each tenure, had passed on what it has.
+    gathered: Option<ClusterTime>,
+}
+
+/// A replaced pair can go on saving while neither is heard. The catalogue knows of that only while the coordinators
+/// don't hear the two either.
+struct Replaced {
+    /// The version of the map that ended the pair.
+    epoch: u64,
+    /// Since when its copy has been heard, and has named no commit of its owner's.
+    idle_since: Option<Mono>,
+}
+
+#[derive(Default)]
+pub struct Debt {
+    gap: Option<Gap>,
+    /// Former owners that may still publish, and their pairs. Each leaves a gap when it stops.
+    parting: (BTreeSet<u16>, BTreeSet<Pair>),
+    replaced: BTreeMap<Pair, Replaced>,
+    /// Windows with acked readings that the owner can't publish yet.
+    withheld: Option<Range<Window>>,
+    /// The end of a gap or withheld time that was settled only when the gateways no longer had its first windows.
+    unfilled: Option<Window>,
+    /// The window from which the owner has published it again since this aggregator's start, until that reaches back
+    /// to the horizon.
+    pub restoring: Option<Window>,
+}
+
+impl Debt {
+    /// Of a feeder whose region this aggregator has just taken.
+    pub fn of_everything(window: Window) -> Self {
+        let mut debt = Self { restoring: Some(Window::NEVER), ..Self::default() };
+        debt.open_gap(window, []).from = settled_before(window);
+        debt
+    }
+
+    pub fn is_paid(&self) -> bool {
+        let Self { gap: None, withheld: None, unfilled: None, restoring: None, parting, replaced } = self
+        else {
+            return false;
+        };
+        parting.0.is_empty() && replaced.is_empty()
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.gap.is_some()
+    }
+
+    /// The gateways whose word it waits for, beside the holders that the catalogue names.
+    pub fn gateways(&self) -> impl Iterator<Item = u16> {
+        let of_gap = self.gap.iter().flat_map(|gap| gap.formers.iter().chain(gap.pairs.iter().flatten()));
+        of_gap
+            .chain(&self.parting.0)
+            .chain(self.parting.1.iter().chain(self.replaced.keys()).flatten())
+            .copied()
+    }
+
+    /// In a map that was skipped, any of the `unseen` gateways may have owned it too.
+    pub fn on_move(&mut self, [was, is]: [&Placement; 2], unseen: &[u16], window: Window) {
+        let (formers, pair) = (unseen.iter().copied().chain([was.owner]), [was.owner, was.copy]);
+        let gap = self.open_gap(window, [pair]);
+        gap.formers.extend(formers.clone());
+        if gap.pairs.iter().any(|pair| !pair.contains(&is.owner)) {
+            self.doubt_backlogs(window);
+        }
+        self.parting.0.extend(formers);
+        self.parting.1.insert(pair);
+        self.replaced.insert(pair, Replaced { epoch: is.epoch, idle_since: None });
+    }
+
+    /// The owner lacks what former holders have. A backlog that it saves is counted only once it has that too.
+    pub fn doubt_backlogs(&mut self, window: Window) {
+        self.gap.iter_mut().for_each(|gap| gap.from = gap.from.min(settled_before(window)));
+    }
+
+    /// The owner of a replaced `pair` may have saved windows up to `newest` with its copy, and published them.
+    pub fn on_stray(&mut self, pair: Pair, newest: Window) {
+        self.open_gap(newest, [pair]).formers.insert(pair[0]);
+    }
+
+    /// Call it before a word of `gateway` is taken. A pair that was silent until now may have saved anything meanwhile.
+    pub fn before_word(&mut self, gateway: u16, heard: Heard) {
+        let returning = self.silent_pairs(heard, |pair| pair.contains(&gateway));
+        for (pair, _) in Vec::from_iter(returning) {
+            self.on_stray(pair, heard.window);
+        }
+    }
+
+    /// A gateway that has restarted doesn't remember what it had published.
+    pub fn on_restart(&mut self, gateway: u16, placed: &Placement, lacks_from: Window, window: Window) {
+        self.end_partings(window, |former| former == gateway);
+        if placed.owner == gateway {
+            let gap = self.open_gap(window, [[placed.owner, placed.copy]]);
+            gap.from = gap.from.min(lacks_from);
+        }
+    }
+
+    /// A piece of the stream of `gateway` was lost.
+    pub fn on_loss(&mut self, gateway: u16, lacks_from: Window) {
+        if let Some(gap) = self.gap.as_mut().filter(|gap| gap.formers.contains(&gateway)) {
+            gap.from = gap.from.min(lacks_from);
+        }
+    }
+
+    /// Ends the pairs and partings that the newest word of `gateway` shows to be over. That names a commit of each
+    /// former owner which still `commits`.
+    pub fn after_word(
+        &mut self,
+        (feeder, placed): (FeederId, &Placement),
+        gateway: u16,
+        (was_heard, commits): (bool, impl Fn(u16) -> bool),
+        Heard { streams, now, window, .. }: Heard,
+    ) {
+        self.replaced.retain(|&[owner, copy], pair| {
+            if copy == gateway {
+                let idle_since = pair.idle_since.filter(|_| was_heard && !commits(owner)).unwrap_or(now);
+                pair.idle_since = Some(idle_since);
+                return now.since(idle_since) < OVER_AFTER;
+            }
+            owner != gateway
+                || streams[&owner].pause(now).is_none()
+                || streams[&owner].is_parting(feeder, pair.epoch, now)
+        });
+        if placed.owner == gateway {
+            self.end_partings(window, |former| {
+                former == gateway
+                    || streams.get(&former).is_none_or(|it| !it.is_parting(feeder, placed.epoch, now))
+            });
+        }
+    }
+
+    /// A former owner can't know what its successor has published. Only a gap that has closed proves that to be all.
+    pub fn on_withheld(&mut self, by_owner: bool, windows: &Range<Window>) {
+        if by_owner {
+            self.withheld = Some(self.withheld.as_ref().map_or(windows.clone(), |it| hull(it, windows)));
+        } else if let Some(gap) = &mut self.gap {
+            (gap.from, gap.until) = (gap.from.min(windows.start), gap.until.max(windows.end));
+        }
+    }
+
+    /// Takes what the newest word of the feeder's owner proves. If that ends `restoring`, it returns its last value.
+    pub fn settle(
+        &mut self,
+        (feeder, placed): (FeederId, &Placement),
+        catalogue: &Catalogue,
+        Heard { map, epoch, streams, now, window }: Heard,
+    ) -> Option<Window> {
+        let (owner, kept_from) = (&streams[&placed.owner], republished_from(window));
+        let is_withheld = owner.word(now, epoch)?.withheld.iter().any(|(named, _)| *named == feeder);
+        owner.has_cleared(feeder, now, epoch)?;
+        if let Some(windows) = self.withheld.take_if(|_| !is_withheld).filter(|it| it.start < kept_from) {
+            self.unfilled = self.unfilled.max(Some(windows.end.min(kept_from)));
+        }
+        // Until the catalogue has checked a boot, nobody knows what the gateway has lost.
+        let cleared = |gateway: &u16| {
+            let checked = catalogue.disks.get(gateway).map(|disk| disk.stamp.boot);
+            let feed = streams.get(gateway).filter(|feed| checked.is_none() || checked == feed.boot())?;
+            feed.has_cleared(feeder, now, epoch)
+        };
+        let (compared, recent) = (cleared(&placed.owner)?, kept_from..Window::NEVER);
+        let is_refilled = owner.whole_from <= window.minus(HORIZON_WINDOWS);
+        let is_gathered = |gap: &Gap| gap.gathered.is_some_and(|at| at <= compared);
+
+        // An earlier life may have shown what a former holder has yet to hand over. Nobody waits for one that is away.
+        let is_away = |set: &[u16]| !set.iter().any(|it| is_up(map, *it));
+        let mut restored = None;
+        if let Some(from) = &mut self.restoring
+            && (self.gap.as_ref().is_none_or(is_gathered) || catalogue.holders(feeder, &recent).any(is_away))
+        {
+            *from = owner.whole_from.max(kept_from).min(*from);
+            restored = self.restoring.take_if(|_| is_refilled);
+        }
+
+        let Some(gap) = &mut self.gap else { return restored };
+        // Owner and copy agree on too little if both gateways that have a reading are away.
+        if gap.gathered.is_none() && placed.epoch <= catalogue.version {
+            // Two that have left have handed everything on, or the catalogue names the loss.
+            let pairs = gap.pairs.iter().filter(|pair| pair.iter().any(|it| is_member(map, *it)));
+            let mut sets = catalogue.holders(feeder, &recent).chain(pairs.map(|pair| &pair[..]));
+            let first_cleared = |set: &[u16]| set.iter().filter_map(cleared).min();
+            gap.gathered = sets.try_fold(ClusterTime(0), |all, set| Some(all.max(first_cleared(set)?)));
+        }
+        if is_gathered(gap) {
+            if is_refilled && gap.from < kept_from {
+                self.unfilled = self.unfilled.max(Some(gap.until.min(kept_from)));
+            }
+            gap.until = gap.until.min(owner.whole_from);
+            self.gap.take_if(|_| is_refilled);
+        }
+        restored
+    }
+
+    pub fn doubts(&self, heard: Heard, mut add: impl FnMut(StaleCause, Range<Window>)) {
+        let Heard { streams, now, window, .. } = heard;
+        let lacking = |formers: &BTreeSet<u16>, from| {
+            let of = |it| streams.get(it).map_or(settled_before(window), |feed| feed.lacks_from(now, window));
+            formers.iter().map(of).fold(from, Window::min)
+        };
+        if let Some(gap) = &self.gap {
+            add(StaleCause::Handover, lacking(&gap.formers, gap.from)..gap.until);
+        }
+        add(StaleCause::Handover, lacking(&self.parting.0, Window::NEVER)..window.plus(1));
+        self.withheld.iter().for_each(|it| add(StaleCause::Handover, it.clone()));
+        self.unfilled.iter().for_each(|it| add(StaleCause::CatchingUp, Window(0)..*it));
+        self.silent_pairs(heard, |_| true)
+            .for_each(|(_, from)| add(StaleCause::CopiesAway, from..Window::NEVER));
+    }
+
+    /// Forgets the windows that have left memory, and the gateways that have left the cluster.
+    pub fn forget(&mut self, map: &ClusterMap, window: Window) {
+        self.gap.take_if(|gap| gap.until.plus(KEPT_WINDOWS) <= window);
+        self.unfilled.take_if(|until| until.plus(KEPT_WINDOWS) <= window);
+        self.replaced.retain(|pair, _| pair.iter().all(|it| is_member(map, *it)));
+    }
+
+    /// The `chosen` pairs of which neither is heard, each with the first window that it may have saved unnoticed.
+    fn silent_pairs(
+        &self,
+        Heard { streams, now, window, .. }: Heard,
+        chosen: impl Fn(&&Pair) -> bool,
+    ) -> impl Iterator<Item = (Pair, Window)> {
+        let silent_from = move |it| streams.get(&it).map_or(Window(0), |feed| feed.silent_from(now, window));
+        let pairs = self.replaced.keys().filter(chosen);
+        let pairs = pairs.map(move |it| (*it, silent_from(it[0]).max(silent_from(it[1]))));
+        pairs.filter(|(_, from)| *from != Window::NEVER)
+    }
+
+    fn open_gap(&mut self, window: Window, pairs: impl IntoIterator<Item = Pair>) -> &mut Gap {
+        let gap = self.gap.get_or_insert_with(|| Gap { from: Window::NEVER, ..Gap::default() });
+        (gap.until, gap.gathered) = (gap.until.max(window.plus(1)), None);
+        gap.pairs.extend(pairs);
+        gap
+    }
+
+    /// Turns into a gap what may be lacking from the former owners that have `ended`.
+    fn end_partings(&mut self, window: Window, ended: impl Fn(u16) -> bool) {
+        let (formers, pairs) = &mut self.parting;
+        let gone = Vec::from_iter(formers.extract_if(.., |former| ended(*former)));
+        if !gone.is_empty() {
+            let pairs = if formers.is_empty() { std::mem::take(pairs) } else { pairs.clone() };
+            self.open_gap(window, pairs).formers.extend(gone);
+        }
+    }
+}
