@@ -14,11 +14,14 @@ use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
-use crate::live::feed::{Feed, republished_from};
+use crate::live::feed::{AHEAD_WINDOWS, Feed, republished_from};
 use crate::live::recent::KEPT_WINDOWS;
 
 /// Devices have left a former owner that has committed nothing for this long.
 const OVER_AFTER: Duration = Duration::from_secs(3);
+
+/// A replaced pair goes on saving for 3 s at most, unless its copy is cut off too. Then its tenure has no end.
+const PARTING_WINDOWS: u64 = 15 + AHEAD_WINDOWS;
 
 /// An owner and its copy.
 type Pair = [u16; 2];
@@ -45,15 +48,27 @@ pub fn is_member(map: &ClusterMap, gateway: u16) -> bool {
 /// Windows from before the feeder changed hands.
 #[derive(Default)]
 struct Gap {
-    /// Where a stream broke off for good, or [`Window::NEVER`].
-    from: Window,
     until: Window,
+    /// Those that no stream covers. A later move in good order adds nothing to them.
+    lacking: Option<Range<Window>>,
+    /// The same for tenures of which neither owner nor copy is a holder. Their ends may yet come forward.
+    elsewhere: Option<Range<Window>>,
     /// Former owners. Nothing is lacking for as long as their streams go on.
     formers: BTreeSet<u16>,
-    /// Pairs that may have saved more since the catalogue ended their tenure.
-    pairs: BTreeSet<Pair>,
+    /// Pairs that may have saved more since the catalogue ended their tenure, each with the end of that.
+    pairs: BTreeMap<Pair, Window>,
     /// By then one of each pair, and one holder of each tenure, had passed on what it has.
     gathered: Option<ClusterTime>,
+}
+
+impl Gap {
+    fn lack(&mut self, windows: &Range<Window>) {
+        widen(&mut self.lacking, windows);
+    }
+}
+
+fn widen(known: &mut Option<Range<Window>>, more: &Range<Window>) {
+    *known = Some(known.as_ref().map_or(more.clone(), |known| hull(known, more)));
 }
 
 /// A replaced pair can go on saving while neither is heard. The catalogue knows of that only while the coordinators
@@ -84,7 +99,7 @@ impl Debt {
     /// Of a feeder whose region this aggregator has just taken.
     pub fn of_everything(window: Window) -> Self {
         let mut debt = Self { restoring: Some(Window::NEVER), ..Self::default() };
-        debt.open_gap(window, []).from = settled_before(window);
+        debt.open_gap(window, []).lack(&(settled_before(window)..window.plus(AHEAD_WINDOWS)));
         debt
     }
 
@@ -102,7 +117,7 @@ impl Debt {
 
     /// The gateways whose word it waits for, beside the holders that the catalogue names.
     pub fn gateways(&self) -> impl Iterator<Item = u16> {
-        let of_gap = self.gap.iter().flat_map(|gap| gap.formers.iter().chain(gap.pairs.iter().flatten()));
+        let of_gap = self.gap.iter().flat_map(|gap| gap.formers.iter().chain(gap.pairs.keys().flatten()));
         of_gap
             .chain(&self.parting.0)
             .chain(self.parting.1.iter().chain(self.replaced.keys()).flatten())
@@ -114,17 +129,22 @@ impl Debt {
         let (formers, pair) = (unseen.iter().copied().chain([was.owner]), [was.owner, was.copy]);
         let gap = self.open_gap(window, [pair]);
         gap.formers.extend(formers.clone());
-        if gap.pairs.iter().any(|pair| !pair.contains(&is.owner)) {
-            self.doubt_backlogs(window);
+        // The owner lacks what such a pair has. A backlog that it saves is counted only once it has that too.
+        if let Some(&until) = gap.pairs.iter().filter(|it| !it.0.contains(&is.owner)).map(|it| it.1).max() {
+            gap.lack(&(settled_before(window)..until.plus(PARTING_WINDOWS)));
         }
         self.parting.0.extend(formers);
         self.parting.1.insert(pair);
         self.replaced.insert(pair, Replaced { epoch: is.epoch, idle_since: None });
     }
 
-    /// The owner lacks what former holders have. A backlog that it saves is counted only once it has that too.
-    pub fn doubt_backlogs(&mut self, window: Window) {
-        self.gap.iter_mut().for_each(|gap| gap.from = gap.from.min(settled_before(window)));
+    /// By the catalogue, readings from before `until` may be with neither owner nor copy.
+    pub fn on_tenures(&mut self, until: Option<Window>, window: Window) {
+        let Some(gap) = &mut self.gap else { return };
+        match (&mut gap.elsewhere, until) {
+            (Some(known), _) => known.end = until.unwrap_or(known.end.min(gap.until)),
+            (unknown, _) => *unknown = until.map(|until| settled_before(window)..until),
+        }
     }
 
     /// The owner of a replaced `pair` may have saved windows up to `newest` with its copy, and published them.
@@ -145,14 +165,14 @@ impl Debt {
         self.end_partings(window, |former| former == gateway);
         if placed.owner == gateway {
             let gap = self.open_gap(window, [[placed.owner, placed.copy]]);
-            gap.from = gap.from.min(lacks_from);
+            gap.lack(&(lacks_from..window.plus(AHEAD_WINDOWS)));
         }
     }
 
     /// A piece of the stream of `gateway` was lost.
-    pub fn on_loss(&mut self, gateway: u16, lacks_from: Window) {
+    pub fn on_loss(&mut self, gateway: u16, lacks_from: Window, window: Window) {
         if let Some(gap) = self.gap.as_mut().filter(|gap| gap.formers.contains(&gateway)) {
-            gap.from = gap.from.min(lacks_from);
+            gap.lack(&(lacks_from..window.plus(AHEAD_WINDOWS)));
         }
     }
 
@@ -186,9 +206,10 @@ impl Debt {
     /// A former owner can't know what its successor has published. Only a gap that has closed proves that to be all.
     pub fn on_withheld(&mut self, by_owner: bool, windows: &Range<Window>) {
         if by_owner {
-            self.withheld = Some(self.withheld.as_ref().map_or(windows.clone(), |it| hull(it, windows)));
+            widen(&mut self.withheld, windows);
         } else if let Some(gap) = &mut self.gap {
-            (gap.from, gap.until) = (gap.from.min(windows.start), gap.until.max(windows.end));
+            gap.until = gap.until.max(windows.end);
+            gap.lack(windows);
         }
     }
 
@@ -200,8 +221,10 @@ impl Debt {
         Heard { map, epoch, streams, now, window }: Heard,
     ) -> Option<Window> {
         let (owner, kept_from) = (&streams[&placed.owner], republished_from(window));
-        let is_withheld = owner.word(now, epoch)?.withheld.iter().any(|(named, _)| *named == feeder);
-        owner.has_cleared(feeder, now, epoch)?;
+        // Other feeders may have moved since a word was sent.
+        let epochs = &(placed.epoch..=epoch);
+        let is_withheld = owner.word(now, epochs)?.withheld.iter().any(|(named, _)| *named == feeder);
+        owner.has_cleared(feeder, now, epochs)?;
         if let Some(windows) = self.withheld.take_if(|_| !is_withheld).filter(|it| it.start < kept_from) {
             self.unfilled = self.unfilled.max(Some(windows.end.min(kept_from)));
         }
@@ -209,7 +232,7 @@ impl Debt {
         let cleared = |gateway: &u16| {
             let checked = catalogue.disks.get(gateway).map(|disk| disk.stamp.boot);
             let feed = streams.get(gateway).filter(|feed| checked.is_none() || checked == feed.boot())?;
-            feed.has_cleared(feeder, now, epoch)
+            feed.has_cleared(feeder, now, epochs)
         };
         let (compared, recent) = (cleared(&placed.owner)?, kept_from..Window::NEVER);
         let is_refilled = owner.whole_from <= window.minus(HORIZON_WINDOWS);
@@ -229,13 +252,13 @@ impl Debt {
         // Owner and copy agree on too little if both gateways that have a reading are away.
         if gap.gathered.is_none() && placed.epoch <= catalogue.version {
             // Two that have left have handed everything on, or the catalogue names the loss.
-            let pairs = gap.pairs.iter().filter(|pair| pair.iter().any(|it| is_member(map, *it)));
+            let pairs = gap.pairs.keys().filter(|pair| pair.iter().any(|it| is_member(map, *it)));
             let mut sets = catalogue.holders(feeder, &recent).chain(pairs.map(|pair| &pair[..]));
             let first_cleared = |set: &[u16]| set.iter().filter_map(cleared).min();
             gap.gathered = sets.try_fold(ClusterTime(0), |all, set| Some(all.max(first_cleared(set)?)));
         }
         if is_gathered(gap) {
-            if is_refilled && gap.from < kept_from {
+            if is_refilled && gap.lacking.iter().chain(&gap.elsewhere).any(|it| it.start < kept_from) {
                 self.unfilled = self.unfilled.max(Some(gap.until.min(kept_from)));
             }
             gap.until = gap.until.min(owner.whole_from);
@@ -246,14 +269,17 @@ impl Debt {
 
     pub fn doubts(&self, heard: Heard, mut add: impl FnMut(StaleCause, Range<Window>)) {
         let Heard { streams, now, window, .. } = heard;
-        let lacking = |formers: &BTreeSet<u16>, from| {
+        let lacking = |formers: &BTreeSet<u16>| {
             let of = |it| streams.get(it).map_or(settled_before(window), |feed| feed.lacks_from(now, window));
-            formers.iter().map(of).fold(from, Window::min)
+            formers.iter().map(of).fold(Window::NEVER, Window::min)
         };
         if let Some(gap) = &self.gap {
-            add(StaleCause::Handover, lacking(&gap.formers, gap.from)..gap.until);
+            add(StaleCause::Handover, lacking(&gap.formers)..gap.until);
+            for windows in gap.lacking.iter().chain(&gap.elsewhere) {
+                add(StaleCause::Handover, windows.start..windows.end.min(gap.until));
+            }
         }
-        add(StaleCause::Handover, lacking(&self.parting.0, Window::NEVER)..window.plus(1));
+        add(StaleCause::Handover, lacking(&self.parting.0)..window.plus(1));
         self.withheld.iter().for_each(|it| add(StaleCause::Handover, it.clone()));
         self.unfilled.iter().for_each(|it| add(StaleCause::CatchingUp, Window(0)..*it));
         self.silent_pairs(heard, |_| true)
@@ -280,9 +306,9 @@ impl Debt {
     }
 
     fn open_gap(&mut self, window: Window, pairs: impl IntoIterator<Item = Pair>) -> &mut Gap {
-        let gap = self.gap.get_or_insert_with(|| Gap { from: Window::NEVER, ..Gap::default() });
+        let gap = self.gap.get_or_insert_default();
         (gap.until, gap.gathered) = (gap.until.max(window.plus(1)), None);
-        gap.pairs.extend(pairs);
+        gap.pairs.extend(pairs.into_iter().map(|pair| (pair, gap.until)));
         gap
     }
 

@@ -1,5 +1,6 @@
 //! One gateway's stream of a region's windows: noticing what was lost, and asking for it again.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use nordlicht_api::reply::StaleCause;
@@ -22,7 +23,7 @@ const UNSETTLED_WINDOWS: u64 = LAST_PIECE_MS / WINDOW_MS + 1;
 const FIRST_REFILL_WINDOWS: u64 = 50;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How far a gateway's clock may be ahead of another node's.
-const AHEAD_WINDOWS: u64 = 10;
+pub const AHEAD_WINDOWS: u64 = 10;
 
 /// The first window that every gateway still has in its ledgers at `window`. Earlier ones must be counted again.
 pub fn republished_from(window: Window) -> Window {
@@ -124,14 +125,19 @@ impl Feed {
     }
 
     /// The time of its newest word, if that says that it has nothing of a feeder left to compare or pass on.
-    pub fn has_cleared(&self, feeder: FeederId, now: Mono, epoch: u64) -> Option<ClusterTime> {
-        let word = self.word(now, epoch)?;
+    pub fn has_cleared(
+        &self,
+        feeder: FeederId,
+        now: Mono,
+        epochs: &RangeInclusive<u64>,
+    ) -> Option<ClusterTime> {
+        let word = self.word(now, epochs)?;
         word.uncompared.binary_search(&feeder).is_err().then_some(word.time)
     }
 
-    /// Its newest word, if that is recent and by these placements.
-    pub fn word(&self, now: Mono, epoch: u64) -> Option<&Watermark> {
-        self.pause(now).and(self.watermark.as_ref()).filter(|word| word.epoch == epoch)
+    /// Its newest word, if that is recent and by the placements of one of these `epochs`.
+    pub fn word(&self, now: Mono, epochs: &RangeInclusive<u64>) -> Option<&Watermark> {
+        self.pause(now).and(self.watermark.as_ref()).filter(|word| epochs.contains(&word.epoch))
     }
 
     /// Whether it is heard, and may yet publish a feeder that it lost with the map of version `epoch`.

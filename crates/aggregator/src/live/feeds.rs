@@ -137,14 +137,13 @@ impl Feeds {
             .filter(|(feeder, ..)| self.feeders.binary_search(feeder).is_ok())
             .collect();
         for (&feeder, debt) in self.debts.iter_mut().filter(|(_, debt)| debt.has_gap()) {
-            let mut recent =
+            let recent =
                 catalogue.tenures(feeder).iter().filter(|it| it.windows.end > settled_before(window));
             let placed = self.map.placement(feeder).map(|it| [it.owner, it.copy]);
             let is_at_hand =
                 |holder: &u16| is_up(&self.map, *holder) && placed.is_none_or(|it| it.contains(holder));
-            if recent.any(|it| !it.holders.iter().any(is_at_hand)) {
-                debt.doubt_backlogs(window);
-            }
+            let elsewhere = recent.filter(|it| !it.holders.iter().any(is_at_hand));
+            debt.on_tenures(elsewhere.map(|it| it.windows.end).max(), window);
         }
     }
 
@@ -203,7 +202,7 @@ impl Feeds {
                 debt.on_restart(gateway, placed, lacked_from, window);
             }
             if has_lost {
-                debt.on_loss(gateway, lacked_from);
+                debt.on_loss(gateway, lacked_from, window);
             }
             let commits = |former| strays.iter().any(|it| (it.feeder, it.sender) == (feeder, former));
             debt.after_word((feeder, placed), gateway, (was_heard, commits), heard);
@@ -279,9 +278,10 @@ impl Feeds {
 
     /// Whether every feeder's owner has just said that it has nothing left to compare.
     pub fn is_compared(&self, now: Mono) -> bool {
+        let epochs = self.placed.epoch..=self.placed.epoch;
         self.placed.owners.iter().all(|&owner| {
             let owns = |feeder: &FeederId| self.map.placement(*feeder).is_some_and(|it| it.owner == owner);
-            let word = self.streams.get(&owner).and_then(|feed| feed.word(now, self.placed.epoch));
+            let word = self.streams.get(&owner).and_then(|feed| feed.word(now, &epochs));
             word.is_some_and(|word| !word.uncompared.iter().any(owns))
         })
     }
@@ -501,6 +501,20 @@ mod tests {
             bench.is_stale(START.window().plus(5))
         });
         assert_eq!(stale, [true, false]);
+    }
+
+    #[test]
+    fn a_move_in_good_order_does_not_carry_an_old_doubt_into_the_present() {
+        let mut bench = Bench { has_every_map: true, ..Bench::new() };
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        bench.heads[0].boot = 2;
+        (bench.said[0].uncompared, bench.said[2].uncompared) = (vec![0], vec![0]);
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let mut swapped = map(2, 2);
+        Arc::make_mut(&mut swapped).placements[0].copy = 0;
+        bench.feeds.follow([0].into(), &swapped, bench.window());
+        bench.run_for_a_second(&[0, 1, 2]);
+        assert_eq!([START.window(), bench.window().minus(10)].map(|it| bench.is_stale(it)), [true, false]);
     }
 
     #[test]
