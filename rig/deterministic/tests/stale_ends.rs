@@ -66,13 +66,12 @@ fn after_every_server_and_device_restarts() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_stale_outlasts_blackout() {
+fn after_a_blackout_from_which_a_gateway_stays_away() {
     let (struck, back, healed) = (6000 * MS, 9000 * MS, 20_000 * MS);
     let away = Fault::PowerCut(Role::Gateway.node(1), Damage::Intact);
     let plan = plan(vec![(struck..back, Fault::Blackout), (struck..healed, away)], healed);
     // Only new windows: nobody can vouch for those before the power cut while a holder is away.
     let more = stale_times(plan, 1, 3).unwrap().into_iter().rfind(|at| *at < healed).unwrap() - back;
-    assert!(more < 5000 * MS, "it has got worse: {} ms", more / MS);
-    assert!(more < WITHIN, "known issue: windows are stale for {} ms after the power is back", more / MS);
+    println!("stale for {} ms", more / MS);
+    assert!(more < WITHIN, "windows are stale for {} ms after the power is back", more / MS);
 }

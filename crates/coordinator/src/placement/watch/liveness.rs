@@ -23,6 +23,8 @@ const FALTERING: Duration = Duration::from_millis(250);
 const STUCK: Duration = Duration::from_millis(3000);
 /// How long a node has to appear after this coordinator starts, and a gateway to recover after it does.
 const START_UP: Duration = Duration::from_millis(3000);
+/// Once most gateways work, devices wait for the others. Those then get only this long after the last that appeared.
+const STRAGGLING: Duration = Duration::from_millis(1000);
 /// A longer gap between ticks means that this coordinator was stalled, and the silence may be its own.
 const STALL: Duration = Duration::from_millis(100);
 
@@ -88,6 +90,8 @@ pub struct Liveness {
     /// The boot of each node that was last logged as being at another place than the map's.
     misplaced: BTreeMap<NodeId, u64>,
     started: Option<Mono>,
+    /// When a gateway was last heard for the first time.
+    last_arrival: Mono,
     last_tick: Mono,
     /// Silence counts from no earlier than this.
     awake_since: Mono,
@@ -105,6 +109,9 @@ impl Liveness {
             reported: now,
             lacks: None,
         };
+        if node.role == Role::Gateway && !self.heard.contains_key(&node) {
+            self.last_arrival = now;
+        }
         let heard = self.heard.entry(node).or_insert(new);
         let silence = now.since(heard.last);
         let was_listening = self.awake_since < heard.last && now.since(self.last_tick) <= STALL;
@@ -161,11 +168,19 @@ impl Liveness {
 
     pub fn opinion(&self, now: Mono, me: NodeId, map: &ClusterMap) -> Opinion {
         let stuck = self.stuck(now, map);
+        let gateways = || map.with_role(Role::Gateway).map(|(node, _)| node);
+        let has_missed_the_start = |node: NodeId| {
+            node.role == Role::Gateway
+                && !self.heard.contains_key(&node)
+                && self.has_waited(now, self.last_arrival, STRAGGLING)
+                && 2 * gateways().filter(|it| self.has_heard(*it)).count() > gateways().count()
+        };
         let differs = |(&node, info): (&NodeId, &NodeInfo)| {
             let running = match stuck.get(&node) {
                 _ if node == me => true,
                 Some(since) if self.has_waited(now, *since, STUCK) => false,
                 Some(_) => self.is_heard(now, node).filter(|is_heard| !is_heard)?,
+                None if has_missed_the_start(node) => false,
                 None => self.is_heard(now, node)?,
             };
             (running == (info.state == NodeState::Down)).then_some((node, running))
