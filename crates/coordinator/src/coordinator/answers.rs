@@ -7,8 +7,10 @@ use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::roster::{
     DEVICES_IN_A_QUESTION, RosterAnswer, RosterQuestion, SEATS_IN_AN_ANSWER,
 };
-use nordlicht_core::{NodeId, Roster};
+use nordlicht_core::settings::Dispatch;
+use nordlicht_core::{ClusterMap, NodeId, Roster, Settings};
 
+use super::shown::LEAP;
 use crate::state::Cluster;
 
 /// A node that is further behind gets the whole map.
@@ -38,6 +40,23 @@ impl Maps {
         let base = self.0.iter().find(|old| Some(old.id) == held);
         Some(MapUpdate::between(base, self.0.back()?, node.role))
     }
+}
+
+/// Whether nothing but streamed setpoints has happened between two maps. Gateways and relays don't read those, and
+/// are not told of such a map, since every region may get one every few seconds.
+pub fn only_streams(old: &ClusterMap, new: &ClusterMap) -> bool {
+    let ClusterMap { version, nodes, placements, owners, roster_version, settings } = new;
+    let (mut expected, mut has_streamed) =
+        (Settings { version: settings.version, ..old.settings.clone() }, false);
+    for (expected, region) in expected.regions.iter_mut().zip(&settings.regions) {
+        if region.dispatch.is_some_and(Dispatch::is_streamed) {
+            has_streamed |= std::mem::replace(&mut expected.dispatch, region.dispatch) != region.dispatch;
+        }
+    }
+    has_streamed
+        && (old.version..old.version + LEAP).contains(version)
+        && (settings, roster_version, nodes) == (&expected, &old.roster_version, &old.nodes)
+        && (owners, placements) == (&old.owners, &old.placements)
 }
 
 /// Other nodes hold only part of the roster.

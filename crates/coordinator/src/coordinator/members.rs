@@ -16,20 +16,19 @@ impl<B: Background> Coordinator<B> {
         let state = self.state.clone();
         match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
             (MemberMessage::Heartbeat(beat), _) => {
+                // One that has less than before its start doubts its revocations.
+                let wanted = self.version_for(from).max(beat.saved_version.min(state.map_version()));
                 if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out) {
                     self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
-                    self.liveness.on_map_version(now, from, beat.map_version, state.map_version());
+                    self.liveness.on_map_version(now, from, beat.map_version, wanted);
                 }
                 if state.unadopted.contains(&from) {
                     self.insist(now, state.unadopted.len() as u64, Command::Adopted(from), out);
                 }
                 self.shown.hear(now, from, beat.map_version, beat.saved_version, &state);
                 self.node_changes.on_heartbeat(from, beat.map_version);
-                if beat.wants_echo
-                    || self.timekeeper.sure_time(now).is_none()
-                    || beat.map_version < self.state.map_version()
-                {
-                    self.echo(now, from, beat.boot, beat.sent, out);
+                if beat.wants_echo || self.timekeeper.sure_time(now).is_none() || beat.map_version < wanted {
+                    self.echo(now, from, (beat.boot, beat.sent), wanted, out);
                 }
             }
             (MemberMessage::Time { stamp, time, device_clocks }, _) if stamp.boot == self.boot => {
@@ -114,7 +113,7 @@ impl<B: Background> Coordinator<B> {
         self.timekeeper.on_guess(now, from.index, gossip.boot, gossip.guess);
         self.ceiling = self.ceiling.max(gossip.ceiling);
 
-        self.echo(now, from, gossip.boot, gossip.sent, out);
+        self.echo(now, from, (gossip.boot, gossip.sent), self.state.map_version(), out);
         self.peers.hear(now, from.index, gossip);
         self.answer_requests(now, out);
     }
@@ -132,9 +131,8 @@ impl<B: Background> Coordinator<B> {
         self.shown.is_ahead(node) && !self.is_current(now)
     }
 
-    fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {
-        let map_version =
-            if self.serves_maps(now) && !self.lags_behind(now, to) { self.state.map_version() } else { 0 };
+    fn echo(&self, now: Mono, to: NodeId, (boot, sent): (u64, Mono), offered: u64, out: &mut Outbox) {
+        let map_version = if self.serves_maps(now) && !self.lags_behind(now, to) { offered } else { 0 };
         if let Some(time) = self.time(now).filter(|_| to.role == Role::Gateway && self.floor.is_some()) {
             enrolment::unchanged(&self.state, time).into_iter().for_each(|message| out.send(to, message));
         }

@@ -105,6 +105,8 @@ pub struct Coordinator<B = Worker> {
     step: Option<Step>,
     /// The version of a restore that has put another in its place.
     replaced_at: u64,
+    /// That of the last map which gateways and relays have to fetch.
+    routing_version: u64,
     ceiling: Epoch,
     shown: Shown,
     /// Up to when it has been part of a majority, or has heard most nodes without a break since.
@@ -163,6 +165,7 @@ impl<B: Background> Coordinator<B> {
             tentative: None,
             step: None,
             replaced_at: 0,
+            routing_version: 0,
             ceiling: Epoch(0),
             shown: Shown::default(),
             watched_until: None,
@@ -194,6 +197,10 @@ impl<B: Background> Coordinator<B> {
         self.floor = state.epochs.floor(self.me.index, self.boot);
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
         let old = std::mem::replace(&mut self.state, state.clone());
+        let maps = old.cluster.as_ref().zip(state.cluster.as_ref()).map(|(old, new)| (&old.map, &new.map));
+        if maps.is_none_or(|(old, new)| old.version != new.version && !answers::only_streams(old, new)) {
+            self.routing_version = state.map_version();
+        }
         self.shown.on_state(&state);
         self.node_changes.on_state(&state);
         self.requests.on_state(&self.state);
@@ -217,8 +224,18 @@ impl<B: Background> Coordinator<B> {
             let map_version = cluster.map.version;
             let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
             for &node in others.filter(|_| announced != Some(map_version)) {
-                out.send(node, Message::Member(MemberMessage::Changed { map_version }));
+                if self.version_for(node) == map_version {
+                    out.send(node, Message::Member(MemberMessage::Changed { map_version }));
+                }
             }
+        }
+    }
+
+    /// The version of the map that a node should have at least.
+    fn version_for(&self, node: NodeId) -> u64 {
+        match node.role {
+            Role::Gateway | Role::Relay => self.routing_version,
+            _ => self.state.map_version(),
         }
     }
 

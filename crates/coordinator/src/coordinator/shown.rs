@@ -10,7 +10,7 @@ use crate::state::State;
 /// Versions are read as doubles. This leaves room below 2^53, and no real one comes near it before the year 2220.
 const MAX_VERSION: u64 = 8_000_000_000_000_000;
 /// No lag is this many entries, and no new history begins closer to the last.
-const LEAP: u64 = 100_000;
+pub const LEAP: u64 = 100_000;
 /// A leader may take this long to apply what a follower has already served.
 const LAG: Duration = Duration::from_secs(1);
 
