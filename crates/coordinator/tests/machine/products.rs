@@ -173,3 +173,28 @@ fn a_setpoint_from_before_a_rebuild_holds_up_no_new_one() {
     let seen = Precondition { seen: state.map_version(), ..Precondition::default() };
     assert_eq!(state.voids(&stream(0, 2), &seen), None);
 }
+
+#[test]
+fn gateways_and_relays_fetch_no_map_for_a_streamed_setpoint_and_stay_up() {
+    let mut world = World::start(founding(3, 2, 6, 2));
+    world.run(3000);
+    let (before, moves) = (world.map().version, world.moves);
+    for power_w in 1..6 {
+        world.order(stream(0, power_w)).unwrap();
+        world.run(1000);
+    }
+    for (node, member) in &world.members {
+        let is_spared = matches!(node.role, Role::Gateway | Role::Relay);
+        assert_eq!(
+            member.map().unwrap().version,
+            if is_spared { before } else { world.map().version },
+            "{node}"
+        );
+    }
+    assert!(world.moves == moves && world.map().version > before);
+
+    world.order(Order::Arm { region: None, armed: false }).unwrap();
+    world.order(stream(1, 7)).unwrap();
+    world.run(500);
+    assert!(world.members.values().all(|it| !it.map().unwrap().settings.regions[0].armed));
+}
