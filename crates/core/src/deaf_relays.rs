@@ -45,16 +45,14 @@ impl DeafRelays {
 
     /// Returns whether this report is the first to show that it is deaf, or that nobody hears it.
     pub fn on_report(&mut self, now: Mono, index: u16, report: &Report) -> bool {
-        let counters = ["relay_hellos", "relay_shed_hellos", "relay_votes"];
-        let heard = counters.iter().filter_map(|name| report.counters.get(*name)).sum();
-        let (relay, Reached { feeders, unreached, .. }) =
+        let (relay, &Reached { feeders, ref unreached, frames: heard, .. }) =
             (self.0.entry(index).or_default(), &*report.reached);
         let (was_deaf, hears) = (now < relay.deaf_until, std::mem::replace(&mut relay.heard, heard) != heard);
         relay.needed.take_if(|_| hears);
         let is_silent = relay.needed.take_if(|(first, last)| last.since(*first) >= SILENCE).is_some();
-        if is_silent || 2 * unreached.len() > *feeders as usize {
+        if is_silent || 2 * unreached.len() > feeders as usize {
             relay.deaf_until = now + PENALTY;
-        } else if hears && *feeders > 0 {
+        } else if hears && feeders > 0 {
             relay.deaf_until = now;
         }
         !was_deaf && now < relay.deaf_until
@@ -85,8 +83,7 @@ mod tests {
             if is_needed(second) {
                 relays.need(now, 1);
             }
-            report.counters.insert("relay_hellos".into(), heard(second));
-            *report.reached = reached(second);
+            *report.reached = Reached { frames: heard(second), ..reached(second) };
             relays.on_report(now, 1, &report);
             relays.is_deaf(now, 1)
         };

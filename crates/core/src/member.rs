@@ -12,7 +12,7 @@ use nordlicht_wire::{FeederId, Window};
 
 use crate::message::lease::Stamp;
 use crate::message::member::{
-    Echo, Heartbeat, MemberMessage, Report, RosterHeld, SettingsHeld, Waiting, Warning,
+    Echo, Heartbeat, MemberMessage, Reached, Report, RosterHeld, SettingsHeld, Waiting, Warning,
 };
 use crate::message::roster::RosterAnswer;
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster, Witnesses};
@@ -220,7 +220,7 @@ impl Member {
         !self.left && now >= self.next_report
     }
 
-    /// Sends the report to the aggregators, and a relay's, or a gateway's or aggregator's part, to the coordinators too.
+    /// Sends the report to the aggregators, and the part that placement acts on to the coordinators too.
     /// A gateway's part goes by itself, and more often than its counters.
     pub fn report(&mut self, now: Mono, mut report: Report, out: &mut Outbox) {
         self.next_report = now + if report.gateway.is_some() { GATEWAY_REPORT } else { REPORT };
@@ -231,7 +231,10 @@ impl Member {
             ..Report::default()
         };
         if self.me.role == Role::Relay {
-            self.tell_coordinators(&MemberMessage::Report(report.clone()), out);
+            let Reached { frames, feeders, ref unreached, .. } = *report.reached;
+            let reached =
+                Reached { frames, feeders, unreached: unreached.clone(), ..Reached::default() }.into();
+            self.tell_coordinators(&MemberMessage::Report(Report { reached, ..Report::default() }), out);
         } else if brief.gateway.is_some() || brief.aggregator.is_some() {
             self.tell_coordinators(&MemberMessage::Report(brief.clone()), out);
         }

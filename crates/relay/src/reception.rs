@@ -359,6 +359,7 @@ impl Reception {
         report.gauges.insert("relay_tickets".into(), self.census.seats() as f64);
         *report.reached = self.census.reached();
         report.reached.held = self.held.report(now);
+        report.reached.frames = hellos + shed_hellos + votes;
         // Devices miss the answers to hellos that it sheds, and another relay would shed them too.
         report.reached.unreached.retain(|_| !self.hello_limiter.is_pressed(now));
     }

@@ -233,6 +233,8 @@ pub struct Report {
 /// What a relay's devices say of it in their hellos, to it or to their other relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reached {
+    /// The hellos and votes that have come since its start, shed or not.
+    pub frames: u64,
     /// Its feeders whose devices greet.
     pub feeders: u32,
     /// Those of them, in rising order, on which most devices get no answer from it.
