@@ -139,7 +139,11 @@ impl Aggregator {
                     if let Some((region, place)) = fleet.layout.place(power.feeder)
                         && let Some(region) = self.regions.get_mut(&region)
                     {
-                        region.balancer.on_feeder(time.window(), place, power);
+                        region.balancer.on_feeder(
+                            time.window(),
+                            (place, region.feeds.feeders().len()),
+                            power,
+                        );
                     }
                 }
             }
@@ -187,14 +191,14 @@ impl Aggregator {
                 .for_each(|catalogue| region.follow_catalogue(catalogue, window));
             region.moved_from = moved_from;
             region.balancer.missed.is_held_up = self.repeated.len() >= FEW_REPEATED;
-            for remade in region.balance((now, time), map, &fleet.roster, out) {
+            for remade in region.balance((now, time), map, out) {
                 if self.repeated.len() < MOST_REPEATED {
                     self.repeated.push_back(Repeated(id, remade));
                 } else {
                     region.balancer.missed.add(remade.key.windows());
                 }
             }
-            region.advance(now, time, &fleet.roster);
+            region.advance(now, time);
             if checks_leases {
                 region.check_leases(window, map, &self.signers);
             }
@@ -284,6 +288,7 @@ impl Aggregator {
             current: fleet.current,
             cluster: self.cluster.clone(),
             copies,
+            reported: Default::default(),
             is_tentative: !self.member.time_is_sure(),
             tokens_until: self.access.tokens_until(self.me, &fleet.map),
         })
@@ -389,6 +394,7 @@ impl Aggregator {
                 if region.feeds.follow(feeders, map, window) {
                     self.next_follow = now;
                 }
+                region.enrolled = fleet.layout.enrolled(id);
                 region.make_room(window);
             }
             self.give_up(now, window, &owned);

@@ -31,10 +31,13 @@ pub struct DeafRelays(BTreeMap<u16, Relay>);
 impl DeafRelays {
     pub fn on_readings(&mut self, now: Mono, report: &GatewayReport, map: &ClusterMap) {
         let running = report.owned.iter().filter(|it| it.accepted_per_s > 0);
-        running
-            .filter_map(|it| map.placement(it.feeder))
-            .flat_map(|it| it.relays)
-            .for_each(|it| self.need(now, it));
+        let mut is_needed = Vec::new();
+        for relay in running.filter_map(|it| map.placement(it.feeder)).flat_map(|it| it.relays) {
+            is_needed.resize(is_needed.len().max(usize::from(relay) + 1), false);
+            if !std::mem::replace(&mut is_needed[usize::from(relay)], true) {
+                self.need(now, relay);
+            }
+        }
     }
 
     fn need(&mut self, now: Mono, index: u16) {

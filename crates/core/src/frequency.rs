@@ -126,7 +126,18 @@ struct Groups(Vec<(u16, u64)>);
 impl Groups {
     fn of(parts: impl IntoIterator<Item = Spread>) -> Self {
         let all = parts.into_iter().flat_map(Spread::places).map(|(mhz, count)| (mhz, u64::from(count)));
-        let mut groups: Vec<_> = all.filter(|(_, count)| *count > 0).collect();
+        // A region's feeders agree on a few values, so equal ones are added up before they are sorted.
+        let (mut groups, mut places) = (Vec::<(u16, u64)>::with_capacity(32), [0_usize; 64]);
+        all.filter(|(_, count)| *count > 0).for_each(|(mhz, count)| {
+            let place = &mut places[usize::from(mhz % 64)];
+            match groups.get_mut(*place).filter(|group| group.0 == mhz) {
+                Some(group) => group.1 += count,
+                None => {
+                    *place = groups.len();
+                    groups.push((mhz, count));
+                }
+            }
+        });
         groups.sort_unstable_by_key(|(mhz, _)| *mhz);
         let mut so_far = 0;
         for (_, count) in &mut groups {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use nordlicht_api::reply::{self, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscount, Replica, has_archive};
-use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
+use nordlicht_core::message::member::{GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
@@ -27,6 +27,8 @@ pub struct Copies {
     present: BTreeMap<u16, Arc<Report>>,
     /// It is asked for each feeder, and looks at each gateway.
     is_behind: OnceLock<bool>,
+    /// Indexed by feeder.
+    agreed: OnceLock<Arc<[bool]>>,
 }
 
 impl Copies {
@@ -42,6 +44,7 @@ impl Copies {
             current_at: ClusterTime(0),
             present: reports.collect(),
             is_behind: OnceLock::new(),
+            agreed: OnceLock::new(),
         };
         let catalogue = copies.replica.clone();
         copies
@@ -51,7 +54,7 @@ impl Copies {
 
     /// Counts the copies of only those gateways that are `kept`.
     pub fn retain(&mut self, kept: impl Fn(u16, DiskStamp) -> bool) {
-        self.is_behind = OnceLock::new();
+        (self.is_behind, self.agreed) = Default::default();
         self.present
             .retain(|gateway, it| it.gateway.as_ref().is_some_and(|report| kept(*gateway, report.stamp)));
     }
@@ -112,14 +115,27 @@ impl Copies {
 
     /// Whether the feeder's owner has found it equal on the copy, since both started.
     pub fn is_agreed(&self, feeder: FeederId) -> bool {
-        let agrees = || {
-            let placement = self.map.placement(feeder)?;
-            let (owner, copy) = (self.report(placement.owner)?, self.report(placement.copy)?);
-            let place = owner.owned.binary_search_by_key(&feeder, |it: &FeederReport| it.feeder).ok()?;
-            let is_followed = self.catalogue()?.version >= placement.epoch;
-            Some(is_followed && owner.agrees(&owner.owned[place], placement, copy.stamp.boot))
+        let of_all = || {
+            let mut agreed = vec![false; self.map.placements.len()];
+            let (followed, mut boots) = (self.catalogue().map(|it| it.version), Vec::new());
+            for gateway in self.present() {
+                boots.resize(gateway.into(), None);
+                boots.push(self.report(gateway).map(|it| it.stamp.boot));
+            }
+            for (owner, report) in self.present().filter_map(|it| Some((it, self.report(it)?))) {
+                for entry in &report.owned {
+                    let placement = self.map.placement(entry.feeder);
+                    if let Some(placed) =
+                        placement.filter(|it| it.owner == owner && followed >= Some(it.epoch))
+                        && let Some(&Some(copy_boot)) = boots.get(usize::from(placed.copy))
+                    {
+                        agreed[usize::from(entry.feeder)] = report.agrees(entry, placed, copy_boot);
+                    }
+                }
+            }
+            agreed.into()
         };
-        agrees() == Some(true)
+        self.agreed.get_or_init(of_all).get(usize::from(feeder)) == Some(&true)
     }
 
     /// The feeders of which some readings are not known to be on two running gateways.
@@ -318,17 +334,21 @@ impl Copies {
         })
     }
 
-    /// Why owner and copy may lack some of a feeder's `windows` that were published before `started`.
+    /// Why owner and copy may lack some of a feeder's `windows` that were published before `started`. None if no
+    /// feeder's may.
     pub(crate) fn may_have_forgotten(
         &self,
         windows: &Range<Window>,
         started: Window,
-    ) -> impl Fn(FeederId) -> Option<StaleCause> {
+    ) -> Option<impl Fn(FeederId) -> Option<StaleCause>> {
         let is_away =
             self.catalogue().is_some_and(|it| self.lacks_untracked(it, windows, |it| !self.is_present(it)));
         let untracked = self.catalogue().into_iter().flat_map(|it| it.untracked_logs(windows));
         let untracked = Vec::from_iter(untracked.filter(|it| self.is_present(*it)));
-        move |feeder| {
+        let has_lone_holders = self.holdings()?.sets().any(|set| set.len() == 1);
+        let may_any =
+            is_away || has_lone_holders || !untracked.is_empty() || !self.catalogue()?.losses.is_empty();
+        may_any.then_some(move |feeder| {
             let (catalogue, placement) = (self.catalogue()?, self.map.placement(feeder)?);
             let is_apart = |holders: &[u16]| matches!(holders, [one] if ![placement.owner, placement.copy].contains(one));
             let mut losses = catalogue.losses.iter().filter(|loss| !loss.contested);
@@ -339,7 +359,7 @@ impl Copies {
             } else {
                 catalogue.holders(feeder, windows).any(is_apart).then_some(StaleCause::CopiesAway)
             }
-        }
+        })
     }
 }
 

@@ -37,7 +37,8 @@ impl Present {
     pub async fn of(api: &Arc<Api>, view: &Arc<View>, scope: Scope, ids: &[u16]) -> Result<Self, Failure> {
         let mut view = view.clone();
         loop {
-            let (selection, window) = (params::select(&view, scope, ids)?, view.current);
+            let selection = params::select(&view, scope, ids)?;
+            let window = view.current_of(&selection);
             let answers =
                 owners::ask(api, &view, &selection, Question::Window(window), &BTreeMap::new()).await;
             let doubted_until = answers.values().filter_map(|answer| answer.doubted_until).max();
@@ -123,11 +124,13 @@ impl Stream {
     pub async fn next_view(&mut self, api: &Api) -> Option<Arc<View>> {
         self.taken_in = self.made.elapsed();
         let (mut views, told) = (api.views.clone(), self.carried.map(|(_, last)| last));
-        views.wait_for(|view| view.as_ref().map(|view| view.current) > told).await.ok()?.clone()
+        let current = |view: &View| Some(view.current_of(&view.select(self.scope, &self.ids).ok()?));
+        views.wait_for(|view| view.as_deref().and_then(current) > told).await.ok()?.clone()
     }
 
     pub async fn event(&mut self, api: &Arc<Api>, view: &View) -> Option<LiveEvent> {
-        let (selection, last) = (view.select(self.scope, &self.ids).ok()?, view.current);
+        let selection = view.select(self.scope, &self.ids).ok()?;
+        let last = view.current_of(&selection);
         let was_behind =
             std::mem::replace(&mut self.behind, self.carried.map_or(0, |(_, told)| last.0 - told.0));
         if was_behind > MOST_BEHIND && self.behind >= was_behind {

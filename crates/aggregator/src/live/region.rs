@@ -18,6 +18,7 @@ use crate::live::recent::Recent;
 use crate::live::region_view::{RegionView, is_partial};
 use crate::window::chunk::{Chunk, Logged};
 use crate::window::doubts::{Doubts, RegionDoubts};
+use crate::window::layout::Enrolled;
 
 /// A window becomes the current one this long after its end, however little has arrived.
 pub const SETTLE_MS: u64 = 700;
@@ -31,6 +32,7 @@ pub fn ended_before(time: ClusterTime, ago_ms: u64) -> Window {
 
 pub struct OwnedRegion {
     id: RegionId,
+    pub enrolled: Arc<Enrolled>,
     pub feeds: Feeds,
     pub recent: Recent,
     pub recall: Recall,
@@ -62,6 +64,7 @@ impl OwnedRegion {
         let (started, known_from, strays_from) = (window, window, Window::NEVER);
         Self {
             id,
+            enrolled: Arc::default(),
             feeds,
             recent,
             recall,
@@ -131,10 +134,9 @@ impl OwnedRegion {
         &mut self,
         (now, time): (Mono, ClusterTime),
         map: &ClusterMap,
-        roster: &Roster,
         out: &mut Outbox,
     ) -> Vec<Remade> {
-        self.balancer.tick(time, (roster, self.feeds.feeders()), &mut self.recent);
+        self.balancer.tick(time, &self.enrolled, &mut self.recent);
         let mut remade = Vec::new();
         for answers in self.balancer.missed.tick((now, time.window()), self.id, map, out) {
             answers.commands.iter().for_each(|command| _ = self.log(command.clone()));
@@ -146,7 +148,7 @@ impl OwnedRegion {
     }
 
     /// Moves the current window on, and the first that is known back.
-    pub fn advance(&mut self, now: Mono, time: ClusterTime, roster: &Roster) {
+    pub fn advance(&mut self, now: Mono, time: ClusterTime) {
         if self.known_from > settled_before(self.started) {
             let restored_from = self.feeds.restored_from().max(settled_before(self.started));
             self.known_from = self.known_from.min(restored_from);
@@ -158,7 +160,7 @@ impl OwnedRegion {
                 SETTLE_MS.max(LAST_PIECE_MS + self.feeds.pause(now, time.window()).as_millis() as u64);
             self.current = self.current.max(ended_before(time, settle_ms));
         }
-        while self.balancer.has_passed(self.current.plus(1)) && self.is_in(self.current.plus(1), roster) {
+        while self.balancer.has_passed(self.current.plus(1)) && self.is_in(self.current.plus(1)) {
             self.current = self.current.plus(1);
         }
     }
@@ -193,6 +195,7 @@ impl OwnedRegion {
             feeders: self.feeds.feeders().clone(),
             map: self.feeds.map().clone(),
             roster,
+            enrolled: self.enrolled.clone(),
             roster_until,
             copies,
             chunks: self.recent.snapshot(),
@@ -227,12 +230,12 @@ impl OwnedRegion {
 
     /// Whether a window has settled early: no feeder is partial, and readings cover 99% of the region. It goes by the
     /// time that they cover, since a device that reports faster counts in `devices` with its first reading.
-    fn is_in(&self, window: Window, roster: &Roster) -> bool {
+    fn is_in(&self, window: Window) -> bool {
         let Some(row) = self.recent.row(window) else { return false };
         let (mut all_covered, mut all_expected) = (0, 0);
-        for (place, &feeder) in self.feeds.feeders().iter().enumerate() {
+        for (place, enrolled) in self.enrolled.all_at(window).enumerate() {
             let covered = u64::from(row.cell(place).eighths).min(8 * u64::from(row.cell(place).devices));
-            let expected = 8 * u64::from(roster.feeders()[usize::from(feeder)].enrolled(window));
+            let expected = 8 * enrolled;
             if expected > 0 && is_partial(covered, expected) {
                 return false;
             }

@@ -9,7 +9,7 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, StaleCause, Step};
 use nordlicht_core::catalogue::{Miscount, settled_before};
 use nordlicht_core::message::control::Standing;
-use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
+use nordlicht_core::{ClusterMap, ClusterTime, Roster, Settings, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,7 @@ use crate::window::balance::Balance;
 use crate::window::certainty::{Certainty, Evidence, certainty};
 use crate::window::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::window::doubts::RegionDoubts;
+use crate::window::layout::Enrolled;
 
 /// What has left the gateways' ledgers is usually counted again this soon.
 const COUNTED_WITHIN_WINDOWS: u64 = 5;
@@ -41,6 +42,7 @@ pub struct RegionView {
     pub(crate) feeders: Arc<[FeederId]>,
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) roster: Arc<Roster>,
+    pub(crate) enrolled: Arc<Enrolled>,
     /// From this window on it may have missed an enrolment.
     pub(crate) roster_until: Window,
     pub(crate) copies: Arc<Copies>,
@@ -112,7 +114,7 @@ impl RegionView {
         self.cache.doubts.get_or_init(|| {
             let mut all = self.doubts.clone();
             for windows in parts.iter().filter(|it| !it.is_empty()) {
-                let cause_of = self.copies.may_have_forgotten(windows, self.started);
+                let Some(cause_of) = self.copies.may_have_forgotten(windows, self.started) else { continue };
                 for (place, &feeder) in self.feeders.iter().enumerate() {
                     cause_of(feeder)
                         .into_iter()
@@ -247,7 +249,8 @@ impl RegionView {
     fn marked_alike_until(&self, other: &Self) -> Window {
         let basis = |it: &Self| {
             let catalogue = it.copies.catalogue().map(|catalogue| catalogue.version);
-            (it.map.version, it.roster.version, catalogue, it.roster_until)
+            let Settings { restored_to, time_unsure, .. } = &it.map.settings;
+            (*restored_to, time_unsure.clone(), it.roster.version, catalogue, it.roster_until)
         };
         if basis(self) == basis(other) { self.doubts().first_difference(other.doubts()) } else { Window(0) }
     }
@@ -303,11 +306,24 @@ impl RegionView {
             } else {
                 Certainty::Open
             };
+            // Without any doubt, one feeder stands for all whose count is plausible.
+            let is_doubted = |live: &Range<Window>| {
+                self.doubts().iter().any(|it| it.causes(live.clone()).next().is_some())
+            };
+            let are_alike = group.is_region()
+                && found.stored >= Grade::Open
+                && found.lacks.is_empty()
+                && !found.live.as_ref().is_some_and(is_doubted);
             for place in group.places.clone() {
-                let own =
-                    self.roster.feeders()[usize::from(self.feeders[place])].device_windows(windows.clone());
+                let own = self.enrolled.during(place, windows.clone());
                 let is_sound = found.stored == Grade::Stale && found.row.sound.contains(place);
                 enrolled += own;
+                if are_alike
+                    && place > group.places.start
+                    && all.get(place).is_none_or(|it| u64::from(it.devices) <= own)
+                {
+                    continue;
+                }
                 least = least.min(certainty(Evidence {
                     totals: found.row.cell(place),
                     enrolled: own,

@@ -29,10 +29,9 @@ impl RegionView {
 
     fn find_response(&self, window: Window) -> Response {
         let command = self.newest.as_ref().filter(|(age, _)| *age < FRESH).map(|(_, command)| command);
-        let is_partial = |(place, feeder): &(usize, &u16)| {
-            let devices = self.held(window).map_or(0, |row| row.cell(*place).devices);
-            let enrolled = self.roster.feeders()[usize::from(**feeder)].enrolled(window);
-            enrolled > 0 && is_partial(devices.into(), enrolled.into())
+        let is_partial = |&(place, enrolled): &(usize, u64)| {
+            let devices = self.held(window).map_or(0, |row| row.cell(place).devices);
+            enrolled > 0 && is_partial(devices.into(), enrolled)
         };
         let sold_w: i64 = self.standing.products.iter().map(|it| it.committed_w).sum();
         let reserve = self.standing.capacity().reserve;
@@ -48,7 +47,7 @@ impl RegionView {
             dispatch_missed: command.is_some_and(|command| self.misses(command.dispatch_w as f64)),
             products_missed: command.is_some_and(|it| sold_w > 0 || it.dispatch_w != 0)
                 && self.strays((sold_w as f64).max(blur_w / TOLERANCE)),
-            partial_feeders: self.feeders.iter().enumerate().filter(is_partial).count(),
+            partial_feeders: self.enrolled.all_at(window).enumerate().filter(is_partial).count(),
         }
     }
 
@@ -84,8 +83,7 @@ impl RegionView {
         let dispatch_w = self.newest.as_ref().map_or(0.0, |(_, command)| command.dispatch_w as f64);
         let slowly_metered = self.standing.abstaining.towards(dispatch_w)
             / self.standing.capacity().reserve.towards(dispatch_w).max(1.0);
-        let enrolled = |feeder: &u16| self.roster.feeders()[usize::from(*feeder)].enrolled(self.current);
-        let enrolled: u64 = self.feeders.iter().map(enrolled).map(u64::from).sum();
+        let enrolled: u64 = self.enrolled.all_at(self.current).sum();
         let is_off = |row: &Row| {
             let balance = row.balance?;
             let all = balance.mean(balance.total())?;

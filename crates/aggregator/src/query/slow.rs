@@ -1,7 +1,5 @@
 //! What a window of 200 ms can't say of devices that measure or act slowly. It comes from the nodes' reports.
 
-use std::collections::BTreeMap;
-
 use nordlicht_core::Role;
 use nordlicht_core::message::member::Report;
 use nordlicht_wire::{FeederId, RegionId};
@@ -9,44 +7,52 @@ use nordlicht_wire::{FeederId, RegionId};
 use crate::live::region_view::share;
 use crate::query::view::View;
 
+/// Of one region.
+#[derive(Clone, Copy, Default)]
+pub struct Reported {
+    pub heard_coverage: f64,
+    /// None unless a relay of each feeder has reported.
+    pub slow_devices: Option<u64>,
+}
+
 impl View {
-    pub(super) fn heard_coverage(&self, region: RegionId) -> f64 {
-        let enrolled = self.enrolled_feeders(region).map(|(_, enrolled)| u64::from(enrolled)).sum();
-        share(self.reported_devices(region, Role::Gateway, |report| &report.reached.heard), enrolled)
+    pub(super) fn reported(&self, region: RegionId) -> Reported {
+        let all = self.reported.get_or_init(|| self.add_up_reports());
+        all.get(usize::from(region)).copied().unwrap_or_default()
     }
 
-    pub(super) fn slow_devices(&self, region: RegionId) -> Option<u64> {
-        let reports = |relay: &u16| self.report(Role::Relay.node(*relay)).is_some();
-        let is_known =
-            |(feeder, _)| self.map.placement(feeder).is_some_and(|it| it.relays.iter().any(reports));
-        let count = || self.reported_devices(region, Role::Relay, |report| &report.reached.slow);
-        self.enrolled_feeders(region).all(is_known).then(count)
+    fn add_up_reports(&self) -> Vec<Reported> {
+        let heard = self.by_feeder(Role::Gateway, |report| &report.reached.heard);
+        let slow = self.by_feeder(Role::Relay, |report| &report.reached.slow);
+        let relays = self.map.with_role(Role::Relay).filter(|(node, _)| self.report(*node).is_some());
+        let relays = Vec::from_iter(relays.map(|(node, _)| node.index));
+        let of_region = |region| {
+            let (feeders, enrolled) = (self.layout.feeders(region), self.layout.enrolled(region));
+            let all = || feeders.iter().copied().zip(enrolled.all_at(self.time.window()));
+            let sum = |counts: &[u32]| all().map(|(it, most)| most.min(counts[usize::from(it)].into())).sum();
+            let is_known = |(feeder, enrolled)| {
+                enrolled == 0
+                    || self
+                        .map
+                        .placement(feeder)
+                        .is_some_and(|it| it.relays.iter().any(|it| relays.contains(it)))
+            };
+            Reported {
+                heard_coverage: share(sum(&heard), all().map(|(_, enrolled)| enrolled).sum()),
+                slow_devices: all().all(is_known).then(|| sum(&slow)),
+            }
+        };
+        (0..self.region_count()).map(of_region).collect()
     }
 
     /// Two nodes that report a feeder may mean the same devices, so the higher count stands.
-    fn reported_devices(
-        &self,
-        region: RegionId,
-        role: Role,
-        counts: fn(&Report) -> &[(FeederId, u32)],
-    ) -> u64 {
-        let mut feeders =
-            BTreeMap::from_iter(self.enrolled_feeders(region).map(|(id, enrolled)| (id, (0, enrolled))));
-        for (feeder, count) in
+    fn by_feeder(&self, role: Role, counts: fn(&Report) -> &[(FeederId, u32)]) -> Vec<u32> {
+        let mut all = vec![0; self.layout.feeder_count()];
+        for &(feeder, count) in
             self.map.with_role(role).filter_map(|(node, _)| self.report(node)).flat_map(counts)
         {
-            if let Some((most, enrolled)) = feeders.get_mut(feeder) {
-                *most = (*count).clamp(*most, *enrolled);
-            }
+            all.get_mut(usize::from(feeder)).into_iter().for_each(|most| *most = count.max(*most));
         }
-        feeders.into_values().map(|(most, _)| u64::from(most)).sum()
-    }
-
-    /// Each with the number of its enrolled devices.
-    fn enrolled_feeders(&self, region: RegionId) -> impl Iterator<Item = (FeederId, u32)> {
-        let rolls = (0..=FeederId::MAX)
-            .zip(self.roster.feeders().iter())
-            .filter(move |(_, roll)| roll.region == region);
-        rolls.map(|(id, roll)| (id, roll.enrolled(self.time.window()))).filter(|(_, enrolled)| *enrolled > 0)
+        all
     }
 }

@@ -1,6 +1,6 @@
 //! What the other nodes last said of themselves, and the replies made from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use nordlicht_api::reply::{
@@ -116,9 +116,9 @@ impl View {
             schedule,
             energy,
             setpoint: self.setpoint(window.id),
-            heard_coverage: self.heard_coverage(window.id),
+            heard_coverage: self.reported(window.id).heard_coverage,
             heard_within_ms: Load::HEARD_MS,
-            slow_devices: self.slow_devices(window.id),
+            slow_devices: self.reported(window.id).slow_devices,
             held_devices: self.held(Some(window.id)).filter(|_| armed).map(|it| it.devices).sum(),
             aggregators: self.map.owners(window.id).serving.clone(),
             unreachable,
@@ -257,6 +257,13 @@ impl View {
                 }
             }
         }
+        // Thousands of feeders share a few pairs.
+        let mut covers = HashMap::new();
+        let mut read_from = |feeder, &Placement { owner, copy, .. }| {
+            let sets = holdings.map_or(&[][..], |it| it.places_of(feeder));
+            let cover = || copies.read_from(feeder, holdings.iter().flat_map(|it| it.sets_of(feeder)));
+            covers.entry((owner, copy, copies.is_agreed(feeder), sets)).or_insert_with(cover).clone()
+        };
         let rolls = self.roster.feeders();
         let feeders = (0..=FeederId::MAX).zip(&self.map.placements).zip(rolls.iter().zip(said));
         let feeders = feeders.map(|((feeder, placement), (roll, said))| {
@@ -270,7 +277,7 @@ impl View {
                 copy: placement.copy,
                 relays: placement.relays,
                 two_copies: !one_copy.contains(&feeder),
-                read_from: copies.read_from(feeder, holdings.iter().flat_map(|it| it.sets_of(feeder))),
+                read_from: read_from(feeder, placement),
                 offered_per_s: said.offered_per_s,
                 accepted_per_s: said.accepted_per_s,
             }

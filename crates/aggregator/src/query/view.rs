@@ -1,7 +1,7 @@
 //! A snapshot of an aggregator.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, StaleCause};
@@ -11,7 +11,9 @@ use nordlicht_wire::{RegionId, Window};
 
 use crate::cluster::copies::Copies;
 use crate::cluster::reports::Cluster;
+use crate::live::region::{SETTLE_MS, ended_before};
 use crate::live::region_view::RegionView;
+use crate::query::slow::Reported;
 use crate::window::layout::Layout;
 
 pub struct View {
@@ -36,6 +38,8 @@ pub struct View {
     pub is_tentative: bool,
     /// From then on, a token may have been revoked without this aggregator knowing.
     pub tokens_until: Mono,
+    /// By region, from the first time that any is asked for.
+    pub(crate) reported: OnceLock<Vec<Reported>>,
 }
 
 /// The feeders or regions that a query asks for.
@@ -79,6 +83,12 @@ impl View {
     /// A region that this aggregator answers for by itself.
     pub fn served(&self, region: RegionId) -> Option<&Arc<RegionView>> {
         self.regions.get(&region).filter(|_| self.map.owners(region).serving.contains(&self.me.index))
+    }
+
+    /// The window that answers about a selection show. A slow gateway of other regions doesn't hold it back.
+    pub fn current_of(&self, selection: &Selection) -> Window {
+        let own = selection.regions.keys().filter_map(|region| Some(self.served(*region)?.current));
+        own.fold(ended_before(self.time, SETTLE_MS), Window::min).max(self.current)
     }
 
     /// All of `scope` if `ids` is empty. The error is an id that doesn't exist.

@@ -57,6 +57,11 @@ impl Holdings {
         self.sets.iter().map(|(holders, _)| holders.as_slice())
     }
 
+    /// Two feeders have the same sets exactly if these are equal.
+    pub fn places_of(&self, feeder: FeederId) -> &[u32] {
+        self.feeders.get(usize::from(feeder)).map_or(&[], Vec::as_slice)
+    }
+
     pub fn sets_of(&self, feeder: FeederId) -> impl Iterator<Item = &[u16]> {
         self.feeders.get(usize::from(feeder)).into_iter().flatten().map(|set| &self.sets[*set as usize].0[..])
     }

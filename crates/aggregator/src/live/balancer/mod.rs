@@ -8,13 +8,14 @@ use std::ops::Range;
 use missed::Missed;
 pub use missed::{Answers, add_newest};
 use nordlicht_api::reply::activation;
+use nordlicht_core::ClusterTime;
 use nordlicht_core::message::power::{FeederPower, Headroom};
-use nordlicht_core::{ClusterTime, Roster};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
 
 use crate::live::recent::Recent;
 use crate::window::balance::{Balance, Evidence, Watts};
 use crate::window::chunk::{ChunkKey, Logged, Row};
+use crate::window::layout::Enrolled;
 
 /// Gateways send a window 100 to 150 ms after its end.
 const ARRIVED_MS: u64 = 190;
@@ -64,10 +65,10 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub fn on_feeder(&mut self, now: Window, place: usize, new: &FeederPower) {
+    pub fn on_feeder(&mut self, now: Window, (place, feeders): (usize, usize), new: &FeederPower) {
         if (now.minus(OPEN_WINDOWS)..=now).contains(&new.window) {
             let open = self.open.entry(new.window).or_default();
-            open.feeders.resize(open.feeders.len().max(place + 1), None);
+            open.feeders.resize(open.feeders.len().max(feeders), None);
             if open.feeders[place].is_none_or(|old| old.known_eighths < new.known_eighths) {
                 (open.feeders[place], open.changed) = (Some(*new), true);
             }
@@ -79,13 +80,7 @@ impl Balancer {
         window < self.next
     }
 
-    /// `feeders` are the region's.
-    pub fn tick(
-        &mut self,
-        time: ClusterTime,
-        (roster, feeders): (&Roster, &[FeederId]),
-        recent: &mut Recent,
-    ) {
+    pub fn tick(&mut self, time: ClusterTime, enrolled: &Enrolled, recent: &mut Recent) {
         let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS));
         let first_new = std::mem::replace(&mut self.next, due);
         // A region of which nothing has come has no headroom coverage. Of the time before a start or in a pause, nothing is known.
@@ -97,11 +92,8 @@ impl Balancer {
         let from = std::mem::replace(&mut self.closed, closed).max(closed.minus(HORIZON_WINDOWS));
         for window in (from.0..closed.0).map(Window) {
             let open = self.open.get(&window).map_or(&[][..], |open| &open.feeders);
-            let is_missing = |(place, feeder): (usize, &FeederId)| {
-                open.get(place).is_none_or(Option::is_none)
-                    && roster.feeders()[usize::from(*feeder)].enrolled(window) > 0
-            };
-            if feeders.iter().enumerate().any(is_missing) {
+            let is_missing = |(place, devices)| devices > 0 && open.get(place).is_none_or(Option::is_none);
+            if enrolled.all_at(window).enumerate().any(is_missing) {
                 self.missed.add(window..window.plus(1));
             }
         }
