@@ -108,6 +108,9 @@ impl Options {
     ) -> Result<()> {
         let output = Output::create(&self.out, table)?;
         let (client, mut selection) = self.source.select(&self.region, &self.feeder)?;
+        if self.source.is_latest() && step == Step::Minute {
+            selection.keep_ended(step);
+        }
         selection.align(step);
         selection.settle(&client, &self.region, &self.feeder)?;
 

@@ -73,6 +73,14 @@ impl Selection {
         self.windows = next(self.windows.start)..next(self.windows.end);
     }
 
+    /// Makes the range that of the windows of `step` that end in it, unless it is shorter than one, so that none is waited for.
+    pub fn keep_ended(&mut self, step: Step) {
+        let start = |window: Window| window.minus(window.0 % step.windows());
+        if self.windows.start.plus(step.windows()) <= self.windows.end {
+            self.windows = start(self.windows.start)..start(self.windows.end);
+        }
+    }
+
     /// Returns once the last window has ended and settled, with the feeders that were enrolled meanwhile.
     pub fn settle(&mut self, client: &Client, regions: &[RegionId], feeders: &[FeederId]) -> Result<()> {
         // The newest readings are still on their way, and the command log names a gap only once it has settled.
@@ -143,6 +151,19 @@ mod tests {
             Selection::new(roster, 1_800_000_000_000, times, &[1], &[]).unwrap().feeder_ids().len()
         };
         assert_eq!([2000, 30_000].map(named), [1000, 0]);
+    }
+
+    #[test]
+    fn the_last_hour_has_sixty_minutes_that_have_ended_and_adjoins_the_hour_before() {
+        let last_hour = |now_ms| {
+            let times = Moment::Ago(3_600_000)..Moment::Ago(0);
+            let mut selection = Selection::new(Roster::numbered(&[1], 1), now_ms, times, &[], &[]).unwrap();
+            selection.keep_ended(Step::Minute);
+            selection.windows.start.start_ms()..selection.windows.end.start_ms()
+        };
+        let hour = 1_800_000_000_000;
+        assert_eq!(last_hour(hour + 6000), hour - 3_600_000..hour);
+        assert_eq!(last_hour(hour + 3_606_000).start, hour);
     }
 
     #[test]

@@ -28,6 +28,11 @@ pub struct Source {
 }
 
 impl Source {
+    /// Whether it is a span up to now, such as the last hour, and names no fixed time.
+    pub fn is_latest(&self) -> bool {
+        matches!((self.from, self.to), (Moment::Ago(_), Moment::Ago(0)))
+    }
+
     pub fn select(&self, regions: &[RegionId], feeders: &[FeederId]) -> Result<(Client, Selection)> {
         let client = self.cluster.client()?;
         let (Nodes { time: now_ms, time_is_behind, .. }, roster) =
