@@ -46,7 +46,16 @@ fn plan(seed: u64) -> Plan {
     Plan { faults, lone: None, ..plan }
 }
 
-fn sweep(seeds: u64) {
+/// With more gateways than feeders, most streams rest, and feeders move to gateways that their region has never heard.
+fn wide_plan(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    plan.nodes.extend((0..8).map(|index| Role::Gateway.node(index)));
+    plan.nodes.sort_unstable();
+    plan.nodes.dedup();
+    plan
+}
+
+fn sweep(plan: fn(u64) -> Plan, seeds: u64) {
     let failure = |seed| {
         let failure = play(plan(seed), seed).err()?;
         println!("seed {seed}: {failure}\n{}", plan(seed));
@@ -58,11 +67,22 @@ fn sweep(seeds: u64) {
 
 #[test]
 fn what_a_former_owner_publishes_is_shown_or_marked() {
-    sweep(60);
+    sweep(plan, 60);
+}
+
+#[test]
+fn also_where_most_gateways_have_no_part_in_a_region() {
+    sweep(wide_plan, 15);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn also_under_many_more_seeds() {
-    sweep(3000);
+    sweep(plan, 3000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn also_under_many_wide_seeds() {
+    sweep(wide_plan, 1000);
 }

@@ -122,3 +122,41 @@ impl Cluster {
         self.overviews.retain(|node, _| map.nodes.contains_key(node));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::message::lease::Voters;
+    use nordlicht_core::message::member::GatewayReport;
+    use nordlicht_core::{NodeInfo, Settings};
+    use nordlicht_wire::HORIZON_WINDOWS;
+
+    use super::*;
+
+    #[test]
+    fn an_owner_that_is_cut_off_with_this_aggregator_vouches_for_nothing() {
+        let (peer, site) = (([127, 0, 0, 1], 1).into(), String::new());
+        let info = NodeInfo { peer, public: None, site, state: NodeState::Up };
+        let nodes = (0..3).map(|it| (Role::Gateway.node(it), info.clone())).collect();
+        let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
+        let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
+        let [cut, now] = [1000, 1003].map(|second| ClusterTime(second * 1_000_000));
+        let moved_from = |confirmed, others| {
+            let (mut cluster, leader) = (Cluster::default(), Role::Coordinator.node(0));
+            let voters = Voters { current: vec![0], ..Voters::default() };
+            let overview = Overview { leader: Some(leader), time: confirmed, voters, ..Overview::default() };
+            cluster.currency.on_overview(leader, &overview, Some([1; 2]));
+            for (index, (time, map_version)) in (0..).zip([(now, 1), others, others]) {
+                let gateway = Some(GatewayReport { time, map_version, ..GatewayReport::default() });
+                cluster.on_report(
+                    Mono(0),
+                    Role::Gateway.node(index),
+                    Report { gateway, ..Report::default() },
+                );
+            }
+            cluster.moved_from(&map, now)
+        };
+        assert_eq!([moved_from(now, (cut, 1)), moved_from(cut, (now, 1))], [Window::NEVER; 2]);
+        let with_backlogs = cut.window().minus(HORIZON_WINDOWS);
+        assert_eq!([moved_from(cut, (cut, 1)), moved_from(cut, (now, 2))], [with_backlogs; 2]);
+    }
+}

@@ -107,8 +107,12 @@ fn a_relay_that_hears_no_device_or_that_a_feeder_does_not_hear_does_not_count_as
                 hellos[relay] += [1, heard][relay];
                 let unreached = Vec::from_iter(unreached.filter(|_| relay == 1));
                 let own = Report {
-                    counters: [("relay_hellos".into(), hellos[relay])].into(),
-                    reached: Box::new(Reached { feeders: 4, unreached, ..Reached::default() }),
+                    reached: Box::new(Reached {
+                        frames: hellos[relay],
+                        feeders: 4,
+                        unreached,
+                        ..Reached::default()
+                    }),
                     ..Default::default()
                 };
                 world.deliver(Role::Relay.node(relay as u16), 0, Message::Member(MemberMessage::Report(own)));

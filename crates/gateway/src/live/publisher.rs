@@ -202,3 +202,46 @@ impl Stream {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::{NodeInfo, NodeState, Owners, Placement, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_stream_rests_unless_its_region_is_held_named_or_followed_and_goes_on_without_a_gap() {
+        let (aggregator, peer) = (Role::Aggregator.node(0), ([127, 0, 0, 1], 1).into());
+        let map = ClusterMap {
+            version: 9,
+            nodes: [(aggregator, NodeInfo { peer, public: None, site: String::new(), state: NodeState::Up })]
+                .into(),
+            placements: [(3, 0), (5, 1)]
+                .map(|(epoch, owner)| Placement { epoch, owner, copy: 2, relays: [0; 2] })
+                .into(),
+            owners: vec![Owners { serving: vec![0], ..Owners::default() }; 2],
+            roster_version: 1,
+            settings: Settings::new(2, Default::default()),
+        };
+        let mut publisher = Publisher::new(Role::Gateway.node(0), 1);
+        publisher.configure(Mono(0), &map, &Roster::numbered(&[1, 1], 2));
+        let mut tick = |regions, parting| {
+            let (now, mut out) = (publisher.due, Outbox::default());
+            publisher.on_message(now, aggregator, &WindowsMessage::Follow { regions, seen: None });
+            publisher.tick(
+                now,
+                &Feeders::default(),
+                &Watermark { parting, ..Watermark::default() },
+                &mut out,
+            );
+            let [(_, Message::Windows(WindowsMessage::Publish(sent)))] = &out.0[..] else {
+                panic!("{out:?}")
+            };
+            Vec::from_iter(sent.regions.iter().map(|it| (it.watermark.epoch, it.seq)))
+        };
+        assert_eq!(tick(vec![], vec![]), [(3, 1)]);
+        assert_eq!(tick(vec![1], vec![]), [(3, 2), (5, 1)]);
+        assert_eq!(tick(vec![], vec![]), [(3, 3)]);
+        assert_eq!(tick(vec![], vec![1]), [(3, 4), (5, 2)]);
+    }
+}
