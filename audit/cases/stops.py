@@ -195,3 +195,22 @@ def leader_without_tcp(stage: Stage) -> Wrong | None:
     except subprocess.CalledProcessError as error:
         return Wrong(f"an order is refused: {error.stderr[:120]}")
     return undone_stop(fleet)
+
+
+@case
+def regional_token_steers_other_region(stage: Stage) -> Wrong | None:
+    cluster, _ = stage.started([5, 5], regions=2)
+    token = cluster.cli("token", "--role", "operator", "--regions", "1", "--expires-in", "never").strip()
+    start = time.strftime("%Y-%m-%dT%H:00+00:00", time.gmtime(time.time() + 7200))
+    for name, regions in ("own", [1]), ("both", [1, 0]):
+        (stage.folder / name).write_text(
+            "region,product,from,mw\n" + "".join(f"{id},fcr_n,{start},0.001\n" for id in regions)
+        )
+    allowed = ["disarm 1", "arm 1", "feeder-limit 1 --default", "schedule load own", "schedule clear 1"]
+    barred = ["disarm 0", "disarm all", "emergency-stop", "feeder-limit 0 --default", "schedule load both"]
+    for order in [*allowed, *barred, "schedule clear all", "default-limit --w-per-device 5000", "stream 0 --mw 0"]:
+        command = [str(stage.binary), *order.split(), "--api", cluster.api]
+        done = subprocess.run(command, cwd=stage.folder, env={"NORDLICHT_TOKEN": token}, capture_output=True, text=True)
+        if not (done.returncode == 0 if order in allowed else "only for the regions [1]" in done.stderr):
+            return Wrong(f"`{order}` gave {done.stdout}{done.stderr}")
+    return None

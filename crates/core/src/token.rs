@@ -5,7 +5,8 @@ use std::fmt;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use ed25519_dalek::{Signature, Signer};
-use nordlicht_wire::{SigningKey, VerifyingKey};
+use nordlicht_wire::{RegionId, SigningKey, VerifyingKey};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
@@ -62,10 +63,13 @@ pub struct Token {
     /// Only a token that expires can have one, which then follows the expiry.
     #[serde(skip)]
     pub errand: Option<Errand>,
+    /// If there are any, it gives orders only for these. They follow the errand, which then has no path.
+    #[serde(skip)]
+    pub regions: Vec<RegionId>,
 }
 
 /// What narrows the token that a subcommand makes for one request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Errand {
     /// It is not valid before this. So it lasts for minutes, whichever clock it was made by.
     pub from_ms: u64,
@@ -87,6 +91,8 @@ pub enum TokenError {
     Expired,
     #[error("this takes the {needed} role, and the token has {held}")]
     TooSmall { held: TokenRole, needed: TokenRole },
+    #[error("this token gives orders only for the regions {0:?}")]
+    OtherRegion(Vec<RegionId>),
 }
 
 /// The id of a token that expires begins with this, and goes on with the day by which it has.
@@ -119,6 +125,12 @@ impl Token {
             return Err(TokenError::BadName);
         }
         let claims = match (self.expires_ms, &self.errand) {
+            (expires_ms, errand) if !self.regions.is_empty() => postcard::to_stdvec(&(
+                self,
+                expires_ms.unwrap_or(u64::MAX),
+                errand.clone().unwrap_or_default(),
+                &self.regions,
+            )),
             (Some(expires_ms), None) => postcard::to_stdvec(&(self, expires_ms)),
             (expires_ms, Some(errand)) => postcard::to_stdvec(&(self, expires_ms.unwrap_or(0), errand)),
             (None, None) => postcard::to_stdvec(self),
@@ -145,14 +157,29 @@ impl Token {
         if !signatures.iter().take(MAX_SIGNATURES).any(is_valid) {
             return Err(TokenError::Forged);
         }
-        let (mut token, rest): (Self, _) =
-            postcard::take_from_bytes(&claims).map_err(|_| TokenError::Malformed)?;
-        if !rest.is_empty() {
-            let (expires_ms, rest) = postcard::take_from_bytes(rest).map_err(|_| TokenError::Malformed)?;
-            let errand = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose();
-            (token.expires_ms, token.errand) = (Some(expires_ms), errand.map_err(|_| TokenError::Malformed)?);
-        }
+        let token = Self::from_claims(&claims).map_err(|_| TokenError::Malformed)?;
         if revoked(token.id) { Err(TokenError::Revoked) } else { Ok(token) }
+    }
+
+    fn from_claims(claims: &[u8]) -> postcard::Result<Self> {
+        fn next<T: DeserializeOwned>(rest: &mut &[u8]) -> postcard::Result<Option<T>> {
+            let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest)).transpose()?;
+            *rest = taken.as_ref().map_or(&[], |(_, after)| after);
+            Ok(taken.map(|(claim, _)| claim))
+        }
+        let (token, mut rest) = postcard::take_from_bytes(claims)?;
+        Ok(Self {
+            expires_ms: next(&mut rest)?.filter(|ms| *ms != u64::MAX),
+            errand: next::<Errand>(&mut rest)?.filter(|errand| !errand.path.is_empty()),
+            regions: next(&mut rest)?.unwrap_or_default(),
+            ..token
+        })
+    }
+
+    /// None stands for what concerns the whole fleet.
+    pub fn require_region(&self, region: Option<RegionId>) -> Result<(), TokenError> {
+        let allowed = self.regions.is_empty() || region.is_some_and(|it| self.regions.contains(&it));
+        if allowed { Ok(()) } else { Err(TokenError::OtherRegion(self.regions.clone())) }
     }
 
     pub fn valid_at(&self, time: ClusterTime) -> Result<(), TokenError> {
@@ -178,7 +205,14 @@ mod tests {
     }
 
     fn token(role: TokenRole) -> Token {
-        Token { id: 7, name: "Søren, night shift".into(), role, expires_ms: None, errand: None }
+        Token {
+            id: 7,
+            name: "Søren, night shift".into(),
+            role,
+            expires_ms: None,
+            errand: None,
+            regions: Vec::new(),
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub fn by_coordinators(dir: &Path, order: &Order) -> Result<u64> {
     let dir = ClusterDir::open(dir)?;
     let request = Request::Order(order.clone());
     // Only coordinators see this token, and they could give any order anyway. So no clock can stand in its way.
-    let (id, token) = (rand::random(), mint(&dir, request.needs(), local_user(), None)?);
+    let (id, token) = (rand::random(), mint(&dir, request.needs(), local_user(), None, Vec::new())?);
     let (mut precondition, began) = (Precondition { seen: 0, ..Precondition::default() }, Instant::now());
     let coordinators: Vec<_> = dir.spec.with_role(Role::Coordinator).map(|node| node.id).collect();
     let (mut rotation, mut cause) = (0, String::new());

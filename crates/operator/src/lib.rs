@@ -45,6 +45,9 @@ pub enum Command {
         /// It ends after this long, such as 8h or 90d, or `never` [default: 7d; never for a viewer]
         #[arg(long, value_name = "SPAN", value_parser = expiry)]
         expires_in: Option<Expiry>,
+        /// An operator's token then gives orders only for these, such as 0,3. It still reads all
+        #[arg(long, value_delimiter = ',')]
+        regions: Vec<u16>,
     },
     /// Load, show or clear what the regions have sold: FCR, FFR, droop and aFRR, by the quarter of an hour.
     #[command(subcommand)]
@@ -90,13 +93,18 @@ impl Command {
                     false => status::render(&status) + &forgotten::remark(&status, &cluster),
                 }
             }
-            Self::Token { dir, role, name, expires_in } => {
+            Self::Token { dir, role, name, expires_in, regions } => {
+                anyhow::ensure!(
+                    regions.is_empty() || role == TokenRole::Operator,
+                    "--regions limits orders, so it needs --role operator"
+                );
                 let expires_ms = expires_in.map_or_else(|| client::usual_expiry_ms(role), |Expiry(ms)| ms);
                 client::mint(
                     &ClusterDir::open(&dir)?,
                     role,
                     name.unwrap_or_else(client::local_user),
                     expires_ms,
+                    regions,
                 )?
             }
             Self::Schedule(command) => command.run()?,

@@ -33,7 +33,14 @@ impl Bearer {
         let (id, name) = (rand::random(), local_user());
         sign(
             dir,
-            &Token { id, name: name.clone(), role: TokenRole::Viewer, expires_ms: None, errand: None },
+            &Token {
+                id,
+                name: name.clone(),
+                role: TokenRole::Viewer,
+                expires_ms: None,
+                errand: None,
+                regions: Vec::new(),
+            },
         )?;
         Ok(Self::Maker { keys: keys(dir).collect(), id, name, ahead_ms: AtomicI64::new(0) })
     }
@@ -57,6 +64,7 @@ impl Bearer {
                 role: least_role(&method, path),
                 expires_ms: Some(ms.saturating_add(patience.as_millis() as u64 + MARGIN_MS)),
                 errand: Some(Errand { from_ms: ms.saturating_sub(MARGIN_MS), path: path.to_owned() }),
+                regions: Vec::new(),
             };
             format!("Bearer {}", token.mint_for_all(keys.iter().cloned()).expect("the name has been tried"))
         };
@@ -89,8 +97,12 @@ pub fn mint(
     role: TokenRole,
     name: String,
     expires_ms: Option<u64>,
+    regions: Vec<u16>,
 ) -> anyhow::Result<String> {
-    sign(dir, &Token { id: dated_id(rand::random(), expires_ms), name, role, expires_ms, errand: None })
+    sign(
+        dir,
+        &Token { id: dated_id(rand::random(), expires_ms), name, role, expires_ms, errand: None, regions },
+    )
 }
 
 fn sign(dir: &ClusterDir, token: &Token) -> anyhow::Result<String> {

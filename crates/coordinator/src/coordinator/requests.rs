@@ -163,6 +163,12 @@ impl Requests {
             .and_then(|token| token.valid_at(context.token_time).map(|()| token))
             .map_err(|error| Refusal::Unauthenticated(error.to_string()))?;
         token.require(request.needs()).map_err(|error| Refusal::Forbidden(error.to_string()))?;
+        if let Request::Order(order) = &request {
+            let mut regions = order.regions(&cluster.roster).into_iter();
+            regions
+                .try_for_each(|it| token.require_region(it))
+                .map_err(|it| Refusal::Forbidden(it.to_string()))?;
+        }
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
         match request {
             Request::Audit { .. }

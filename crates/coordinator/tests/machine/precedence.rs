@@ -150,8 +150,14 @@ fn request(world: &mut World, order: Order) {
 
 /// As an aggregator passes it on.
 pub fn request_with(world: &mut World, order: Order, force: bool) {
-    let token =
-        Token { id: 1, name: "Ingrid".into(), role: TokenRole::Admin, expires_ms: None, errand: None };
+    let token = Token {
+        id: 1,
+        name: "Ingrid".into(),
+        role: TokenRole::Admin,
+        expires_ms: None,
+        errand: None,
+        regions: Vec::new(),
+    };
     let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
     let (id, precondition) = (world.now << 8, Precondition { force, ..Precondition::default() });
     let (message, mut out) = (

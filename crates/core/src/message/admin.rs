@@ -219,6 +219,16 @@ impl Order {
         }
     }
 
+    /// Those that it changes. None stands for the whole fleet.
+    pub fn regions(&self, roster: &crate::Roster) -> Vec<Option<RegionId>> {
+        match (self, self.subject()) {
+            (Self::Schedule { bookings }, _) => bookings.iter().map(|it| Some(it.region)).collect(),
+            (&Self::ClearSchedule { region, .. }, _) | (_, Subject::Region(region)) => vec![region],
+            (_, Subject::Feeder(feeder)) => vec![roster.roll(feeder).map(|roll| roll.region)],
+            _ => vec![None],
+        }
+    }
+
     fn subject(&self) -> Subject {
         match *self {
             Self::EmergencyStop { .. } => Subject::Stop,

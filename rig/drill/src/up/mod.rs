@@ -136,7 +136,7 @@ fn console_link(cluster: &ClusterDir) -> Result<String> {
     let api = cluster.api_urls().into_iter().next().context("the cluster has no aggregator")?;
     Ok(format!(
         "{api}/#token={}",
-        mint(cluster, TokenRole::Operator, local_user(), usual_expiry_ms(TokenRole::Operator))?
+        mint(cluster, TokenRole::Operator, local_user(), usual_expiry_ms(TokenRole::Operator), Vec::new())?
     ))
 }
 
