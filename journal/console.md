@@ -20,3 +20,14 @@ a reserve that no device had reported showed as 0.0, and "every region is under 
 
 On a starved machine a feeder at 3,000 times its limit raised nothing for a minute. I take the cause to be that its readings came and
 went, so the condition never held for 2 s on end. A lull of under 3 s now ends no condition.
+
+## Orders with values, and their authors
+
+The console could only arm and stop. It now gives every order of an operator but a stream, which needs a program. One type describes an order, so all share the dialog and the alarm for one that is not confirmed.
+
+An order's author could have been kept in the settings, which every node gets, or be found in the audit log. The log won: an entry names its subject, and the page keeps the last for each. It shows an author only
+while it has read the log up to the status that it shows. The price is that a page reads the whole log when it opens, which is 100 requests at most.
+
+Orders other than the stop went to one aggregator, so a paused one cost 12 s and a failure. They now go to the others after 2 s, under the same key.
+
+Not built: a band from the least to the most frequency in the long views. Stored minutes have no such figures, and a day of seconds is a million windows.

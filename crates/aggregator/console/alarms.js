@@ -50,10 +50,14 @@ export class Alarms {
   }
 
   /** Whatever stops control. @param {Status} status @param {Picture} picture */
-  #control(status, { placements }) {
+  #control(status, { placements, stoppedBy }) {
     if (status.settings_stale)
       this.#raise("grave", "Orders may be missing: the stop and the arming may not be as shown.");
-    if (status.emergency_stop) this.#raise("grave", "EMERGENCY STOP: devices keep their own schedules.");
+    if (status.emergency_stop)
+      this.#raise(
+        "grave",
+        `EMERGENCY STOP: devices keep their own schedules.${stoppedBy && ` By ${stoppedBy} UTC.`}`,
+      );
     this.#regions(status, "grave", "DEVICES HOLD A STOP THAT WAS LOST", (it) => it.held_devices > 0, 0);
     /** @param {string} role */
     const running = (role) =>
@@ -89,6 +93,8 @@ export class Alarms {
     );
     this.#regions(status, "grave", "NOT FOLLOWING", (it) => it.not_following, 0);
     this.#regions(status, "grave", "DISPATCH MISSED", (it) => it.dispatch_missed);
+    this.#regions(status, "grave", "SCHEDULE MISSED", (it) => Boolean(it.schedule?.missed));
+    this.#regions(status, "warning", "SCHEDULE NOT COVERED", (it) => Boolean(it.schedule?.next_shortfall));
     this.#regions(status, "warning", "CAPPED FOR WANT OF LOADS", (it) => it.capped_feeders.length > 0);
     if (this.#lasts("loop", (status.loop_time?.total_ms ?? 0) > PROMISED_MS, 5 * BRIEF_MS))
       this.#raise("warning", `LOOP SLOW: commands take over ${PROMISED_MS} ms.`);

@@ -5,6 +5,7 @@ export class ApiError extends Error {
   constructor(status, message) {
     super(message);
     this.status = status;
+    this.isRefusal = [400, 403, 404, 409, 412].includes(status);
   }
 }
 
@@ -66,24 +67,40 @@ export async function getStatus() {
   return { ...(await response.json()), time: Number(response.headers.get("cluster-time")) };
 }
 
+/** An order goes to every aggregator once the one in use has failed, or taken this long. */
+const ALONE_MS = 2000;
+
 /**
- * Gives an order. It takes effect once, and the first aggregator to confirm it ends the wait.
- * @param {string} path
+ * Gives an order. It takes effect once, and the first aggregator to confirm or refuse it ends the wait.
+ * @param {Order} order
  * @param {{ everywhere: boolean, givenAt: number, withdrawn: AbortSignal }} how
  */
-export async function post(path, { everywhere, givenAt, withdrawn }) {
-  const [origins, over] = [everywhere ? aggregators() : [current], new AbortController()];
+export async function post({ path, body }, { everywhere, givenAt, withdrawn }) {
+  if (!token()) throw new ApiError(401, "you are signed out");
+  const [first, over] = [current, new AbortController()];
   const signal = AbortSignal.any([over.signal, withdrawn, AbortSignal.timeout(12_000)]);
   const headers = { "idempotency-key": crypto.randomUUID(), "given-at": String(givenAt) };
-  try {
-    await Promise.any(origins.map((origin) => call(origin, path, { method: "POST", headers, signal })));
-  } catch (failure) {
-    const { errors } = /** @type {AggregateError} */ (failure);
-    const fallback = origins.length > 1 ? new ApiError(0, "no aggregator answers") : errors[0];
-    throw errors.find((error) => error.status) ?? fallback;
-  } finally {
-    over.abort();
-  }
+  /** A stop is worth every aggregator's try, whatever one says. @param {string} origin */
+  const ask = (origin) =>
+    call(origin, path, { method: "POST", headers, body, signal }).then(
+      (response) => response.json(),
+      (error) => (!everywhere && error.isRefusal ? error : Promise.reject(error)),
+    );
+  const asked = ask(first);
+  const spread = new Promise((go) => {
+    setTimeout(go, everywhere ? 0 : ALONE_MS);
+    asked.catch(go);
+  });
+  const others = aggregators()
+    .filter((it) => it !== first)
+    .map((it) => spread.then(() => ask(it)));
+  const outcome = await Promise.any([asked, ...others]).catch(
+    (/** @type {AggregateError} */ { errors }) =>
+      errors.find((it) => it.status) ?? new ApiError(0, "no aggregator answers"),
+  );
+  over.abort();
+  if (outcome instanceof ApiError) throw outcome;
+  return outcome;
 }
 
 /**

@@ -22,6 +22,19 @@ import { PROMISED_MS } from "./timeline.js";
 /** @param {number | null | undefined} watts */
 const mega = (watts) => watts && watts / 1e6;
 const DASH = [4, 3];
+export const AXIS = { stroke: "#93a4b8", grid: { stroke: "#1f2b3a", width: 1 }, ticks: { show: false } };
+/** @param {number} seconds */
+export const inUtc = (seconds) => window.uPlot.tzDate(new Date(seconds * 1000), "UTC");
+
+/** Makes an empty plot that keeps the width of its element. @param {string} id @param {import("uplot").Options} options */
+export function place(id, options) {
+  const plot = new window.uPlot(options, [[], ...options.series.slice(1).map(() => [])], byId(id));
+  const { height } = options;
+  new ResizeObserver(([{ contentRect }]) => plot.setSize({ width: contentRect.width, height })).observe(
+    byId(id),
+  );
+  return plot;
+}
 
 /** @type {Chart[]} */
 const CHARTS = [
@@ -148,7 +161,6 @@ export class Charts {
   /** @param {Chart} chart @param {(from: number, to: number) => void} zoom */
   #plot(chart, zoom) {
     const { id, height, least, guide, lines } = chart;
-    const axis = { stroke: "#93a4b8", grid: { stroke: "#1f2b3a", width: 1 }, ticks: { show: false } };
     const hasTimes = id === CHARTS[0].id || id === CHARTS.at(-1)?.id;
     /** @type {import("uplot").Range.Function} */
     const range = (_, low, high) => {
@@ -167,9 +179,9 @@ export class Charts {
     const options = {
       width: 400,
       height,
-      padding: [7, 8, hasTimes ? 0 : 4, 0],
+      padding: [7, 28, hasTimes ? 0 : 4, 0],
       legend: { show: false },
-      tzDate: (seconds) => window.uPlot.tzDate(new Date(seconds * 1000), "UTC"),
+      tzDate: inUtc,
       cursor: {
         y: false,
         points: { show: false },
@@ -179,13 +191,13 @@ export class Charts {
       scales: { y: { range } },
       axes: [
         {
-          ...axis,
+          ...AXIS,
           size: hasTimes ? 26 : 0,
           space: 80,
           values: (_, times, _axis, _space, step) =>
             times.map((time) => (hasTimes ? clock(time * 1000).slice(0, step < 1 ? 10 : 8) : "")),
         },
-        { ...axis, size: 52, space: 20 },
+        { ...AXIS, size: 52, space: 20 },
       ],
       series: [
         {},
@@ -203,11 +215,7 @@ export class Charts {
         setSelect: [onSelect],
       },
     };
-    const plot = new window.uPlot(options, [[], ...lines.flatMap(() => [[], []])], byId(id));
-    new ResizeObserver(([{ contentRect }]) => plot.setSize({ width: contentRect.width, height })).observe(
-      byId(id),
-    );
-    return plot;
+    return place(id, options);
   }
 
   /** @param {import("uplot")} plot @param {string[]} doubts */

@@ -17,7 +17,10 @@ export function make(tag, className, ...children) {
  */
 export function fill(parent, ...children) {
   const draft = make("div", "", ...children);
-  if (draft.innerHTML !== parent.innerHTML) parent.replaceChildren(...draft.childNodes);
+  if (draft.innerHTML === parent.innerHTML) return;
+  const hadFocus = parent.contains(document.activeElement);
+  parent.replaceChildren(...draft.childNodes);
+  if (hadFocus) parent.querySelector("button")?.focus();
 }
 
 /** @param {HTMLElement} element a table's body @param {{ className: string, cells: (Node | string)[] }[]} rows */

@@ -13,12 +13,17 @@ import {
   token,
   tryNextAggregator,
 } from "./api.js";
+import { Audit } from "./audit.js";
 import { Charts } from "./charts.js";
+import { offerSearch } from "./device.js";
 import { byId, clock } from "./dom.js";
 import { Heat } from "./heat.js";
-import { Orders } from "./orders.js";
+import { offerOrders } from "./order-form.js";
+import { Orders, switching } from "./orders.js";
 import { drawNodes, drawRegions, drawTiles } from "./panels.js";
 import { Past } from "./past.js";
+import { Outlook } from "./schedule.js";
+import { drawStanding, ending } from "./standing.js";
 import { LIVE_MS, Timeline, WINDOW_MS } from "./timeline.js";
 import { drawWorst } from "./worst.js";
 
@@ -35,10 +40,11 @@ const [timeline, heat, alarms, orders] = [
   new Alarms(),
   new Orders(),
 ];
+const [audit, outlook] = [new Audit(), new Outlook()];
 const past = new Past(timeline);
 const charts = new Charts((from, to) => past.show(from, to));
 /** @type {Picture} */
-const picture = { status: null, settings: null, feeders: [], placements: [] };
+const picture = { status: null, settings: null, feeders: [], placements: [], stoppedBy: "" };
 const state = {
   /** @type {number | null} */
   chosen: null,
@@ -59,6 +65,9 @@ const state = {
 };
 
 function draw() {
+  byId("dismiss").hidden = !orders.hasFailed();
+  byId("sign-out").hidden = !state.signedIn;
+  byId("move").hidden = !state.signedIn || aggregator() === location.origin;
   if (!state.signedIn) {
     const unconfirmed = orders.unconfirmed();
     byId("banner").hidden = !unconfirmed.length;
@@ -71,8 +80,9 @@ function draw() {
   else if (now - state.trusted > TRIAL_MS) moveOn();
   main.classList.toggle("frozen", Boolean(late));
   const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];
+  picture.stoppedBy = status ? audit.author(status, "stop") : "";
   alarms.draw(picture, [...orders.unconfirmed(), ...frozen]);
-  byId("stop").hidden = !mayOrder;
+  byId("stop").hidden = byId("order-form").hidden = !mayOrder;
   const isStopped = status?.emergency_stop || status?.regions.some((region) => region.held_devices);
   byId("resume").hidden = !(mayOrder && isStopped);
   if (!status) return;
@@ -85,7 +95,8 @@ function draw() {
   byId("note").title = past.note;
   byId("charts").classList.toggle("past", Boolean(past.timeline));
   drawTiles(status, chosen);
-  drawRegions(status, chosen, mayOrder);
+  drawRegions(status, picture.settings, chosen, mayOrder);
+  drawStanding(picture, audit, mayOrder);
   drawWorst(picture, chosen, state.worstBy);
   drawNodes(status);
   if (past.timeline ? past.timeline !== state.charted : timeline.end)
@@ -95,6 +106,7 @@ function draw() {
 
 function moveOn() {
   tryNextAggregator();
+  past.retry();
   state.trusted = performance.now();
 }
 
@@ -161,12 +173,17 @@ async function fetchLoadsAndSettings() {
   heat.draw(picture.feeders, picture.placements);
 }
 
+async function drawSchedule() {
+  const schedule = await get("schedule", 10_000).catch(() => outlook.say("NOT LIVE."));
+  if (schedule && picture.status) outlook.draw(schedule, picture.status, state.chosen);
+}
+
 function watch() {
   keep("caller", 60_000, async () => {
     const caller = await get("token");
     state.mayOrder = ["operator", "admin"].includes(caller.role);
     state.seesFeeders = caller.role !== "viewer";
-    for (const id of ["feeders", "worst-feeders"]) byId(id).hidden = !state.seesFeeders;
+    for (const id of ["feeders", "worst-feeders", "devices"]) byId(id).hidden = !state.seesFeeders;
     const limits = state.seesFeeders ? "" : ": rounded to 0.1 MW, no feeders";
     byId("caller").textContent = `${caller.name} (${caller.role}${limits})`;
   });
@@ -194,18 +211,22 @@ function watch() {
       ? String(Math.max(page.next ?? timeline.end, timeline.end - LIVE_MS) - (page.next ? 0 : 1000))
       : from;
   });
+  keep("audit", 300, () => audit.follow(picture.status));
+  keep("schedule", 3000, drawSchedule);
   keep("placement", 3000, fetchPlacement);
   keep("feeders", 600, fetchLoadsAndSettings);
 }
 
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
-  const { choose, order, region, by } = target.dataset;
+  const { choose, order, region, by, end } = target.dataset;
   if (choose) {
     state.chosen = state.chosen === Number(choose) ? null : Number(choose);
     past.choose(state.chosen);
+    drawSchedule();
   }
-  if (order) orders.give(order, region, picture);
+  if (order) orders.give(switching(order, region, picture), picture);
+  if (end) orders.give(ending(end), picture);
   state.worstBy = by ?? state.worstBy;
   draw();
 });
@@ -214,6 +235,11 @@ byId("login").addEventListener("submit", (event) => {
   setToken(/** @type {HTMLInputElement} */ (byId("token")).value);
   location.reload();
 });
+byId("dismiss").onclick = () => orders.dismissFailed();
+byId("sign-out").onclick = () => signOut("");
+byId("move").onclick = () => location.assign(`${aggregator()}/#token=${token()}`);
+offerOrders((order) => orders.give(order, picture));
+offerSearch();
 addEventListener("hashchange", () => adoptLinkedToken() && location.reload());
 
 adoptLinkedToken();

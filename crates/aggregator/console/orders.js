@@ -34,6 +34,8 @@ function consequence(order, id, { status, settings }) {
   }
   const region = regions[Number(id)];
   const given = region ? standing(region) : "";
+  if (status?.emergency_stop)
+    return `It will ${order === "arm" ? "start" : "stay off"} when the fleet is resumed.`;
   if (order === "arm")
     return given
       ? `Its devices will at once carry out ${given}.`
@@ -42,7 +44,16 @@ function consequence(order, id, { status, settings }) {
   return `Its devices will return to their own schedules, and stop supporting the frequency.${kept}`;
 }
 
-/** @typedef {{ order: string, region?: string, text: string }} Open */
+/** An arming, a disarming, a stop or a resume. @param {string} name @param {string | undefined} region @param {Picture} picture @returns {Order} */
+export const switching = (name, region, picture) => ({
+  subject: region ? `arming/${region}` : "stop/all",
+  verb: VERBS[name],
+  what: `${VERBS[name]} ${region ? `region ${region}` : "the whole fleet"}`,
+  consequence: consequence(name, region, picture),
+  path: region ? `regions/${region}/${name}` : name,
+});
+
+/** @typedef {{ verb: string, what: string, text: string }} Open */
 
 export class Orders {
   /** By subject: the last order, while it is under way or has failed. It outlives a reload. @type {Map<string, Open>} */
@@ -56,7 +67,7 @@ export class Orders {
     return [...this.#open.values()].flatMap((open) => {
       const since = this.#waiting.get(open)?.since;
       if (since === undefined) return open.text;
-      return performance.now() - since > 1000 ? `NOT CONFIRMED YET: ${inWords(open)}.` : [];
+      return performance.now() - since > 1000 ? `NOT CONFIRMED YET: ${open.what}.` : [];
     });
   }
 
@@ -67,49 +78,57 @@ export class Orders {
    */
   compare(settings, askedAt) {
     for (const [subject, open] of this.#open) {
-      const holds = open.region
-        ? settings.regions[Number(open.region)]?.armed === (open.order === "arm")
-        : settings.emergency_stop === (open.order === "emergency-stop");
+      const [kind, id] = subject.split("/");
+      const holds =
+        (kind === "arming" && settings.regions[Number(id)]?.armed === (open.verb === "Arm")) ||
+        (kind === "stop" && settings.emergency_stop === (open.verb === "Stop"));
       if (holds && askedAt > this.#failedAt && !this.#waiting.has(open)) this.#open.delete(subject);
     }
     this.#save();
   }
 
+  hasFailed() {
+    return [...this.#open.values()].some((open) => !this.#waiting.has(open));
+  }
+
+  dismissFailed() {
+    this.#open = new Map([...this.#open].filter(([, open]) => this.#waiting.has(open)));
+    this.#save();
+  }
+
   /**
-   * @param {string} order @param {string | undefined} region
-   * @param {Picture} picture what the operator saw. No later stop is lifted.
+   * Returns the reply, if the order was confirmed.
+   * @param {Order} order @param {Picture} picture what the operator saw. No later stop is lifted.
    */
-  async give(order, region, picture) {
-    const [givenAt, isStop] = [picture.status?.time ?? 0, order === "emergency-stop"];
-    const what = inWords({ order, region });
-    if (!(await confirmed(what, consequence(order, region, picture), VERBS[order], isStop))) return;
+  async give(order, picture) {
+    const { subject, verb, what } = order;
+    const [givenAt, isStop] = [picture.status?.time ?? 0, verb === "Stop"];
+    if (!(await confirmed(what, order.consequence, verb, isStop))) return;
     const failure = (/** @type {string} */ cause) =>
       `NOT CONFIRMED: ${what}: ${cause}.${isStop ? " Run: nordlicht emergency-stop" : ""}`;
-    const [subject, request] = [region ?? "fleet", new AbortController()];
-    const [earlier, open] = [this.#open.get(subject), { order, region, text: failure("the page was left") }];
-    if (earlier && earlier.order !== order) this.#waiting.get(earlier)?.request.abort();
+    const [earlier, open] = [this.#open.get(subject), { verb, what, text: failure("the page was left") }];
+    const request = new AbortController();
+    if (earlier && earlier.what !== what) this.#waiting.get(earlier)?.request.abort();
     this.#open.set(subject, open);
     this.#waiting.set(open, { since: performance.now(), request });
     this.#save();
     try {
-      const path = region ? `regions/${region}/${order}` : order;
-      await post(path, { everywhere: isStop, givenAt, withdrawn: request.signal });
+      const reply = await post(order, { everywhere: isStop, givenAt, withdrawn: request.signal });
       if (this.#open.get(subject) === open) this.#open.delete(subject);
+      return reply;
     } catch (error) {
       open.text = failure(/** @type {Error} */ (error).message);
       this.#failedAt = performance.now();
+    } finally {
+      this.#waiting.delete(open);
+      this.#save();
     }
-    this.#waiting.delete(open);
-    this.#save();
   }
 
   #save() {
     sessionStorage.setItem("unconfirmed", JSON.stringify([...this.#open]));
   }
 }
-
-/** @param {{ order: string, region?: string }} open */
-const inWords = ({ order, region }) => `${VERBS[order]} ${region ? `region ${region}` : "the whole fleet"}`;
 
 /** @param {string} what @param {string} consequence @param {string} verb @param {boolean} isStop */
 async function confirmed(what, consequence, verb, isStop) {

@@ -85,10 +85,10 @@ function newestOrder(regions) {
   return `${order} ${cause}${ordering.length > byLaw.length ? `; ${ordering.length - byLaw.length} by hand` : ""}`;
 }
 
-/** The first of whatever keeps a region from plain control. @param {Region} region */
-function condition(region) {
+/** The first of whatever keeps a region from plain control. @param {Region} region @param {boolean} armed */
+function condition(region, armed) {
   if (region.controller === null) return make("span", "mark grave", "NO LEASE");
-  if (!region.armed) return mark("disarmed");
+  if (!region.armed) return mark(armed ? "stopped" : "disarmed");
   if (region.held_devices) return make("span", "mark grave", "HELD");
   if (region.not_following) return make("span", "mark grave", "IGNORED");
   if (region.dispatch_missed) return make("span", "mark grave", "MISSED");
@@ -100,14 +100,16 @@ function condition(region) {
   );
 }
 
-/** The buttons carry `data-choose` or `data-order`. @param {Status} status @param {number | null} chosen @param {boolean} mayOrder */
-export function drawRegions(status, chosen, mayOrder) {
+/** The buttons carry `data-choose` or `data-order`. @param {Status} status @param {Settings | null} settings @param {number | null} chosen @param {boolean} mayOrder */
+export function drawRegions(status, settings, chosen, mayOrder) {
   const rows = status.regions.map((region) => {
     const choose = make("button", "", String(region.id));
     choose.dataset.choose = String(region.id);
     choose.setAttribute("aria-pressed", String(region.id === chosen));
-    const order = make("button", "", region.armed ? "Disarm" : "Arm");
-    Object.assign(order.dataset, { order: region.armed ? "disarm" : "arm", region: region.id });
+    // Under a stop, only the settings tell which regions a resume will start.
+    const armed = status.emergency_stop ? settings?.regions[region.id]?.armed !== false : region.armed;
+    const order = make("button", "", armed ? "Disarm" : "Arm");
+    Object.assign(order.dataset, { order: armed ? "disarm" : "arm", region: region.id });
     order.setAttribute("aria-label", `${order.textContent} region ${region.id}`);
     const { asked_w, delivered_w, reserve_up_w, reserve_down_w } = region;
     const cells = [
@@ -118,8 +120,8 @@ export function drawRegions(status, chosen, mayOrder) {
       ...[reserve_up_w, reserve_down_w].map((watts) => megawatts(watts).replace("+", "")),
       percent(region.following),
       coverage(region),
-      condition(region),
-      mayOrder && !status.emergency_stop ? order : "",
+      condition(region, armed),
+      mayOrder ? order : "",
     ];
     return { className: megawattDoubt(region), cells };
   });

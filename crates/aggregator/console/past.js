@@ -38,12 +38,21 @@ export class Past {
       // A year that is still being typed is no time to fetch.
       if (this.#until.valueAsNumber > shown().span) upTo(this.#until.valueAsNumber, shown().span);
     };
+    // A time in the future was cut back to now.
+    this.#until.onblur = () => {
+      this.#until.value = this.timeline ? date(this.timeline.end).replace(" ", "T") : "";
+    };
   }
 
   /** @param {number | null} region */
   choose(region) {
     this.#region = region;
     if (this.timeline) this.show(this.timeline.end - this.timeline.span, this.timeline.end);
+  }
+
+  /** For when another aggregator is taken. */
+  retry() {
+    if (/^(loading|NOT LOADED)/.test(this.note)) this.choose(this.#region);
   }
 
   /** At the finest step that fits, and that retention has left. @param {number} from @param {number} to */

@@ -34,7 +34,8 @@ interface Region extends Aggregate {
   basis: string | null;
   armed: boolean;
   command_frequency_hz: number | null;
-  dispatch: { power_w: number } | null;
+  dispatch: { power_w: number; until: number; streamed: boolean; clamped_to_w: number | null } | null;
+  schedule: { missed: boolean; next_shortfall: object | null } | null;
   setpoint: { activation: number; until: number } | null;
   held_devices: number;
   not_following: boolean;
@@ -68,7 +69,7 @@ interface Gap {
 
 interface Settings {
   emergency_stop: boolean;
-  regions: { armed: boolean }[];
+  regions: { id: number; armed: boolean; droop: { deadband_mhz: number; full_mhz: number } }[];
   limit_w_per_device: number;
   feeder_limits_w: Record<string, number>;
 }
@@ -76,6 +77,7 @@ interface Settings {
 interface Status {
   /** From the reply's header. */
   time: number;
+  map_version: number;
   nodes: ClusterNode[];
   regions: Region[];
   one_copy: number[];
@@ -112,6 +114,7 @@ interface Picture {
   settings: Settings | null;
   feeders: Aggregate[];
   placements: Placement[];
+  stoppedBy: string;
 }
 
 /** One step of the charts. */
@@ -123,4 +126,36 @@ interface Point {
   lacking: boolean;
   activation: number | null;
   loop: number | null;
+}
+
+/** What the page asks the operator, and then posts. A later order on the same `subject` replaces it. */
+interface Order {
+  subject: string;
+  verb: string;
+  what: string;
+  consequence: string;
+  path: string;
+  body?: BodyInit;
+}
+
+interface AuditEntry {
+  number: number;
+  time: number;
+  who: string;
+  order: string;
+}
+
+interface Commitment {
+  region: number;
+  product: string;
+  from: number;
+  until: number;
+  mw: number;
+}
+
+interface Schedule {
+  commitments: Commitment[];
+  shortfalls: { region: number; from: number; up_w: number; down_w: number }[];
+  unchecked_regions: number[];
+  settings_stale: boolean;
 }

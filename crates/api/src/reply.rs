@@ -798,6 +798,9 @@ pub struct AuditEntry {
     /// The token's id, in hexadecimal.
     pub token: String,
     pub order: String,
+    /// What it set, such as `dispatch/3`, `arming/all` or `limit/17`. So the newest entry for a subject names its author.
+    #[serde(default)]
+    pub subject: Option<String>,
 }
 
 /// Orders, oldest first.

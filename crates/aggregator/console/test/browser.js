@@ -39,7 +39,8 @@ export async function click(page, ...names) {
 export async function picture(page, name) {
   // Gains pictures, which show what assertions miss, such as cut-off marks; nothing to measure. Off, since no test
   // reads them. Set it to a folder after changing the layout. See journal/console.md.
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+  if (process.env.SCREENSHOTS)
+    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
 }
 
 export async function finish(page, name) {

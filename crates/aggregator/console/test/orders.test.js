@@ -31,6 +31,11 @@ test("a resume that hangs at a paused aggregator doesn't lift a later stop", asy
   const page = await openAs("operator");
   run("emergency-stop");
   await alarm(page, "EMERGENCY STOP").waitFor();
+  // The other aggregator would end the hang.
+  await page.route(
+    (url) => url.pathname === "/v1/resume" && url.origin !== api,
+    (route) => route.abort(),
+  );
   await whilePaused(
     (node) => api.endsWith(node.public),
     async () => {

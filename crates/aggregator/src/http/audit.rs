@@ -55,12 +55,28 @@ async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPag
         time: entry.at.ms(),
         who: entry.who,
         token: format!("{:016x}", entry.token),
+        subject: subject(&entry.order),
         order: match &entry.note[..] {
             "" => in_words(&entry.order),
             note => format!("{} ({note})", in_words(&entry.order)),
         },
     });
     Ok(Json(AuditPage { entries: entries.collect(), next }))
+}
+
+fn subject(order: &Order) -> Option<String> {
+    let (kind, id) = match *order {
+        Order::EmergencyStop { .. } => ("stop", None),
+        Order::Arm { region, .. } => ("arming", region),
+        Order::Manual { region, .. } | Order::ClearManual { region } => ("setpoint", region),
+        Order::Dispatch { region, .. } | Order::Stream { region, .. } => ("dispatch", Some(region)),
+        Order::ClearDispatch { region } => ("dispatch", region),
+        Order::Droop { region, .. } => ("droop", region),
+        Order::FeederLimit { feeder, .. } => ("limit", Some(feeder)),
+        Order::DefaultLimit { .. } => ("default-limit", None),
+        _ => return None,
+    };
+    Some(format!("{kind}/{}", id.map_or("all".to_owned(), |id| id.to_string())))
 }
 
 fn in_words(order: &Order) -> String {

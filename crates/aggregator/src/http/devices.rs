@@ -47,6 +47,8 @@ struct Device {
     /// `direct`, `concentrator` or `tunnel`, as it last told its gateway, which it does every 20 s.
     #[schema(value_type = Option<String>)]
     connection: Option<Connection>,
+    /// Whether its newest reading says that it follows a command. Null if that is old.
+    following: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -90,7 +92,7 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
         answers.retain(Result::is_ok);
     }
     let contact = answers.into_iter().reduce(|a, b| Ok(latest(a?, b?))).expect("it has had a seat")?;
-    let Contact { since_ms, heard_ms, refused, connection } = contact;
+    let Contact { since_ms, heard_ms, refused, connection, following } = contact;
     let enrolled_until = (!term.is_open()).then(|| term.until.start_ms());
     let state = if enrolled_until.is_some() {
         DeviceState::Revoked
@@ -112,15 +114,17 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
         watched_since: since_ms,
         last_heard: heard_ms,
         connection,
+        following,
         last_refusal: refused.map(|(time, cause)| DeviceRefusal { time, cause }),
     }))
 }
 
 fn latest(a: Contact, b: Contact) -> Contact {
     let refused = b.refused.into_iter().chain(a.refused).max_by_key(|(time, _)| *time);
-    let connection = if b.heard_ms > a.heard_ms { b.connection } else { a.connection };
+    let Contact { connection, following, .. } = if b.heard_ms > a.heard_ms { b } else { a };
     Contact {
         connection,
+        following,
         since_ms: a.since_ms.max(b.since_ms),
         heard_ms: a.heard_ms.max(b.heard_ms),
         refused,

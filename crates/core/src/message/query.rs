@@ -75,6 +75,7 @@ pub struct Recount {
 pub struct Contact {
     pub since_ms: u64,
     pub heard_ms: Option<u64>,
+    pub following: Option<bool>,
     pub connection: Option<Connection>,
     pub refused: Option<(u64, Cause)>,
 }

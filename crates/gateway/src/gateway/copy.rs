@@ -188,7 +188,11 @@ impl Gateway {
             QueryMessage::AskContact { id, feeder, seat } => {
                 let answer = match self.feeders.jobs([(feeder, ())].into_iter()).pop() {
                     Some((owned, ledger, ())) => {
-                        QueryMessage::Contact { id, contact: owned.intake.contacts.of(seat, ledger) }
+                        let following = owned.intake.headrooms.following(seat as usize);
+                        QueryMessage::Contact {
+                            id,
+                            contact: owned.intake.contacts.of(seat, ledger, following),
+                        }
                     }
                     None => {
                         QueryMessage::Failed { id, cause: format!("feeder {feeder} is moving; try again") }

@@ -47,7 +47,7 @@ impl Contacts {
     }
 
     /// The ledger knows of the last minutes before this gateway owned the feeder.
-    pub fn of(&self, seat: SeatId, ledger: &mut Ledger) -> Contact {
+    pub fn of(&self, seat: SeatId, ledger: &mut Ledger, following: Option<bool>) -> Contact {
         let ms = |second: u32| u64::from(second) * 1000;
         let heard = self.heard.get(seat as usize).copied().filter(|second| *second > 0).or_else(|| {
             let mut windows = (0..HORIZON_WINDOWS).map(|back| self.since.minus(back));
@@ -61,6 +61,7 @@ impl Contacts {
         Contact {
             since_ms: self.since.start_ms(),
             heard_ms: heard.map(ms),
+            following,
             connection: self.connections.get(seat as usize).copied().flatten(),
             refused: refused.map(|(second, cause)| (ms(second), cause)),
         }

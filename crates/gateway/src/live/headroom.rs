@@ -43,6 +43,10 @@ pub struct Headrooms {
 }
 
 impl Headrooms {
+    pub fn following(&self, seat: usize) -> Option<bool> {
+        self.seats.get(seat)?.following()
+    }
+
     /// Whether to open another frame. More than one for each seat in 50 ms are a flood.
     pub fn admit(&mut self, seat: usize, seats: usize) -> bool {
         prefetch_at(&self.seats, seat);

@@ -65,6 +65,10 @@ impl Latest {
         Self { reading, time_ms, ..*self }
     }
 
+    pub fn following(&self) -> Option<bool> {
+        self.has_reading().then(|| self.is_in(Mode::Following))
+    }
+
     /// Forgets a reading that is too old to count.
     pub fn expire(&mut self, now: ClusterTime) {
         if self.age_ms(now.ms() as u32) >= SILENT_MS {

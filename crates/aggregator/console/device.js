@@ -1,0 +1,30 @@
+// Finding one device.
+
+import { get } from "./api.js";
+import { byId, date, make } from "./dom.js";
+
+/** @param {string} id @returns {Promise<string[][]>} */
+async function facts(id) {
+  const it = await get(`devices/${id}`, 10_000);
+  const none = `none since ${date(it.watched_since)}`;
+  return [
+    ["State", it.state],
+    ["Place", `feeder ${it.feeder}, region ${it.region}, gateway ${it.gateway}`],
+    ["Connection", it.connection ?? "unknown"],
+    ["Follows commands", it.following === null ? "unknown" : it.following ? "yes" : "no"],
+    ["Last reading, UTC", it.last_heard ? date(it.last_heard) : none],
+    ["Last refusal", it.last_refusal ? `${it.last_refusal.cause}, ${date(it.last_refusal.time)}` : none],
+  ];
+}
+
+export function offerSearch() {
+  byId("find").onsubmit = async (event) => {
+    event.preventDefault();
+    const id = /** @type {HTMLInputElement} */ (byId("device-id")).value;
+    byId("device").replaceChildren();
+    const found = [["Device", id], ...(await facts(id).catch((error) => [["Error", error.message]]))];
+    byId("device").replaceChildren(
+      ...found.flatMap(([name, value]) => [make("dt", "", name), make("dd", "", value)]),
+    );
+  };
+}

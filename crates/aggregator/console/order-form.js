@@ -1,0 +1,125 @@
+// The form for orders that have values.
+
+import { byId, make } from "./dom.js";
+
+/** @typedef {Record<string, number>} Values */
+/** @typedef {{ name: string, fields: Record<string, string>, order: (values: Values) => [string, string, object] }} Kind */
+
+const REGION = { id: "Region" };
+const LENGTH = { for_s: "For, s" };
+/** @param {number} amount */
+const way = (amount) => (amount ? `, which ${amount > 0 ? "raises" : "lowers"} the frequency` : "");
+
+/** Each `order` gives its words, its path and its body. @type {Record<string, Kind>} */
+const KINDS = {
+  dispatch: {
+    name: "Dispatch",
+    fields: { ...REGION, mw: "MW", ...LENGTH, ramp_s: "Ramp, s" },
+    order: ({ id, ...body }) => [
+      `Dispatch ${body.mw} MW in region ${id} for ${body.for_s} s${way(body.mw)}`,
+      `regions/${id}/dispatch`,
+      body,
+    ],
+  },
+  setpoint: {
+    name: "Setpoint",
+    fields: { ...REGION, percent: "Activation, %", ...LENGTH },
+    order: ({ id, percent, for_s }) => [
+      `Hold region ${id} at ${percent}% for ${for_s} s${way(percent)}`,
+      `regions/${id}/setpoint`,
+      { activation: percent / 100, for_s },
+    ],
+  },
+  droop: {
+    name: "Droop",
+    fields: { ...REGION, deadband_mhz: "Deadband, mHz", full_mhz: "Full, mHz" },
+    order: ({ id, ...body }) => [
+      `Set the droop of region ${id} from ${body.deadband_mhz} to ${body.full_mhz} mHz`,
+      `regions/${id}/droop`,
+      body,
+    ],
+  },
+  limit: {
+    name: "Feeder limit",
+    fields: { id: "Feeder", kw: "kW" },
+    order: ({ id, kw }) => [
+      `Limit feeder ${id} to ${kw} kW`,
+      `feeders/${id}/limit`,
+      { limit_w: Math.round(kw * 1e3) },
+    ],
+  },
+  "default-limit": {
+    name: "Default limit",
+    fields: { w_per_device: "W for each device" },
+    order: (body) => [`Limit feeders to ${body.w_per_device} W for each device`, "default-limit", body],
+  },
+  "clear-schedule": {
+    name: "Clear a schedule",
+    fields: REGION,
+    order: ({ id }) => [`Clear the whole schedule of region ${id}`, `regions/${id}/schedule/clear`, {}],
+  },
+};
+
+/** @param {string} label @param {Partial<HTMLInputElement>} properties */
+const field = (label, properties) =>
+  make("label", "", `${label} `, Object.assign(make("input", ""), { required: true, ...properties }));
+
+/** @param {string} kind */
+function fieldsOf(kind) {
+  if (kind in KINDS)
+    return Object.entries(KINDS[kind].fields).map(([name, label]) =>
+      field(label, { name, type: "number", step: "any" }),
+    );
+  const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+  return [field("CSV", { name: "file", type: "file" }), field("Time zone", { name: "zone", value: zone })];
+}
+
+/** @param {string} kind @param {FormData} form @returns {[string, string, BodyInit]} */
+function read(kind, form) {
+  if (kind in KINDS) {
+    const values = Object.keys(KINDS[kind].fields).map((name) => [name, Number(form.get(name))]);
+    const [what, path, body] = KINDS[kind].order(Object.fromEntries(values));
+    return [what, path, JSON.stringify(body)];
+  }
+  const [file, zone] = [/** @type {File} */ (form.get("file")), String(form.get("zone"))];
+  return [
+    `Load the schedule ${file.name}, with times in ${zone}`,
+    `schedule?zone=${encodeURIComponent(zone)}`,
+    new Blob([file]),
+  ];
+}
+
+/** @param {(order: Order) => Promise<{ runs_out_in_s?: number } | undefined>} give */
+export function offerOrders(give) {
+  const form = /** @type {HTMLFormElement} */ (byId("order-form"));
+  const [kind, force] = [
+    /** @type {HTMLSelectElement} */ (byId("kind")),
+    /** @type {HTMLInputElement} */ (byId("force")),
+  ];
+  kind.append(
+    ...Object.entries(KINDS).map(([id, { name }]) => new Option(name, id)),
+    new Option("Load a schedule", "schedule"),
+  );
+  const showFields = () => byId("fields").replaceChildren(...fieldsOf(kind.value));
+  kind.onchange = showFields;
+  showFields();
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const data = new FormData(form);
+    const [what, plain, body] = read(kind.value, data);
+    const path = force.checked ? `${plain}${plain.includes("?") ? "&" : "?"}force=true` : plain;
+    const consequence = `It replaces any such order before it.${force.checked ? " It is not checked for mistakes." : ""}`;
+    [force.checked, byId("granted").textContent] = [false, ""];
+    const reply = await give({
+      subject: `${kind.value}/${data.get("id") ?? "all"}`,
+      verb: "Give",
+      what,
+      consequence,
+      path,
+      body,
+    });
+    const empty =
+      typeof reply?.runs_out_in_s === "number" ? ` THE ENERGY RUNS OUT after ${reply.runs_out_in_s} s.` : "";
+    if (reply) byId("granted").textContent = `Done: ${what}.${empty}`;
+  };
+}

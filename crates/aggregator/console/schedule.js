@@ -1,0 +1,74 @@
+// What is committed today and tomorrow, against the present reserve.
+
+import { AXIS, inUtc, place } from "./charts.js";
+import { byId, date, some } from "./dom.js";
+import { total } from "./timeline.js";
+
+const QUARTER_MS = 900_000;
+const QUARTERS = 192;
+
+/** The megawatts committed one way at a time. @param {Commitment[]} commitments @param {number} time @param {"up" | "down"} way */
+function committed(commitments, time, way) {
+  const other = way === "up" ? /_down$/ : /_up$|^ffr$/;
+  const running = commitments.filter((it) => it.from <= time && time < it.until && !other.test(it.product));
+  return running.reduce((sum, it) => sum + it.mw, 0);
+}
+
+export class Outlook {
+  /** @type {import("uplot")} */
+  #plot;
+
+  constructor() {
+    const paths = window.uPlot.paths.stepped?.({ align: 1 });
+    const sold = { stroke: "#c39bff", fill: "#c39bff40", paths, points: { show: false } };
+    const reserve = { stroke: "#93a4b8", dash: [4, 3], points: { show: false } };
+    /** @type {import("uplot").Axis.DynamicValues} */
+    const values = (_, times) => times.map((time) => date(time * 1000).slice(5, 16));
+    this.#plot = place("commitments", {
+      width: 400,
+      height: 150,
+      legend: { show: false },
+      cursor: { show: false },
+      tzDate: inUtc,
+      axes: [
+        { ...AXIS, size: 26, space: 100, values },
+        { ...AXIS, size: 52 },
+      ],
+      series: [{}, sold, sold, reserve, reserve],
+    });
+  }
+
+  /** @param {Schedule} schedule @param {Status} status @param {number | null} chosen a region */
+  draw(schedule, status, chosen) {
+    const isShown = (/** @type {number} */ region) => (chosen ?? region) === region;
+    const first = status.time - (status.time % QUARTER_MS);
+    const times = Array.from({ length: QUARTERS + 1 }, (_, quarter) => first + quarter * QUARTER_MS);
+    const sold = schedule.commitments.filter((it) => isShown(it.region) && it.from <= times[QUARTERS]);
+    const { reserve_up_w: up, reserve_down_w: down } = total(status.regions.filter((it) => isShown(it.id)));
+    this.#plot.setData([
+      times.map((time) => time / 1000),
+      times.map((time) => committed(sold, time, "up")),
+      times.map((time) => -committed(sold, time, "down")),
+      times.map(() => up && up / 1e6),
+      times.map(() => down && -down / 1e6),
+    ]);
+    const short = schedule.shortfalls
+      .filter((it) => isShown(it.region))
+      .map(
+        (it) =>
+          `${it.region} from ${date(it.from).slice(0, 16)} (${(Math.max(it.up_w, it.down_w) / 1e6).toFixed(3)} MW short)`,
+      );
+    const unchecked = schedule.unchecked_regions.filter(isShown);
+    const troubles = [
+      short.length && `NOT COVERED: ${some("region", short)}.`,
+      unchecked.length && `RESERVE UNKNOWN: ${some("region", unchecked)}.`,
+      schedule.settings_stale && "Orders may be missing.",
+    ].filter(Boolean);
+    this.say(troubles.join(" "), sold.length ? "The present reserve covers it." : "Nothing is committed.");
+  }
+
+  /** @param {string} trouble */
+  say(trouble, otherwise = "") {
+    Object.assign(byId("shortfalls"), { textContent: trouble || otherwise, className: trouble && "bad" });
+  }
+}

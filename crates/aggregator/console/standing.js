@@ -1,0 +1,65 @@
+// The orders in force, each with its value, end and author.
+
+import { byId, count, date, fillTable, make, share, signed } from "./dom.js";
+
+/** A button's `data-end` names what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {boolean} mayOrder */
+export function drawStanding({ status, settings }, audit, mayOrder) {
+  if (!status || !settings) return;
+  /** @type {{ className: string, cells: (Node | string)[] }[]} */
+  const rows = [];
+  /** @param {string} name @param {string} kind @param {number | "all"} id @param {string} value @param {number} [until] */
+  const add = (name, kind, id, value, until) => {
+    const place = id === "all" ? "all" : `${kind === "limit" ? "feeder" : "region"} ${id}`;
+    const end = make("button", "", "End");
+    end.dataset.end = `${kind}/${id}`;
+    end.setAttribute("aria-label", `End the ${kind} of ${place}`);
+    const mayEnd = mayOrder && ["setpoint", "dispatch", "limit"].includes(kind);
+    const author = audit.author(status, kind, id) || "–";
+    rows.push({
+      className: "",
+      cells: [name, place, value, until ? date(until) : "–", author, mayEnd ? end : ""],
+    });
+  };
+  if (status.emergency_stop) add("Emergency stop", "stop", "all", "");
+  for (const { id, armed } of settings.regions) if (!armed) add("Disarmed", "arming", id, "");
+  for (const { id, armed, setpoint, dispatch } of status.regions) {
+    if (setpoint)
+      add(
+        "Setpoint",
+        "setpoint",
+        id,
+        share(setpoint.activation) + (armed ? "" : ", suspended"),
+        setpoint.until,
+      );
+    if (!dispatch) continue;
+    const clamp =
+      dispatch.clamped_to_w === null ? "" : `, clamped to ${signed(dispatch.clamped_to_w / 1e6, 3)}`;
+    const value = `${signed(dispatch.power_w / 1e6, 3)} MW${armed && !setpoint ? clamp : ", suspended"}`;
+    add(dispatch.streamed ? "Stream" : "Dispatch", "dispatch", id, value, dispatch.until);
+  }
+  const laws = settings.regions.map(({ droop }) => `${droop.deadband_mhz} to ${droop.full_mhz} mHz`);
+  if (new Set(laws).size === 1) add("Droop", "droop", "all", laws[0]);
+  else for (const [id, law] of laws.entries()) add("Droop", "droop", id, law);
+  add("Default limit", "default-limit", "all", `${count(settings.limit_w_per_device)} W a device`);
+  for (const [id, watts] of Object.entries(settings.feeder_limits_w))
+    add("Limit", "limit", Number(id), `${count(watts / 1e3)} kW`);
+  fillTable(byId("standing"), rows);
+}
+
+/** @param {string} subject @returns {Order} */
+export function ending(subject) {
+  const [kind, id] = subject.split("/");
+  const order = {
+    subject,
+    verb: "End",
+    what: `End the ${kind} of ${kind === "limit" ? "feeder" : "region"} ${id}`,
+  };
+  return kind === "limit"
+    ? {
+        ...order,
+        path: `feeders/${id}/limit`,
+        body: '{"limit_w":null}',
+        consequence: "It returns to the default limit.",
+      }
+    : { ...order, path: `regions/${id}/${kind}/clear`, consequence: "It ends at once, without a ramp." };
+}

@@ -1,0 +1,76 @@
+// Orders with values, the schedule, the audit log and one device.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { alarm, api, click, finish, openAs } from "./browser.js";
+import { run, status, whilePaused } from "./cluster.js";
+
+async function give(page, kind, fields) {
+  await page.getByLabel("Kind of order").selectOption({ label: kind });
+  for (const [label, value] of Object.entries(fields))
+    await page.locator("#fields").getByLabel(label).fill(String(value));
+  await click(page, "Give order", "Give");
+}
+
+const row = (page, table, hasText) => page.locator(`${table} tr`, { hasText }).first();
+
+test("an order shows with its value, end and author, and can be ended", async () => {
+  const page = await openAs("operator", "Night <b>shift");
+  await give(page, "Setpoint", { Region: 3, Activation: -25, "For, s": 600 });
+  await row(page, "#standing", /Setpointregion 3−25%\d{4}-.*Night <b>shift/).waitFor();
+  assert.equal(status().regions[3].setpoint.activation, -0.25);
+  await give(page, "Dispatch", { Region: 4, MW: 0.01, "For, s": 600, Ramp: 0 });
+  await row(page, "#standing", /Dispatchregion 4\+0.010 MW.*Night/).waitFor();
+  await give(page, "Feeder limit", { Feeder: 7, kW: 45 });
+  await row(page, "#standing", /Limitfeeder 745 kW.*Night/).waitFor();
+  await row(page, "#audit", "limit feeder 7 to 45000 W").waitFor();
+  for (const what of ["setpoint of region 3", "dispatch of region 4", "limit of feeder 7"]) {
+    await click(page, `End the ${what}`, "End");
+    await page.getByLabel(`End the ${what}`).waitFor({ state: "detached" });
+  }
+  assert.deepEqual([status().regions[3].setpoint, status().regions[4].dispatch], [null, null]);
+
+  await give(page, "Dispatch", { Region: 4, MW: 900, "For, s": 60, Ramp: 0 });
+  await alarm(page, /NOT CONFIRMED: Dispatch 900 MW.*reserve/).waitFor();
+  await click(page, "Dismiss failed orders");
+  await alarm(page, "NOT CONFIRMED").waitFor({ state: "detached" });
+
+  const tomorrow = new Date(Date.now() + 86_400_000).toISOString().slice(0, 10);
+  const buffer = Buffer.from(`region;product;from;mw\r\n2;fcr_n;${tomorrow} 12:00;50\r\n`);
+  await page.getByLabel("Kind of order").selectOption("schedule");
+  await page
+    .getByLabel("CSV")
+    .setInputFiles({ name: "plan.csv", mimeType: "application/vnd.ms-excel", buffer });
+  await page.getByLabel("even if").check();
+  await click(page, "Give order", "Give");
+  await page.getByText(`NOT COVERED: region 2 from ${tomorrow} 06:30`).waitFor();
+
+  await page.getByLabel("Device id").fill("0");
+  await click(page, "Find");
+  await page.locator("#device", { hasText: /reporting.*feeder 0.*concentrator.*commandsyes/ }).waitFor();
+  await finish(page, "control-room");
+  run("schedule", "clear", "2");
+});
+
+test("under a stop a region can be held back, and a resume gets past a paused aggregator", async () => {
+  const page = await openAs("operator", "Day shift");
+  await page.setViewportSize({ width: 390, height: 800 });
+  await click(page, "Emergency stop", "Stop");
+  await alarm(page, /EMERGENCY STOP.*By Day shift/).waitFor();
+  const stop = await page.locator("#stop").boundingBox();
+  assert.ok(stop.x + stop.width <= 390);
+  await click(page, "Disarm region 5", "Disarm");
+  await page.locator('[aria-label="Arm region 5"]:focus').waitFor();
+  assert.equal(await page.locator("#regions .mark", { hasText: "STOPPED" }).count(), 11);
+  await whilePaused(
+    (node) => api.endsWith(node.public),
+    async () => {
+      await click(page, "Resume", "Resume");
+      await alarm(page, "EMERGENCY STOP").waitFor({ state: "detached" });
+    },
+  );
+  await alarm(page, "DISARMED: region 5.").waitFor();
+  await click(page, "Sign out");
+  assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), "");
+  await finish(page, "phone");
+});
