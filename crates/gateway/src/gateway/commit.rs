@@ -8,7 +8,7 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
 use crate::feeder::Feeder;
-use crate::intake::pool;
+use crate::intake::{Closing, pool};
 use crate::replication::PendingAcks;
 
 impl Gateway {
@@ -17,13 +17,16 @@ impl Gateway {
         let (floor, credit, workers) =
             (self.feeders.floor(), self.budget.credit(), self.workers_for(feeders.len()));
         self.commits += 1;
-        let (number, replication) = (self.commits, &self.replication);
+        let (number, replication, me) = (self.commits, &self.replication, self.me.index);
+        let map = self.view.as_ref().map(|(map, _)| map);
+        let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
-                let receipts = owned.intake.close((floor, time.window()), ledger, credit, &mut worker.unique);
+                let closing = Closing { number, time, floor, credit, has_next: is_mine(owned.feeder) };
+                let receipts = owned.intake.close(closing, ledger, &mut worker.unique);
                 let owed = replication.owed_marks(owned.placement.copy);
                 *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks));
             }
@@ -84,6 +87,7 @@ impl Gateway {
                 if pending.fresh.first().is_some_and(|oldest| *oldest < settled) {
                     self.counters.shed_acks += std::mem::take(&mut pending.receipts).count() as u64;
                 }
+                self.keep_pace(now, &mut pending, has_restarted);
                 let from = differing.partition_point(|(feeder, _)| *feeder < pending.feeder);
                 let to = differing.partition_point(|(feeder, _)| *feeder <= pending.feeder);
                 self.complete_batch(now, sent.peer, pending, compared_from, &differing[from..to]);
@@ -95,6 +99,20 @@ impl Gateway {
         while let Some(sent) = self.replication.overdue(now) {
             self.counters.copies_unconfirmed += 1;
             sent.pending.iter().for_each(|pending| self.give_up(pending));
+        }
+    }
+
+    /// Drops a saved commit's acks if they also name readings of the one before, and those may not be on two disks.
+    fn keep_pace(
+        &mut self,
+        now: Mono,
+        PendingAcks { feeder, receipts, .. }: &mut PendingAcks,
+        has_restarted: bool,
+    ) {
+        let taking = self.feeders.taking(*feeder).zip(self.member.time(now));
+        let follows = taking.is_some_and(|(owned, time)| owned.intake.pace.on_saved(receipts, time));
+        if receipts.rests_on.is_some() && (has_restarted || !follows) {
+            self.counters.shed_acks += receipts.cancel() as u64;
         }
     }
 

@@ -414,7 +414,7 @@ mod tests {
         gateway.on_message(now, coordinator, Message::Member(MemberMessage::Echo(echo)), &mut out);
         for _ in 0..3 {
             let sources = vec![([127, 0, 0, 1], 1).into()];
-            let mut receipts = Receipts { sources, readings: 5000, ..Receipts::default() };
+            let mut receipts = Receipts { sources, named: 5000, ..Receipts::default() };
             (0..5000).for_each(|_| {
                 receipts.acks.push(Receipt { source: 0, draft: [0; Ack::LEN], key: Key([0; 16]) })
             });

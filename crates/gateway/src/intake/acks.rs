@@ -1,5 +1,6 @@
 //! Turns what an intake has taken since its last commit into drafts of acks.
 
+use nordlicht_core::ClusterTime;
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_at;
 use nordlicht_store::Row;
@@ -45,6 +46,18 @@ impl LiveBit {
         Self { dense, bit: bit(dense, step, head.slot()) }
     }
 
+    /// The oldest window of some dense bits, and the bits from it on.
+    #[inline]
+    fn from_oldest(first: Window, bits: u32) -> (Window, u32) {
+        (first.plus(bits.trailing_zeros().into()).minus(Self::WINDOWS_BEFORE), bits >> bits.trailing_zeros())
+    }
+
+    /// The reverse, for young readings and another `first`.
+    #[inline]
+    fn moved((oldest, bits): (Window, u32), first: Window) -> u32 {
+        bits << (oldest.0 + Self::WINDOWS_BEFORE - first.0)
+    }
+
     /// The first window and the slots of an ack with these bits.
     #[inline]
     fn named(first: Window, dense: bool, bits: u32) -> (Window, u32) {
@@ -52,6 +65,18 @@ impl LiveBit {
         let unused = before.min(bits.trailing_zeros().into());
         (first.minus(before - unused), bits >> unused)
     }
+}
+
+/// The commit for which an intake is closed.
+#[derive(Clone, Copy)]
+pub struct Closing {
+    /// Higher in each later commit, and never 0.
+    pub number: u64,
+    pub time: ClusterTime,
+    pub floor: Window,
+    pub credit: Credit,
+    /// Another commit will follow, since the feeder is not being handed over.
+    pub has_next: bool,
 }
 
 /// What the acks of one commit share.
@@ -75,13 +100,10 @@ impl Drafter {
 impl Intake {
     /// Drafts the acks for everything taken since the last commit, and starts the next. `ledger` must have counted the rows.
     #[inline(never)]
-    pub fn close(
-        &mut self,
-        (floor, now): (Window, Window),
-        ledger: &Ledger,
-        credit: Credit,
-        unique: &mut u64,
-    ) -> Receipts {
+    pub fn close(&mut self, closing: Closing, ledger: &Ledger, unique: &mut u64) -> Receipts {
+        let (Closing { number, time, floor, credit, has_next }, now) = (closing, closing.time.window());
+        let mut receipts =
+            self.pace.begin((number, time), has_next, self.seat_states.len(), self.rows.len() as u64);
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
         // By seat, that of its new rows which no note covers.
@@ -93,13 +115,14 @@ impl Intake {
             self.answer(ask, live);
         }
 
-        let mut receipts = Receipts { readings: self.rows.len() as u64, ..Receipts::default() };
-        receipts.acks.reserve(self.rows.len().min(self.seat_states.len()) + self.late.len());
+        if !self.pace.holds() {
+            receipts.acks.reserve(self.rows.len().min(self.seat_states.len()) + self.late.len());
+        }
         let mut drafter = Drafter { feeder: self.feeder, credit, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
         self.ration.on_commit(self.seat_states.len());
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
-        receipts.stretches.extend(live.into_iter().filter(|_| !self.rows.is_empty()));
+        receipts.stretches.extend(live.into_iter().filter(|_| receipts.named > 0));
         for (seat, fingerprint) in (0..).zip(fingerprints) {
             prefetch_at(&self.seat_states, seat as usize + SEATS_AHEAD);
             let seat_state = &mut self.seat_states[seat as usize];
@@ -109,6 +132,11 @@ impl Intake {
                 seat_state.sender = None;
             } else {
                 self.contacts.on_heard(seat);
+                let from_oldest = LiveBit::from_oldest(self.first, slots);
+                let Some(fingerprint) = self.pace.ack(seat, from_oldest, dense, fingerprint) else {
+                    seat_state.slots = LiveBit::moved(from_oldest, now.minus(1));
+                    continue;
+                };
                 let (first, slots) = LiveBit::named(self.first, dense, slots);
                 let note = Note { seat, source, first, slots, dense, fingerprint };
                 let draft = receipts.acks.add(source, key);
@@ -150,7 +178,9 @@ impl Intake {
         self.late.clear();
         self.rows.clear();
         (self.first, self.joins) = (now.minus(1), 0);
-        receipts.sources = std::mem::take(&mut self.sources);
+        receipts.named -= self.pace.waiting();
+        receipts.sources =
+            if self.pace.waiting() > 0 { self.sources.clone() } else { std::mem::take(&mut self.sources) };
         receipts
     }
 
@@ -158,7 +188,7 @@ impl Intake {
     fn answer(&mut self, Ask { stretch, seat, from }: Ask, live: [Stretch; 2]) {
         let SeatState { source, slots, .. } = self.seat_states[seat as usize];
         let live_source = (slots != 0 && self.sources[source as usize] == from).then_some(source);
-        if live_source.is_none() || !live.contains(&stretch) {
+        if live_source.is_none() || self.pace.holds() || !live.contains(&stretch) {
             let source = live_source.unwrap_or_else(|| self.source(from, true));
             self.late.push(Note { seat, source, first: stretch.windows().start, ..Note::default() });
         }

@@ -4,6 +4,7 @@ mod acks;
 pub mod admission;
 mod contacts;
 mod next_keys;
+mod pace;
 pub mod pool;
 mod readings;
 mod rejects;
@@ -24,9 +25,11 @@ use nordlicht_wire::{
     Window,
 };
 
+pub use self::acks::Closing;
 use self::acks::Note;
 use self::contacts::Contacts;
 use self::next_keys::NextKeys;
+use self::pace::Pace;
 use self::summaries::Summaries;
 use crate::budget::Class;
 use crate::counters::Counters;
@@ -127,6 +130,7 @@ pub struct Intake {
     ration: Ration,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
+    pub pace: Pace,
     pub summaries: Summaries,
     /// Disputed duplicates that the log has, and those whose slot has another reading.
     repeats: Vec<Note>,
@@ -151,6 +155,7 @@ impl Intake {
             ration: Ration::default(),
             sources,
             late,
+            pace: Pace::default(),
             repeats,
             summaries: Summaries::new(now),
             rivals,

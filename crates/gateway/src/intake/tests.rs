@@ -1,5 +1,7 @@
 //! What an intake does with each kind of frame.
 
+mod pace;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use crate::disk::recall::recall;
 use crate::feeder::Ledger;
 use crate::intake::pool::Worker;
 use crate::intake::seats::vouching::Vouched;
-use crate::intake::{self, Context, Intake};
+use crate::intake::{self, Closing, Context, Intake};
 use crate::replication::receipts::Receipts;
 
 const MASTER: MasterKey = MasterKey([7; 32]);
@@ -30,6 +32,7 @@ struct Bench {
     worker: Worker,
     affords: Class,
     now_ms: u64,
+    commits: u64,
     /// The port that frames come from.
     port: u16,
     store: Store,
@@ -57,7 +60,7 @@ fn bench() -> Bench {
     let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     let mut vouched = Vouched::default();
     vouched.extend(Window::NEVER, SeatSet::default());
-    Bench { vouched, intake, table, ledger, worker, affords, now_ms: NOW_MS, port: 1, store }
+    Bench { vouched, intake, table, ledger, worker, affords, now_ms: NOW_MS, commits: 0, port: 1, store }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -111,12 +114,10 @@ impl Bench {
             self.worker.counters.readings_recalled += recall.readings;
             self.intake.on_recalled(recall, &mut self.worker.counters);
         }
-        self.intake.close(
-            (Window(0), Window::of_ms(self.now_ms)),
-            &self.ledger,
-            Credit::whole(CREDIT),
-            &mut 0,
-        )
+        self.commits += 1;
+        let (time, credit) = (ClusterTime(self.now_ms * 1000), Credit::whole(CREDIT));
+        let closing = Closing { number: self.commits, time, floor: Window(0), credit, has_next: true };
+        self.intake.close(closing, &self.ledger, &mut 0)
     }
 
     /// The acks of a commit that both gateways agree on, each with the port that it goes to.

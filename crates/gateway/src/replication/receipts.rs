@@ -77,15 +77,20 @@ fn seat_of(draft: &[u8; Ack::LEN]) -> SeatId {
 /// One feeder's acks of one commit.
 #[derive(Default)]
 pub struct Receipts {
+    /// Its number, and that of the one before if that has left acks to it.
+    pub commit: u64,
+    pub rests_on: Option<u64>,
     pub sources: Vec<SocketAddr>,
-    /// They name as saved only readings of this commit.
+    /// They name as saved only readings of those two commits.
     pub acks: Acks,
     /// Those of their summaries.
     pub stretches: BTreeSet<Stretch>,
     /// For disputed duplicates, each with the first window and the slots that it names.
     pub repeats: Vec<(Receipt, Window, u32)>,
-    /// The new readings. Of acks that are split, the part that leaves last has them.
+    /// The commit's new readings.
     pub readings: u64,
+    /// The readings that get their first ack. Of acks that are split, the part that leaves last has them.
+    pub named: u64,
 }
 
 impl Receipts {
@@ -128,8 +133,14 @@ impl Receipts {
                 acks.push(Receipt { source, draft, key });
             }
         }
-        let (sources, readings) = (self.sources.clone(), std::mem::take(&mut self.readings));
-        Some(Self { sources, acks: taken, readings, ..Self::default() })
+        let (sources, named) = (self.sources.clone(), std::mem::take(&mut self.named));
+        Some(Self { sources, acks: taken, named, ..Self::default() })
+    }
+
+    /// Drops all acks but the repeats, and returns how many.
+    pub fn cancel(&mut self) -> usize {
+        self.named = 0;
+        std::mem::take(&mut self.acks).drafts.len()
     }
 
     pub fn count(&self) -> usize {
@@ -178,7 +189,7 @@ impl AckQueue {
             self.sent += usize::from(run.start == run.end);
         }
         if self.sent == runs.len() {
-            counters.readings_acked += receipts.readings;
+            counters.readings_acked += receipts.named;
             self.queue.pop_front();
             self.sent = 0;
         }
