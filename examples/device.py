@@ -30,7 +30,7 @@ Address = tuple[str, int]
 
 MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
 READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x54, 0x60
-COMMAND, KEY_LIST, HEADROOM, VOTE, BATCH = 0x80, 0x90, 0xB0, 0xC0, 0xE0
+COMMAND, KEY_LIST, HEADROOM, VOTE, BATCH, LIVE_BATCH = 0x80, 0x90, 0xB0, 0xC0, 0xE0, 0xF0
 STRETCH = 25
 LENGTHS = {ACK: 58, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
@@ -246,6 +246,11 @@ class Reading:
     edition: int
     sent: int
     moved: bool = False
+    waited: int = 0  # Windows, for its live batch.
+
+    def stands_for(self, new: "Reading") -> bool:
+        old_w, new_w = ([int.from_bytes(it.values[3:], "little", signed=True)] for it in (self, new))
+        return (self.values[2], self.edition) == (new.values[2], new.edition) and not has_changed(old_w, new_w)
 
     def print(self) -> int:
         """What it adds to an ack's fingerprint."""
@@ -307,6 +312,9 @@ class Device:
         self.known: dict[int, int] = {}  # By stretch, the fingerprint of the readings that are known to be saved.
         self.sampled_window = self.next_window = self.answered_sent = self.answered_window = 0
         self.credit, self.acked, self.is_refused = 256, now, False
+        self.batches = False
+        self.unsent: list[Reading] = []
+        self.last_sent: Reading | None = None
         self.frequency_mhz = self.voted_mhz = 50_000
         self.has_read = False
         self.headroom: tuple[int, int, int] | None = None
@@ -402,7 +410,7 @@ class Device:
         return 16 if is_amiss else self.routine
 
     def is_unheard(self, seconds: int = 1) -> bool:
-        return any(self.answered_window < window <= self.window - 5 * seconds for window in self.unacked)
+        return any(self.answered_window < w <= self.window - 5 * seconds - r.waited for w, r in self.unacked.items())
 
     def claim(self) -> tuple[int, int]:
         return (0, 0) if self.held_by else self.battery.headroom_w()[1:]
@@ -540,6 +548,8 @@ class Device:
             self.next_window, self.has_read = self.window + 1, True
             self.take_reading(now, seat)
             self.retry(now, seat)
+        else:
+            self.send_unsent(now, seat)
         if self.has_read and self.rank < (self.command.quota if self.command else 16):
             is_news, self.voted_mhz = abs(self.frequency_mhz - self.voted_mhz) >= 25, self.frequency_mhz
             vote = self.window.to_bytes(5, "little") + self.frequency_mhz.to_bytes(2, "little")
@@ -551,8 +561,24 @@ class Device:
         state = self.battery.kind | mode | self.battery.charge << 3
         values = struct.pack("<HB", self.frequency_mhz, state) + power_w.to_bytes(3, "little", signed=True)
         self.report("sampled", time=time_ms, frequency_mhz=self.frequency_mhz, state=state, power_w=power_w)
-        self.unacked[self.window] = Reading(time_ms, values, 0 if self.is_outdated() else self.edition, now)
-        self.transmit(now, seat, self.unacked[self.window])
+        reading = Reading(time_ms, values, 0 if self.is_outdated() else self.edition, now)
+        if self.batches and len(self.unacked) <= len(self.unsent):
+            self.acked = now  # No ack is awaited.
+        self.batches &= now - self.acked < SECOND
+        if self.unsent and (self.unsent[-1].time_ms + 200, self.unsent[-1].edition) != (time_ms, reading.edition):
+            self.send_unsent(now, seat)
+        self.unacked[self.window] = reading
+        self.unsent.append(reading)
+        is_turn = (self.window + seat.index + seat.feeder) % 5 == 0
+        if is_turn or not (self.batches and self.last_sent and self.last_sent.stands_for(reading)):
+            self.send_unsent(now, seat)
+
+    def send_unsent(self, now: int, seat: Seat) -> None:
+        if self.unsent:
+            for waited, reading in enumerate(reversed(self.unsent)):
+                reading.waited = waited
+            self.transmit(now, seat, self.unsent)
+            self.last_sent, self.unsent = self.unsent[-1], []
 
     def retry(self, now: int, seat: Seat) -> None:
         self.unacked = {w: r for w, r in self.unacked.items() if self.window - w < 600 * SECOND // WINDOW}
@@ -568,7 +594,7 @@ class Device:
             due = list(self.unacked.values())[:1] if now - self.acked >= 5 * SECOND and turn % 5 == 0 else []
         due = [r for r in due if r.time_ms - due[0].time_ms < 2**16]
         if len(due) == 1:
-            self.transmit(now, seat, due[0])
+            self.transmit(now, seat, due)
         elif due:
             self.transmit_batch(now, seat, due)
 
@@ -579,11 +605,16 @@ class Device:
             body += struct.pack("<H", reading.time_ms - readings[0].time_ms) + reading.values
         self.send(seal(self.telemetry_key, self.counted(BATCH, seat) + bytes([len(readings)]), body), self.gateways[0])
 
-    def transmit(self, now: int, seat: Seat, reading: Reading) -> None:
-        reading.sent = now
-        first, time_ms = READING + 4 * reading.edition, reading.time_ms.to_bytes(6, "little")
+    def transmit(self, now: int, seat: Seat, readings: list[Reading]) -> None:
+        """Sends one reading, or a live batch."""
+        kind, body = READING, b"".join(reading.values for reading in readings)
+        if len(readings) > 1:
+            kind, body = LIVE_BATCH + len(readings) - 2, body.ljust(30, b"\0")
+        for reading in readings:
+            reading.sent = now
+        first, time_ms = kind + 4 * readings[-1].edition, readings[-1].time_ms.to_bytes(6, "little")
         header = struct.pack("<B5s6sI", first, bytes(seat), time_ms, self.boot_count)
-        self.send(seal(self.telemetry_key, header, reading.values), self.gateways[0])
+        self.send(seal(self.telemetry_key, header, body), self.gateways[0])
 
     def is_outdated(self) -> bool:
         return self.headroom is None or has_changed(self.headroom, self.battery.headroom_w())
@@ -616,6 +647,7 @@ class Device:
             if windows and (not covered or self.fingerprint(covered, self.known.get(stretch, 0)) == fingerprint):
                 self.settle(now, covered, "saved", credit)
                 self.known[stretch] = fingerprint
+        self.batches &= all(window > self.answered_window for window in self.unacked)
         self.change_seat(now)
 
     def fingerprint(self, windows: list[int], start: int = 0) -> int:
@@ -628,7 +660,7 @@ class Device:
                 self.known[window // STRETCH] = self.fingerprint([window], self.known.get(window // STRETCH, 0))
             if now - self.acked > SECOND:
                 self.must_report = True
-            self.acked, self.credit = now, credit
+            self.acked, self.credit, self.batches = now, credit & 0x7FFF, credit >= 0x8000
             self.is_refused = verdict == "not_enrolled" or (self.is_refused and verdict != "saved")
             self.answered_sent = max(self.answered_sent, reading.sent)
             self.answered_window = max(self.answered_window, window)

@@ -39,7 +39,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "audit"))
 from harness import Demo, DeviceProcess, Json, wait_for  # noqa: E402
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
-NAMES = "reading vote ack join headroom route hello waiting held welcome public_key command root list batch slow"
+NAMES = "reading vote ack join headroom route hello waiting held welcome public_key command root list batch live slow"
 LOW_REGION = "[[grid]]\nat = 0\nregions = [3]\nhz = 49.85\n"
 
 
@@ -123,6 +123,19 @@ class Vectors(unittest.TestCase):
         readings = [Reading(1_800_000_000_048 + 200 * at, it, 0, 0) for at, it in enumerate(values)]
         self.device.transmit_batch(SECOND, Seat(17, 1234), readings)
         self.assertEqual(self.sent[-1][0], self.vectors["batch"])
+
+    def test_readings_wait_for_their_turn_while_acks_allow_batches_unless_power_changes(self) -> None:
+        values = [struct.pack("<HBi", 49_987, 0x4C, power_w)[:6] for power_w in (-2_500, 700)]
+        readings = [Reading(1_800_000_000_048 + 200 * at, it, 1, 0) for at, it in enumerate(values)]
+        self.device.transmit(SECOND, Seat(17, 1234), readings)
+        self.assertEqual(self.sent[-1][0], self.vectors["live"])
+        waiting = []
+        for window, power_w in enumerate([0, 0, 0, 0, 0, 50, 51]):
+            self.device.batches, self.device.acked = True, SECOND + 200 * MS * window
+            with mock.patch.object(StillBattery, "power_w", return_value=power_w):
+                self.device.tick(self.device.acked + 48 * MS)
+            waiting.append(len(self.device.unsent))
+        self.assertEqual(waiting, [0, 1, 2, 3, 0, 1, 0])
 
     def test_hello_and_welcome(self) -> None:
         self.assertEqual(self.sent, [(self.vectors["hello"], ("192.0.2.3", 7003))])

@@ -95,6 +95,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Overload, slow disks, and how many copies](overload.md)
 - [Acks go first](acks-first.md)
 - [Acks that repeat](repeated-acks.md)
+- [An ack for every second commit](rarer-acks.md)
+- [Live readings in batches](live-batches.md)
 - [Overload in the deterministic simulation](simulated-overload.md)
 - [One budget, and placement by live load](one-budget.md)
 - [Four fixed partners for each gateway](fixed-partners.md)

@@ -290,7 +290,7 @@ class Unit:
         arrives = self.loss.random() > 0.01
         heard = arrives and bool(keys) and verdict != MISPRINTED and all(key in self.pending for key in keys)
         if heard:
-            self.last_ack, self.credit = t, wire.number(plain[8:10])
+            self.last_ack, self.credit = t, wire.number(plain[8:10]) & 0x7FFF
         for key in keys:
             self.logs.ack(f"{t},{self.unit},{self.feeder},{key // 8},{key % 8},{verdict}\n")
             if heard and (r := self.pending.get(key)):
@@ -313,7 +313,7 @@ class Unit:
                 for key in covered:
                     self.logs.ack(f"{t},{self.unit},{self.feeder},{key // 8},{key % 8},0\n")
                     self.answered = max(self.answered, self.pending.pop(key).sent)
-                    self.last_ack, self.credit, self.refused = t, wire.number(plain[8:10]), False
+                    self.last_ack, self.credit, self.refused = t, wire.number(plain[8:10]) & 0x7FFF, False
         self.change_seat()
 
     def change_seat(self) -> None:

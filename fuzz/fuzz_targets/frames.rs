@@ -35,6 +35,10 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
             assert_eq!(batch.readings().len(), usize::from(frame[14]));
             assert!(batch.readings().all(|reading| reading.head.seat == batch.seat));
         }
+        if let Ok(batch) = nordlicht_wire::LiveBatch::open(&sealed, &KEY) {
+            let (again, count) = nordlicht_wire::LiveBatch::seal(batch.readings(), &KEY).unwrap();
+            assert_eq!((&again[..HEADER], count), (&sealed[..HEADER], batch.readings().len()));
+        }
         if let Ok(ack) = Ack::open(&sealed, &KEY) {
             let windows = (ack.first.0..=ack.end().0).map(Window);
             let covered = windows.flat_map(|window| (0..8).filter(move |&slot| ack.covers(window, slot)));
@@ -70,6 +74,7 @@ fn openers(frame: &[u8]) -> usize {
         HeadroomReport::open(frame, &KEY).is_ok(),
         Ack::open(frame, &KEY).is_ok(),
         Batch::open(frame, &KEY).is_ok(),
+        nordlicht_wire::LiveBatch::open(frame, &KEY).is_ok(),
         SlowReading::open(frame, &KEY).is_ok(),
         Join::open(frame, &KEY).is_ok(),
         Route::open(frame, &KEY).is_ok(),

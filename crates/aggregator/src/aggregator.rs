@@ -204,8 +204,13 @@ impl Aggregator {
             }
         }
         let served = self.regions.iter().filter(|(id, _)| map.owners(**id).serving.contains(&self.me.index));
-        let settled = served.map(|(_, region)| region.current).min();
-        fleet.current = fleet.current.max(settled.unwrap_or(ended_before(time, SETTLE_MS)));
+        // Its own regions stand for the others, unless only those wait for live batches.
+        let any_batches = map.settings.regions.iter().any(|it| it.batches);
+        let at_latest =
+            ended_before(time, SETTLE_MS + u64::from(any_batches) * nordlicht_wire::LiveBatch::WAIT_MS);
+        let are_typical = served.clone().any(|(id, _)| map.settings.batches(*id) == any_batches);
+        let settled = served.map(|(_, region)| region.current).min().filter(|_| are_typical);
+        fleet.current = fleet.current.max(settled.unwrap_or(at_latest));
 
         self.regions.iter_mut().for_each(|(id, region)| region.feeds.ask(now, *id, out));
         if now >= self.next_follow {

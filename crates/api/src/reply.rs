@@ -747,6 +747,8 @@ pub struct RegionSettings {
     pub setpoint: Option<f64>,
     pub setpoint_until: Option<u64>,
     pub dispatch: Option<Dispatched>,
+    /// Its devices may send their readings once a second.
+    pub batches: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -116,6 +116,12 @@ pub struct Droop {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct Batches {
+    pub on: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct FeederLimit {
     /// The load limit in both directions. Null returns the feeder to the default.
     #[serde(deserialize_with = "Option::deserialize")]

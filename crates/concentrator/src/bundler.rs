@@ -58,8 +58,9 @@ struct Bundle {
     server: SocketAddr,
     /// [`NEVER`] while it is empty.
     due: Mono,
-    /// The frames that are as long as a reading, and the others. A batch or a join among readings would cut their train.
-    parts: [Datagrams; 2],
+    /// Live batches, the frames that are as long as a reading, and the others. Mixed lengths would cut their trains. Live
+    /// batches go first, so that no headroom report overtakes the readings that name the one before.
+    parts: [Datagrams; 3],
 }
 
 impl Bundle {
@@ -114,7 +115,7 @@ impl Bundler {
             self.last = self.find(server, &mut send);
         }
         let (bundle, kind) = (&mut self.bundles[self.last], first & 0xF0);
-        let part = usize::from(len != Reading::LEN);
+        let part = if kind == Kind::LiveBatch as u8 { 0 } else { 1 + usize::from(len != Reading::LEN) };
         while !frames.is_empty() {
             if bundle.parts[part].room() < len && bundle.datagrams() == TRAIN {
                 bundle.send(&mut send);

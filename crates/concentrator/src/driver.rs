@@ -192,7 +192,13 @@ impl Concentrator<'_> {
         }
         for frame in frames(contents) {
             let Ok((
-                kind @ (Kind::Reading | Kind::Batch | Kind::Headroom | Kind::Join | Kind::Hello | Kind::Vote),
+                kind @ (Kind::Reading
+                | Kind::LiveBatch
+                | Kind::Batch
+                | Kind::Headroom
+                | Kind::Join
+                | Kind::Hello
+                | Kind::Vote),
                 frame,
             )) = frame
             else {

@@ -63,7 +63,14 @@ impl Settings {
             resumed: 0,
             time_unsure: Vec::new(),
             regions: vec![
-                RegionSettings { armed: true, switched: 0, droop, manual: None, dispatch: None };
+                RegionSettings {
+                    armed: true,
+                    switched: 0,
+                    droop,
+                    manual: None,
+                    dispatch: None,
+                    batches: false
+                };
                 regions.into()
             ],
             limit_w_per_device: Self::DEFAULT_LIMIT_W_PER_DEVICE,
@@ -92,6 +99,11 @@ impl Settings {
         let known =
             regions.chain([self.stopped, self.resumed]).fold(0, u64::max).saturating_add(1).max(time.0);
         known.max(held.min(known.saturating_add(LONGEST_LEAP_US)).saturating_add(1))
+    }
+
+    /// See [`RegionSettings::batches`].
+    pub fn batches(&self, region: RegionId) -> bool {
+        self.regions.get(usize::from(region)).is_some_and(|it| it.batches)
     }
 
     pub fn is_time_unsure(&self, windows: &Range<Window>) -> bool {
@@ -126,6 +138,11 @@ pub struct RegionSettings {
     pub manual: Option<Manual>,
     #[serde(default)]
     pub dispatch: Option<Dispatch>,
+    /// Its devices may send their readings once a second, unless they have news. That saves gateways work and links
+    /// packets, but windows come 0.8 s later, so it is off by default. Turn it on where gateways or links are short, above
+    /// all for devices without a concentrator. See `journal/live-batches.md`.
+    #[serde(default)]
+    pub batches: bool,
 }
 
 /// Power that is asked on top of the droop law. Positive raises the frequency.

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::reply::{AuditPage, Done, Enrolled, Granted};
-use nordlicht_api::request::{DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint, Stream};
+use nordlicht_api::request::{
+    Batches, DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint, Stream,
+};
 use nordlicht_api::{Target, moment};
 use nordlicht_core::NodeId;
 use nordlicht_core::message::admin::Order;
@@ -64,6 +66,13 @@ pub enum Command {
         droop: Droop,
         #[command(flatten)]
         force: Force,
+    },
+    /// Let a region's devices send their readings once a second. Its windows then come 0.8 s later.
+    Batches {
+        #[command(flatten)]
+        region: Region,
+        #[arg(value_parser = ["on", "off"])]
+        state: String,
     },
     /// Set one feeder's load limit.
     FeederLimit {
@@ -237,6 +246,7 @@ impl Command {
             }
             Self::ClearDispatch(region) => region.give("dispatch/clear", &())?,
             Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,
+            Self::Batches { region, state } => region.give("batches", &Batches { on: state == "on" })?,
             Self::EmergencyStop(cluster) => in_words(super::stop::emergency_stop(cluster)?),
             Self::Resume(cluster) => give(&cluster.client()?, "resume", &())?,
             Self::FeederLimit { cluster, feeder, watts, force, .. } => give(

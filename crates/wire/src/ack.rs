@@ -71,6 +71,8 @@ pub struct Ack {
     /// The wrapping sum of [`crate::Reading::print`] over the readings that it covers.
     pub fingerprint: u32,
     pub credit: Credit,
+    /// The device may send its new readings in [`crate::LiveBatch`]es.
+    pub allows_batches: bool,
     /// Whatever the verdict, their readings are saved.
     pub summaries: [Summary; 2],
 }
@@ -82,6 +84,8 @@ impl Ack {
     /// and a dense one.
     pub const DENSE_WINDOWS: u64 = 32;
     const DENSE: u8 = 8;
+    /// The bit above the credit's.
+    const ALLOWS_BATCHES: u16 = 1 << 15;
     const SUMMARIES_AT: usize = HEADER + 10;
 
     /// For one reading, with its [`crate::Reading::print`].
@@ -94,6 +98,7 @@ impl Ack {
             dense: false,
             fingerprint,
             credit,
+            allows_batches: false,
             summaries: Default::default(),
         }
     }
@@ -136,7 +141,9 @@ impl Ack {
         let mut writer = Writer(frame);
         writer.uint::<1>(Kind::Ack as u8 | self.verdict.code() | (Self::DENSE * u8::from(self.dense)));
         writer.seat(self.seat).uint::<5>(self.first.0).uint::<5>(unique);
-        writer.uint::<4>(self.slots).uint::<4>(self.fingerprint).uint::<2>(self.credit.0);
+        let credit = self.credit.0.min(Self::ALLOWS_BATCHES - 1)
+            | (Self::ALLOWS_BATCHES * u16::from(self.allows_batches));
+        writer.uint::<4>(self.slots).uint::<4>(self.fingerprint).uint::<2>(credit);
         for summary in &self.summaries {
             writer.uint::<4>(summary.bits()).uint::<4>(summary.fingerprint);
         }
@@ -178,15 +185,16 @@ impl Ack {
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
         let plain = open::<{ Self::LEN }>(key, Kind::Ack, frame)?;
         let (mut head, mut body) = (Reader(frame), Reader(&plain[HEADER..]));
-        let flags = head.u8();
+        let (flags, slots, fingerprint, credit) = (head.u8(), body.u32(), body.u32(), body.u16());
         Ok(Self {
             verdict: *Verdict::ALL.get(usize::from(flags & 7)).ok_or(Rejected::Malformed)?,
             dense: flags & Self::DENSE != 0,
             seat: head.seat(),
             first: Window(head.uint::<5>()),
-            slots: body.u32(),
-            fingerprint: body.u32(),
-            credit: Credit(body.u16()),
+            slots,
+            fingerprint,
+            credit: Credit(credit & !Self::ALLOWS_BATCHES),
+            allows_batches: credit & Self::ALLOWS_BATCHES != 0,
             summaries: [(); 2].map(|()| Summary::from_bits(body.u32(), body.u32())),
         })
     }

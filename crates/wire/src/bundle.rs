@@ -1,7 +1,7 @@
 //! Splits a datagram into its frames.
 
 use crate::frame::{Kind, Rejected};
-use crate::{Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, Reading, Route, Vote, Welcome};
+use crate::{Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, LiveBatch, Reading, Route, Vote, Welcome};
 
 /// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
 #[inline]
@@ -45,6 +45,7 @@ impl Kind {
             12 => (Self::Vote, Vote::LEN),
             13 => (Self::FeederRegion, FeederRegion::LEN),
             14 => (Self::Batch, Batch::len_of(bytes)?),
+            15 => (Self::LiveBatch, LiveBatch::LEN),
             _ => return None,
         })
     }

@@ -28,6 +28,7 @@ pub enum Kind {
     /// In the clear, and only between a concentrator and a relay.
     FeederRegion = 0xD0,
     Batch = 0xE0,
+    LiveBatch = 0xF0,
 }
 
 impl Kind {

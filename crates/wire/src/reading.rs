@@ -175,12 +175,12 @@ impl ReadingHead {
     }
 
     #[inline(always)]
-    fn write<'w, 'b>(&self, writer: &'w mut Writer<'b>) -> &'w mut Writer<'b> {
+    pub(crate) fn write<'w, 'b>(&self, writer: &'w mut Writer<'b>) -> &'w mut Writer<'b> {
         writer.seat(self.seat).uint::<6>(self.time_ms).uint::<4>(self.boot)
     }
 
     #[inline(always)]
-    fn read(frame: &[u8]) -> Self {
+    pub(crate) fn read(frame: &[u8]) -> Self {
         let mut reader = Reader(frame);
         let flags = reader.u8();
         let (interval, report) = (Interval::from_bits(flags), flags >> 2 & 3);

@@ -40,6 +40,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         dense: true,
         fingerprint: reading.print(),
         credit: Credit::whole(4),
+        allows_batches: false,
         summaries: [
             Summary {
                 place: 1,
@@ -55,6 +56,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         values: Values { power_w: 700, ..values },
     };
     let batch = Batch::seal(4, [reading, next], &telemetry, &mut [0; MAX_DATAGRAM]).unwrap().0.to_vec();
+    let (live_batch, _) = LiveBatch::seal([reading, next], &telemetry).unwrap();
     let slow = SlowReading { reading, pace: 1 };
     let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
     let headroom = Headroom { baseline_w: -400, up_w: 3000, down_w: 4500 }.into();
@@ -160,6 +162,9 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert_eq!(Hello::open(&abstaining.seal(&control), &control), Ok(abstaining));
     let unnumbered = |it: Reading| Reading { head: ReadingHead { report: 0, ..it.head }, ..it };
     assert!(Batch::open(&batch, &telemetry).unwrap().readings().eq([reading, next].map(unnumbered)));
+    assert!(LiveBatch::open(&live_batch, &telemetry).unwrap().readings().eq([reading, next]));
+    let allowing = Ack { allows_batches: true, ..ack };
+    assert_eq!(Ack::open(&allowing.seal(&telemetry, 1), &telemetry), Ok(allowing));
     assert_eq!(SlowReading::open(&slow.seal(&telemetry), &telemetry), Ok(slow));
     assert_eq!(Welcome::open(&welcome.seal(&control, 1), &control), Ok(welcome));
     let parsed = Command::parse(&command).unwrap();
@@ -200,6 +205,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("the root public key".into(), root.verifying_key().to_bytes().into()),
         ("key list: number 2, the key of seed 60 to 7f, then the command key".into(), list.0.into()),
         ("batch: counter 4, the reading and one 200 ms later with 700 W".into(), batch),
+        ("live batch: the same two".into(), live_batch.into()),
         ("slow reading: the reading, of a meter that refreshes once a second".into(), slow.seal(&telemetry).into()),
     ]
 }
@@ -213,6 +219,7 @@ fn is_accepted(bytes: &[u8]) -> bool {
     assert!(size_of_val(Reading::run(bytes)) <= bytes.len());
     Reading::open(bytes, &telemetry).is_ok()
         || Ack::open(bytes, &telemetry).is_ok()
+        || LiveBatch::open(bytes, &telemetry).is_ok()
         || Batch::open(bytes, &telemetry).is_ok()
         || SlowReading::open(bytes, &telemetry).is_ok()
         || Join::open(bytes, &telemetry).is_ok()

@@ -162,6 +162,9 @@ impl Host for Firmware<'_, '_> {
         let (plan, network) = (self.around.sampling.then_some(self.around.plan)?, &mut *self.around.network);
         let (power_w, jitter) =
             (network.rng.random_range(-5000..5000) / 10, network.rng.random_range(-8..=8));
+        // Where batches are allowed, nine readings in ten are too alike to be news.
+        let is_calm = plan.batched.contains(&(self.feeder % crate::constants::REGIONS)) && power_w % 10 != 0;
+        let power_w: i32 = if is_calm { power_w / 20 } else { power_w };
         let hz = |ms: i64| f64::from(plan.frequency_mhz(ms.max(0) as Micros * MS)) / 1000.0;
         let stuck = network.faults.contains(&Fault::Stuck(self.feeder));
         Some(Values {
@@ -176,6 +179,8 @@ impl Host for Firmware<'_, '_> {
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        self.around.oracle.tally.live_batches +=
+            u64::from(frame[0] & 0xF0 == nordlicht_wire::Kind::LiveBatch as u8);
         let from = End::Device(self.feeder, self.id);
         let (to, payload) = if path.bundled {
             (End::Concentrator(self.feeder), Payload::Envelope(*path.server, frame.to_vec()))

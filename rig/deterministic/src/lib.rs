@@ -31,7 +31,7 @@ pub use party::Party;
 pub use plan::Plan;
 pub use recovery::Recovery;
 pub use twin::TwinPlan;
-pub use world::stale_times;
+pub use world::{newest_windows, stale_times};
 
 /// Microseconds of true time since the run began.
 type Micros = u64;
@@ -41,7 +41,7 @@ const STEP: Micros = 2 * MS;
 
 /// Plays a seed. The error says which promise broke, and when.
 pub fn run(seed: u64) -> Result<Tally, String> {
-    play(Plan::draw(seed), seed)
+    play(Plan::swept(seed), seed)
 }
 
 /// Plays a given plan. The seed decides the rest.

@@ -25,7 +25,7 @@ struct Cli {
 fn main() -> ExitCode {
     let Cli { first, count, step } = Cli::parse();
     if count == 1 {
-        println!("{}", Plan::draw(first));
+        println!("{}", Plan::swept(first));
     }
     let outcomes = Mutex::new((Vec::new(), 0));
     // A bridge hands the seeds out in order, so a run that is cut short leaves no gaps but the last few.

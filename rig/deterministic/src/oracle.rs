@@ -27,6 +27,7 @@ type Position = (FeederId, Window, SeatId, u8);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub acked: u64,
+    pub live_batches: u64,
     pub history: Reached,
     pub applied: u64,
     pub epochs: u64,

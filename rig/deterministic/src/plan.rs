@@ -12,12 +12,12 @@ use nordlicht_coordinator::{Limits, Thresholds};
 use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_scenario::MeterKind;
-use nordlicht_wire::{FeederId, Interval};
+use nordlicht_wire::{FeederId, Interval, RegionId};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::constants::FEEDER_SIZES;
+use crate::constants::{FEEDER_SIZES, REGIONS};
 use crate::fault::{Damage, Fault, Ways};
 use crate::party::Party;
 use crate::twin::TwinPlan;
@@ -40,6 +40,9 @@ const AILING_ONE_IN: u64 = 5;
 /// One seed in this many has a node without TCP.
 const FIREWALL_ONE_IN: u64 = 29;
 
+/// One seed in this many has one region or both whose devices send live batches.
+const BATCHES_ONE_IN: u64 = 17;
+
 pub struct Plan {
     pub nodes: Vec<NodeId>,
     /// Node `n` of each role is in site `n` mod this. Without it, each is a site of its own.
@@ -54,6 +57,8 @@ pub struct Plan {
     pub meters: Vec<(f64, MeterKind)>,
     /// The feeders that have a concentrator.
     pub bundled: Vec<FeederId>,
+    /// The regions whose settings allow live batches.
+    pub batched: Vec<RegionId>,
     pub faults: Vec<(Range<Micros>, Fault)>,
     /// Every fault is over by then.
     pub healed: Micros,
@@ -81,6 +86,12 @@ impl Plan {
         let plan = Self::without_twins(seed);
         let has_twins = seed % TWINS_ONE_IN == 5 && !plan.loses_time;
         if has_twins { plan.with_twins(seed) } else { plan }
+    }
+
+    /// What a sweep plays for a seed.
+    pub fn swept(seed: u64) -> Self {
+        let regions = 0..=(seed / BATCHES_ONE_IN) as RegionId % REGIONS;
+        Self { batched: regions.filter(|_| seed % BATCHES_ONE_IN == 2).collect(), ..Self::draw(seed) }
     }
 
     /// One that is live and one that sends only backlogs, each both direct and behind the concentrator of the first.
@@ -385,6 +396,7 @@ impl Plan {
             thresholds: None,
             twins: Vec::new(),
             twins_differ_alike: false,
+            batched: Vec::new(),
         }
     }
 

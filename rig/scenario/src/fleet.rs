@@ -25,6 +25,8 @@ pub struct Fleet {
     pub reorder: f64,
     /// What each battery holds when it is full.
     pub battery_wh: f64,
+    /// The drill turns live batches on in every region.
+    pub batches: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -120,6 +120,9 @@ fn in_words(order: &Order) -> String {
         Order::Droop { region, droop: law } => {
             format!("droop from {} to {} mHz in {}", law.deadband_mhz, law.full_mhz, place(region))
         }
+        Order::Batches { region, on } => {
+            format!("batches {} in {}", if *on { "on" } else { "off" }, place(region))
+        }
         Order::FeederLimit { feeder, limit_w: Some(watts) } => format!("limit feeder {feeder} to {watts} W"),
         Order::FeederLimit { feeder, limit_w: None } => {
             format!("return feeder {feeder} to the default limit")

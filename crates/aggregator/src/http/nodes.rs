@@ -84,6 +84,7 @@ async fn settings(caller: Viewer) -> Result<Json<Settings>, Failure> {
             setpoint: manual.map(|manual| manual.activation),
             setpoint_until: manual.map(|manual| manual.until),
             dispatch: caller.view.dispatch(id),
+            batches: region.batches,
         }
     });
     Ok(Json(Settings {

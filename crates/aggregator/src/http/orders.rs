@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::Path;
 use bytes::Bytes;
 use nordlicht_api::reply::Done;
-use nordlicht_api::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
+use nordlicht_api::request::{Batches, DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
 use nordlicht_core::message::admin::{Order, Refusal, Reply, Request};
 use nordlicht_core::{NodeId, settings};
 use nordlicht_runtime::NodeSpec;
@@ -31,6 +31,7 @@ pub fn routes() -> Routes {
         .routes(routes!(setpoint))
         .routes(routes!(clear_setpoint))
         .routes(routes!(droop))
+        .routes(routes!(batches))
         .routes(routes!(emergency_stop))
         .routes(routes!(resume))
         .routes(routes!(feeder_limit))
@@ -122,6 +123,14 @@ async fn droop(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome
     let Droop { deadband_mhz, full_mhz } = json(&body)?;
     give(caller, Order::Droop { region: region(&id)?, droop: settings::Droop { deadband_mhz, full_mhz } })
         .await
+}
+
+/// Lets a region's devices send their readings once a second, or ends that. Its windows then come 0.8 s later. `id` may
+/// be `all`. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/batches", request_body = Batches,
+    responses((status = OK, body = Done)))]
+async fn batches(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
+    give(caller, Order::Batches { region: region(&id)?, on: json::<Batches>(&body)?.on }).await
 }
 
 /// Has every region behave as disarmed, until `/v1/resume`. Operator.

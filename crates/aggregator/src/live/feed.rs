@@ -66,6 +66,8 @@ pub struct Feed {
     lost_until: Window,
     refill: Option<Refill>,
     last_id: u64,
+    /// The windows for which its region's readings may wait on their devices.
+    pub wait: u64,
 }
 
 impl Feed {
@@ -80,6 +82,7 @@ impl Feed {
             lost_until: Window(0),
             refill: None,
             last_id,
+            wait: 0,
         }
     }
 
@@ -186,7 +189,11 @@ impl Feed {
     /// The first window that it was still publishing when it fell silent, or [`Window::NEVER`] while it is heard.
     pub fn silent_from(&self, now: Mono, window: Window) -> Window {
         let silent = Window::of_ms(now.since(self.heard).as_millis() as u64).0;
-        if self.pause(now).is_some() { Window::NEVER } else { window.minus(silent + UNSETTLED_WINDOWS) }
+        if self.pause(now).is_some() {
+            Window::NEVER
+        } else {
+            window.minus(silent + UNSETTLED_WINDOWS + self.wait)
+        }
     }
 
     /// The same for the feeders that it owns. While it isn't heard, it may be saving backlogs of any window.

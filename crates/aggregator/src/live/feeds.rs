@@ -12,12 +12,15 @@ use nordlicht_api::reply::StaleCause;
 use nordlicht_core::catalogue::{Catalogue, settled_before};
 use nordlicht_core::message::windows::{Copied, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role};
-use nordlicht_wire::{FeederId, RegionId, Window};
+use nordlicht_wire::{FeederId, LiveBatch, RegionId, Window};
 
 use crate::live::debt::{Debt, Heard, is_member, is_up};
 use crate::live::feed::{Feed, Head};
 use crate::live::recent::KEPT_WINDOWS;
 use crate::window::doubts::{Doubts, RegionDoubts};
+
+/// Once batches are turned off, every device has had an ack that says so, and sent what it held, within so many windows.
+const BATCHES_LINGER: u64 = 15;
 
 /// Where a map has a region's feeders.
 #[derive(Default)]
@@ -65,6 +68,8 @@ pub struct Feeds {
     stranded: Vec<(FeederId, StaleCause, Range<Window>)>,
     /// The versions of map and catalogue that those are from.
     stranded_by: (u64, u64),
+    /// Until then its region's devices may be sending live batches.
+    batches_until: Window,
 }
 
 impl Feeds {
@@ -79,7 +84,18 @@ impl Feeds {
             restored_from: Window(0),
             stranded: Vec::new(),
             stranded_by: (0, 0),
+            batches_until: Window(0),
         }
+    }
+
+    /// Call it all the while that the region's settings allow live batches.
+    pub fn expect_batches(&mut self, window: Window) {
+        self.batches_until = window.plus(BATCHES_LINGER);
+    }
+
+    /// For how many windows readings may now wait on their devices.
+    pub fn wait(&self, window: Window) -> u64 {
+        if window < self.batches_until { LiveBatch::WAIT_WINDOWS } else { 0 }
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -169,6 +185,7 @@ impl Feeds {
         mut watermark: Watermark,
         all_kept: bool,
     ) -> bool {
+        let wait = self.wait(time.window());
         let Self { map, streams, debts, feeders, placed: Placed { epoch, .. }, .. } = self;
         let (map, epoch, window) = (&**map, *epoch, time.window());
         let ours = |feeder| map.placement(feeder).filter(|_| feeders.binary_search(&feeder).is_ok());
@@ -180,6 +197,7 @@ impl Feeds {
         let heard = Heard { map, epoch, streams, now, window };
         debts.values_mut().for_each(|debt| debt.before_word(gateway, heard));
         let feed = streams.entry(gateway).or_insert_with(|| Feed::new(self.first_refill));
+        feed.wait = wait;
         let (has_restarted, was_heard) = (feed.boot() != Some(head.boot), feed.pause(now).is_some());
         let lacked_from = feed.lacks_if_broken(now, window);
         let has_lost = feed.on_publish(window, head);

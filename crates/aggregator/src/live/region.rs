@@ -136,6 +136,10 @@ impl OwnedRegion {
         map: &ClusterMap,
         out: &mut Outbox,
     ) -> Vec<Remade> {
+        if map.settings.batches(self.id) {
+            self.feeds.expect_batches(time.window());
+        }
+        self.balancer.wait = self.feeds.wait(time.window());
         self.balancer.tick(time, &self.enrolled, &mut self.recent);
         let mut remade = Vec::new();
         for answers in self.balancer.missed.tick((now, time.window()), self.id, map, out) {
@@ -155,10 +159,11 @@ impl OwnedRegion {
         }
         // A gateway that has not spoken since a window's last piece was due holds that window back, until
         // it speaks or counts as silent. Otherwise a lost piece would pass for silent devices.
-        if self.current < ended_before(time, SETTLE_MS) {
+        let wait = self.feeds.wait(time.window());
+        if self.current < ended_before(time, SETTLE_MS).minus(wait) {
             let settle_ms =
                 SETTLE_MS.max(LAST_PIECE_MS + self.feeds.pause(now, time.window()).as_millis() as u64);
-            self.current = self.current.max(ended_before(time, settle_ms));
+            self.current = self.current.max(ended_before(time, settle_ms).minus(wait));
         }
         while self.balancer.has_passed(self.current.plus(1)) && self.is_in(self.current.plus(1)) {
             self.current = self.current.plus(1);

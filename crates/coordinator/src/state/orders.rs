@@ -162,6 +162,7 @@ fn change_settings(
             })?;
             regions(settings, region)?.for_each(|region| region.droop = droop);
         }
+        Order::Batches { region, on } => regions(settings, region)?.for_each(|region| region.batches = on),
         Order::FeederLimit { feeder, limit_w } => {
             if usize::from(feeder) >= map.placements.len() {
                 return Err(Refusal::NotFound(format!("there is no feeder {feeder}")));

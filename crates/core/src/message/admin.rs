@@ -175,6 +175,10 @@ pub enum Order {
         power_w: i64,
         hold_s: u32,
     },
+    Batches {
+        region: Option<RegionId>,
+        on: bool,
+    },
 }
 
 /// What an order sets.
@@ -236,6 +240,7 @@ impl Order {
             | Self::Manual { region, .. }
             | Self::ClearManual { region }
             | Self::ClearDispatch { region }
+            | Self::Batches { region, .. }
             | Self::Droop { region, .. } => Subject::Region(region),
             Self::Dispatch { region, .. } | Self::Stream { region, .. } => Subject::Region(Some(region)),
             Self::Schedule { .. } | Self::ClearSchedule { .. } => Subject::Schedules,

@@ -63,6 +63,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let Some(newest_ms) = newest_ms else { return };
         (self.last_ack, self.credit) = (now, ack.credit);
         self.overtaken = self.backlog.count() > 0 && self.backlog.at(0).time_ms() < newest_ms;
+        self.set_batches(ack.allows_batches && !self.overtaken);
         if self.way == Way::Doubted {
             self.on_doubted_ack(ack);
         }

@@ -55,7 +55,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// gateway knows the present.
     #[inline(always)]
     pub(super) fn is_unheard(&self, time_ms: u64, for_ms: u64) -> bool {
-        let is_due = |held: &Held| held.time_ms() + for_ms <= time_ms;
+        let is_due = |held: &Held| self.is_overdue(held, time_ms, for_ms);
         let all = || (0..self.backlog.count()).map(|index| self.backlog.at(index));
         all().next().is_some_and(is_due) && all().rev().take_while(|held| !held.is_settled()).any(is_due)
     }

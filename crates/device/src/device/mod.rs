@@ -1,6 +1,7 @@
 //! One device: it samples, sends, resends, finds its gateway and obeys.
 
 mod acks;
+mod batches;
 mod bypass;
 mod greetings;
 mod headroom;
@@ -64,6 +65,8 @@ pub struct Contacts {
     counter: u32,
     reporter: headroom::Reporter,
     trials: bypass::Trials,
+    /// The last reading that it has sent since it began to batch.
+    last_batched: Option<batches::Gist>,
     last_vote_mhz: u16,
     has_concentrator: bool,
     /// The last welcome said that the device is not enrolled.
@@ -85,6 +88,7 @@ pub struct Device<B, C = Contacts> {
     /// That of the last headroom report, or 0 while it is outdated.
     edition: u8,
     credit: Credit,
+    batcher: batches::Batcher,
     boot: u32,
     telemetry_key: Key,
     schedule: Schedule,
@@ -135,6 +139,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             counter: 0,
             reporter: headroom::Reporter::new(boot),
             trials: bypass::Trials::default(),
+            last_batched: None,
             last_vote_mhz: 0,
             has_concentrator: provision.has_concentrator,
             is_turned_away: false,
@@ -157,6 +162,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             way: Way::Usual,
             last_ack: now,
             gone: acks::Gone::default(),
+            batcher: batches::Batcher::default(),
             contacts: keep(contacts),
             backlog,
         };
@@ -218,7 +224,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     pub fn wake(&mut self, now: DeviceTime, host: &mut impl Host) {
         let Some(slot) = self.schedule.take(now) else { return };
-        if self.backlog.count() == 0 {
+        if self.backlog.count() <= self.batcher.unsent.into() {
             // Nothing is awaited, so silence means nothing.
             self.last_ack = now;
         } else if slot.leads
@@ -231,6 +237,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.sample(now, &slot, host);
         }
         let unacked = now.ms_since(self.last_ack) >= ACK_SILENCE_MS;
+        self.batcher.is_on &= !unacked;
+        if self.batcher.unsent > 0 {
+            self.tend_batch(now, &slot, host);
+        }
         if unacked {
             self.report_soon();
         } else if slot.leads {

@@ -38,7 +38,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let reading = self.reading(&held);
         host.note(Event::Sampled(reading));
-        host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
+        if self.batcher.is_on || self.batcher.unsent > 0 {
+            self.batcher.unsent += 1;
+        } else {
+            host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
+        }
     }
 
     /// Half of the voters use each relay, so the loss of one leaves the other half.

@@ -308,6 +308,9 @@ impl Bench {
 
     /// As they were sampled: a batch doesn't name their headroom reports.
     pub fn readings_in(&self, frame: &[u8]) -> Vec<Reading> {
+        if let Ok(batch) = LiveBatch::open(frame, &TELEMETRY) {
+            return batch.readings().collect();
+        }
         let Ok(batch) = Batch::open(frame, &TELEMETRY) else {
             return Vec::from_iter(Reading::open(frame, &TELEMETRY));
         };

@@ -1,6 +1,7 @@
 //! One device against scripted servers.
 
 mod acks;
+mod batches;
 mod bench;
 mod bypass;
 mod greetings;

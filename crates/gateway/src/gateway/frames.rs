@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_runtime::prefetch_all;
-use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
+use nordlicht_wire::{Key, Kind, LiveBatch, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
 use crate::budget::Class;
@@ -42,6 +42,13 @@ impl Gateway {
                         runs.push(Run { feeder, from, frames: Frames::Single(frames) });
                         size_of_val(frames)
                     }
+                    Ok((Kind::LiveBatch, _)) => {
+                        let frames = LiveBatch::run(rest);
+                        let feeder = LiveBatch::newest_of(&frames[0]).seat.feeder;
+                        self.feeders.warm(feeder);
+                        runs.push(Run { feeder, from, frames: Frames::Live(frames) });
+                        size_of_val(frames)
+                    }
                     Ok((Kind::Batch, frame)) => {
                         let run =
                             |seat: Seat| Run { feeder: seat.feeder, from, frames: Frames::Batch(frame) };
@@ -73,6 +80,17 @@ impl Gateway {
             Frames::Single(frames) if self.sends_devices_away(run.feeder) => {
                 for frame in frames {
                     self.on_stray(run.from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
+                }
+            }
+            Frames::Live(frames) if self.sends_devices_away(run.feeder) => {
+                for frame in frames {
+                    self.on_stray(
+                        run.from,
+                        Kind::LiveBatch,
+                        frame,
+                        LiveBatch::newest_of(frame).seat,
+                        replies,
+                    );
                 }
             }
             // The device's next single reading earns it a route.
@@ -144,10 +162,14 @@ impl Gateway {
 
     /// Tells the controllers, through the aggregators, what the feeders draw now.
     pub(super) fn send_loads(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        let Some((_, roster)) = &self.view else { return };
-        let owned = self.feeders.all_taking();
-        let loads =
-            owned.filter_map(|it| it.intake.headrooms.load(it.feeder, time, roster.table(it.feeder)?));
+        let Some((map, roster)) = &self.view else { return };
+        let loads = self.feeders.all_taking().filter_map(|owned| {
+            let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
+            let load = owned.intake.headrooms.load(feeder, time, roll.table()?)?;
+            let limit_w = || map.settings.feeder_limit_w(feeder, roll.enrolled(time.window()));
+            owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
+            Some(load)
+        });
         self.live.send_loads(now, loads, out);
     }
 

@@ -83,6 +83,7 @@ pub struct Closing {
 struct Drafter {
     feeder: FeederId,
     credit: Credit,
+    allows_batches: bool,
     unique: u64,
 }
 
@@ -92,8 +93,18 @@ impl Drafter {
         let Note { seat: index, first, slots, dense, fingerprint, .. } = *note;
         let (seat, credit) = (Seat { feeder: self.feeder, index }, self.credit);
         self.unique = self.unique.wrapping_add(1);
-        Ack { seat, verdict, first, slots, dense, fingerprint, credit, summaries }
-            .draft_into(draft, self.unique);
+        Ack {
+            seat,
+            verdict,
+            first,
+            slots,
+            dense,
+            fingerprint,
+            credit,
+            allows_batches: self.allows_batches,
+            summaries,
+        }
+        .draft_into(draft, self.unique);
     }
 }
 
@@ -118,7 +129,8 @@ impl Intake {
         if !self.pace.holds() {
             receipts.acks.reserve(self.rows.len().min(self.seat_states.len()) + self.late.len());
         }
-        let mut drafter = Drafter { feeder: self.feeder, credit, unique: *unique };
+        let mut drafter =
+            Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
         self.ration.on_commit(self.seat_states.len());
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));

@@ -2,7 +2,9 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::SeatTable;
-use nordlicht_wire::{Ack, HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Stretch, Verdict, WINDOW_MS};
+use nordlicht_wire::{
+    Ack, HORIZON_WINDOWS, LiveBatch, MAX_AHEAD_MS, ReadingHead, Refusal, Stretch, Verdict, WINDOW_MS,
+};
 
 use crate::budget::{Class, LIVE_FOR_EACH_OLD};
 use crate::counters::Counters;
@@ -35,6 +37,8 @@ pub enum Sort {
 /// What is opened beside live readings.
 #[derive(Clone, Copy)]
 pub struct Wanted {
+    /// Up to this age a reading is live.
+    live_ms: u64,
     backlog: bool,
     /// For each seat in one commit.
     duplicates: u16,
@@ -52,14 +56,19 @@ impl Ration {
     #[inline]
     pub fn wanted(&self, frames: Frames<'_>, affords: Class, counters: &mut Counters) -> Option<Wanted> {
         let [backlog, duplicates] = [0, 1].map(|it| affords >= Self::CLASSES[it] || self.0[it] == 0);
+        let live_ms = LIVE_MS + if matches!(frames, Frames::Live(_)) { LiveBatch::WAIT_MS } else { 0 };
         match frames {
             // Only opening it shows what is new, and then the rest costs little.
-            Frames::Batch(_) if backlog => Some(Wanted { backlog, duplicates: u16::MAX }),
+            Frames::Batch(_) if backlog => Some(Wanted { live_ms, backlog, duplicates: u16::MAX }),
             Frames::Batch(_) => {
                 counters.shed_backlog += frames.count() as u64;
                 None
             }
-            _ => Some(Wanted { backlog, duplicates: if duplicates { MOST_DUPLICATES.into() } else { 0 } }),
+            _ => Some(Wanted {
+                live_ms,
+                backlog,
+                duplicates: if duplicates { MOST_DUPLICATES.into() } else { 0 },
+            }),
         }
     }
 
@@ -116,7 +125,13 @@ impl<'a> Admission<'a> {
 
     #[inline(always)]
     pub fn is_live(&self, head: &ReadingHead) -> bool {
-        head.time_ms + LIVE_MS > self.now_ms
+        head.time_ms + self.wanted.live_ms > self.now_ms
+    }
+
+    /// Whether it would take a new reading of this age.
+    #[inline(always)]
+    pub fn has_time_for(&self, head: &ReadingHead) -> bool {
+        self.wanted.backlog || self.is_live(head)
     }
 
     /// Whether the next live ack of its seat would answer a duplicate anyway. One in a batch may be disputed.

@@ -2,6 +2,7 @@
 
 mod acks;
 pub mod admission;
+mod batches;
 mod contacts;
 mod next_keys;
 mod pace;
@@ -21,7 +22,7 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Credit, FeederId, HeadroomReport, Join, Key, MasterKeys, Reading, ReadingHead, Rejected, SeatId, Values,
+    Credit, FeederId, HeadroomReport, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, Rejected, SeatId, Values,
     Window,
 };
 
@@ -88,6 +89,8 @@ pub struct Run<'a> {
 pub enum Frames<'a> {
     /// Consecutive readings in a train of datagrams, and the headroom reports among them.
     Single(&'a [[u8; Reading::LEN]]),
+    /// Consecutive live batches.
+    Live(&'a [[u8; LiveBatch::LEN]]),
     /// One device's old readings.
     Batch(&'a [u8]),
 }
@@ -97,6 +100,7 @@ impl Frames<'_> {
     pub fn count(self) -> usize {
         match self {
             Self::Single(frames) => frames.len(),
+            Self::Live(frames) => frames.iter().map(LiveBatch::count_of).sum(),
             Self::Batch(frame) => nordlicht_wire::Batch::count_of(frame),
         }
     }
@@ -128,6 +132,7 @@ pub struct Intake {
     pub accepted: u32,
     pub backlog: u32,
     ration: Ration,
+    allows_batches: bool,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
     pub pace: Pace,
@@ -153,6 +158,7 @@ impl Intake {
             accepted,
             backlog: 0,
             ration: Ration::default(),
+            allows_batches: false,
             sources,
             late,
             pace: Pace::default(),

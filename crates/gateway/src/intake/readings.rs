@@ -125,6 +125,18 @@ impl Intake {
                     }
                 }
             }
+            Frames::Live(frames) => {
+                let mut unbatched = std::mem::take(&mut context.worker.unbatched);
+                self.unbatch(frames, &admission, context, &mut unbatched);
+                for readings in &mut unbatched {
+                    let mut rest = &readings[..];
+                    while !rest.is_empty() {
+                        rest = &rest[self.take_some(rest, &admission, source, context, &mut answered)..];
+                    }
+                    readings.clear();
+                }
+                context.worker.unbatched = unbatched;
+            }
             Frames::Batch(frame) => {
                 for reading in self.open_batch(frame, context).iter().flat_map(Batch::readings) {
                     while self.take_some(&[reading], &admission, source, context, &mut answered) == 0 {}

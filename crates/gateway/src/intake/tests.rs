@@ -1,5 +1,6 @@
 //! What an intake does with each kind of frame.
 
+mod batches;
 mod pace;
 
 use std::collections::BTreeMap;

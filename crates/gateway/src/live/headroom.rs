@@ -8,7 +8,9 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
-use nordlicht_wire::{FeederId, HeadroomReport, Interval, MAX_AHEAD_MS, ReadingHead, SeatId, Values, Window};
+use nordlicht_wire::{
+    FeederId, HeadroomReport, Interval, LiveBatch, MAX_AHEAD_MS, ReadingHead, SeatId, Values, Window,
+};
 
 use super::latest::{self, Latest};
 
@@ -16,6 +18,9 @@ use super::latest::{self, Latest};
 const SEND_AFTER_MS: u64 = 100;
 /// and again as it grows, while it is among the last so many.
 const WINDOWS: u64 = 4;
+/// Both are later by a live batch's wait, until so many windows after the last sign of such batches.
+const BATCHES_LINGER: u64 = 10;
+const RING: u64 = WINDOWS + LiveBatch::WAIT_WINDOWS;
 /// For 60 to 70 s a report gives way only to a later one. Not for ever, since a restore can give its seat to another device.
 const SWEEP_WINDOWS: u64 = 50;
 const SWEEPS_KEPT: u8 = 7;
@@ -36,7 +41,8 @@ pub struct Headrooms {
     seats: Vec<Latest>,
     /// By seat: the number of its report, and the sweeps that this has left.
     ages: Vec<((u32, u32), u8)>,
-    open: Box<[Open; WINDOWS as usize]>,
+    open: Box<[Open; RING as usize]>,
+    batches_until: Window,
     next_sweep: Window,
     /// Frames opened since windows were last sent.
     opened: usize,
@@ -89,7 +95,17 @@ impl Headrooms {
 
     #[inline]
     pub fn warm_window(&self, window: Window) {
-        prefetch_all(&self.open[(window.0 % WINDOWS) as usize]);
+        prefetch_all(&self.open[(window.0 % RING) as usize]);
+    }
+
+    #[inline(always)]
+    pub fn expect_batches(&mut self, now: Window) {
+        self.batches_until = now.plus(BATCHES_LINGER);
+    }
+
+    #[inline(always)]
+    fn wait_windows(&self, now: Window) -> u64 {
+        if now < self.batches_until { LiveBatch::WAIT_WINDOWS } else { 0 }
     }
 
     /// For new readings of one window and interval.
@@ -97,8 +113,9 @@ impl Headrooms {
     pub fn counter(&mut self, window: Window, interval: Interval, now: Window, seats: usize) -> Counter<'_> {
         self.make_room(seats);
         // One window ahead, since a device's clock may be.
-        let is_open = window.0.wrapping_sub(now.plus(2).minus(WINDOWS).0) < WINDOWS;
-        let open = is_open.then(|| &mut self.open[(window.0 % WINDOWS) as usize]).map(|open| {
+        let windows = WINDOWS + self.wait_windows(now);
+        let is_open = window.0.wrapping_sub(now.plus(2).minus(windows).0) < windows;
+        let open = is_open.then(|| &mut self.open[(window.0 % RING) as usize]).map(|open| {
             if open.window != window {
                 *open = Open { window, ..Open::default() };
             }
@@ -115,7 +132,10 @@ impl Headrooms {
     /// Adds the windows that are due. Call it about every 50 ms.
     pub fn send(&mut self, feeder: FeederId, time: ClusterTime, due: &mut Vec<FeederPower>) {
         self.opened = 0;
-        for open in self.open.iter_mut().filter(|open| open.window.end_ms() + SEND_AFTER_MS <= time.ms()) {
+        let wait = self.wait_windows(time.window());
+        for open in
+            self.open.iter_mut().filter(|open| open.window.plus(wait).end_ms() + SEND_AFTER_MS <= time.ms())
+        {
             if std::mem::replace(&mut open.sent, open.eighths) < open.eighths {
                 due.push(open.close(feeder));
             }

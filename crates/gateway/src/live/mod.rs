@@ -60,7 +60,7 @@ impl LiveView {
         let grown = self.sent.add(now, &feeders).into_iter();
         if let Some(jobs) = &mut self.jobs {
             jobs.extend(grown.map(|((window, region), bytes)| PowerJob::Save(window, region, bytes)));
-            // Windows are saved a second late.
+            // Windows are saved 2 s late.
             let span = Span::of(now.minus(Span::WINDOWS / 2));
             jobs.extend(
                 (std::mem::replace(&mut self.pruned, span) != span)

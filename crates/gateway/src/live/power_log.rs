@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use nordlicht_core::message::power::FeederPower;
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, LiveBatch, RegionId, Window};
 use serde::de::DeserializeOwned;
 
 /// A window is sent again as it grows, until it is this old.
-const GROWING_WINDOWS: u64 = 5;
+const GROWING_WINDOWS: u64 = 5 + LiveBatch::WAIT_WINDOWS;
 
 #[derive(Default)]
 pub struct PowerLog {

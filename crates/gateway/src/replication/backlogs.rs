@@ -101,6 +101,7 @@ mod tests {
                 dense: false,
                 fingerprint: 0,
                 credit: Credit::whole(1),
+                allows_batches: false,
                 summaries: [0, 1].map(|place| Summary { place, windows: 1, ..Summary::default() }),
             };
             receipts.acks.push(Receipt { source: 0, draft: ack.draft(0), key: KEY });

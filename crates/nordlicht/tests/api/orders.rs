@@ -33,6 +33,7 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
     for order in [
         "arm all",
         "droop 1 --deadband-mhz 10 --full-mhz 100",
+        "batches 1 on",
         "feeder-limit 3 --watts 5000",
         "emergency-stop",
     ] {
@@ -59,6 +60,7 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
         "disarm region 1",
         "arm all regions",
         "droop from 10 to 100 mHz in region 1",
+        "batches on in region 1",
         "limit feeder 3 to 5000 W",
         "emergency stop",
     ];

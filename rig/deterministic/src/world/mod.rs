@@ -22,7 +22,7 @@ use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-pub use staleness::stale_times;
+pub use staleness::{newest_windows, stale_times};
 use timeliness::Owed;
 use totals::{Told, shown};
 
@@ -75,10 +75,11 @@ impl World {
             (id, NodeInfo { peer, public: Some(peer), site, state: NodeState::Up })
         };
         let sizes = plan.feeders.clone();
-        let (roster, settings) = (
+        let (roster, mut settings) = (
             Roster::named(&sizes, REGIONS, |numbers| numbers.map(factory_id).collect()),
             Settings { limit_w_per_device: LIMIT_W, ..Settings::new(REGIONS, Droop::default()) },
         );
+        plan.batched.iter().for_each(|region| settings.regions[usize::from(*region)].batches = true);
         let feeders = (0..).zip(sizes).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
         let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
         let mut oracle = Oracle::default();

@@ -1,5 +1,7 @@
 //! How long answers stay marked. The other demands are all met by an aggregator that calls everything stale.
 
+use nordlicht_api::reply::Aggregate;
+
 use super::World;
 use crate::constants::REGIONS;
 use crate::plan::Plan;
@@ -17,6 +19,18 @@ pub fn stale_times(plan: Plan, seed: u64, windows: u64) -> Result<Vec<Micros>, S
         }
     })?;
     Ok(times)
+}
+
+/// Plays a plan. Returns what each look until the end of its faults showed of each feeder's current window, with its time.
+pub fn newest_windows(plan: Plan, seed: u64) -> Result<Vec<(Micros, Aggregate)>, String> {
+    let mut all = Vec::new();
+    World::new(plan, seed).run_watched(|world| {
+        let now = world.network.now;
+        if now.is_multiple_of(LOOK_EVERY) && now < world.plan.healed {
+            all.extend(world.shown(|current| current).into_iter().flat_map(|(_, it)| it).map(|it| (now, it)));
+        }
+    })?;
+    Ok(all)
 }
 
 impl World {

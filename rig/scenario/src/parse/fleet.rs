@@ -25,6 +25,7 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         "duplicate",
         "reorder",
         "battery_wh",
+        "batches",
     ])?;
     let devices = table.need_within("devices", 1..=MAX_DEVICES)?;
     let feeder_count = table.need_within("feeders", 1..=u16::MAX)?;
@@ -49,6 +50,7 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         duplicate: table.within("duplicate", 0.0..=1.0)?.unwrap_or(0.0),
         reorder: table.within("reorder", 0.0..=1.0)?.unwrap_or(0.0),
         battery_wh: table.within("battery_wh", 1.0..=1e6)?.unwrap_or(9000.0),
+        batches: table.get("batches")?.unwrap_or(false),
     })
 }
 

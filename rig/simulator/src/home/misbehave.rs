@@ -18,7 +18,9 @@ pub fn send_garbled(world: &mut World, sent_us: u64, index: u32, path: Path<'_>,
     let (mut len, mut path, key) = (frame.len(), path, Key(world.rng.u128(..).to_le_bytes()));
     let values = Values { power_w: 0, frequency_mhz: 50_000, ..Values::default() };
     match (frame.as_array().map(Reading::head_of), world.rng.u8(..3)) {
-        (None, _) if ![Kind::Vote as u8, Kind::Batch as u8].contains(&(frame[0] & 0xF0)) => {}
+        (None, _)
+            if ![Kind::Vote as u8, Kind::LiveBatch as u8, Kind::Batch as u8].contains(&(frame[0] & 0xF0)) => {
+        }
         // A concentrator would drop it, and it is the servers that are on trial.
         (_, 0) => (len, path.bundled) = (world.rng.usize(1..frame.len()), false),
         (Some(mut head), 1) => {

@@ -62,6 +62,8 @@ pub struct Balancer {
     /// Earlier windows are no longer open.
     closed: Window,
     pub missed: Missed,
+    /// Gateways send a window so many windows later, since its readings come in live batches.
+    pub wait: u64,
 }
 
 impl Balancer {
@@ -81,7 +83,7 @@ impl Balancer {
     }
 
     pub fn tick(&mut self, time: ClusterTime, enrolled: &Enrolled, recent: &mut Recent) {
-        let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS));
+        let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS)).minus(self.wait);
         let first_new = std::mem::replace(&mut self.next, due);
         // A region of which nothing has come has no headroom coverage. Of the time before a start or in a pause, nothing is known.
         if first_new.plus(1) == due {

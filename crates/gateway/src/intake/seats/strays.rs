@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::roster::SeatTable;
-use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKeys, Reading, Seat};
+use nordlicht_wire::{FeederId, Join, Key, Kind, LiveBatch, MasterKeys, Reading, Seat};
 
 use crate::counters::Counters;
 use crate::feeder::Bit;
@@ -61,6 +61,7 @@ impl Strays {
         self.opened_in_all += 1;
         let proof = master.open(device, |key| match kind {
             Kind::Join => Join::open(frame, key).map(drop),
+            Kind::LiveBatch => LiveBatch::open(frame, key).map(drop),
             _ => Reading::open(frame, key).map(drop),
         });
         let genuine = proof.is_ok();

@@ -121,6 +121,9 @@ impl Drill<'_> {
             let (path, law) = (format!("/v1/regions/{region}/droop"), serde_json::to_vec(&grid.law(region))?);
             watch.client.post::<serde_json::Value>(&path, "application/json", &law)?;
         }
+        if self.scenario.fleet.batches {
+            watch.client.post::<Done>("/v1/regions/all/batches", "application/json", br#"{"on": true}"#)?;
+        }
         Ok(())
     }
 
