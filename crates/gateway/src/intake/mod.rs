@@ -161,7 +161,7 @@ impl Intake {
             allows_batches: false,
             sources,
             late,
-            pace: Pace::default(),
+            pace: Pace::new(feeder),
             repeats,
             summaries: Summaries::new(now),
             rivals,

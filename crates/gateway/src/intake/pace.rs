@@ -5,7 +5,7 @@
 //! seat's link has lost nothing lately, and the feeder's commits are prompt. See `journal/rarer-acks.md`.
 
 use nordlicht_core::ClusterTime;
-use nordlicht_wire::{SeatId, Window};
+use nordlicht_wire::{FeederId, SeatId, Window};
 
 use crate::replication::receipts::Receipts;
 
@@ -35,6 +35,8 @@ pub struct Pace {
     /// The newest commit's number and time, and whether it lets acks wait.
     newest: (u64, ClusterTime),
     holds: bool,
+    /// True in every second commit.
+    is_turn: bool,
     /// The readings whose acks wait.
     waiting: u64,
     /// The last commit that was saved, and whether that was in time.
@@ -43,6 +45,11 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Half of the feeders ack in each round, however their numbers are dealt out to gateways.
+    pub fn new(feeder: FeederId) -> Self {
+        Self { is_turn: feeder.count_ones().is_multiple_of(2), ..Self::default() }
+    }
+
     /// Starts the receipts of a commit with so many new `readings`. It `has_next` unless the feeder is being handed over.
     pub fn begin(
         &mut self,
@@ -54,7 +61,8 @@ impl Pace {
         self.seats.resize(seats, SeatPace::default());
         let ((last, _), waiting) =
             (std::mem::replace(&mut self.newest, commit), std::mem::take(&mut self.waiting));
-        self.holds = !self.holds && has_next && self.saved == last && self.was_prompt;
+        self.is_turn = !self.is_turn;
+        self.holds = self.is_turn && has_next && self.saved == last && self.was_prompt;
         let (commit, rests_on) = (commit.0, (waiting > 0).then_some(last));
         Receipts { commit, rests_on, readings, named: readings + waiting, ..Receipts::default() }
     }
