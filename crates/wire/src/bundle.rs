@@ -1,7 +1,9 @@
 //! Splits a datagram into its frames.
 
 use crate::frame::{Kind, Rejected};
-use crate::{Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, LiveBatch, Reading, Route, Vote, Welcome};
+use crate::{
+    Ack, Batch, FeederRegion, HeadroomReport, Hello, Join, KeyList, LiveBatch, Reading, Route, Vote, Welcome,
+};
 
 /// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
 #[inline]

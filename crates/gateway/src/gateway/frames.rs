@@ -166,7 +166,7 @@ impl Gateway {
         let loads = self.feeders.all_taking().filter_map(|owned| {
             let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
             let load = owned.intake.headrooms.load(feeder, time, roll.table()?)?;
-            let limit_w = || map.settings.feeder_limit_w(feeder, roll.enrolled(time.window()));
+            let limit_w = || map.settings.feeder_limit_w(feeder, owned.intake.seats() as u32 - owned.ended);
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
             Some(load)
         });

@@ -59,7 +59,9 @@ impl Intake {
                 counters.shed_duplicates += 1;
             } else if !admission.has_time_for(&newest) {
                 counters.shed_backlog += count;
-            } else if let Ok(batch) = self.next_keys.open(newest.seat.index, &mut seat_state.key, |key| LiveBatch::open(frame, key)) {
+            } else if let Ok(batch) =
+                self.next_keys.open(newest.seat.index, &mut seat_state.key, |key| LiveBatch::open(frame, key))
+            {
                 let oldest = newest.window().0 + 1 - count;
                 for (window, reading) in (oldest as usize..).zip(batch.readings()) {
                     unbatched[window % unbatched.len()].push(reading);

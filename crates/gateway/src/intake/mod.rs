@@ -22,8 +22,8 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Credit, FeederId, HeadroomReport, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, Rejected, SeatId, Values,
-    Window,
+    Credit, FeederId, HeadroomReport, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, Rejected,
+    SeatId, Values, Window,
 };
 
 pub use self::acks::Closing;
