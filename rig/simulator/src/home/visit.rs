@@ -25,8 +25,31 @@ struct Sampling<'a> {
     due_us: u64,
     charge: u8,
     true_power_w: i32,
-    /// The next reading that it sends is one that it has just taken.
-    fresh: bool,
+    /// The reading that it has just taken, until that is recorded.
+    fresh: Option<Reading>,
+}
+
+impl Sampling<'_> {
+    #[inline(always)]
+    fn record(&mut self, reading: &Reading, arrives_us: Option<u64>) {
+        let honest =
+            self.world.network.lines[self.index as usize].faults & (fault::STUCK | fault::GARBLE) == 0;
+        let Self { now_us, due_us: scheduled_us, true_power_w, .. } = *self;
+        self.world.sampled(
+            self.index,
+            reading,
+            Sample { scheduled_us, now_us, honest, arrives_us, true_power_w },
+        );
+    }
+
+    /// Records a reading that goes in a live batch as if it were sent now. So the judge allows control no more.
+    #[inline(always)]
+    fn finish(mut self) {
+        if let Some(reading) = self.fresh {
+            let arrives_us = self.world.network.would_arrive(self.due_us, self.index);
+            self.record(&reading, arrives_us);
+        }
+    }
 }
 
 impl Host for Sampling<'_> {
@@ -87,7 +110,7 @@ impl Host for Sampling<'_> {
 
     #[inline(always)]
     fn send_reading(&mut self, path: Path<'_>, reading: &Reading, key: &Key) {
-        let fresh = std::mem::take(&mut self.fresh);
+        let fresh = self.fresh.take_if(|it| it.head.time_ms == reading.head.time_ms).is_some();
         let faults = self.world.network.lines[self.index as usize].faults;
         // An invalid reading goes out as it is, to be refused.
         let arrives_us = if faults & fault::GARBLE == 0 || fresh && !reading.values.is_valid() {
@@ -97,13 +120,7 @@ impl Host for Sampling<'_> {
             None
         };
         if fresh {
-            let honest = faults & (fault::STUCK | fault::GARBLE) == 0;
-            let Self { now_us, due_us: scheduled_us, true_power_w, .. } = *self;
-            self.world.sampled(
-                self.index,
-                reading,
-                Sample { scheduled_us, now_us, honest, arrives_us, true_power_w },
-            );
+            self.record(reading, arrives_us);
         }
     }
 
@@ -123,7 +140,7 @@ impl Host for Sampling<'_> {
     #[inline(always)]
     fn note(&mut self, event: Event) {
         match event {
-            Event::Sampled(_) => self.fresh = true,
+            Event::Sampled(reading) => self.fresh = Some(reading),
             // A late sample can be from within a hold that has ended since.
             Event::Checked(order) if self.household.following => {
                 self.household.obey(self.world, self.index, self.due_us, &order);
@@ -294,20 +311,10 @@ impl Home {
         household.set_following(world, device.order(clock.read(now_us)).is_some());
         device.set_interval(interval);
         let (due_us, charge) = (now_us.saturating_add_signed(clock.until(now_us, due)), battery.fifteenths());
-        device.wake(
-            due,
-            &mut Sampling {
-                world,
-                household,
-                meter,
-                index,
-                now_us,
-                due_us,
-                charge,
-                true_power_w: 0,
-                fresh: false,
-            },
-        );
+        let mut sampling =
+            Sampling { world, household, meter, index, now_us, due_us, charge, true_power_w: 0, fresh: None };
+        device.wake(due, &mut sampling);
+        sampling.finish();
         if battery.take_in(household.appliance.charging_w(), interval.ms(), world.factory.battery_wh) {
             self.move_level(world, index, due_us);
         }

@@ -100,6 +100,12 @@ impl Network {
         self.send_copies(sent_us, home, path, &reading.seal(key), copies)
     }
 
+    /// When a frame would have crossed a device's link, if it were sent now and not lost.
+    pub fn would_arrive(&mut self, sent_us: u64, home: u32) -> Option<u64> {
+        let line = Some(&self.lines[home as usize]).filter(|line| line.faults & fault::OFFLINE_OUT == 0)?;
+        self.trips.cross(line.link, &mut { line.last_up }, sent_us, |_| {})
+    }
+
     /// Whether what a device sends to gateways through its concentrator may go into that one's inflow.
     #[inline(always)]
     pub(super) fn flows_in(&self, home: u32) -> bool {
