@@ -7,6 +7,7 @@ use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
+use crate::budget::Class;
 use crate::feeder::Feeder;
 use crate::intake::{Closing, pool};
 use crate::replication::PendingAcks;
@@ -18,6 +19,7 @@ impl Gateway {
             (self.feeders.floor(), self.budget.credit(), self.workers_for(feeders.len()));
         self.commits += 1;
         let (number, replication, me) = (self.commits, &self.replication, self.me.index);
+        let is_at_ease = self.budget.affords() == Class::Upkeep;
         let map = self.view.as_ref().map(|(map, _)| map);
         let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, None)));
@@ -25,7 +27,8 @@ impl Gateway {
             for (owned, ledger, packed) in jobs {
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
-                let closing = Closing { number, time, floor, credit, has_next: is_mine(owned.feeder) };
+                let closing =
+                    Closing { number, time, floor, credit, has_next: is_at_ease && is_mine(owned.feeder) };
                 let receipts = owned.intake.close(closing, ledger, &mut worker.unique);
                 let owed = replication.owed_marks(owned.placement.copy);
                 *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks));

@@ -165,8 +165,9 @@ impl Gateway {
         let Some((map, roster)) = &self.view else { return };
         let loads = self.feeders.all_taking().filter_map(|owned| {
             let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
-            let load = owned.intake.headrooms.load(feeder, time, roll.table()?)?;
-            let limit_w = || map.settings.feeder_limit_w(feeder, owned.intake.seats() as u32 - owned.ended);
+            let table = roll.table()?;
+            let load = owned.intake.headrooms.load(feeder, time, table)?;
+            let limit_w = || map.settings.feeder_limit_w(feeder, table.seats() - table.ended_count());
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
             Some(load)
         });

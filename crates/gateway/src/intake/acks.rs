@@ -75,7 +75,7 @@ pub struct Closing {
     pub time: ClusterTime,
     pub floor: Window,
     pub credit: Credit,
-    /// Another commit will follow, since the feeder is not being handed over.
+    /// Another commit will follow on time: the feeder is not being handed over, and the gateway has time to spare.
     pub has_next: bool,
 }
 

@@ -50,7 +50,7 @@ impl Pace {
         Self { is_turn: feeder.count_ones().is_multiple_of(2), ..Self::default() }
     }
 
-    /// Starts the receipts of a commit with so many new `readings`. It `has_next` unless the feeder is being handed over.
+    /// Starts the receipts of a commit with so many new `readings`. It `has_next` if another will follow on time.
     pub fn begin(
         &mut self,
         commit: (u64, ClusterTime),
