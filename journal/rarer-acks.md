@@ -1,0 +1,1 @@
+# An ack for every second commit
