@@ -57,7 +57,7 @@ fn tend(
         };
         (bytes(true), bytes(false))
     });
-    let behind = catalogue.sealed_until.minus(upkeep.complete_until(catalogue).0);
+    let behind = catalogue.sealed_until().minus(upkeep.complete_until(catalogue).0);
     lock(&gauges.0).counts = [archived, awaited, behind.start_ms() / 1000, upkeep.unlisted() as u64];
     let (now, settings) = (node.now(), &view.map.settings);
     lock(&gauges.0).unkept_since.get_or_insert(now);

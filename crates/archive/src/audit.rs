@@ -188,12 +188,12 @@ impl Legacy {
             self.files.sort_by_key(|file| (file.id.until, file.id));
             self.files.dedup_by_key(|file| file.id);
         }
-        self.files.retain(|file| file.id.until > catalogue.sealed_until || catalogue.can_adopt(file.id));
-        let ahead = self.files.partition_point(|file| file.id.until <= catalogue.sealed_until);
+        self.files.retain(|file| file.id.until > catalogue.cut_until || catalogue.can_adopt(file.id));
+        let ahead = self.files.partition_point(|file| file.id.until <= catalogue.cut_until);
         let first = ahead.saturating_sub(FILES_IN_AN_ENTRY);
         // Gateways' files and memos are taken over before their time counts as sealed.
         self.lacking.retain(|file| catalogue.file(file.id).is_none() && file.id.until > catalogue.kept_from);
-        let is_waiting = self.lacking.iter().any(|file| file.id.until > catalogue.sealed_until) || ahead > 0;
+        let is_waiting = self.lacking.iter().any(|file| file.id.until > catalogue.cut_until) || ahead > 0;
         let waiting = self.lacking.iter().filter(|_| is_waiting);
         let left = self.files[..first].iter().chain(&self.files[ahead..]).chain(waiting);
         let lacking = self.lacking.iter().filter(|_| !is_waiting);

@@ -71,8 +71,8 @@ pub fn rebuild(
     for period in files.chunk_by(|a, b| a.id.windows() == b.id.windows()) {
         catalogue.seal(period[0].id.until, period.to_vec());
     }
-    let until = catalogue.sealed_until.max(complete_until).max(kept_from);
-    catalogue.sealed_until = until;
+    let until = catalogue.cut_until.max(complete_until).max(kept_from);
+    catalogue.seal(until, Vec::new());
     catalogue.inherited = Some(Inheritance { of: life.0.unwrap_or_default(), until });
     catalogue.late = manifest.late.iter().copied().collect();
     catalogue.losses = manifest.final_losses().collect();

@@ -112,7 +112,10 @@ impl Upkeep {
         self.complete_until.take_if(|(version, _)| *version != catalogue.version);
         let find = || {
             let awaited = catalogue.files().find(|file| !file.is_archived() && !file.holders.is_empty());
-            (catalogue.version, awaited.map_or(catalogue.sealed_until, |file| file.id.from))
+            (
+                catalogue.version,
+                awaited.map_or(Window::NEVER, |file| file.id.from).min(catalogue.sealed_until()),
+            )
         };
         self.complete_until.get_or_insert_with(find).1
     }

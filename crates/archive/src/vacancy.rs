@@ -27,7 +27,8 @@ pub fn loss(catalogue: &Catalogue, feeders: usize) -> Option<(String, Loss)> {
     let known =
         catalogue.files().filter(|it| it.id.attempt() < undone.start.start_ms()).map(|it| it.id.until);
     let first = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(catalogue.kept_from);
-    let windows = known.max().unwrap_or(first)..settled_before(undone.end);
+    let windows =
+        known.max().unwrap_or(first).min(catalogue.partly_backed_up_from())..settled_before(undone.end);
     let (name, at) =
         (format!("{PREFIX}{}", undone.end.start_ms()), ClusterTime(undone.end.start_ms() * 1000));
     let is_new = !windows.is_empty() && !catalogue.recalled.lost_lists.contains_key(&name);

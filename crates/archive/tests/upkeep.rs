@@ -353,7 +353,7 @@ fn a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs() {
     let rebuilt = old.store.rebuild();
     assert!(rebuilt.catalogue.files().take(2).eq(old.catalogue.files()));
     assert_eq!(rebuilt.roster.feeders()[0].seats(), 7);
-    assert_eq!(rebuilt.catalogue.losses[0].windows, old.catalogue.sealed_until..NOW.window());
+    assert_eq!(rebuilt.catalogue.losses[0].windows, old.catalogue.sealed_until()..NOW.window());
 }
 
 #[test]
@@ -375,7 +375,7 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
         (1, Window(9000)..Window(15_000))
     );
     // The gateways have nothing of that time, so the leader passes over it.
-    restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
+    restored.catalogue.seal(whole.catalogue.sealed_until(), Vec::new());
     restored.settle();
     assert!(restored.catalogue.files().eq(whole.catalogue.files()) && restored.catalogue.losses.is_empty());
     assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 9);
@@ -413,7 +413,7 @@ fn a_restore_without_the_archive_takes_over_its_files_once_it_is_back() {
     whole.settle();
     restored.catalogue.restore(100);
     restored.change(Change::AuditPutOff);
-    restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
+    restored.catalogue.seal(whole.catalogue.sealed_until(), Vec::new());
     let doubted = whole.ids().into_iter().map(|id| restored.catalogue.may_lack_files(&id.windows()));
     assert_eq!(Vec::from_iter(doubted), [false, true]);
     assert!(!restored.tend(10).is_recorded);
@@ -433,7 +433,7 @@ fn a_restore_names_the_losses_since_its_backup_and_an_object_that_is_gone_with_i
     for name in [&whole.store.named("list-")[0], &whole.store.named(".sealed")[1]] {
         whole.store.0.remove(name).unwrap();
     }
-    let mut restored = Life::restored(&whole.store, backup, whole.catalogue.sealed_until);
+    let mut restored = Life::restored(&whole.store, backup, whole.catalogue.sealed_until());
     restored.settle();
     assert!(restored.catalogue.has_lost(0, &whole.ids()[1].windows()));
     assert!(restored.catalogue.losses.contains(&whole.catalogue.losses[0]));
@@ -467,7 +467,7 @@ fn it_takes_that_over_if_its_gateways_have_served_the_last_rebuilt_cluster() {
         new.settle();
         last = new.catalogue;
     }
-    let mut restored = Life::restored(&old.store, old.catalogue.clone(), last.sealed_until);
+    let mut restored = Life::restored(&old.store, old.catalogue.clone(), last.sealed_until());
     restored.change(Change::Recalled(Recollection { founded: last.founded, ..Recollection::default() }));
     restored.settle();
     assert_eq!(restored.ids().len(), 4);
@@ -492,7 +492,7 @@ fn a_rehearsal_and_the_real_cluster_leave_each_other_alone() {
     real.tend(3600);
     assert_eq!((real.ids().len(), store.named(".sealed").len(), real.catalogue.losses.len()), (3, 4, 0));
 
-    let mut restored = Life::restored(&store, backup, real.catalogue.sealed_until);
+    let mut restored = Life::restored(&store, backup, real.catalogue.sealed_until());
     restored.settle();
     assert_eq!((restored.ids(), restored.catalogue.losses), (real.ids(), vec![]));
 
@@ -600,7 +600,7 @@ fn an_object_that_was_gone_with_its_list_at_a_restore_withdraws_its_loss_when_it
     [&store.named("list-")[0], &store.named(".sealed")[1]]
         .into_iter()
         .for_each(|it| store.0.remove(it).unwrap());
-    let mut restored = Life::restored(store, backup, whole.catalogue.sealed_until);
+    let mut restored = Life::restored(store, backup, whole.catalogue.sealed_until());
     restored.settle();
     restored.seal(&[4]);
     restored.tend(3600);
@@ -622,7 +622,7 @@ fn a_restore_that_finds_the_archive_empty_names_the_time_since_its_backup_until_
         restored.at.0 += 60_000_000;
         restored.catalogue.restore(100);
         restored.catalogue.undo(ClusterTime(1_300_000_000), restored.at.window(), Default::default());
-        restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
+        restored.catalogue.seal(whole.catalogue.sealed_until(), Vec::new());
         let later = Window(6000)..Window(12_000);
         assert!(
             !restored.tend(0).is_recorded && restored.catalogue.may_lack_files(&later),
@@ -657,7 +657,7 @@ fn files_that_a_store_lists_only_after_the_audit_are_taken_over_too() {
     let mut whole = Life::with(&[]);
     let backup = whole.catalogue.clone();
     whole.seal(&[1, 2]);
-    let mut restored = Life::restored(&Store::default(), backup, whole.catalogue.sealed_until);
+    let mut restored = Life::restored(&Store::default(), backup, whole.catalogue.sealed_until());
     restored.settle();
     restored.store.0.restore(&whole.store.0.snapshot());
     restored.tend(3600);

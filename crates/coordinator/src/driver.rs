@@ -290,8 +290,8 @@ fn log_changes(before: &Cluster, after: &Cluster) {
         );
     }
     let (before, after) = (&before.catalogue, &after.catalogue);
-    if after.periods.len() > before.periods.len() {
-        tracing::info!(until_ms = after.sealed_until.start_ms(), "sealed");
+    if !before.drafts.is_empty() && after.sealed_until() > before.sealed_until() {
+        tracing::info!(until_ms = after.sealed_until().start_ms(), "sealed");
     }
     for (gateway, _) in after.unknown_logs().filter(|new| before.unknown_logs().all(|old| old != *new)) {
         tracing::warn!("gateway:{gateway} was added after the backup, and has readings; `node add` it again");

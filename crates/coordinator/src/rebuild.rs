@@ -43,7 +43,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         })?;
     bar.finish_and_clear();
     ensure!(
-        catalogue.sealed_until <= now.window(),
+        catalogue.cut_until <= now.window(),
         "the archive has readings of the future; set this machine's clock"
     );
     let (lacking, held): (Vec<_>, Vec<_>) = catalogue.files().partition(|file| file.holders.is_empty());

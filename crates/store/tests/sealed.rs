@@ -300,7 +300,7 @@ fn a_written_past_is_on_both_holders_and_in_the_catalogue() {
         feeders.iter().map(of).collect()
     });
     let catalogue = catalogue.unwrap();
-    assert_eq!((catalogue.files().count(), catalogue.sealed_until), (4, Window(3050)));
+    assert_eq!((catalogue.files().count(), catalogue.sealed_until()), (4, Window(3050)));
     for (disk, feeders) in disks.iter().zip([0..2, 0..3, 2..3]) {
         disk.power_cut();
         assert_eq!(

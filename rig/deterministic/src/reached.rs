@@ -23,7 +23,8 @@ pub struct Reached {
 
 impl Reached {
     pub(crate) fn note(&mut self, before: &Catalogue, after: &Catalogue) {
-        self.sealed |= before.attempt.is_some() && after.periods.len() > before.periods.len();
+        self.sealed |=
+            before.drafts.iter().any(|(id, sealers)| sealers.len() == 2 && after.file(*id).is_some());
         self.awaited |= after.files().any(|file| after.awaits(&file.id.windows()));
         self.supplemented |= after.periods.values().any(|period| period.is_supplemented());
         let gateways = |file: &File| file.holders.iter().filter(|holder| **holder != ARCHIVE).count();

@@ -64,9 +64,30 @@ impl Copies {
     fn is_behind(&self, catalogue: &Catalogue) -> bool {
         *self.is_behind.get_or_init(|| {
             catalogue.has_unlisted()
-                || self.reports().any(|report| report.log_from > catalogue.sealed_until)
+                || self.reports().any(|report| report.log_from > catalogue.cut_until)
                 || self.has_missed_a_deletion(catalogue)
         })
+    }
+
+    /// Whether a holder of the feeder's `windows` has trimmed them, for a file that this catalogue doesn't list yet.
+    fn has_missed_a_file(&self, catalogue: &Catalogue, feeder: FeederId, windows: &Range<Window>) -> bool {
+        catalogue.tenures_in(feeder, windows).any(|tenure| {
+            let mut reports = tenure.holders.iter().filter_map(|it| self.report(*it));
+            reports.any(|it| it.log_from > tenure.windows.start.max(windows.start))
+        })
+    }
+
+    /// After a boot, logs may differ in what is older than their ledgers. Sealing will soon unite them.
+    pub fn may_differ(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        let Some(catalogue) = self.catalogue() else { return false };
+        let is_due = |gateway: &u16, from: Window| {
+            catalogue.disks.get(gateway).is_some_and(|disk| from.max(windows.start) < disk.seal_due)
+        };
+        let mut untracked = catalogue.untracked_logs(windows).filter(|it| self.is_present(*it));
+        overlap(&(catalogue.cut_until..catalogue.seal_due), windows)
+            || untracked.any(|it| is_due(&it, catalogue.trimmable(it)))
+            || (catalogue.tenures_in(feeder, windows))
+                .any(|tenure| tenure.holders.iter().any(|it| is_due(it, tenure.windows.start)))
     }
 
     fn has_missed_a_deletion(&self, catalogue: &Catalogue) -> bool {
@@ -166,7 +187,7 @@ impl Copies {
         holdings.sets().all(|set| has_archive(set) || !set.iter().all(|it| gone(*it)))
             && catalogue.unvouched.iter().all(|doubt| !gone(doubt.witness))
             && !self.is_behind(catalogue)
-            && !self.lacks_untracked(catalogue, &(catalogue.sealed_until..Window::NEVER), gone)
+            && !self.lacks_untracked(catalogue, &(catalogue.sealed_until()..Window::NEVER), gone)
     }
 
     /// The size of the sealed files that have fewer than two copies on running gateways.
@@ -207,17 +228,17 @@ impl Copies {
 
     /// The gateways to read a feeder from, and perhaps the archive, given its `sets` of holders in the time that is wanted.
     pub fn read_from<'a>(&self, feeder: FeederId, sets: impl Iterator<Item = &'a [u16]>) -> Vec<u16> {
-        let sets = BTreeSet::from_iter(sets);
+        let (sets, ever) = (BTreeSet::from_iter(sets), Window(0)..Window::NEVER);
         let mut gateways = self.cover(feeder, sets.iter().copied());
         // Until the next sealing, a log may lack what a power cut has taken.
-        if self.catalogue().is_some_and(|it| it.seal_due > it.sealed_until) {
+        if self.may_differ(feeder, &ever) {
             gateways.extend(sets.iter().copied().flatten().filter(|it| self.report(**it).is_some()));
         }
         gateways.extend(sets.iter().any(|set| self.needs_archive(set)).then_some(ARCHIVE));
-        if self.catalogue().is_some_and(|catalogue| self.is_behind(catalogue)) {
+        if self.catalogue().is_some_and(|it| self.is_behind(it) || self.has_missed_a_file(it, feeder, &ever))
+        {
             gateways.extend(self.present());
         }
-        let ever = Window(0)..Window::NEVER;
         let untracked = self.catalogue().into_iter().flat_map(|catalogue| catalogue.untracked_logs(&ever));
         gateways.extend(untracked.filter(|gateway| self.is_present(*gateway)));
         if let Some(placement) = self.map.placement(feeder).filter(|_| !self.is_agreed(feeder)) {
@@ -251,8 +272,9 @@ impl Copies {
         } else if catalogue.is_unvouched(feeder, windows) {
             Some(StaleCause::Unconfirmed)
         } else {
-            (windows.end > catalogue.sealed_until && self.is_behind(catalogue))
-                .then_some(StaleCause::CatchingUp)
+            (windows.end > catalogue.cut_until && self.is_behind(catalogue)
+                || self.has_missed_a_file(catalogue, feeder, windows))
+            .then_some(StaleCause::CatchingUp)
         }
     }
 
@@ -272,7 +294,7 @@ impl Copies {
         matches!(self.lack(feeder, windows), None | Some(StaleCause::Unconfirmed))
             && doubts.all(|it| can_write(it.witness))
             // Sealing unites the logs first, and may have to wait for others.
-            && !(catalogue.sealed_until..catalogue.seal_due).contains(&windows.start)
+            && !self.may_differ(feeder, windows)
             && !catalogue.relies_on_strays(windows)
             && !sets().any(|set| self.needs_archive(set))
             && self.cover(feeder, sets()).len() == 1

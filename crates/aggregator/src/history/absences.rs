@@ -41,7 +41,7 @@ pub(super) fn grounds(
     let periods = catalogue.periods.values().filter(|it| it.version >= version && reaches(it.windows()));
     let files = periods.flat_map(|it| &it.files).filter(|file| feeders.iter().any(|it| file.has_feeder(*it)));
     let files = files.map(|file| file.id).collect();
-    Absences { files, sealed_until: catalogue.sealed_until, ..Absences::default() }
+    Absences { files, sealed_until: catalogue.cut_until, ..Absences::default() }
 }
 
 impl Causes for Absences {
@@ -107,7 +107,7 @@ impl Survey {
             return Vec::new();
         };
         let mut from = self.settled_until.max(catalogue.kept_from);
-        let (mut idle, mut settled_until) = (Vec::new(), catalogue.sealed_until.min(until));
+        let (mut idle, mut settled_until) = (Vec::new(), catalogue.sealed_until_for(feeders).min(until));
         for (start, end) in busy(catalogue, feeders, from..until).into_iter().chain([(until, until)]) {
             let windows = std::mem::replace(&mut from, end)..start.min(until);
             if windows.is_empty() {

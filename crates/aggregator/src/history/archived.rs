@@ -105,7 +105,7 @@ mod tests {
         let mut catalogue = Catalogue::default();
         catalogue.seal(window.plus(3000), vec![file(1, &[(1, 0), (2, 0)]), file(2, &[(1, 0), (1, 100)])]);
         let files = Vec::from_iter(catalogue.files().map(|file| file.id));
-        let question = Recount { span: Span::of(window).0, feeders: vec![7], files };
+        let question = Recount { span: Span::of(window).0, feeders: vec![7], files, logged: Vec::new() };
 
         let gauges = Gauges::default();
         let counted = count((&archive, &gauges), &catalogue, question.clone()).windows.unwrap();

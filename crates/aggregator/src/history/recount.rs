@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_api::reply::Step;
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, has_archive, settled_before};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS, has_archive, settled_before};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::{self, QueryMessage};
 use nordlicht_core::ranges::{hull, without};
@@ -141,7 +141,7 @@ fn has_ended_a_doubt(old: &Catalogue, new: &Catalogue) -> bool {
 
 /// The first window of the sealed periods that have more files than they had.
 fn found_from(old: &Catalogue, new: &Catalogue) -> Option<Window> {
-    let sealed = (old.version != new.version).then(|| new.periods.range(..old.sealed_until))?;
+    let sealed = (old.version != new.version).then(|| new.periods.range(..old.cut_until))?;
     let mut changed = sealed.filter(|(_, period)| period.version > old.version);
     let had = |from| old.periods.get(from).map_or(0, |period| period.files.len());
     changed.find(|(from, period)| period.files.len() > had(*from)).map(|(from, _)| *from)
@@ -150,8 +150,9 @@ fn found_from(old: &Catalogue, new: &Catalogue) -> Option<Window> {
 impl Recount {
     /// What could not be settled may be once a gateway returns, or a period is sealed, supplemented or closed.
     pub fn follow(&mut self, feeders: Arc<[FeederId]>, copies: Arc<Copies>) {
-        self.feeders = feeders;
-        let sealed = |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until));
+        self.feeders = feeders.clone();
+        let sealed =
+            |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until_for(&feeders)));
         if let Some(old) = &self.copies {
             let has_returned = copies.present().any(|gateway| !old.is_present(gateway));
             let catalogues = old.catalogue().zip(copies.catalogue());
@@ -161,7 +162,9 @@ impl Recount {
                 self.next_from = self.next_from.min(from);
             }
             let found = catalogues.and_then(|(old, new)| found_from(old, new));
-            let closed = catalogues.and_then(|(old, new)| Some(without(&new.closed, &old.closed).first()?.0));
+            let closed = catalogues.filter(|(old, new)| old.version != new.version).and_then(|(old, new)| {
+                Some(without(&new.closed.of(&feeders), &old.closed.of(&feeders)).first()?.0)
+            });
             for from in found.into_iter().chain(closed) {
                 self.next_from = self.next_from.min(number(from));
             }
@@ -251,7 +254,7 @@ impl Recount {
         if self.counts.is_empty() {
             // By an old catalogue it would miss the gateways that a feeder has moved to, and their backlogs.
             let known = settled_before(copies.current_at.window().plus(CURRENT_FOR_WINDOWS));
-            self.begin_round(known.max(catalogue.sealed_until).min(settled_before(window)));
+            self.begin_round(known.max(catalogue.cut_until).min(settled_before(window)));
         }
         self.round.start =
             self.round.start.max(number(seconds_from.min(minutes_from).max(catalogue.kept_from)));
@@ -335,6 +338,9 @@ impl Recount {
         // Memory has given it every acked reading, so it is counted just once, to become final.
         let is_open = summary.is_some_and(|it| key.is_graded(it, Grade::Open));
         let is_blank = is_held || summary.is_some_and(|it| it.readings == 0 && it.grades > 0);
+        let tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it)).map(|it| &it.windows);
+        let logged_until =
+            tenures.filter(|it| it.start < windows.end).map(|it| it.end).max().unwrap_or_default();
         self.round.end -= 1;
         match summary {
             // Release 0.3 stored an empty chunk for a time without readings.
@@ -342,19 +348,16 @@ impl Recount {
             Some(summary) if key.is_final(summary) => {}
             None if !is_held && had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
             _ if is_off && !is_held && !in_files.is_empty() => {}
-            _ if is_open && !catalogue.is_closed(&windows) => {}
-            _ if windows.start >= catalogue.sealed_until => {
-                let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
-                if is_blank || tenures.any(|it| it.windows.start < windows.end) {
-                    self.begin(key, copies, catalogue);
-                    return LIGHT_READINGS / if self.was_light { UNSEALED_AT_ONCE } else { 1 };
-                }
-                self.skip_to(number(catalogue.sealed_until), files);
+            _ if is_open && !catalogue.is_closed(&self.feeders, &windows) => {}
+            _ if logged_until > windows.start || is_blank && windows.start >= catalogue.cut_until => {
+                self.begin(key, copies, catalogue);
+                return LIGHT_READINGS / if self.was_light { UNSEALED_AT_ONCE } else { 1 };
             }
             _ if in_files.is_empty() && is_blank => self.begin(key, copies, catalogue),
             _ if in_files.is_empty() => {
                 let earlier = catalogue.periods.range(..windows.start).next_back();
-                self.skip_to(earlier.map_or(0, |(_, period)| number(period.files[0].id.until)), files);
+                let until = earlier.map_or(Window(0), |(_, period)| period.windows().end).max(logged_until);
+                self.skip_to(until.0.div_ceil(SPAN_WINDOWS), files);
             }
             _ if !self.has_archive && in_files.iter().all(|file| file.holders == [ARCHIVE]) => {
                 self.round.end = in_files.iter().map(|file| number(file.id.from)).min().unwrap_or(0);
@@ -441,10 +444,9 @@ impl Recount {
             asked,
             patience,
         };
-        let is_sealed = windows.end <= catalogue.sealed_until;
-        // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
-        let may_differ = !is_sealed && windows.start < catalogue.seal_due;
         for (place, &feeder) in self.feeders.iter().enumerate() {
+            let (is_sealed, may_differ) =
+                (catalogue.is_sealed(feeder, &windows), copies.may_differ(feeder, &windows));
             let files = Vec::from_iter(catalogue.counted_files(feeder, &windows));
             let sets = match is_sealed {
                 true => BTreeSet::from_iter(files.iter().map(|file| &file.holders[..])),
@@ -471,6 +473,8 @@ impl Recount {
                 let question = count.awaited.entry(gateway).or_default();
                 question.span = key.number;
                 question.feeders.push(feeder);
+                let has_log = catalogue.tenures_in(feeder, &windows).any(|it| it.holders.contains(&gateway));
+                question.logged.extend(has_log.then_some(feeder));
                 question
                     .files
                     .extend(files.iter().filter(|it| it.holders.contains(&gateway)).map(|it| it.id));
@@ -478,7 +482,7 @@ impl Recount {
                 question.files.dedup();
             }
         }
-        if self.feeders.is_empty() && !catalogue.is_closed(&windows) {
+        if self.feeders.is_empty() && !catalogue.is_closed(&self.feeders, &windows) {
             count.grade = Grade::Open;
         }
         count

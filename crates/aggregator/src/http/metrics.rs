@@ -137,7 +137,7 @@ fn of_copies(view: &View, copies: &Copies, out: &mut Families) {
             "sealed_until_seconds",
             "Readings before this time are sealed.",
             "",
-            catalogue.sealed_until.start_ms() / 1000,
+            catalogue.sealed_until().start_ms() / 1000,
         );
     }
     let losses = view.site_losses(copies);

@@ -375,7 +375,8 @@ mod tests {
             RawPage { blocks: (0..4).map(|number| vec![number].into()).collect(), origins, next: None };
         assert_eq!(late_last(page.clone(), Some(&catalogue)).late, 0);
 
-        (catalogue.closed, catalogue.late) = (catalogue.closable(Window(0)), [late].into());
+        (catalogue.closed, catalogue.late) =
+            (catalogue.closable(&(Window(0)..Window::NEVER)).into(), [late].into());
         let sorted = |catalogue: &Catalogue| {
             let blocks = late_last(page.clone(), Some(catalogue)).into_blocks();
             Vec::from_iter(blocks.map(|(block, is_late)| (block[0], is_late)))

@@ -83,7 +83,10 @@ impl<'a> Reader<'a> {
                 Some(mut found) => {
                     if found.stored != Grade::Final {
                         // An earlier life may have shown more, or shown it as final.
-                        let is_closed = view.copies.catalogue().is_none_or(|it| it.is_closed(&(start..end)));
+                        let is_closed = view
+                            .copies
+                            .catalogue()
+                            .is_none_or(|it| it.is_closed(&view.feeders, &(start..end)));
                         self.missed |= found.stored != Grade::Open || is_closed;
                         found.lacks = self.lacks(view, step, start);
                     }

@@ -21,7 +21,7 @@ fn at(world: &World, second: u64) -> Aggregate {
 
 /// The same, a little after the first period of ten minutes has been sealed.
 fn once_sealed(world: &mut World, second: u64) -> Aggregate {
-    while world.catalogue.sealed_until < World::span(0, 600).end {
+    while world.catalogue.cut_until < World::span(0, 600).end {
         world.run_s(1.0);
     }
     world.run_s(5.0);
@@ -43,7 +43,7 @@ fn supplement(world: &mut World) {
 #[test]
 fn a_window_is_final_once_its_period_is_sealed_and_closed_and_is_counted_only_then() {
     let mut world = World::with_short_periods(60.0);
-    world.catalogue.awaited.insert(7, World::span(50, 55));
+    world.edit(Change::Awaited { gateway: 7, windows: World::span(50, 55), feeders: None });
     world.catalogue.version += 1;
     for seconds in [630.0, 70.0] {
         world.run_s(seconds);

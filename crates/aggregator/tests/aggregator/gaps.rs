@@ -44,7 +44,7 @@ fn causes(world: &World, index: usize, step: Step, range: Range<Window>) -> Vec<
 
 /// Retention deletes all sealed readings.
 fn delete_readings(world: &mut World) {
-    world.catalogue.kept_from = world.catalogue.sealed_until;
+    world.catalogue.kept_from = world.catalogue.cut_until;
     world.catalogue.periods = Default::default();
     world.catalogue.version += 1;
 }
@@ -231,7 +231,7 @@ fn a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_fil
             world.run_s(31.0);
             world.kill(0);
         }
-        world.catalogue.sealed_until = Window(0);
+        world.catalogue.cut_until = Window(0);
         world.catalogue.version += 1;
         periods.values().for_each(|period| world.catalogue.seal(period.windows().end, period.files.clone()));
         if restarts {
@@ -315,7 +315,7 @@ fn seconds_whose_windows_retention_takes_before_they_are_counted_again_become_fi
 fn windows_from_before_the_first_tenure_become_final_after_a_restart() {
     let mut world = World::after(20.0);
     (0..2).for_each(|index| world.kill(index));
-    world.catalogue.sealed_until = World::span(0, 0).start.minus(9000);
+    world.catalogue.cut_until = World::span(0, 0).start.minus(9000);
     world.catalogue.version += 1;
     world.withholds_seals = true;
     let mut chunk = Chunk::empty(ChunkKey::containing(Step::Window, World::span(0, 0).start.minus(3300)));
@@ -341,7 +341,7 @@ fn a_file_that_turns_up_withdraws_off_at_once_for_good_and_for_both_owners() {
     assert_eq!(causes(&world, 1, Step::Window, range.clone()), [Off]);
     world.kill(1);
 
-    world.catalogue.sealed_until = Window(0);
+    world.catalogue.cut_until = Window(0);
     world.catalogue.version += 1;
     periods.values().for_each(|period| world.catalogue.seal(period.windows().end, period.files.clone()));
     world.withholds_counts = true;

@@ -383,8 +383,8 @@ impl World {
             if !self.withholds_seals {
                 self.seal();
             }
-            if self.catalogue.closable(Window(0)) != self.catalogue.closed {
-                self.edit(Change::Close { from: Window(0) });
+            if self.catalogue.closable(&(Window(0)..Window::NEVER)) != *self.catalogue.closed {
+                self.edit(Change::Close(Window(0)..Window::NEVER));
             }
             self.command();
             (0..2).for_each(|index| self.tick(index));
@@ -398,7 +398,7 @@ impl World {
 
     /// For each period, one file on both gateways.
     fn seal(&mut self) {
-        let (from, settled) = (self.catalogue.sealed_until, settled_before(self.window()));
+        let (from, settled) = (self.catalogue.cut_until, settled_before(self.window()));
         let first =
             self.saved.range((from, 0)..).next().map_or(settled, |((first, _), _)| *first).min(settled);
         let period = first.minus(first.0 % self.period_windows);
@@ -633,11 +633,8 @@ impl World {
             let late = late.rfind(|(file, _)| question.files.contains(file));
             late.map_or(FeederWindow { feeder, window, totals }, |(_, with_late)| *with_late)
         });
-        let has_all = if question.files.is_empty() {
-            start >= self.catalogue.sealed_until
-        } else {
-            !self.has_moved_files
-        };
+        let has_all =
+            if question.files.is_empty() { start >= self.catalogue.cut_until } else { !self.has_moved_files };
         let windows = has_all.then(|| windows.collect());
         self.recounts += usize::from(Self::span(0, 600).contains(&start));
         Recounted { question, windows, damaged: 0 }

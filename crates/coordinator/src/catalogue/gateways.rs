@@ -249,8 +249,8 @@ impl Gateways {
             } else if let Some((_, files)) = inventory.clone().filter(|(listed, _)| *listed == stamp) {
                 let start = start.clone().filter(|_| disk.is_none_or(|disk| disk.stamp.boot != stamp.boot));
                 // Only later coordinators can have had it trimmed so far. What a backup says of it is out of date.
-                let has_gone_on = (cluster.catalogue.sealed_until.plus(1)..=settled_before(at.window()))
-                    .contains(&log_from);
+                let has_gone_on =
+                    (cluster.catalogue.cut_until.plus(1)..=settled_before(at.window())).contains(&log_from);
                 let log_is_whole = has_gone_on || start.as_ref().is_none_or(|start| !start.is_short);
                 let log = CheckedLog { run, open_from, restart: start.map(|start| start.restart) };
                 changes.push(Change::Checked {

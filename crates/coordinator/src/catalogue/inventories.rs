@@ -71,7 +71,7 @@ impl Inventories {
         }
         changes.append(&mut more);
         // First, or a catalogue from a backup would take the files that have expired since for lost.
-        if self.kept_from.min(catalogue.sealed_until) > catalogue.kept_from {
+        if self.kept_from.min(catalogue.cut_until) > catalogue.kept_from {
             changes.insert(0, Change::Expire { before: self.kept_from });
         }
     }

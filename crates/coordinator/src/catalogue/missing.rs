@@ -66,7 +66,7 @@ pub fn plan<'a>(
     };
     let whole = Vec::from_iter(named.iter().filter(is_back).map(|(name, _)| name.clone()));
     let is_missing = |id: FileId| {
-        (catalogue.kept_from < id.until && id.until <= catalogue.sealed_until)
+        (catalogue.kept_from < id.until && id.until <= catalogue.cut_until)
             && catalogue.file(id).is_none()
             && !catalogue.may_lack_files(&id.windows())
             && !catalogue.has_unlisted()
@@ -112,7 +112,7 @@ fn was_needed(gateway: u16, id: FileId, catalogue: &Catalogue) -> bool {
 fn lag(missing: FileId, undone: &Range<Window>, catalogue: &Catalogue) -> Range<Window> {
     let earlier = catalogue.files().take_while(|it| it.id.from < missing.from);
     let sure = earlier.filter_map(|it| match it.id.attempt() < undone.start.minus(LAG_WINDOWS).start_ms() {
-        true => Some(it.id.until),
+        true => Some(it.id.until.min(catalogue.partly_backed_up_from())),
         false => has_left(it).then_some(it.id.from),
     });
     let first = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(catalogue.kept_from);

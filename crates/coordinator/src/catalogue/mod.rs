@@ -1,7 +1,7 @@
 //! Keeps the catalogue true and every reading in it on two disks: reports in, jobs and edits out.
 //!
 //! Every coordinator listens to the gateways, and only the leader acts. Each round does a bounded amount of work,
-//! however long the history is, because this runs on the thread that grants leases.
+//! however long the history is, because this runs on the thread that fails feeders over.
 
 mod gateways;
 mod inventories;
@@ -11,7 +11,6 @@ pub(crate) mod missing;
 mod repair;
 mod retention;
 mod sealing;
-mod supplement;
 mod tenures;
 mod uploads;
 
@@ -25,11 +24,11 @@ use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::Window;
 use repair::Repair;
 pub use retention::Limits;
-use retention::Retention;
+use retention::{LEAST_AGE, Retention};
 use sealing::Sealing;
-use supplement::Supplements;
 
 use crate::proposals::ProposalGate;
 use crate::state::{Cluster, State};
@@ -37,7 +36,7 @@ use crate::state::{Cluster, State};
 /// Of one gateway's unlisted files at a time.
 const MOST_DESCRIBED: usize = 500;
 const ROUND: Duration = Duration::from_millis(100);
-/// Each step of sealing waits for a round, and a backlog of periods is sealed one after another.
+/// Each step of sealing waits for a round.
 const ROUND_WHILE_SEALING: Duration = Duration::from_millis(50);
 
 /// What tests shrink, and of which operators may set all but the period.
@@ -60,15 +59,24 @@ impl Default for Thresholds {
     }
 }
 
+impl Thresholds {
+    /// The windows over which the sealing of a period of this `length` is spread. The last quarter is slack for a
+    /// restart. A short retention leaves less, since the files have to be counted before they go.
+    fn spread(&self, length: u64) -> u64 {
+        let spare =
+            |age: Duration| Window::of_ms(age.saturating_sub(LEAST_AGE).as_secs().saturating_mul(1000)).0;
+        (length * 3 / 4).min(self.limits.age.map_or(u64::MAX, spare))
+    }
+}
+
 pub struct History {
     thresholds: Thresholds,
     gateways: Gateways,
     inventories: Inventories,
     memos: Memos,
-    /// The term in which the next five began their jobs.
+    /// The term in which the next four began their jobs.
     term: u64,
     sealing: Sealing,
-    supplements: Supplements,
     repair: Repair,
     mending: Mending,
     retention: Retention,
@@ -78,13 +86,12 @@ pub struct History {
 
 impl History {
     pub fn new(thresholds: Thresholds) -> Self {
-        let (gateways, term, sealing, supplements, repair, next_round, pace) = Default::default();
+        let (gateways, term, sealing, repair, next_round, pace) = Default::default();
         Self {
             thresholds,
             gateways,
             term,
             sealing,
-            supplements,
             repair,
             mending: Mending::default(),
             inventories: Inventories::default(),
@@ -165,7 +172,7 @@ impl History {
         }
         self.next_round = now + ROUND;
         if std::mem::replace(&mut self.term, term) != term {
-            (self.sealing, self.supplements, self.repair, self.mending) = Default::default();
+            (self.sealing, self.repair, self.mending) = Default::default();
             self.retention.start_term();
         }
         let catalogue = &cluster.catalogue;
@@ -177,18 +184,11 @@ impl History {
         tenures::end_parted(cluster, &states, &mut changes);
         tenures::plan(at, cluster, &states, &mut changes);
         sealing::adopt_unlisted(catalogue, &states, &mut changes);
-        // The catalogue has one attempt at a time. Supplements go first, or their gateways would miss this period too.
-        let period_windows = self.thresholds.period_windows;
-        let is_supplementing = !self.sealing.is_busy()
-            && self.supplements.plan(at, period_windows, catalogue, &states, &mut changes);
-        if !is_supplementing {
-            self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
-        }
-        if is_supplementing || self.sealing.is_busy() || self.sealing.due() > catalogue.sealed_until {
+        self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
+        if self.sealing.is_hurried(at, catalogue) {
             self.next_round = now + ROUND_WHILE_SEALING;
         }
         missing::plan(at, self.memos.archived(state, catalogue), catalogue, &mut changes);
-        sealing::close(cluster, &mut changes);
         let of_sealing = changes.len();
         self.repair.plan(now, self.thresholds.limits, cluster, &states, &mut changes);
         self.mending.plan((now, at), catalogue, &states, &mut changes);
@@ -196,23 +196,22 @@ impl History {
         // Files stay where they are while a supplement is compared with them.
         for change in &mut changes[of_sealing..] {
             if let Change::Surplus { files, .. } = change {
-                files.retain(|file| !self.supplements.compares(*file));
+                files.retain(|file| !self.sealing.compares(*file));
             }
         }
         changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
         for (gateway, state) in states.running() {
-            let disk = catalogue.disks.get(&gateway);
+            let (disk, compared) = (catalogue.disks.get(&gateway), self.sealing.copies(gateway));
             let mut jobs = Jobs {
                 version: catalogue.version,
                 checked: disk.map(|disk| disk.stamp),
                 kept_from: catalogue.kept_from,
-                sealed_until: catalogue.sealed_until,
+                cut_until: catalogue.cut_until,
                 trimmable: catalogue.trimmable(gateway),
                 unlisted: disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied().collect(),
-                abandoned: catalogue.abandoned.iter().copied().collect(),
-                due: self.sealing.due(),
-                seal: self.sealing.job(gateway, catalogue).or(self.supplements.job(gateway, catalogue)),
-                copies: self.supplements.copies(gateway).unwrap_or_else(|| self.repair.copies(gateway)),
+                abandoned: catalogue.abandoned_by(gateway),
+                seals: self.sealing.jobs(at, gateway, catalogue),
+                copies: if compared.is_empty() { self.repair.copies(gateway) } else { compared },
                 uploads: self.retention.uploads.of(gateway),
                 verifies: self.repair.shedding.verifies(gateway),
                 salvage: None,

@@ -17,8 +17,8 @@ use super::gateways::States;
 use super::repair::FILES_IN_A_ROUND;
 use super::uploads::Uploads;
 
-/// A period is sealed 10 min 40 s after its end. Its windows become final only if its files then stay to be counted.
-const LEAST_AGE: Duration = Duration::from_secs(15 * 60);
+/// A period can be sealed 10 min 40 s after its end. Its windows become final only if its files then stay to be counted.
+pub const LEAST_AGE: Duration = Duration::from_secs(15 * 60);
 
 /// None sets no limit.
 #[derive(Clone, Copy, Debug, Default)]

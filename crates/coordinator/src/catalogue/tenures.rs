@@ -18,7 +18,7 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
     let (catalogue, from) = (&cluster.catalogue, settled_before(at.window().plus(AHEAD_WINDOWS)));
     let mut gathered = BTreeMap::<Vec<u16>, Vec<FeederId>>::new();
     let mut vouched = BTreeMap::<u16, Vec<FeederId>>::new();
-    let mut awaited = BTreeMap::<u16, Range<Window>>::new();
+    let mut awaited = BTreeMap::<u16, (Range<Window>, Vec<FeederId>)>::new();
     // For each awaited gateway, how many feeders have all that it has.
     let returning =
         catalogue.awaited.iter().filter(|(gateway, it)| it.end > from && states.present(**gateway).is_some());
@@ -46,7 +46,9 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
             for &gateway in
                 tenure.holders.iter().filter(|it| states.present(**it).is_none() || is_unheard(it))
             {
-                awaited.entry(gateway).and_modify(|it| *it = hull(it, &windows)).or_insert(windows.clone());
+                let (known, feeders) = awaited.entry(gateway).or_insert((windows.clone(), Vec::new()));
+                *known = hull(known, &windows);
+                feeders.push(feeder);
             }
         }
         if !gateways.is_empty() {
@@ -90,7 +92,11 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
     changes.extend(vouched.into_iter().map(|(witness, feeders)| Change::Vouched { from, witness, feeders }));
     returning.retain(|_, feeders| *feeders == cluster.map.placements.len());
     changes.extend(returning.into_keys().map(|gateway| Change::Returned { gateway, from }));
-    changes.extend(awaited.into_iter().map(|(gateway, windows)| Change::Awaited { gateway, windows }));
+    changes.extend(awaited.into_iter().map(|(gateway, (windows, feeders))| Change::Awaited {
+        gateway,
+        windows,
+        feeders: Some(feeders),
+    }));
     changes.extend(gathered.into_iter().map(|(gateways, feeders)| Change::Gathered {
         from,
         gateways,

@@ -26,10 +26,7 @@ fn to_format_4(state: &mut State) {
     // The upgrade has restarted every aggregator, and none keeps a map on its disk.
     state.nodes_known = state.map_version();
     state.cluster.iter_mut().for_each(|it| stamp_stops(&mut Arc::make_mut(&mut it.map).settings));
-    // A loss was one range. Only those that were replayed have got several.
-    for cluster in state.cluster.iter_mut() {
-        Arc::make_mut(&mut cluster.catalogue).losses.iter_mut().for_each(|loss| loss.sound.clear());
-    }
+    state.cluster.iter_mut().for_each(|it| Arc::make_mut(&mut it.catalogue).upgrade_to_format_4());
 }
 
 /// Gives the stops of a release without stamps the lowest that a device saves. That release's armings have 0.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use nordlicht_core::catalogue::{DiskStamp, File, FileId, Holes, LogMark, Remains, Seal};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{
-    ArchiveWork, CopyJob, FileJob, Jobs, Memo, MemoId, Progress, SealedMessage, Survey,
+    ArchiveWork, CopyJob, Jobs, Memo, MemoId, Progress, SealJob, SealedMessage, Survey,
 };
 use nordlicht_wire::{FeederId, Window};
 
@@ -27,6 +27,10 @@ pub struct Disk {
     pub cannot_tidy: bool,
     /// It seals nothing, and says so.
     pub cannot_seal: bool,
+    /// It seals no faster than the leader lets it.
+    pub keeps_pace: bool,
+    /// As in the last jobs.
+    pub seals: Vec<SealJob>,
     /// Of a damaged file.
     pub has_no_sound_block: bool,
     /// Gateways that it can't fetch from.
@@ -96,16 +100,22 @@ impl Disk {
             self.saved_memo = Some(memo.id);
             self.memos.insert(memo.id.history, memo);
         }
-        let seal = |file: &FileJob| {
+        let seal = |file: &SealJob| {
             let readings = (file.id.until.0 - file.id.from.0) * file.feeders.len() as u64;
             assert!(file.without.iter().all(|(id, _)| self.files.contains(id)), "it can't compare {file:?}");
             let is_new = file.without.is_empty() || self.has_more;
             (file.id, is_new.then_some(Seal { readings, fingerprint: 0, bytes: 2 * readings }))
         };
-        let mut sources = jobs.seal.iter().flat_map(|job| &job.sources).map(|(source, _)| *source);
-        let waits_for = sources.find(|source| self.cut_from.contains(source));
-        let files = || jobs.seal.iter().flat_map(|job| &job.files);
-        let sealed: Vec<_> = files().filter(|_| waits_for.is_none() && !self.cannot_seal).map(seal).collect();
+        let waits_for = |job: &SealJob| {
+            Some((job.id, job.sources.iter().find(|(source, _)| self.cut_from.contains(source))?.0))
+        };
+        let files = || jobs.seals.iter();
+        let is_done = |job: &&SealJob| {
+            waits_for(job).is_none() && !self.cannot_seal && (!self.keeps_pace || job.reach == job.id.until)
+        };
+        let sealed: Vec<_> = files().filter(is_done).map(seal).collect();
+        let waits_for = files().filter_map(waits_for).collect();
+        self.seals.clone_from(&jobs.seals);
         for id in &jobs.verifies {
             if self.rotten.remove(id) {
                 self.set_aside(*id);
@@ -138,14 +148,17 @@ impl Disk {
         self.checked.extend(checks.map(|job| job.file));
         self.kept_from = self.kept_from.max(jobs.kept_from);
         self.files.extend(sealed.iter().filter(|(_, seal)| seal.is_some()).map(|(id, _)| id));
-        self.trimmed = self.trimmed.max(jobs.trimmable);
+        let trimmed = self.trimmed;
+        self.trimmed = trimmed.max(jobs.trimmable);
         for job in copies {
             self.damaged.remove(&job.file);
             self.fetched += usize::from(self.files.insert(job.file));
             self.unrecorded.insert(job.file);
         }
         self.files.retain(|id| {
-            !jobs.deletes.contains(id) && !jobs.abandoned.contains(&id.attempt()) && id.until > jobs.kept_from
+            !jobs.deletes.contains(id)
+                && !(id.until > trimmed && jobs.abandoned.iter().any(|it| it.contains(&id.tag)))
+                && id.until > jobs.kept_from
         });
         self.unrecorded.retain(|id| !jobs.recorded.contains(id) && self.files.contains(id));
         let is_silent = self.silent_from.is_some_and(|from| from <= jobs.trimmable);
@@ -155,15 +168,18 @@ impl Disk {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },
             survey: Some(Survey {
-                after: jobs.sealed_until,
+                after: jobs.cut_until,
                 trimmable: jobs.trimmable,
                 log_from,
-                feeders: self.feeders.iter().copied().collect(),
-                due: (jobs.due, self.feeders.iter().copied().collect()),
+                until: jobs.cut_until,
+                logged: vec![(
+                    log_from.max(self.trimmed)..jobs.cut_until.min(self.silent_from.unwrap_or(Window::NEVER)),
+                    self.feeders.iter().copied().collect(),
+                )],
                 unlisted: self
                     .files
                     .iter()
-                    .filter(|id| jobs.sealed_until <= id.from && id.until <= self.trimmed)
+                    .filter(|id| jobs.cut_until <= id.from && id.until <= self.trimmed)
                     .map(describe)
                     .collect(),
                 described: (jobs.unlisted.clone(), jobs.unlisted.iter().map(describe).collect()),

@@ -355,7 +355,7 @@ fn a_loss_is_named_again_if_the_log_that_withdrew_it_goes_before_its_supplement(
     world.disks.get_mut(&0).unwrap().cannot_tidy = true;
     world.boot(gateway(0));
     world.run(5000);
-    assert!(!is_lost(&world) && catalogue(&world).sealed_until > dark);
+    assert!(!is_lost(&world) && catalogue(&world).sealed_until() > dark);
     world.disks.remove(&0);
     world.boot(gateway(0));
     world.run(5000);

@@ -15,6 +15,7 @@ mod products;
 mod restores;
 mod retention;
 mod sealing;
+mod sealing_apart;
 mod stops;
 mod symptoms;
 mod time;

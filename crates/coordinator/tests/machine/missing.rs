@@ -143,17 +143,17 @@ fn gateways_that_had_saved_nothing_by_the_backup_are_a_loss_only_if_their_disks_
 fn an_old_log_is_not_sealed_before_the_audit_if_those_are_gone_that_may_have_archived_its_time() {
     let mut world = world(3, archiving());
     let backup = Backup::of(&mut world);
-    let sealed_until = catalogue(&world).sealed_until;
+    let sealed_until = catalogue(&world).sealed_until();
     world.kill(gateway(2));
     world.run(20 * 60_000);
     [0, 1].into_iter().for_each(|index| give_new_disk(&mut world, index));
     backup.restore(&mut world, &[]);
     world.boot(gateway(2));
     world.run(60_000);
-    assert!(catalogue(&world).sealed_until <= sealed_until.plus(300), "only what the backup may lag by");
+    assert!(catalogue(&world).sealed_until() <= sealed_until.plus(300), "only what the backup may lag by");
     audit(&mut world, &[]);
     world.run(60_000);
-    assert!(catalogue(&world).sealed_until > sealed_until.plus(6000));
+    assert!(catalogue(&world).sealed_until() > sealed_until.plus(6000));
 }
 
 #[test]

@@ -109,9 +109,9 @@ fn nothing_is_sealed_after_a_restore_until_one_of_two_gateways_that_may_be_cut_o
         let mut world = world(6, Limits::default());
         let backup = Backup::of(&mut world);
         backup.restore(&mut world, &[gateway(1), gateway(4)]);
-        let sealed_until = catalogue(&world).sealed_until;
+        let sealed_until = catalogue(&world).sealed_until();
         world.run(180_000);
-        assert_eq!(catalogue(&world).sealed_until, sealed_until);
+        assert_eq!(catalogue(&world).sealed_until(), sealed_until);
         if is_back {
             let now = ClusterTime(WALL_US + world.now).window();
             world.boot(gateway(1));
@@ -122,7 +122,7 @@ fn nothing_is_sealed_after_a_restore_until_one_of_two_gateways_that_may_be_cut_o
             assert!(!is_removed(&mut world, false) && is_removed(&mut world, true));
         }
         world.run(10_000);
-        assert!(catalogue(&world).sealed_until > sealed_until.plus(600));
+        assert!(catalogue(&world).sealed_until() > sealed_until.plus(600));
     }
 }
 

@@ -49,7 +49,7 @@ fn readings_go_at_their_age_and_no_sooner_for_a_leap_of_the_clocks() {
     (world.wall_steps_s, world.devices) = ([30 * 86_400; 3], Devices::Few);
     nodes.iter().for_each(|node| world.boot(*node));
     world.run(MINUTE_MS);
-    assert!(catalogue(&world).sealed_until > cut.plus(432_000), "the time has leapt");
+    assert!(catalogue(&world).sealed_until() > cut.plus(432_000), "the time has leapt");
     assert!(catalogue(&world).kept_from <= before[0].until, "one minute has really passed");
 }
 
@@ -59,7 +59,7 @@ fn the_shortest_age_leaves_minutes_to_count_a_closed_period() {
     world.run(18 * MINUTE_MS);
     let catalogue = catalogue(&world);
     assert!((4..=5).contains(&kept_minutes(&world)), "{}", kept_minutes(&world));
-    assert!(catalogue.files().all(|file| catalogue.is_closed(&file.id.windows())));
+    assert!(catalogue.files().all(|file| catalogue.is_closed(&file.feeders, &file.id.windows())));
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn restore(world: &mut World, backup: Arc<State>) {
 fn a_feeder_that_a_log_has_and_the_map_lacks_is_sealed_too() {
     let mut world = world(3, Limits::default());
     [0, 2].into_iter().for_each(|index| _ = disk(&mut world, index).feeders.insert(40));
-    let from = catalogue(&world).sealed_until;
+    let from = catalogue(&world).sealed_until();
     world.run(2 * MINUTE_MS);
     let periods = Vec::from_iter(catalogue(&world).periods.range(from..).map(|(_, period)| period));
     let has_it = |file: &File| file.has_feeder(40) && file.holders == [0, 2];
@@ -64,13 +64,13 @@ fn a_feeder_that_a_log_has_and_the_map_lacks_is_sealed_too() {
 #[test]
 fn no_file_is_sealed_of_time_that_the_logs_were_trimmed_for() {
     let mut world = world(3, archiving());
-    let (backup, from) = (world.state.clone(), catalogue(&world).sealed_until);
+    let (backup, from) = (world.state.clone(), catalogue(&world).sealed_until());
     world.run(2 * MINUTE_MS + 30_000);
-    let archived = from..catalogue(&world).sealed_until;
+    let archived = from..catalogue(&world).sealed_until();
     assert!(!archived.is_empty() && world.disks.values().all(|disk| disk.files.is_empty()));
     restore(&mut world, backup);
     world.run(2 * MINUTE_MS);
-    assert!(catalogue(&world).sealed_until > archived.end);
+    assert!(catalogue(&world).sealed_until() > archived.end);
     assert_eq!(catalogue(&world).files_in(&archived).count(), 0, "they would shut out the archive's");
 }
 
@@ -113,7 +113,7 @@ fn the_disk_of_a_cluster_with_a_shorter_retention_makes_nothing_expire() {
 #[test]
 fn a_supplement_gives_up_no_copy_that_is_the_only_one_in_its_site() {
     let mut world = world(4, Limits::default());
-    let from = catalogue(&world).sealed_until;
+    let from = catalogue(&world).sealed_until();
     [1, 2].into_iter().for_each(|index| world.kill(gateway(index)));
     world.run(2 * MINUTE_MS);
     world.boot(gateway(1));
@@ -143,14 +143,17 @@ fn no_single_gateway_or_link_stops_sealing_and_the_gateway_catches_up_afterwards
     for (number, ailment) in ailments.into_iter().enumerate() {
         for gateways in [3, 4] {
             let mut world = world(gateways, Limits::default());
-            let before = catalogue(&world).sealed_until;
+            let before = catalogue(&world).sealed_until();
             ailment(&mut world, true);
             world.run(5 * MINUTE_MS);
-            assert!(catalogue(&world).sealed_until >= before.plus(4 * 300), "ailment {number} of {gateways}");
+            assert!(
+                catalogue(&world).sealed_until() >= before.plus(4 * 300),
+                "ailment {number} of {gateways}"
+            );
             ailment(&mut world, false);
             world.run(MINUTE_MS);
             let catalogue = catalogue(&world);
-            let has_caught_up = |index| catalogue.trimmable(index) >= catalogue.sealed_until.minus(300);
+            let has_caught_up = |index| catalogue.trimmable(index) >= catalogue.sealed_until().minus(300);
             assert!((0..gateways).all(has_caught_up), "ailment {number} of {gateways}");
         }
     }
@@ -161,7 +164,7 @@ fn a_supplement_takes_an_archived_file_from_a_gateway_that_still_has_it() {
     let mut world = world(3, Limits { archive_after: Some(Duration::from_secs(3600)), ..Limits::default() });
     world.kill(gateway(0));
     world.run(3 * MINUTE_MS + 30_000);
-    let missed = catalogue(&world).sealed_until;
+    let missed = catalogue(&world).sealed_until();
     assert!(catalogue(&world).files().all(File::is_archived) && !catalogue(&world).awaited.is_empty());
     // The scripted disk panics if it is to read the archive.
     world.boot(gateway(0));
@@ -190,7 +193,7 @@ fn no_copy_is_deleted_for_one_that_has_rotted_unseen() {
 #[test]
 fn no_file_leaves_the_gateways_before_the_manifest_has_it_and_its_object_is_read_again() {
     let mut world = world(3, archiving());
-    let from = catalogue(&world).sealed_until;
+    let from = catalogue(&world).sealed_until();
     world.keeps_records = false;
     world.run(3 * MINUTE_MS + 30_000);
     let files = Vec::from_iter(catalogue(&world).files().filter(|file| file.id.from >= from).cloned());
@@ -342,7 +345,7 @@ fn a_copy_that_returns_with_only_some_of_the_lost_blocks_narrows_the_loss_once()
 #[test]
 fn a_supplement_gives_up_no_copy_for_one_that_has_rotted_unseen() {
     let mut world = world(3, Limits::default());
-    let from = catalogue(&world).sealed_until;
+    let from = catalogue(&world).sealed_until();
     world.kill(gateway(0));
     world.run(2 * MINUTE_MS);
     let rotten = BTreeSet::from_iter(disk(&mut world, 1).files.iter().copied().filter(|it| it.from >= from));
@@ -383,7 +386,7 @@ fn a_supplement_of_some_feeders_stays_with_a_file_that_is_salvaged_later() {
     let mut world = world(6, Limits::default());
     world.kill(gateway(0));
     world.run(2 * MINUTE_MS);
-    let is_late = |it: &&File| it.feeders.len() > 1 && it.id.until == catalogue(&world).sealed_until;
+    let is_late = |it: &&File| it.feeders.len() > 1 && it.id.until == catalogue(&world).sealed_until();
     let file = catalogue(&world).files().find(is_late).unwrap().clone();
     (disk(&mut world, 0).feeders, disk(&mut world, 0).has_more) = (BTreeSet::from([file.feeders[1]]), true);
     world.boot(gateway(0));
@@ -400,7 +403,7 @@ fn a_supplement_of_some_feeders_stays_with_a_file_that_is_salvaged_later() {
 #[test]
 fn new_coordinators_count_on_every_old_log_until_its_time_is_sealed() {
     let mut world = world(3, Limits::default());
-    let before = catalogue(&world).sealed_until..catalogue(&world).sealed_until.plus(3000);
+    let before = catalogue(&world).sealed_until()..catalogue(&world).sealed_until().plus(3000);
     assert_eq!(catalogue(&world).untracked_logs(&before).count(), 0);
     restore(&mut world, Arc::default());
     world.run(5000);
@@ -417,7 +420,7 @@ fn time_that_a_pair_in_one_site_has_held_is_sealed_in_two() {
     world.run(12 * MINUTE_MS);
     world.ailment = Box::new(|_, _, _| {});
     world.run(2000);
-    let (from, mut files) = (catalogue(&world).sealed_until, 0);
+    let (from, mut files) = (catalogue(&world).sealed_until(), 0);
     for _ in 0..1200 {
         world.run(100);
         let periods = catalogue(&world).periods.range(from..);
@@ -660,7 +663,7 @@ fn time_that_three_pairs_of_three_gateways_have_held_is_sealed_at_once() {
     world.run(30_000);
     let (catalogue, settled) = (catalogue(&world), settled_before(ClusterTime(WALL_US + world.now).window()));
     for (feeder, window) in
-        (0..12).flat_map(|it| (catalogue.sealed_until.0..settled.0).map(move |at| (it, Window(at))))
+        (0..12).flat_map(|it| (catalogue.sealed_until().0..settled.0).map(move |at| (it, Window(at))))
     {
         let windows = window..window.plus(1);
         assert!((0..3).any(|it| catalogue.holders(feeder, &windows).all(|holders| holders.contains(&it))));

@@ -1,25 +1,46 @@
 //! Closing sealed time, after which its totals can't change.
 //!
-//! Time is closed once it is sealed and no log or file is known that may still add to it. That is never taken back. A
+//! A feeder's time is closed once it is sealed and no log or file is known that may add to it. That is never taken back. A
 //! file that turns up for closed time all the same is kept, and is *late*: readers get its readings, and no total does.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nordlicht_wire::{FeederId, Window};
+use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, File, SPAN_WINDOWS};
+use super::{Catalogue, File};
 use crate::ranges::{contains, hull, merged, without};
 
+/// As [`merged`] makes them.
+type Times = Vec<(Window, Window)>;
+
+/// Each feeder's closed times, which only grow.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Closed {
+    times: Times,
+    /// Parts of those, each with the feeders for which just these are still open, in rising order.
+    open: Vec<(Times, Vec<FeederId>)>,
+}
+
+impl Closed {
+    /// The times that are closed for all of these feeders.
+    pub fn of(&self, feeders: &[FeederId]) -> Times {
+        let own = self.open.iter().filter(|(_, all)| feeders.iter().any(|it| all.binary_search(it).is_ok()));
+        own.fold(self.times.clone(), |closed, (open, _)| without(&closed, open))
+    }
+}
+
 impl Catalogue {
-    /// Whether all of `windows` is closed.
-    pub fn is_closed(&self, windows: &Range<Window>) -> bool {
-        contains(&self.closed, windows)
+    /// Whether all of `windows` is closed for all of these feeders.
+    pub fn is_closed(&self, feeders: &[FeederId], windows: &Range<Window>) -> bool {
+        contains(&self.closed.of(feeders), windows)
     }
 
     /// Whether the feeder's totals of `windows` are those of its [counted files](Self::counted_files) for good. What is
     /// lost may yet turn up, and then counts, so a loss keeps its whole period open for its feeders.
     pub fn is_final(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        self.is_closed(windows) && !self.has_lost(feeder, &self.whole_periods(windows))
+        self.is_closed(&[feeder], windows) && !self.has_lost(feeder, &self.whole_periods(windows))
     }
 
     /// The files that make up the feeder's totals of `windows`. A damaged one is left out once it has been salvaged.
@@ -30,20 +51,33 @@ impl Catalogue {
     }
 
     /// What would be closed after [`super::Change::Close`].
-    pub fn closable(&self, from: Window) -> Vec<(Window, Window)> {
+    pub fn closable(&self, within: &Range<Window>) -> Closed {
         if self.has_unlisted() {
-            return self.closed.clone();
+            return Closed::clone(&self.closed);
         }
-        let before = Window(0)..from;
-        let open = (self.awaited.values())
-            .chain(self.unvouched.iter().map(|it| &it.windows))
-            .chain(self.untracked.windows())
-            .chain(&self.unasked)
-            .chain([&self.unaudited, &before]);
-        let open = open.filter(|it| !it.is_empty()).map(|it| self.whole_periods(it));
-        let open = merged(open.map(|it| (it.start, it.end)));
-        let closable = without(&merged([(Window(0), self.sealed_until)]), &open);
-        merged(closable.into_iter().chain(self.closed.iter().copied()))
+        let periods = |all: &mut dyn Iterator<Item = Range<Window>>| {
+            let cut = all.map(|it| it.start..it.end.min(self.cut_until)).filter(|it| !it.is_empty());
+            merged(cut.map(|it| self.whole_periods(&it)).map(|it| (it.start, it.end)))
+        };
+        let outside = [Window(0)..within.start, within.end..Window::NEVER];
+        let in_doubt = self.untracked.windows().chain(&self.unasked).chain([&self.unaudited]).chain(&outside);
+        let sure = without(&merged([(Window(0), self.cut_until)]), &periods(&mut in_doubt.cloned()));
+        let times = merged(sure.iter().chain(&self.closed.times).copied());
+        if times == self.closed.times && self.closed.open.is_empty() {
+            return Closed { times, open: Vec::new() };
+        }
+        let mut open = BTreeMap::<Times, Vec<FeederId>>::new();
+        for (feeder, tenures) in (0..=FeederId::MAX).zip(self.tenures.iter()) {
+            let awaited = self.awaited.values().filter(|it| it.has_feeder(feeder)).map(|it| it.windows());
+            let unvouched = self.unvouched.iter().filter(|it| it.feeders.binary_search(&feeder).is_ok());
+            let logged = tenures.iter().map(|it| &it.windows).chain(unvouched.map(|it| &it.windows));
+            let due = without(&sure, &periods(&mut logged.cloned().chain(awaited)));
+            let left = without(&without(&times, &self.closed.of(&[feeder])), &due);
+            if !left.is_empty() {
+                open.entry(left).or_default().push(feeder);
+            }
+        }
+        Closed { times, open: Vec::from_iter(open) }
     }
 
     /// Whether a file that is added now is late.
@@ -51,13 +85,8 @@ impl Catalogue {
         file.feeders.iter().all(|feeder| self.is_final(*feeder, &file.id.windows()))
     }
 
-    /// Widened to whole spans, and to the periods that its ends lie in.
+    /// Widened to the periods that its ends lie in.
     fn whole_periods(&self, windows: &Range<Window>) -> Range<Window> {
-        let around = |window: Window| {
-            let period = self.periods.range(..=window).next_back().map(|(_, period)| period.windows());
-            let span = window.minus(window.0 % SPAN_WINDOWS);
-            period.filter(|it| it.contains(&window)).unwrap_or(span..span.plus(SPAN_WINDOWS))
-        };
-        hull(&around(windows.start), &around(windows.end.minus(1)))
+        hull(&self.period_of(windows.start), &self.period_of(windows.end.minus(1)))
     }
 }

@@ -16,7 +16,6 @@ use super::{
 use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
 
-const ABANDONED_KEPT: usize = 256;
 /// A tenure ends this long after its holders stopped, since clocks differ and readings may be dated ahead.
 const PARTING_WINDOWS: u64 = SPAN_WINDOWS;
 
@@ -47,11 +46,11 @@ pub enum Change {
         gateways: Vec<u16>,
         feeders: Vec<FeederId>,
     },
-    /// An attempt at sealing begins, and ends any other.
+    /// Only in entries of formats 2 and 3, like the next two: an attempt at sealing begins, and ends any other.
     Begin {
         attempt: u64,
     },
-    /// These files have every reading of the `sources` from `sealed_until` up to `until`.
+    /// These files have every reading of the `sources` from `cut_until` up to `until`.
     Sealed {
         until: Window,
         files: Vec<File>,
@@ -108,6 +107,9 @@ pub enum Change {
     Awaited {
         gateway: u16,
         windows: Range<Window>,
+        /// As in [`super::Awaited`].
+        #[serde(default)]
+        feeders: Option<Vec<FeederId>>,
     },
     /// From window `from` on, every owner and copy have all that this awaited gateway has.
     Returned {
@@ -153,9 +155,36 @@ pub enum Change {
     KeepsMemos,
     /// From a memo or a manifest.
     Undone(Undone),
-    /// Closes all sealed time from this window on that awaits nobody.
-    Close {
-        from: Window,
+    /// Closes each feeder's sealed time within these windows that awaits nobody.
+    Close(Range<Window>),
+    /// Periods end at `until`, and at each multiple of `period_windows` since the last cut.
+    Cut {
+        until: Window,
+        period_windows: u64,
+    },
+    /// Other coordinators have cut the time up to `until`, and these files are of its last period.
+    TakenOver {
+        until: Window,
+        files: Vec<File>,
+    },
+    /// These gateways are to seal the file.
+    Drafted {
+        file: FileId,
+        sealers: Vec<u16>,
+    },
+    /// The draft will never be listed.
+    Abandoned(FileId),
+    /// With this draft, if any, the listed files have all that the logs of the `sources` have of the feeders' `windows`.
+    Filed {
+        windows: Range<Window>,
+        feeders: Arc<Vec<FeederId>>,
+        file: Option<File>,
+        sources: Vec<u16>,
+    },
+    /// All that the gateway's log has before `until` is in listed files.
+    Trimmable {
+        gateway: u16,
+        until: Window,
     },
 }
 
@@ -198,7 +227,8 @@ impl Catalogue {
                 }
                 if is_new || is_damaged {
                     // Nobody compares what is older than the ledgers, until it is sealed.
-                    self.seal_due = settled_before(at.window());
+                    disk.seal_due = settled_before(at.window());
+                    self.seal_due = disk.seal_due;
                 }
                 (disk.stamp, disk.log_saved) = (stamp, log_saved);
                 (disk.log_run, disk.log_open_from) = (log.run, log.open_from);
@@ -251,37 +281,29 @@ impl Catalogue {
                     .iter()
                     .for_each(|&feeder| part(&mut tenures[usize::from(feeder)], at, |it| it == holders));
             }
-            Change::Awaited { gateway, ref windows } => {
-                self.awaited
-                    .entry(gateway)
-                    .and_modify(|it| *it = hull(it, windows))
-                    .or_insert(windows.clone());
+            Change::Awaited { gateway, ref windows, ref feeders } => {
+                self.await_gateway(gateway, windows, feeders.as_deref())
             }
             Change::Returned { gateway, from } => {
                 self.awaited.entry(gateway).and_modify(|it| it.end = it.end.min(from));
-                self.awaited.retain(|_, windows| !windows.is_empty());
+                self.awaited.retain(|_, it| it.start < it.end);
             }
-            Change::Begin { attempt } => {
-                self.abandon();
-                self.attempt = Some(attempt);
+            Change::Begin { attempt } => self.begin_attempt(Some(attempt)),
+            Change::Sealed { until, ref files, ref sources } => self.seal_for_all(until, files, sources),
+            Change::Supplemented { gateway, until, ref files } => self.supplement(gateway, until, files),
+            Change::Cut { until, period_windows } => self.cut(until, period_windows),
+            Change::TakenOver { until, ref files } => {
+                self.cut(self.cut_until, self.cuts.period_windows);
+                // The backup was of an earlier release, whose upgrade has given its last attempt up.
+                self.abandoned.retain(|attempt| files.iter().all(|file| file.id.attempt() != *attempt));
+                self.take_over(until, files.clone());
             }
-            Change::Sealed { until, ref files, ref sources } => {
-                self.accept(files);
-                self.abandon();
-                for &gateway in sources {
-                    if self.trimmable(gateway) == self.sealed_until {
-                        self.advance(gateway, until);
-                    }
-                }
-                self.await_others(until, sources);
-                self.seal(until, files.clone());
+            Change::Drafted { file, ref sealers } => _ = self.drafts.insert(file, sealers.clone()),
+            Change::Abandoned(file) => self.abandon(file),
+            Change::Filed { ref windows, ref feeders, ref file, ref sources } => {
+                self.take_filed(windows, feeders, file.as_ref(), sources)
             }
-            Change::Supplemented { gateway, until, ref files } => {
-                self.accept(files);
-                files.iter().for_each(|file| self.adopt(file));
-                files.first().into_iter().for_each(|file| self.note_made_up(&file.id.windows()));
-                self.advance(gateway, until);
-            }
+            Change::Trimmable { gateway, until } => self.advance(gateway, until),
             Change::Adopted { gateway, ref asked, ref files } => {
                 for file in files {
                     self.adopt(file);
@@ -351,7 +373,7 @@ impl Catalogue {
             }
             Change::Expire { before } => self.expire(before),
             Change::AuditPutOff => {
-                let from = self.unasked.as_ref().map_or(self.sealed_until, |it| it.start);
+                let from = self.unasked.as_ref().map_or(self.cut_until, |it| it.start);
                 let has_had_one = self.recalled.has_archive || self.files().any(File::is_archived);
                 self.unasked = Some(from..if has_had_one { at.window() } else { from });
                 self.unaudited = Range::default();
@@ -362,12 +384,13 @@ impl Catalogue {
             Change::Recalled(ref told) => self.recall(at, told),
             Change::Undone(ref told) => self.take_undone(told),
             Change::Lists(ref news) => self.follow_lists(news),
-            Change::Close { from } => self.closed = self.closable(from),
+            Change::Close(ref within) => self.closed = self.closable(within).into(),
         }
     }
 
     fn expire(&mut self, before: Window) {
-        self.kept_from = self.kept_from.max(before.min(self.sealed_until));
+        self.kept_from = self.kept_from.max(before.min(self.cut_until));
+        self.end_tenures_before(self.kept_from);
         self.forget_expired();
     }
 
@@ -379,18 +402,14 @@ impl Catalogue {
         }
     }
 
-    /// Adds the files of the period that ends at `until`.
-    pub fn seal(&mut self, until: Window, mut files: Vec<File>) {
-        let follows = |file: &File| self.sealed_until <= file.id.from && file.id.until == until;
-        assert!(self.sealed_until <= until && files.iter().all(follows), "periods are sealed in order");
-        self.sealed_until = until;
+    pub(super) fn take_over(&mut self, until: Window, mut files: Vec<File>) {
+        let follows = |file: &File| self.cut_until <= file.id.from && file.id.until == until;
+        assert!(self.cut_until <= until && files.iter().all(follows), "periods are cut in order");
+        (self.cut_until, self.taken_over_until) = (until, until);
         files.sort_by_key(|file| file.id);
+        files.iter().for_each(|file| self.accept(file.id));
         if let Some(from) = files.first().map(|file| file.id.from) {
             Arc::make_mut(&mut self.periods).insert(from, Arc::new(Period { version: self.version, files }));
-        }
-        for tenures in Arc::make_mut(&mut self.tenures) {
-            tenures.iter_mut().for_each(|it| it.windows.start = it.windows.start.max(until));
-            tenures.retain(|it| !it.windows.is_empty());
         }
     }
 
@@ -410,15 +429,15 @@ impl Catalogue {
             all.resize(all.len().max(feeder + 1), Vec::new());
             let tenures = &mut all[feeder];
             let earliest = tenures.iter().map(|it| it.windows.start).min();
-            let earliest = earliest.unwrap_or(at.window().minus(SPAN_WINDOWS).max(self.sealed_until));
-            let from = earliest.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
+            let earliest = earliest.unwrap_or(at.window().minus(SPAN_WINDOWS).max(self.cut_until));
+            let from = earliest.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS)).max(self.cut_until);
             add(tenures, Tenure::new(from..Window::NEVER, holders));
         }
     }
 
     /// The first devices may have run before the founding, and bring the readings that they took meanwhile.
     pub fn expect_backlogs(&mut self) {
-        let from = self.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(self.sealed_until);
+        let from = self.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(self.cut_until);
         Arc::make_mut(&mut self.tenures).iter_mut().flatten().for_each(|it| it.windows.start = from);
     }
 
@@ -454,6 +473,7 @@ impl Catalogue {
 
     pub(super) fn adopt(&mut self, file: &File) {
         if self.can_adopt(file.id) {
+            self.accept(file.id);
             self.late.extend(self.is_too_late(file).then_some(file.id));
             let empty = || Arc::new(Period { version: 0, files: Vec::new() });
             let period =
@@ -461,38 +481,6 @@ impl Catalogue {
             period.version = self.version;
             period.files.insert(period.files.partition_point(|other| other.id < file.id), file.clone());
         }
-    }
-
-    /// Ends the attempt that has made these files.
-    fn accept(&mut self, files: &[File]) {
-        self.attempt.take_if(|attempt| files.iter().any(|file| file.id.attempt() == *attempt));
-    }
-
-    /// All that the gateway's log has before `until` is in listed files.
-    fn advance(&mut self, gateway: u16, until: Window) {
-        self.disks.entry(gateway).and_modify(|disk| disk.log_sealed_until = disk.log_sealed_until.max(until));
-        self.awaited.entry(gateway).and_modify(|windows| windows.start = windows.start.max(until));
-        self.awaited.retain(|_, windows| !windows.is_empty());
-    }
-
-    /// Notes the holders without which the time up to `until` is being sealed.
-    fn await_others(&mut self, until: Window, sources: &[u16]) {
-        for Tenure { windows, holders, .. } in
-            self.tenures.iter().flatten().filter(|it| it.windows.start < until)
-        {
-            let sealed = windows.start..windows.end.min(until);
-            for holder in holders.iter().filter(|holder| !sources.contains(holder)) {
-                if self.disks.get(holder).is_none_or(|disk| disk.log_sealed_until < sealed.end) {
-                    let awaited = self.awaited.entry(*holder).or_insert(sealed.clone());
-                    *awaited = hull(awaited, &sealed);
-                }
-            }
-        }
-    }
-
-    fn abandon(&mut self) {
-        self.abandoned.extend(self.attempt.take());
-        self.abandoned.drain(..self.abandoned.len().saturating_sub(ABANDONED_KEPT));
     }
 
     fn set_holder(&mut self, id: FileId, gateway: u16, holds: bool) {

@@ -284,10 +284,9 @@ impl Catalogue {
         let mut groups = BTreeMap::<_, BTreeSet<FeederId>>::new();
         for (feeder, Tenure { windows, holders, .. }) in regained {
             groups.entry((holders[0], windows.start, windows.end.min(until))).or_default().insert(*feeder);
-            let sealed = common(windows, &(self.trimmable(holders[0])..self.sealed_until));
+            let sealed = common(windows, &(self.trimmable(holders[0])..self.cut_until));
             if !sealed.is_empty() {
-                let awaited = self.awaited.entry(holders[0]).or_insert(sealed.clone());
-                *awaited = hull(awaited, &sealed);
+                self.await_gateway(holders[0], &sealed, None);
             }
         }
         for ((gateway, start, end), feeders) in groups {
@@ -346,7 +345,7 @@ impl Catalogue {
             }
         }
         for (feeder, tenure) in regained {
-            let windows = common(&tenure.windows, &(self.sealed_until..Window::NEVER));
+            let windows = common(&tenure.windows, &(self.cut_until..Window::NEVER));
             if let Some(all) = Arc::make_mut(&mut self.tenures).get_mut(usize::from(feeder))
                 && !windows.is_empty()
             {

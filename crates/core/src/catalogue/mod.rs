@@ -1,23 +1,26 @@
 //! The catalogue: which readings must exist, and which gateways hold them. `docs/replication.md` has the rules.
 //!
-//! Time before `sealed_until` is in sealed [`File`]s. Later time is in the gateways' logs, and each feeder's
-//! [`Tenure`]s say in whose. The coordinators agree on it through Raft, and aggregators keep a [`Replica`].
+//! Readings are in sealed [`File`]s or in the gateways' logs, and each feeder's [`Tenure`]s say in whose. The
+//! coordinators agree on it through Raft, and aggregators keep a [`Replica`].
 
 mod closing;
 mod damage;
 mod edit;
 mod file;
 mod holdings;
+mod legacy;
 mod logs;
 mod losses;
 mod recalled;
 mod replica;
+mod sealing;
 mod untracked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use closing::Closed;
 pub use damage::Damage;
 pub use edit::{Change, Edit};
 pub use file::{ARCHIVE, ArchiveStock, File, FileId, Inheritance, Remains, SALVAGED, Seal, has_archive};
@@ -27,6 +30,7 @@ pub use losses::{LOSSES_KEPT, Loss};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 pub use recalled::{ListNews, Miscount, Recalled, Recollection, Undone};
 pub use replica::{Cursor, Replica, Update};
+pub use sealing::{Awaited, Cuts};
 use serde::{Deserialize, Serialize};
 pub use untracked::Untracked;
 
@@ -63,26 +67,34 @@ pub struct Catalogue {
     pub untracked: Untracked,
     /// Retention has given up every period that ends by this window.
     pub kept_from: Window,
-    pub sealed_until: Window,
-    /// The sealed times that await nobody, as [`crate::ranges::merged`] makes them. They only grow.
+    /// The periods before this window have their bounds, and may have files.
+    #[serde(alias = "sealed_until")]
+    pub cut_until: Window,
     #[serde(default)]
-    pub closed: Vec<(Window, Window)>,
+    pub cuts: Cuts,
+    /// Other coordinators, or an earlier release, have cut the time before this window.
+    #[serde(default)]
+    pub taken_over_until: Window,
+    #[serde(default)]
+    pub closed: Arc<Closed>,
     /// The files that have turned up for closed time. No total counts them.
     #[serde(default)]
     pub late: BTreeSet<FileId>,
-    /// Sealing doesn't wait for the end of a period before it has come this far.
+    /// The last of the disks' own. Time is cut without waiting for a period's end until it has come this far.
     pub seal_due: Window,
-    /// The attempt at sealing that is under way.
+    /// The files that are being sealed, each with its sealers.
+    #[serde(default)]
+    pub drafts: BTreeMap<FileId, Vec<u16>>,
+    /// Only of formats 2 and 3: the attempt at sealing that was under way, and the last ones that came to nothing.
     pub attempt: Option<u64>,
-    /// The last attempts that came to nothing. Their files are rubbish.
     pub abandoned: VecDeque<u64>,
     /// By their first window. Those without readings are left out.
     pub periods: Arc<BTreeMap<Window, Arc<Period>>>,
     /// Indexed by feeder. The last of each is that of its owner and copy.
     pub tenures: Arc<Vec<Vec<Tenure>>>,
     pub disks: BTreeMap<u16, CheckedDisk>,
-    /// The gateways that were away when a tenure of theirs was sealed, with the windows that they may yet add to.
-    pub awaited: BTreeMap<u16, Range<Window>>,
+    /// The gateways that were away when a tenure of theirs was sealed or gathered.
+    pub awaited: BTreeMap<u16, Awaited>,
     #[serde(default)]
     pub unvouched: Vec<Unvouched>,
     /// After a restore from a backup: windows of which the archive may have files that are not listed here.
@@ -110,8 +122,15 @@ impl Period {
         self.files[0].id.windows()
     }
 
+    /// Then no feeder is in two of its files.
+    pub fn is_of_one_attempt(&self) -> bool {
+        self.files.last().map(|file| file.id.attempt()) == Some(self.files[0].id.attempt())
+    }
+
+    /// Whether a feeder is in two of its files.
     pub fn is_supplemented(&self) -> bool {
-        self.files.last().map(|file| file.id.attempt()) != Some(self.files[0].id.attempt())
+        let mut seen = BTreeSet::new();
+        !self.files.iter().flat_map(|file| file.feeders.iter()).all(|feeder| seen.insert(feeder))
     }
 }
 
@@ -152,6 +171,12 @@ pub struct CheckedDisk {
     pub log_open_from: Window,
     /// All that its log has before this window is in listed files, and may be trimmed.
     pub log_sealed_until: Window,
+    /// It has restarted or found damage, and nobody compares what its log has before this window until that is sealed.
+    #[serde(default)]
+    pub seal_due: Window,
+    /// The last files that it was to seal, and that came to nothing.
+    #[serde(default)]
+    pub abandoned: VecDeque<FileId>,
     /// Files that it is no longer a holder of, and has yet to delete.
     pub surplus: BTreeSet<FileId>,
     /// Its files of sealed time that coordinators from a backup don't know, and have yet to take over.
@@ -187,7 +212,7 @@ impl Catalogue {
 
     /// Whether the file is not listed, and fits into the time that is sealed and kept.
     pub fn can_adopt(&self, id: FileId) -> bool {
-        (self.kept_from < id.until && id.until <= self.sealed_until)
+        (self.kept_from < id.until && id.until <= self.cut_until)
             && self.files_in(&id.windows()).all(|other| other.id != id && other.id.windows() == id.windows())
     }
 
@@ -204,19 +229,19 @@ impl Catalogue {
     pub fn holders(&self, feeder: FeederId, windows: &Range<Window>) -> impl Iterator<Item = &[u16]> {
         let is_read = |file: &&File| !self.damage.salvaged.contains_key(&file.id);
         let sealed = self.files_in(windows).filter(move |file| file.has_feeder(feeder)).filter(is_read);
-        let open = self.tenures(feeder).iter().filter(move |tenure| overlap(&tenure.windows, windows));
+        let open = self.tenures_in(feeder, windows);
         sealed.map(|file| &file.holders[..]).chain(open.map(|tenure| &tenure.holders[..]))
     }
 
     /// Whether a gateway that was away, or is not named as a holder, may yet add readings to these windows.
     pub fn awaits(&self, windows: &Range<Window>) -> bool {
         self.untracked_logs(windows).next().is_some()
-            || self.awaited.values().any(|awaited| overlap(awaited, windows))
+            || self.awaited.values().any(|awaited| overlap(&awaited.windows(), windows))
     }
 
-    /// How far the gateway may trim its log. Below `sealed_until`, it has a supplement to seal first.
+    /// How far the gateway may trim its log. Beyond that, it may have readings that are in no listed file.
     pub fn trimmable(&self, gateway: u16) -> Window {
-        self.disks.get(&gateway).map_or(Window(0), |disk| disk.log_sealed_until.min(self.sealed_until))
+        self.disks.get(&gateway).map_or(Window(0), |disk| disk.log_sealed_until.min(self.cut_until))
     }
 
     /// Whether gateways have files that it has yet to take over.
@@ -231,7 +256,7 @@ impl Catalogue {
 
     /// Whether the archive may have files of `windows` that are not listed.
     pub fn may_lack_files(&self, windows: &Range<Window>) -> bool {
-        let sealed = windows.start..windows.end.min(self.sealed_until);
+        let sealed = windows.start..windows.end.min(self.cut_until);
         self.unasked.iter().chain([&self.unaudited]).any(|it| overlap(it, &sealed))
     }
 
@@ -239,7 +264,7 @@ impl Catalogue {
     /// year of them doesn't fit into an entry of the log. They also bring those that are missing, with their loss.
     pub fn leave_files_to_audit(&mut self) {
         let of = self.inherited.map(|it| it.of).unwrap_or_default();
-        self.inherited = Some(Inheritance { of, until: self.sealed_until });
+        self.inherited = Some(Inheritance { of, until: self.cut_until });
         let mut count = 0;
         let newest = self.periods.iter().rev().take_while(|(_, period)| {
             count += period.files.len();

@@ -26,6 +26,9 @@ pub struct Untracked {
     unchecked: BTreeSet<u16>,
     /// The untracked logs that were gone by then.
     lost: BTreeMap<u16, (Range<Window>, Option<FormerLog>)>,
+    /// See [`Catalogue::partly_backed_up_from`].
+    #[serde(default)]
+    partly_sealed_from: Option<Window>,
 }
 
 impl Untracked {
@@ -62,6 +65,7 @@ impl Catalogue {
         sites.extend(self.unknown_logs().map(|(gateway, site)| (gateway, site.to_owned())));
         self.untracked.unchecked = sites.keys().copied().collect();
         self.untracked.sites = sites;
+        self.untracked.partly_sealed_from = Some(self.sealed_until()).filter(|it| *it < self.cut_until);
         Arc::make_mut(&mut self.recalled).start_over();
         let from = open_from(ends.window());
         Vec::from_iter(self.disks.keys().copied())
@@ -108,7 +112,7 @@ impl Catalogue {
 
     /// It is losing its disk. If that has files which are yet to be taken over, it is as if it had never shown it.
     pub(super) fn take_back_check(&mut self, gateway: u16) {
-        let has_files = self.disks.get(&gateway).is_some_and(|it| it.log_sealed_until > self.sealed_until);
+        let has_files = self.disks.get(&gateway).is_some_and(|it| it.log_sealed_until > self.cut_until);
         if self.recalled.is_kept && has_files && self.untracked.sites.contains_key(&gateway) {
             self.untracked.unchecked.insert(gateway);
             // It has served again, so its leaving no longer says that it has handed everything on.
@@ -280,6 +284,11 @@ impl Catalogue {
         self.untracked_logs(windows).filter(|it| unchecked.contains(it) && !lost.contains_key(it)).count()
             + lost.values().filter(|(gone, _)| overlap(gone, windows)).count()
             > 1
+    }
+
+    /// When the last backup was taken, some files from here on were yet to come, although it may list others.
+    pub fn partly_backed_up_from(&self) -> Window {
+        self.untracked.partly_sealed_from.unwrap_or(Window::NEVER)
     }
 
     /// The times whose enrolments and changes of nodes a restore has undone, oldest first.

@@ -66,8 +66,10 @@ pub struct Origin {
 pub struct Recount {
     pub span: u64,
     pub feeders: Vec<FeederId>,
-    /// The sealed files to count, in order. Without any, it is the log.
+    /// The sealed files to count, in order.
     pub files: Vec<FileId>,
+    /// Those of the `feeders` for which the log counts too.
+    pub logged: Vec<FeederId>,
 }
 
 /// When a device was last heard and last refused, if that was after `since_ms`.

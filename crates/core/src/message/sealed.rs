@@ -65,15 +65,14 @@ pub struct Jobs {
     pub version: u64,
     pub checked: Option<DiskStamp>,
     pub kept_from: Window,
-    pub sealed_until: Window,
+    pub cut_until: Window,
     /// All that its log has before this window is in listed files.
     pub trimmable: Window,
     /// Files to describe in its survey.
     pub unlisted: Vec<FileId>,
-    pub abandoned: Vec<u64>,
-    /// The next attempt is to seal up to here.
-    pub due: Window,
-    pub seal: Option<SealJob>,
+    /// The tags of files that will never be listed.
+    pub abandoned: Vec<Range<u64>>,
+    pub seals: Vec<SealJob>,
     /// The most urgent first.
     pub copies: Vec<CopyJob>,
     /// In rising order, like the next.
@@ -102,19 +101,14 @@ pub struct MemoId {
     pub version: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SealJob {
-    pub attempt: u64,
-    pub windows: Range<Window>,
-    pub files: Vec<FileJob>,
-    /// The gateways whose readings it must have first, each with its boot.
-    pub sources: Vec<(u16, u64)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FileJob {
     pub id: FileId,
     pub feeders: Arc<Vec<FeederId>>,
+    /// The gateways whose readings it must have first, each with its boot.
+    pub sources: Vec<(u16, u64)>,
+    /// For now, it seals only the spans that begin before this window. The leader raises it to spread the work.
+    pub reach: Window,
     /// For a supplement: the files whose readings are left out. Each is on this gateway, or else in the archive.
     pub without: Vec<(FileId, Seal)>,
     /// One of the two holders decodes what it has written, to see that it gives the same readings.
@@ -165,8 +159,8 @@ pub struct Progress {
     pub copied: Vec<FileId>,
     /// Copies that it has given up, and files that it could not seal at the last try.
     pub failed: Vec<FileId>,
-    /// A source from which its sealing has got nothing for long.
-    pub waits_for: Option<u16>,
+    /// Files to seal, each with a source from which nothing has come for long.
+    pub waits_for: Vec<(FileId, u16)>,
     pub uploaded: Vec<ArchiveJob>,
     /// Its last job for the archive has failed.
     pub cannot_upload: bool,
@@ -183,16 +177,16 @@ pub struct Progress {
 /// What a gateway has that is in no listed file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
-    /// The catalogue's `sealed_until`.
+    /// The catalogue's `cut_until`.
     pub after: Window,
     /// As in the jobs.
     pub trimmable: Window,
     /// Its log has no reading between `trimmable` and this.
     pub log_from: Window,
-    /// Those of which its log has readings between `trimmable` and `after`, in rising order.
-    pub feeders: Vec<FeederId>,
-    /// As in the jobs, and the feeders of which its log has readings between `after` and that, in rising order.
-    pub due: (Window, Vec<FeederId>),
+    /// It takes no more readings before this window, which is `after` unless its clock is behind.
+    pub until: Window,
+    /// Stretches of time, each with some feeders. They cover all that its log has between `trimmable` and `until`.
+    pub logged: Vec<(Range<Window>, Vec<FeederId>)>,
     /// Its files of the next periods, if the coordinators are new or restored from a backup. No period is cut short.
     pub unlisted: Vec<File>,
     /// The jobs' `unlisted`, and those of them that it has.

@@ -12,18 +12,22 @@ use crate::disk::Stored;
 const FEEDERS_AT_ONCE: usize = 16;
 
 pub fn recount(stored: &Stored, question: Recount) -> io::Result<Recounted> {
-    let (Recount { span, feeders, files }, mut totals) = (&question, Vec::new());
+    let (Recount { span, feeders, files, logged }, mut totals) = (&question, Vec::new());
     let windows = Span(*span).windows();
-    let has_all = || match files.is_empty() {
-        true => Ok(stored.log.trimmed() <= windows.start),
-        false => stored.sealed.overlapping(&windows).map(|held| files.iter().all(|id| held.contains(id))),
+    let has_all = || {
+        let held = if files.is_empty() { Vec::new() } else { stored.sealed.overlapping(&windows)? };
+        let has_log = logged.is_empty() || stored.log.trimmed() <= windows.start;
+        io::Result::Ok(has_log && files.iter().all(|id| held.contains(id)))
     };
     let had_all = has_all()?;
     for some in feeders.chunks(FEEDERS_AT_ONCE).filter(|_| had_all) {
-        totals.extend(match files.is_empty() {
-            true => count(stored.log.scan(some, windows.clone(), 0, usize::MAX)?.blocks)?,
-            false => count(stored.sealed.scan_files(files, some, windows.clone(), 0, usize::MAX)?.blocks)?,
-        });
+        let mut blocks = stored.sealed.scan_files(files, some, windows.clone(), 0, usize::MAX)?.blocks;
+        let unsealed = Vec::from_iter(some.iter().copied().filter(|it| logged.contains(it)));
+        if !unsealed.is_empty() {
+            let page = stored.log.scan(&unsealed, windows.clone(), 0, usize::MAX)?;
+            blocks.extend(page.blocks.into_iter().map(Into::into));
+        }
+        totals.extend(count(blocks)?);
     }
     let windows = (had_all && has_all()?).then_some(totals);
     Ok(Recounted { question, windows, damaged: stored.damaged() })
@@ -64,8 +68,10 @@ mod tests {
                 stored.sealed.seal(&stored.log, id, &[7]).unwrap().finish().unwrap();
                 commit(&mut store, &[row((10 + id.attempt() as u32, 49_000))]);
             }
-            let ask =
-                |files| recount(&stored, Recount { span: SPAN.0, feeders: vec![7], files }).unwrap().windows;
+            let ask = |files: Vec<_>| {
+                let logged = Vec::from_iter(files.is_empty().then_some(7));
+                recount(&stored, Recount { span: SPAN.0, feeders: vec![7], files, logged }).unwrap().windows
+            };
             assert_eq!(ask(vec![first, absent]), None);
             assert_eq!(ask(Vec::new()).unwrap()[0].totals.readings, 7);
             ask(vec![first]).unwrap()

@@ -3,7 +3,7 @@
 use std::io;
 
 use nordlicht_core::catalogue::{FileId, Seal};
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, Window};
 
 use super::draft::Draft;
 use super::index::{Entry, Index};
@@ -94,6 +94,11 @@ impl Sealer {
     /// Leaves out the readings of these files.
     pub fn without(self, without: Vec<SealedFile>) -> Self {
         Self { without, ..self }
+    }
+
+    /// It has done the spans before this window.
+    pub fn reached(&self) -> Window {
+        self.span.windows().start
     }
 
     /// Does some milliseconds of work, and says whether any is left. Blocks that are damaged leave the log.

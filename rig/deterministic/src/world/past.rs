@@ -165,7 +165,7 @@ impl World {
         let (copies, catalogue) = (self.copies_of_the_past(|_| true), self.log.cluster().catalogue.clone());
         self.oracle
             .require(copies.iter().all(|it| *it >= 2), now, || format!("the past has {copies:?} copies"));
-        let due = spans().filter(|window| *window < catalogue.sealed_until).count() as u64;
+        let due = spans().filter(|window| *window < catalogue.sealed_until()).count() as u64;
         let sealed: u64 =
             catalogue.files_in(&(Window(0)..START.minus(HORIZON_WINDOWS))).map(|it| it.seal.readings).sum();
         let is_sealed = due >= 9 && sealed == due * u64::from(FEEDER_SIZES.iter().sum::<u32>());

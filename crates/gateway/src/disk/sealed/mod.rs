@@ -151,10 +151,10 @@ impl Files {
         log.writes.extend((!std::mem::replace(&mut self.was_checked, true)).then_some(Write::ForgetTear));
         let Jobs {
             kept_from,
-            sealed_until,
+            cut_until,
             trimmable,
             abandoned,
-            seal,
+            seals,
             copies,
             uploads,
             verifies,
@@ -164,15 +164,11 @@ impl Files {
         } = jobs;
         let is_stuck = self.look_given.is_some_and(|given| now.since(given) > PATIENCE);
         let given_up: Vec<_> = match is_stuck {
-            true => copies
-                .iter()
-                .map(|it| it.file)
-                .chain(seal.iter().flat_map(|it| &it.files).map(|it| it.id))
-                .collect(),
+            true => copies.iter().map(|it| it.file).chain(seals.iter().map(|it| it.id)).collect(),
             false => Vec::new(),
         };
         self.memos.follow(now, jobs.memo, &mut self.tasks);
-        self.sealing.follow(seal, &mut self.tasks);
+        self.sealing.follow(seals, &mut self.tasks);
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
         self.verifying.follow(verifies);
@@ -181,10 +177,10 @@ impl Files {
             self.tasks.extend(jobs.salvage.map(Task::Salvage));
         }
         self.delete(now, deletes);
-        let tidy =
-            Tidy { kept_from, sealed_until, trimmable, due: jobs.due, unlisted: jobs.unlisted, abandoned };
+        let settled = settled_before(time.window());
+        let until = cut_until.min(settled);
+        let tidy = Tidy { kept_from, cut_until, until, trimmable, unlisted: jobs.unlisted, abandoned };
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
-            let settled = settled_before(time.window());
             self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
         } else if log.state.trimmed < trimmable {
             // Only now, since tidying spares every file of the time that has been trimmed.
@@ -287,7 +283,7 @@ impl Files {
             Outcome::Sealed(file, seal, damaged) => {
                 // A file that lacks a damaged block must not pass for one with other readings.
                 self.on_damaged(damaged);
-                self.sealing.on_sealed(now, file, seal);
+                self.sealing.on_sealed(now, file, seal, &mut self.tasks);
             }
             Outcome::Written { file, bytes, result } => {
                 self.copying.on_written(file, bytes, result, &mut self.tasks, out);
@@ -301,7 +297,7 @@ impl Files {
         self.found_damaged = damaged.found;
         let stamp = DiskStamp { damaged: damaged.all, lost_blocks: damaged.in_log, ..self.stamp };
         if std::mem::replace(&mut self.stamp, stamp) != stamp {
-            self.sealing.follow(None, &mut self.tasks);
+            self.sealing.follow(Vec::new(), &mut self.tasks);
             self.copying.copied.clear();
             self.verifying.verified.clear();
         }

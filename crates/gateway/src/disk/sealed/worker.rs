@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,11 +11,11 @@ use itertools::Itertools;
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{File, FileId, Holes, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
-use nordlicht_core::message::sealed::{ArchiveJob, FileJob, Memo, MemoId, SalvageJob, Survey};
+use nordlicht_core::message::sealed::{ArchiveJob, Memo, MemoId, SalvageJob, SealJob, Survey};
 use nordlicht_store::{
     Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
-use nordlicht_wire::Window;
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use super::memos;
 
@@ -32,8 +33,9 @@ pub enum Task {
     Salvage(SalvageJob),
     /// This and the next are done in steps, between other tasks.
     Verify(FileId),
-    Seal(FileJob),
-    StopSealing,
+    /// It is given again with each further reach.
+    Seal(SealJob),
+    StopSealing(FileId),
     Receive {
         file: FileId,
         seal: Seal,
@@ -49,11 +51,12 @@ pub enum Task {
 #[derive(Clone, PartialEq)]
 pub struct Tidy {
     pub kept_from: Window,
-    pub sealed_until: Window,
+    pub cut_until: Window,
+    /// As in [`Survey`].
+    pub until: Window,
     pub trimmable: Window,
-    pub due: Window,
     pub unlisted: Vec<FileId>,
-    pub abandoned: Vec<u64>,
+    pub abandoned: Vec<Range<u64>>,
 }
 
 /// What has been found damaged since the start.
@@ -113,6 +116,8 @@ enum Stage {
     Due,
     Writing(Box<Sealer>),
     Checking(Box<Verifier>),
+    /// It is kept until it is stopped, so that a reach which crosses its outcome doesn't begin it again.
+    Over,
 }
 
 pub struct Worker {
@@ -121,7 +126,7 @@ pub struct Worker {
     log: Reader,
     archive: Option<Archive>,
     scrub: Scrub,
-    sealing: Option<(FileJob, Stage)>,
+    sealing: BTreeMap<FileId, (SealJob, Stage)>,
     verifying: Option<(FileId, Option<Box<Verifier>>)>,
     bad_object: Option<FileId>,
     incoming: BTreeMap<FileId, Incoming>,
@@ -135,7 +140,7 @@ impl Worker {
             sealed,
             log,
             archive,
-            sealing: None,
+            sealing: BTreeMap::new(),
             verifying: None,
             bad_object: None,
             incoming: BTreeMap::new(),
@@ -177,8 +182,11 @@ impl Worker {
                 Outcome::Written { file, bytes: bytes.len() as u64, result }
             }
             Task::Upload(file) => super::upload(None, &self.sealed, file),
-            Task::Seal(job) => return self.sealing.replace((job, Stage::Due)).and(None),
-            Task::StopSealing => return self.sealing.take().and(None),
+            Task::Seal(job) => {
+                let stage = self.sealing.remove(&job.id).map_or(Stage::Due, |(_, stage)| stage);
+                return self.sealing.insert(job.id, (job, stage)).and(None);
+            }
+            Task::StopSealing(file) => return self.sealing.remove(&file).and(None),
             Task::StopReceiving(file) => return self.incoming.remove(&file).and(None),
         })
     }
@@ -206,7 +214,16 @@ impl Worker {
 
     /// Whether [`Self::step`] has work.
     pub fn is_busy(&self) -> bool {
-        self.sealing.is_some() || self.verifying.is_some() || self.bad_object.is_some()
+        self.next_to_seal().is_some() || self.verifying.is_some() || self.bad_object.is_some()
+    }
+
+    /// The oldest file that may go on.
+    fn next_to_seal(&self) -> Option<FileId> {
+        let may_go_on = |(job, stage): &&(SealJob, Stage)| match stage {
+            Stage::Writing(sealer) => sealer.reached() < job.reach || job.reach >= job.id.until,
+            stage => !matches!(stage, Stage::Over),
+        };
+        self.sealing.values().find(may_go_on).map(|(job, _)| job.id)
     }
 
     /// Some milliseconds of sealing, or else of verifying.
@@ -214,18 +231,19 @@ impl Worker {
         if let Some(file) = self.bad_object.take() {
             return Some(Outcome::BadObject(file));
         }
-        let Some((job, stage)) = self.sealing.take() else { return self.verify() };
+        let Some((job, stage)) = self.next_to_seal().and_then(|id| self.sealing.remove(&id)) else {
+            return self.verify();
+        };
         let outcome = self.advance(&job, stage);
         if outcome.as_ref().is_err_and(is_damage) {
             self.bad_object = self.find_bad_object(&job);
         }
-        match logged("seal", outcome) {
-            Some(Err(stage)) => {
-                self.sealing = Some((job, stage));
-                None
-            }
-            done => Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged())),
-        }
+        let (stage, outcome) = match logged("seal", outcome) {
+            Some(Err(stage)) => (stage, None),
+            done => (Stage::Over, Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged()))),
+        };
+        self.sealing.insert(job.id, (job, stage));
+        outcome
     }
 
     fn verify(&mut self) -> Option<Outcome> {
@@ -241,7 +259,7 @@ impl Worker {
     }
 
     /// Among the files that a supplement leaves out.
-    fn find_bad_object(&self, job: &FileJob) -> Option<FileId> {
+    fn find_bad_object(&self, job: &SealJob) -> Option<FileId> {
         let archive = self.archive.as_ref()?;
         let is_bad = |(id, seal): &&(FileId, Seal)| {
             self.sealed.has(*id).is_ok_and(|has| !has)
@@ -251,7 +269,7 @@ impl Worker {
     }
 
     /// The seal, or else the stage to go on with.
-    fn advance(&mut self, job: &FileJob, stage: Stage) -> io::Result<Result<Option<Seal>, Stage>> {
+    fn advance(&mut self, job: &SealJob, stage: Stage) -> io::Result<Result<Option<Seal>, Stage>> {
         Ok(match stage {
             Stage::Due => {
                 let without =
@@ -268,6 +286,7 @@ impl Worker {
                     seal => Ok(seal),
                 },
             },
+            Stage::Over => Err(Stage::Over),
             Stage::Checking(mut verifier) => {
                 self.sealed.watch(job.id, verifier.step())?.map(Some).ok_or(Stage::Checking(verifier))
             }
@@ -299,13 +318,14 @@ impl Worker {
         let (trimmed, mut intact) = (self.log.trimmed(), self.sealed.list()?);
         // Whatever the log was trimmed for was accepted, even if coordinators restored from a backup don't know.
         let is_rubbish = |id: &FileId| {
-            id.until <= tidy.kept_from || id.until > trimmed && tidy.abandoned.contains(&id.attempt())
+            id.until <= tidy.kept_from
+                || id.until > trimmed && tidy.abandoned.iter().any(|it| it.contains(&id.tag))
         };
         let rubbish =
             intact.iter().copied().chain(self.sealed.list_damaged()?).filter(is_rubbish).collect_vec();
         // The coordinators have seen the note. One that they have not followed is another cluster's, and must go.
         let noted = self.sealed.kept_from()?;
-        let is_foreign = tidy.kept_from < noted.min(tidy.sealed_until);
+        let is_foreign = tidy.kept_from < noted.min(tidy.cut_until);
         if is_foreign || noted < tidy.kept_from && rubbish.iter().any(|id| id.until <= tidy.kept_from) {
             logged("note the expiry of", self.sealed.keep_from(tidy.kept_from));
         }
@@ -318,26 +338,35 @@ impl Worker {
         };
         let described = tidy.unlisted.iter().filter(|id| !is_rubbish(id) && intact.binary_search(id).is_ok());
         let described = (tidy.unlisted.clone(), described.map(describe).collect::<io::Result<_>>()?);
-        intact.retain(|id| !is_rubbish(id) && id.from >= tidy.sealed_until && id.until <= trimmed);
+        intact.retain(|id| !is_rubbish(id) && id.from >= tidy.cut_until && id.until <= trimmed);
         let last = intact.get(UNLISTED_IN_A_SURVEY).map_or(Window::NEVER, |id| id.from);
         let has_more = intact.last().is_some_and(|id| id.from > last);
         let unlisted = intact.iter().take_while(|id| id.from <= last).map(describe);
         let first = self.log.first_span(Span::of(tidy.trimmable))?;
-        let feeders_of = |from: Window, until: Window| -> io::Result<Vec<_>> {
-            let summaries = self.log.summarize(&[], Span::of(from)..Span::of(until.max(from)))?;
-            Ok(summaries.iter().map(|summary| summary.feeder).dedup().collect())
-        };
         let log_from = first.map_or(settled, |span| span.windows().start.min(settled));
         Ok(Survey {
-            after: tidy.sealed_until,
+            after: tidy.cut_until,
             trimmable: tidy.trimmable,
             log_from,
-            feeders: feeders_of(tidy.trimmable, tidy.sealed_until)?,
-            due: (tidy.due, feeders_of(tidy.sealed_until, tidy.due)?),
+            until: tidy.until,
+            logged: self.stretches(tidy.trimmable..tidy.until)?,
             described,
             has_more,
             unlisted: unlisted.collect::<io::Result<_>>()?,
         })
+    }
+
+    /// See [`Survey::logged`]. A feeder's stretch goes on over any pause that no whole period fits into.
+    fn stretches(&self, windows: Range<Window>) -> io::Result<Vec<(Range<Window>, Vec<FeederId>)>> {
+        let all =
+            self.log.summarize(&[], Span::of(windows.start)..Span::of(windows.end.max(windows.start)))?;
+        let is_near = |a: Span, b: Span| b.windows().start < a.windows().end.plus(HORIZON_WINDOWS);
+        let mut stretches = BTreeMap::<_, Vec<_>>::new();
+        for own in all.chunk_by(|a, b| a.feeder == b.feeder && is_near(a.span, b.span)) {
+            let (start, end) = (own[0].span.windows().start, own[own.len() - 1].span.windows().end);
+            stretches.entry((start, end)).or_default().push(own[0].feeder);
+        }
+        Ok(stretches.into_iter().map(|((start, end), feeders)| (start..end, feeders)).collect())
     }
 }
 
@@ -354,16 +383,14 @@ mod tests {
 
     #[test]
     fn a_note_of_retention_goes_unless_the_coordinators_have_followed_it_as_far_as_they_can() {
-        for (kept_from, sealed_until, left) in
-            [(0, 900, 0), (100, 900, 100), (100, 100, 500), (500, 900, 500)]
-        {
+        for (kept_from, cut_until, left) in [(0, 900, 0), (100, 900, 100), (100, 100, 500), (500, 900, 500)] {
             let disk = Arc::new(MemoryDisk::new());
             let (sealed, log) = (Sealed::new(disk.clone()), Store::open(disk.clone()).unwrap().reader());
             sealed.keep_from(Window(500)).unwrap();
-            let [kept_from, sealed_until, trimmable, due] = [kept_from, sealed_until, 0, 0].map(Window);
+            let [kept_from, cut_until, trimmable, until] = [kept_from, cut_until, 0, 0].map(Window);
             let tidy =
-                Tidy { kept_from, sealed_until, trimmable, due, unlisted: Vec::new(), abandoned: Vec::new() };
-            Worker::new(disk, sealed.clone(), log, None).tidy(&tidy, sealed_until).unwrap();
+                Tidy { kept_from, cut_until, trimmable, until, unlisted: Vec::new(), abandoned: Vec::new() };
+            Worker::new(disk, sealed.clone(), log, None).tidy(&tidy, cut_until).unwrap();
             assert_eq!(sealed.kept_from().unwrap(), Window(left));
         }
     }
