@@ -30,11 +30,11 @@ impl Listing {
     /// `catalogue` is no newer than the listing.
     pub fn compare(&self, catalogue: &Catalogue) -> ArchiveStock {
         let mut stock = ArchiveStock::default();
-        for file in catalogue.files() {
+        for file in catalogue.periods.days().flat_map(|day| day.scan()) {
             if file.is_archived() && stock.missing.len() < FILES_IN_AN_ENTRY {
-                self.check(file, &mut stock);
+                self.check(&file, &mut stock);
             } else if file.holders.is_empty() && stock.found.len() < FILES_IN_AN_ENTRY {
-                let is_back = self.has(file) && !catalogue.is_damaged_on(ARCHIVE, file.id);
+                let is_back = self.has(&file) && !catalogue.is_damaged_on(ARCHIVE, file.id);
                 stock.found.extend(is_back.then_some(file.id));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Undone};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Day, File, Undone};
 use nordlicht_core::{ClusterTime, Mono, Roster};
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
@@ -28,8 +28,8 @@ const READ_LISTS_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
 pub struct Recorder {
-    /// By their numbers: the highest version and the count of their periods, and their names.
-    lists: BTreeMap<u64, ((u64, usize), Option<String>)>,
+    /// By the first windows of days: the version that each had, and the names of its lists by their numbers.
+    lists: BTreeMap<Window, (u64, Vec<(u64, String)>)>,
     /// What the archive was last seen to have, but for the manifest's time and roster.
     manifest: Option<Manifest>,
     roster: Option<(u64, ClusterTime)>,
@@ -133,26 +133,26 @@ impl Recorder {
         Ok(Some(outdated))
     }
 
-    /// Only the lists whose periods have changed are encoded.
+    /// Only the lists of the days that have changed are encoded.
     fn name_lists(&mut self, life: Life, catalogue: &Catalogue) -> Vec<String> {
-        let mut states = BTreeMap::<u64, (u64, usize)>::new();
-        for (from, period) in catalogue.periods.iter() {
-            let state = states.entry(List::number(*from)).or_default();
-            *state = (state.0.max(period.version), state.1 + 1);
+        let mut known = std::mem::take(&mut self.lists);
+        for day in catalogue.periods.days() {
+            let (from, version) = (day.summary().windows().start, day.summary().version);
+            let name = |(number, list): (u64, List)| Some((number, list.name(life)?));
+            let names = known.remove(&from).filter(|it| it.0 == version);
+            self.lists.insert(from, names.unwrap_or_else(|| (version, lists(day).filter_map(name).collect())));
         }
-        self.lists.retain(|number, (state, _)| states.get(number) == Some(state));
-        for (number, state) in states {
-            self.lists.entry(number).or_insert_with(|| (state, list(number, catalogue).name(life)));
-        }
-        self.lists.values().filter_map(|(_, name)| name.clone()).collect()
+        self.lists.values().flat_map(|(_, names)| names).map(|(_, name)| name.clone()).collect()
     }
 
     fn save_lists(&mut self, archive: &Archive, cluster: &Cluster, objects: &Objects) -> io::Result<()> {
-        for (number, name) in self.lists.iter().filter_map(|(number, it)| Some((*number, it.1.as_ref()?))) {
+        for (number, name) in self.lists.values().flat_map(|(_, names)| names) {
             if self.read.contains_key(name) {
                 continue;
             }
-            let list = list(number, cluster.catalogue);
+            let windows = List::windows(*number);
+            let mut all = cluster.catalogue.periods.days_in(&windows).flat_map(|day| lists(day));
+            let (_, list) = all.find(|it| it.0 == *number).expect("it has just been named");
             if List::find(archive, name, objects)?.is_none_or(|it| it != list) {
                 list.save(archive, name)?;
             }
@@ -230,10 +230,12 @@ fn is_undecided(&Cluster { catalogue, roster, settings, .. }: &Cluster) -> bool 
     settings.restored_to.is_some() && catalogue.undone().last().is_some_and(|it| is_unchanged(it.end))
 }
 
-/// A file that has no holder is listed too, so that a restore or a rebuild names it as lost.
-fn list(number: u64, catalogue: &Catalogue) -> List {
-    let files = catalogue.periods.range(List::windows(number)).flat_map(|(_, period)| &period.files);
-    List::new(files.filter(|file| file.is_archived() || file.holders.is_empty()))
+/// Each with its number. A file that has no holder is listed too, so that a restore or a rebuild names it as lost.
+fn lists(day: &Day) -> impl Iterator<Item = (u64, List)> + use<> {
+    let files = Vec::from_iter(day.scan().filter(|file| file.is_archived() || file.holders.is_empty()));
+    let number = |file: &File| List::number(file.id.from);
+    let lists = files.chunk_by(|a, b| number(a) == number(b)).map(|it| (number(&it[0]), List::new(it.iter())));
+    Vec::from_iter(lists).into_iter()
 }
 
 fn seats(roster: &Roster) -> u64 {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, File, FileId};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, File, FileId, has_archive};
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_store::{Archive, Check, SCRUB_PERIOD, Verifier, is_damage};
 use nordlicht_wire::Window;
@@ -70,13 +70,16 @@ impl Scrub {
         catalogue: &Catalogue,
     ) -> io::Result<()> {
         if self.pass.is_none_or(|(left, began)| left == 0 && now.since(began) >= SHORTEST_PASS) {
-            let archived = || catalogue.files().filter(|file| file.is_archived());
-            let cost: u64 = archived().map(|file| file.seal.bytes + OPENING_BYTES).sum();
+            let archived = || catalogue.periods.held().filter(|held| has_archive(&held.holders));
+            let cost: u64 = archived().map(|held| held.bytes + held.files as u64 * OPENING_BYTES).sum();
             self.rate = (2 * cost / SCRUB_PERIOD.as_secs()).clamp(BYTES_PER_S[0], BYTES_PER_S[1]);
-            let count = archived().count();
+            let count = archived().map(|held| held.files).sum::<usize>();
             self.pass = (count > 0).then_some((count, now));
-            self.cursor =
-                self.cursor.or_else(|| archived().nth(at.0 as usize % count.max(1)).map(|it| it.id));
+            let days = Vec::from_iter(catalogue.periods.days().filter(|day| day.summary().has(has_archive)));
+            if let Some(day) = days.get(at.0 as usize % days.len().max(1)).filter(|_| self.cursor.is_none()) {
+                let files = Vec::from_iter(day.files().filter(|file| file.is_archived()));
+                self.cursor = Some(files[at.0 as usize % files.len()].id);
+            }
         }
         let elapsed =
             self.last_step.replace(now).map_or(LONGEST_STEP, |last| now.since(last).min(LONGEST_STEP));

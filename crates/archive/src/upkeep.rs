@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Undone};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Undone, has_archive};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
@@ -111,7 +111,7 @@ impl Upkeep {
     pub fn complete_until(&mut self, catalogue: &Catalogue) -> Window {
         self.complete_until.take_if(|(version, _)| *version != catalogue.version);
         let find = || {
-            let awaited = catalogue.files().find(|file| !file.is_archived() && !file.holders.is_empty());
+            let awaited = catalogue.periods.held_by(|it| !has_archive(it) && !it.is_empty()).next();
             (
                 catalogue.version,
                 awaited.map_or(Window::NEVER, |file| file.id.from).min(catalogue.sealed_until()),

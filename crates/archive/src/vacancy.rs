@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::catalogue::{Catalogue, File, FileId, Loss, SPAN_WINDOWS, settled_before};
+use nordlicht_core::catalogue::{Catalogue, FileId, Loss, SPAN_WINDOWS, settled_before};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::contents::loss_of_all;
@@ -22,13 +22,13 @@ pub fn can_be_judged(catalogue: &Catalogue) -> bool {
 
 /// With its name among the lost lists, unless it is there already.
 pub fn loss(catalogue: &Catalogue, feeders: usize) -> Option<(String, Loss)> {
-    let had_files = catalogue.recalled.has_archive || catalogue.files().any(File::is_archived);
+    let had_files = catalogue.has_had_an_archive();
     let undone = catalogue.undone().last().filter(|_| had_files)?;
     let known =
-        catalogue.files().filter(|it| it.id.attempt() < undone.start.start_ms()).map(|it| it.id.until);
+        catalogue.periods.days().flat_map(|day| day.files()).rfind(|it| it.id.attempt() < undone.start.start_ms()).map(|it| it.id.until);
     let first = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(catalogue.kept_from);
     let windows =
-        known.max().unwrap_or(first).min(catalogue.partly_backed_up_from())..settled_before(undone.end);
+        known.unwrap_or(first).min(catalogue.partly_backed_up_from())..settled_before(undone.end);
     let (name, at) =
         (format!("{PREFIX}{}", undone.end.start_ms()), ClusterTime(undone.end.start_ms() * 1000));
     let is_new = !windows.is_empty() && !catalogue.recalled.lost_lists.contains_key(&name);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use nordlicht_api::reply::{GapCause, Step};
-use nordlicht_core::catalogue::{Catalogue, FileId};
+use nordlicht_core::catalogue::{Catalogue, File, FileId};
 use nordlicht_core::message::history::Absences;
 use nordlicht_core::ranges::{contains, merged, without};
 use nordlicht_wire::{FeederId, Window};
@@ -38,7 +38,10 @@ pub(super) fn grounds(
         let next = times.get(times.partition_point(|(_, end)| *end <= windows.start));
         next.is_some_and(|(start, _)| *start < windows.end)
     };
-    let periods = catalogue.periods.values().filter(|it| it.version >= version && reaches(it.windows()));
+    let days = catalogue.periods.days().filter(|it| it.summary().version >= version);
+    let days = days.filter(|day| day.summary().periods.iter().any(|it| reaches(it.clone())));
+    let periods = days.flat_map(|day| day.periods().values());
+    let periods = periods.filter(|it| it.version >= version && reaches(it.windows()));
     let files = periods.flat_map(|it| &it.files).filter(|file| feeders.iter().any(|it| file.has_feeder(*it)));
     let files = files.map(|file| file.id).collect();
     Absences { files, sealed_until: catalogue.cut_until, ..Absences::default() }
@@ -125,10 +128,16 @@ impl Survey {
 
 /// The times that may have readings of the feeders, of those that reach into `windows`.
 fn busy(catalogue: &Catalogue, feeders: &[FeederId], windows: Range<Window>) -> Vec<(Window, Window)> {
-    let files = catalogue.files_in(&windows).filter(|file| feeders.iter().any(|it| file.has_feeder(*it)));
+    let sealed = catalogue.periods.days_in(&windows).flat_map(|day| {
+        let is_own = |file: &&File| file.id.until > windows.start && feeders.iter().any(|it| file.has_feeder(*it));
+        match feeders.iter().any(|it| day.summary().is_in_every_period(*it)) {
+            true => day.summary().periods.clone(),
+            false => day.files().filter(is_own).map(|file| file.id.windows()).collect(),
+        }
+    });
     let tenures = feeders.iter().flat_map(|it| catalogue.tenures(*it)).map(|it| it.windows.clone());
     let losses = catalogue.losses.iter().filter(|loss| feeders.iter().any(|it| loss.touches(*it, &windows)));
-    let all = files.map(|file| file.id.windows()).chain(tenures).chain(losses.map(|it| it.windows.clone()));
+    let all = sealed.filter(|it| it.start < windows.end).chain(tenures).chain(losses.map(|it| it.windows.clone()));
     merged(all.filter(|it| it.end > windows.start).map(|it| (it.start, it.end)))
 }
 

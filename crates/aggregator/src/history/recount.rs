@@ -141,7 +141,8 @@ fn has_ended_a_doubt(old: &Catalogue, new: &Catalogue) -> bool {
 
 /// The first window of the sealed periods that have more files than they had.
 fn found_from(old: &Catalogue, new: &Catalogue) -> Option<Window> {
-    let sealed = (old.version != new.version).then(|| new.periods.range(..old.cut_until))?;
+    let sealed = new.periods.days().filter(|day| day.summary().version > old.version);
+    let sealed = sealed.flat_map(|day| day.periods().range(..old.cut_until));
     let mut changed = sealed.filter(|(_, period)| period.version > old.version);
     let had = |from| old.periods.get(from).map_or(0, |period| period.files.len());
     changed.find(|(from, period)| period.files.len() > had(*from)).map(|(from, _)| *from)
@@ -332,6 +333,10 @@ impl Recount {
     ) -> u64 {
         let key = key(self.round.end - 1);
         let (windows, summary) = (key.windows(), files.summary(key));
+        if summary.is_some_and(|it| it != ChunkSummary::default() && key.is_final(it)) {
+            self.round.end -= 1;
+            return 0;
+        }
         let is_off = summary.is_none_or(|it| it.grades == 0) && files.absences().is_off(&windows);
         let in_files = Vec::from_iter(catalogue.files_in(&windows));
         let is_held = windows.start >= self.held_from;
@@ -345,7 +350,6 @@ impl Recount {
         match summary {
             // Release 0.3 stored an empty chunk for a time without readings.
             Some(summary) if summary == ChunkSummary::default() => off.push(windows),
-            Some(summary) if key.is_final(summary) => {}
             None if !is_held && had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
             _ if is_off && !is_held && !in_files.is_empty() => {}
             _ if is_open && !catalogue.is_closed(&self.feeders, &windows) => {}
@@ -355,8 +359,8 @@ impl Recount {
             }
             _ if in_files.is_empty() && is_blank => self.begin(key, copies, catalogue),
             _ if in_files.is_empty() => {
-                let earlier = catalogue.periods.range(..windows.start).next_back();
-                let until = earlier.map_or(Window(0), |(_, period)| period.windows().end).max(logged_until);
+                let earlier = catalogue.periods.around(windows.start).0;
+                let until = earlier.map_or(Window(0), |period| period.end).max(logged_until);
                 self.skip_to(until.0.div_ceil(SPAN_WINDOWS), files);
             }
             _ if !self.has_archive && in_files.iter().all(|file| file.holders == [ARCHIVE]) => {

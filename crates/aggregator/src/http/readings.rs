@@ -163,7 +163,7 @@ fn may_have_missed(catalogue: &Catalogue, feeder: FeederId, windows: &Range<Wind
 fn has_deleted(catalogue: &Catalogue, windows: Range<Window>) -> bool {
     let founded = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
     let is_rebuilt =
-        catalogue.inherited.is_some() || catalogue.periods.keys().next().is_some_and(|it| *it < founded);
+        catalogue.inherited.is_some() || catalogue.periods.first_window().is_some_and(|it| it < founded);
     windows.start < windows.end.min(catalogue.kept_from) && (catalogue.kept_from > founded || is_rebuilt)
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::{
-    Catalogue, Change, File, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
+    Catalogue, Change, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
 };
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
@@ -115,7 +115,7 @@ impl Memos {
             losses: catalogue.losses.clone(),
             has_archive: last.is_some_and(|(.., last)| last.has_archive)
                 || catalogue.recalled.has_archive
-                || may_archive && catalogue.files().any(File::is_archived),
+                || may_archive && catalogue.has_had_an_archive(),
             miscounts: catalogue.recalled.miscounts.clone(),
         };
         let memo = match last.filter(|(.., last)| *last == contents) {

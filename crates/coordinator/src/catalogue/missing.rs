@@ -48,7 +48,8 @@ fn has_left(file: &File) -> bool {
 
 /// For the memo: the files that only the archive has, of the newest period with any.
 pub fn last_to_leave(catalogue: &Catalogue) -> Vec<FileId> {
-    let newest = catalogue.periods.values().rfind(|period| period.files.iter().any(has_left));
+    let newest = catalogue.periods.held_by(|it| it == [ARCHIVE]).next_back();
+    let newest = newest.and_then(|file| catalogue.periods.get(&file.id.from));
     newest.iter().flat_map(|period| &period.files).filter(|it| has_left(it)).map(|it| it.id).collect()
 }
 
@@ -110,11 +111,12 @@ fn was_needed(gateway: u16, id: FileId, catalogue: &Catalogue) -> bool {
 
 /// The time that an archive may lack if it lacks this file: from the backup's files on, or from the last period that it has.
 fn lag(missing: FileId, undone: &Range<Window>, catalogue: &Catalogue) -> Range<Window> {
-    let earlier = catalogue.files().take_while(|it| it.id.from < missing.from);
-    let sure = earlier.filter_map(|it| match it.id.attempt() < undone.start.minus(LAG_WINDOWS).start_ms() {
+    let sure = |it: &File| match it.id.attempt() < undone.start.minus(LAG_WINDOWS).start_ms() {
         true => Some(it.id.until.min(catalogue.partly_backed_up_from())),
         false => has_left(it).then_some(it.id.from),
-    });
+    };
+    let mut earlier = catalogue.periods.range(..missing.from).rev();
+    let sure = earlier.find_map(|(_, period)| period.files.iter().filter_map(sure).max());
     let first = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(catalogue.kept_from);
-    sure.max().unwrap_or(first).min(missing.from)..missing.until
+    sure.unwrap_or(first).min(missing.from)..missing.until
 }

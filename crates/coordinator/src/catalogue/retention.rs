@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews, Undone};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews, Summary, Undone, has_archive};
 use nordlicht_core::message::sealed::ArchiveWork;
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{ClusterTime, Mono};
@@ -99,22 +99,29 @@ impl Retention {
         }
         self.sweep(catalogue, states);
         changes.extend(leaving.into_iter().map(|(gateway, files)| Change::Surplus { gateway, files }));
-        let periods = catalogue.periods.range(..self.expired).rev();
-        let before = periods.map(|(_, period)| period.files[0].id.until).find(|until| *until <= self.expired);
+        let periods = catalogue.periods.days_before(self.expired).flat_map(|day| &day.summary().periods);
+        let before = periods.rev().map(|period| period.end).find(|until| *until <= self.expired);
         changes.extend(before.map(|before| Change::Expire { before }));
     }
 
     fn sweep(&mut self, catalogue: &Catalogue, states: &States) {
         let mut seen = 0;
-        let cursor = self.sweep.recorded.last().map_or(Window::NEVER, |period| period.start);
-        for period in catalogue.periods.range(..cursor).rev().map(|(_, period)| period) {
+        while let cursor = self.sweep.recorded.last().map_or(Window::NEVER, |period| period.start)
+            && let Some(day) = catalogue.periods.days_before(cursor).next_back()
+        {
             if seen >= FILES_IN_A_ROUND {
                 return;
+            } else if day.summary().windows().end <= cursor && self.pass_over(day.summary(), states) {
+                seen += day.summary().held.len();
+                continue;
             }
+            let (_, period) = day.periods().range(..cursor).next_back().expect("the day begins earlier");
             seen += period.files.len();
             self.sweep.recorded.push(period.files[0].id.windows());
             for file in &period.files {
-                self.count(file, states);
+                if self.count(&file.holders, file.seal.bytes, states) {
+                    self.sweep.overflow = self.sweep.overflow.max(file.id.until);
+                }
                 if file.is_archived() {
                     self.sweep.met_archived = true;
                     // Only gateways can count its windows again, once they are no longer awaited.
@@ -139,20 +146,36 @@ impl Retention {
         };
     }
 
-    /// One of three copies is about to go, and so is one on a gateway that drains, so none of them may push history out.
-    fn count(&mut self, file: &File, states: &States) {
-        let Some(most) = self.limits.bytes else { return };
-        let staying = || file.holders.iter().copied().filter(|holder| states.stays(*holder));
+    /// Adds up a whole day, unless one of its files may need a job or is the first to overflow.
+    fn pass_over(&mut self, day: &Summary, states: &States) -> bool {
+        let needs_a_job = |holders: &[u16]| match has_archive(holders) {
+            true => holders.len() > 1 && day.windows().start < self.leaving,
+            false => !holders.is_empty() && self.limits.archive_after.is_some(),
+        };
+        if day.has(needs_a_job) {
+            return false;
+        }
+        let before = self.sweep.held.clone();
+        let overflows = day.held.iter().filter(|it| self.count(&it.holders, it.bytes, states)).count() > 0;
+        if overflows && self.sweep.overflow == Window(0) {
+            self.sweep.held = before;
+            return false;
+        }
+        self.sweep.met_archived |= day.has(has_archive);
+        self.sweep.recorded.extend(day.periods.iter().rev().cloned());
+        true
+    }
+
+    /// Returns whether one of the holders is over the size limit with these bytes. One of three copies is about to go,
+    /// and so is one on a gateway that drains, so none of them may push history out.
+    fn count(&mut self, holders: &[u16], bytes: u64, states: &States) -> bool {
+        let Some(most) = self.limits.bytes else { return false };
+        let staying = || holders.iter().copied().filter(|holder| states.stays(*holder));
         // An archived file is not shed, and loses nothing by leaving.
-        if staying().count() > 2 && !file.is_archived() {
-            return;
+        if staying().count() > 2 && !has_archive(holders) {
+            return false;
         }
-        for gateway in staying() {
-            let held = self.sweep.held.entry(gateway).or_default();
-            *held += file.seal.bytes;
-            if *held > most {
-                self.sweep.overflow = self.sweep.overflow.max(file.id.until);
-            }
-        }
+        staying().for_each(|gateway| *self.sweep.held.entry(gateway).or_default() += bytes);
+        staying().any(|gateway| self.sweep.held[&gateway] > most)
     }
 }

@@ -11,9 +11,11 @@ mod v1;
 mod v2;
 mod v3;
 
+use std::collections::BTreeMap;
 use std::io;
 
-use serde::Serialize;
+use nordlicht_core::catalogue::{Period, Periods};
+use serde::{Serialize, Serializer};
 use serde::de::DeserializeOwned;
 
 use crate::raft::SnapshotMeta;
@@ -37,6 +39,12 @@ fn by_name<New: DeserializeOwned>(old: impl Serialize) -> io::Result<New> {
     drop(old);
     ciborium::from_reader(&named[..])
         .map_err(|error| io::Error::other(format!("cannot convert {NAME} from an earlier format: {error}")))
+}
+
+/// The catalogue had a plain map of its periods.
+fn periods<S: Serializer>(old: &BTreeMap<u64, impl Serialize>, serializer: S) -> Result<S::Ok, S::Error> {
+    let periods: io::Result<Periods> = old.values().map(by_name::<Period>).collect();
+    periods.map_err(serde::ser::Error::custom)?.serialize(serializer)
 }
 
 macro_rules! frozen {

@@ -96,7 +96,7 @@ impl Catalogue {
                 return true;
             }
             let (ranges, mut lost) = (loss.ranges(), Vec::new());
-            for file in self.files_in(&loss.windows).filter(|file| file.holders.is_empty()) {
+            for file in self.periods.days_in(&loss.windows).flat_map(|day| &day.summary().lost) {
                 let (gone, during) = match self.damage.salvaged.get(&file.id) {
                     Some(remains) => (&remains.lost_feeders[..], remains.lost_ranges()),
                     None => (&file.feeders[..], vec![(file.id.from, file.id.until)]),

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::logs::common;
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Holes,
-    ListNews, Loss, Period, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, Undone, all_time,
+    ListNews, Loss, Summary, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, Undone, all_time,
     settled_before,
 };
-use crate::ranges::{hull, overlap};
+use crate::ranges::{contains, hull, merged, overlap};
 use crate::{ClusterTime, Placement};
 
 /// A tenure ends this long after its holders stopped, since clocks differ and readings may be dated ahead.
@@ -207,6 +207,7 @@ impl Catalogue {
             self.spare_needed(None);
             self.tidy_damage();
             self.forget_tracked();
+            self.periods.pack();
         }
     }
 
@@ -234,9 +235,15 @@ impl Catalogue {
                 (disk.log_run, disk.log_open_from) = (log.run, log.open_from);
                 self.spare_needed(Some(gateway));
                 let surplus = self.disks[&gateway].surplus.clone();
-                self.take_stock(at, gateway, |it| {
-                    files.binary_search(&it.id).is_ok() && !surplus.contains(&it.id)
-                });
+                let has = |id: &FileId| files.binary_search(id).is_ok() && !surplus.contains(id);
+                let of_day = |day: &Summary| {
+                    let [from, until] = [day.windows().start, day.windows().end].map(|edge| files.partition_point(|id| id.from < edge));
+                    files[from..until].iter().copied().filter(|id| !surplus.contains(id))
+                };
+                let days = self.periods.days().map(|day| day.summary()).filter(|it| it.lists(gateway, of_day(it)));
+                let agreed = merged(days.map(|day| (day.windows().start, day.windows().end)));
+                let differs = |day: &Summary| !contains(&agreed, &day.windows());
+                self.take_stock(at, gateway, differs, |it| has(&it.id));
                 let restart = log.restart.as_ref();
                 let holes = Vec::from_iter(edit.holes_of(gateway).filter(|_| is_damaged));
                 let is_riddled = is_damaged && holes.is_empty();
@@ -264,6 +271,7 @@ impl Catalogue {
                 // A log is trimmed only for files that were accepted.
                 let is_unlisted = |id: &FileId| {
                     id.until <= log_from
+                        && !contains(&agreed, &id.windows())
                         && self.file(*id).is_none()
                         && self.can_adopt(*id)
                         && !surplus.contains(id)
@@ -367,14 +375,16 @@ impl Catalogue {
                 }
                 unlisted.iter().for_each(|file| self.adopt(file));
                 let is_in = |files: &[FileId], file: &File| files.binary_search(&file.id).is_ok();
-                self.take_stock(at, ARCHIVE, |it| {
+                let named = BTreeSet::from_iter(missing.iter().chain(found).map(|id| id.from));
+                let differs = |day: &Summary| named.range(day.windows()).next().is_some();
+                self.take_stock(at, ARCHIVE, differs, |it| {
                     it.is_archived() && !is_in(missing, it) || is_in(found, it)
                 });
             }
             Change::Expire { before } => self.expire(before),
             Change::AuditPutOff => {
                 let from = self.unasked.as_ref().map_or(self.cut_until, |it| it.start);
-                let has_had_one = self.recalled.has_archive || self.files().any(File::is_archived);
+                let has_had_one = self.has_had_an_archive();
                 self.unasked = Some(from..if has_had_one { at.window() } else { from });
                 self.unaudited = Range::default();
             }
@@ -409,7 +419,8 @@ impl Catalogue {
         files.sort_by_key(|file| file.id);
         files.iter().for_each(|file| self.accept(file.id));
         if let Some(from) = files.first().map(|file| file.id.from) {
-            Arc::make_mut(&mut self.periods).insert(from, Arc::new(Period { version: self.version, files }));
+            *self.periods.edit(from, self.version) = files;
+            self.periods.pack();
         }
     }
 
@@ -450,7 +461,7 @@ impl Catalogue {
     pub fn remove(&mut self, version: u64, at: ClusterTime, gateway: u16) {
         self.version = version;
         self.take_back_check(gateway);
-        self.take_stock(at, gateway, |_| false);
+        self.take_stock(at, gateway, |day| day.has(|it| it.contains(&gateway)), |_| false);
         let former =
             |it: &CheckedDisk| FormerLog { gateway, end: it.log_mark(), open_from: it.log_open_from };
         self.lose_log(at, gateway, self.disks.get(&gateway).map(former));
@@ -465,44 +476,45 @@ impl Catalogue {
     pub(super) fn forget_expired(&mut self) {
         let kept_from = self.kept_from;
         self.late.retain(|id| id.until > kept_from);
-        let is_kept = |period: &Arc<Period>| period.files[0].id.until > kept_from;
-        if self.periods.values().next().is_some_and(|oldest| !is_kept(oldest)) {
-            Arc::make_mut(&mut self.periods).retain(|_, period| is_kept(period));
-        }
+        self.periods.expire(kept_from);
     }
 
     pub(super) fn adopt(&mut self, file: &File) {
         if self.can_adopt(file.id) {
             self.accept(file.id);
             self.late.extend(self.is_too_late(file).then_some(file.id));
-            let empty = || Arc::new(Period { version: 0, files: Vec::new() });
-            let period =
-                Arc::make_mut(Arc::make_mut(&mut self.periods).entry(file.id.from).or_insert_with(empty));
-            period.version = self.version;
-            period.files.insert(period.files.partition_point(|other| other.id < file.id), file.clone());
+            let files = self.periods.edit(file.id.from, self.version);
+            files.insert(files.partition_point(|other| other.id < file.id), file.clone());
         }
     }
 
     fn set_holder(&mut self, id: FileId, gateway: u16, holds: bool) {
-        let Some(period) = Arc::make_mut(&mut self.periods).get_mut(&id.from).map(Arc::make_mut) else {
-            return;
-        };
-        let Ok(index) = period.files.binary_search_by_key(&id, |file| file.id) else { return };
-        period.version = self.version;
-        let holders = &mut period.files[index].holders;
+        let find = |period: &Arc<super::Period>| period.files.binary_search_by_key(&id, |file| file.id).ok();
+        let Some(index) = self.periods.get(&id.from).and_then(find) else { return };
+        let holders = &mut self.periods.edit(id.from, self.version)[index].holders;
         holders.retain(|holder| *holder != gateway);
         holders.extend(holds.then_some(gateway));
         holders.sort_unstable();
     }
 
-    /// Makes the gateway a holder of exactly the files that it `has`.
-    fn take_stock(&mut self, at: ClusterTime, gateway: u16, has: impl Fn(&File) -> bool) {
-        let changed = self.files().filter(|file| has(file) != file.holders.contains(&gateway));
-        let changed: Vec<File> = changed.cloned().collect();
-        changed.iter().for_each(|file| self.set_holder(file.id, gateway, has(file)));
+    /// Makes the gateway a holder of exactly the files that it `has`. That changes only the days for which it `differs`.
+    fn take_stock(
+        &mut self,
+        at: ClusterTime,
+        gateway: u16,
+        differs: impl Fn(&Summary) -> bool,
+        has: impl Fn(&File) -> bool,
+    ) {
+        let mut lost = Vec::new();
+        for day in self.periods.clone().days().filter(|day| differs(day.summary())) {
+            for file in day.scan().filter(|file| has(file) != file.holders.contains(&gateway)) {
+                self.set_holder(file.id, gateway, has(&file));
+                lost.extend((file.holders == [gateway]).then_some(file));
+            }
+            self.periods.pack();
+        }
         self.review_losses();
-        let lost = changed.iter().filter(|file| file.holders == [gateway]);
-        let lost = lost.flat_map(|file| file.feeders.iter().map(|feeder| (*feeder, file.id.windows())));
+        let lost = lost.iter().flat_map(|file| file.feeders.iter().map(|feeder| (*feeder, file.id.windows())));
         self.add_loss(Loss { sealed: true, ..Loss::new(at, lost) });
     }
 

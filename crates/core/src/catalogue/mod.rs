@@ -11,6 +11,7 @@ mod holdings;
 mod legacy;
 mod logs;
 mod losses;
+mod periods;
 mod recalled;
 mod replica;
 mod sealing;
@@ -28,6 +29,7 @@ pub use holdings::Holdings;
 pub use logs::{CheckedLog, FormerLog, Holes, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
 pub use losses::{LOSSES_KEPT, Loss};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+pub use periods::{Day, Held, Periods, Summary};
 pub use recalled::{ListNews, Miscount, Recalled, Recollection, Undone};
 pub use replica::{Cursor, Replica, Update};
 pub use sealing::{Awaited, Cuts};
@@ -88,8 +90,7 @@ pub struct Catalogue {
     /// Only of formats 2 and 3: the attempt at sealing that was under way, and the last ones that came to nothing.
     pub attempt: Option<u64>,
     pub abandoned: VecDeque<u64>,
-    /// By their first window. Those without readings are left out.
-    pub periods: Arc<BTreeMap<Window, Arc<Period>>>,
+    pub periods: Periods,
     /// Indexed by feeder. The last of each is that of its owner and copy.
     pub tenures: Arc<Vec<Vec<Tenure>>>,
     pub disks: BTreeMap<u16, CheckedDisk>,
@@ -109,7 +110,7 @@ pub struct Catalogue {
     pub recalled: Arc<Recalled>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct Period {
     /// The catalogue's version when it last changed.
     pub version: u64,
@@ -194,6 +195,7 @@ fn all_time() -> Range<Window> {
 }
 
 impl Catalogue {
+    /// It unpacks every day that it comes to, so it is not for routine work.
     pub fn files(&self) -> impl Iterator<Item = &File> {
         self.periods.values().flat_map(|period| &period.files)
     }
@@ -218,7 +220,7 @@ impl Catalogue {
 
     /// The size of one copy of all sealed files.
     pub fn bytes(&self) -> u64 {
-        self.files().map(|file| file.seal.bytes).sum()
+        self.periods.held().map(|held| held.bytes).sum()
     }
 
     pub fn tenures(&self, feeder: FeederId) -> &[Tenure] {
@@ -244,6 +246,11 @@ impl Catalogue {
         self.disks.get(&gateway).map_or(Window(0), |disk| disk.log_sealed_until.min(self.cut_until))
     }
 
+    /// Whether files have gone to an archive.
+    pub fn has_had_an_archive(&self) -> bool {
+        self.recalled.has_archive || self.periods.held().any(|held| has_archive(&held.holders))
+    }
+
     /// Whether gateways have files that it has yet to take over.
     pub fn has_unlisted(&self) -> bool {
         self.disks.values().any(|disk| !disk.unlisted.is_empty())
@@ -266,15 +273,15 @@ impl Catalogue {
         let of = self.inherited.map(|it| it.of).unwrap_or_default();
         self.inherited = Some(Inheritance { of, until: self.cut_until });
         let mut count = 0;
-        let newest = self.periods.iter().rev().take_while(|(_, period)| {
+        let newest = self.periods.values().rev().take_while(|period| {
             count += period.files.len();
             count <= FILES_IN_AN_ENTRY
         });
-        let held = newest.filter_map(|(from, period)| {
-            let files: Vec<_> = period.files.iter().filter(|file| file.is_archived()).cloned().collect();
-            (!files.is_empty()).then(|| (*from, Arc::new(Period { version: period.version, files })))
+        let held = newest.map(|period| {
+            let files = period.files.iter().filter(|file| file.is_archived()).cloned().collect();
+            Period { version: period.version, files }
         });
-        (self.periods, self.unaudited) = (Arc::new(held.collect()), all_time());
+        (self.periods, self.unaudited) = (held.collect(), all_time());
     }
 
     /// Whether the catalogue has held that very state of the gateway's disk against itself, and the disk works.

@@ -1,23 +1,28 @@
-//! Keeping a copy of the catalogue up to date, by fetching the periods that have changed.
+//! Keeping a copy of the catalogue up to date, by fetching the days that have changed.
 
 use std::sync::{Arc, OnceLock};
 
-use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, Holdings, Period, all_time};
+use super::{Catalogue, Day, Holdings, Periods, all_time};
 
-/// So that no answer holds a coordinator up for more than a millisecond or two.
-const FILES_IN_AN_UPDATE: usize = 2000;
+/// So that no answer holds an aggregator up for more than a few milliseconds.
+const BYTES_IN_AN_UPDATE: usize = 128 << 10;
 
-/// A replica has every period whose (version, first window) is at most this.
+/// A replica has every day whose (version, number) is at most this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Cursor(u64, Window);
+pub struct Cursor(u64, u64);
+
+impl Cursor {
+    fn after(day: &Day) -> Self {
+        Self(day.summary().version, day.number())
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Update {
     after: Cursor,
-    periods: Vec<(Window, Arc<Period>)>,
+    days: Vec<Arc<Day>>,
     /// With the last page: all of the catalogue but its periods.
     rest: Option<Catalogue>,
 }
@@ -31,17 +36,16 @@ impl Update {
 impl Catalogue {
     /// None if the replica is ahead.
     pub fn update(&self, after: Cursor) -> Option<Update> {
-        let all = self.periods.iter().map(|(from, period)| (Cursor(period.version, *from), period));
-        let mut changed: Vec<_> = all.filter(|(cursor, _)| *cursor > after).collect();
-        changed.sort_unstable_by_key(|(cursor, _)| *cursor);
-        let mut files = 0;
-        let page = changed.iter().take_while(|(_, period)| {
-            files += period.files.len();
-            files - period.files.len() < FILES_IN_AN_UPDATE
+        let mut changed = Vec::from_iter(self.periods.days().filter(|day| Cursor::after(day) > after));
+        changed.sort_unstable_by_key(|day| Cursor::after(day));
+        let mut bytes = 0;
+        let page = changed.iter().copied().take_while(|day| {
+            bytes += day.packed().len();
+            bytes - day.packed().len() < BYTES_IN_AN_UPDATE
         });
-        let periods: Vec<_> = page.map(|(cursor, period)| (cursor.1, Arc::clone(period))).collect();
-        let rest = (periods.len() == changed.len()).then(|| Self { periods: Arc::default(), ..self.clone() });
-        (self.version >= after.0).then_some(Update { after, periods, rest })
+        let days = Vec::from_iter(page.cloned());
+        let rest = (days.len() == changed.len()).then(|| Self { periods: Periods::default(), ..self.clone() });
+        (self.version >= after.0).then_some(Update { after, days, rest })
     }
 }
 
@@ -71,19 +75,20 @@ impl Replica {
     }
 
     /// False if it answers an earlier question.
-    pub fn on_update(&mut self, Update { after, periods, rest }: Update) -> bool {
+    pub fn on_update(&mut self, Update { after, days, rest }: Update) -> bool {
         if after != self.cursor {
             return false;
         }
         let next = Arc::make_mut(&mut self.next);
-        for (from, period) in periods {
-            self.cursor = Cursor(period.version, from);
-            Arc::make_mut(&mut next.periods).insert(from, period);
+        for day in days {
+            self.cursor = Cursor::after(&day);
+            next.periods.insert(day);
         }
         if let Some(rest) = rest {
             *next = Catalogue { periods: std::mem::take(&mut next.periods), ..rest };
             next.forget_expired();
-            self.cursor = Cursor(next.version, Window::NEVER);
+            next.periods.pack();
+            self.cursor = Cursor(next.version, u64::MAX);
             self.whole = Some(Arc::new((next.clone(), OnceLock::new())));
         }
         true

@@ -70,7 +70,7 @@ impl Catalogue {
 
     /// The bounds of any file that has this window. Time that is not cut yet goes by spans.
     pub fn period_of(&self, window: Window) -> Range<Window> {
-        let earlier = self.periods.range(..=window).next_back().map(|(_, period)| period.windows());
+        let (earlier, later) = self.periods.around(window);
         if let Some(period) = earlier.clone().filter(|it| it.contains(&window)) {
             return period;
         }
@@ -80,7 +80,6 @@ impl Catalogue {
         }
         let (cell, cuts) = (cell(self.cuts.period_windows.max(SPAN_WINDOWS)), &self.cuts.others);
         let starts = cuts.range(..=window).next_back().copied().into_iter().chain(earlier.map(|it| it.end));
-        let later = self.periods.range(window..).next().map(|(from, _)| *from);
         let ends = cuts.range(window.plus(1)..).next().copied().into_iter().chain(later);
         starts.fold(cell.start, Window::max)..ends.fold(cell.end.min(self.cut_until), Window::min)
     }
@@ -102,7 +101,7 @@ impl Catalogue {
         self.cuts.period_windows = period_windows;
         let mut others = std::mem::take(&mut self.cuts.others);
         others.extend(Some(self.cut_until).filter(|it| it.0 % period_windows.max(SPAN_WINDOWS) != 0));
-        others.retain(|cut| *cut >= self.kept_from && self.periods.get(cut).is_none());
+        others.retain(|cut| *cut >= self.kept_from && !self.periods.begins_at(*cut));
         (self.cuts.others, self.cut_until) = (others, self.cut_until.max(until));
     }
 
@@ -136,7 +135,9 @@ impl Catalogue {
                 return;
             }
             self.adopt(file);
-            self.note_made_up(windows);
+            if self.files_in(windows).any(|it| it.holders.is_empty()) {
+                self.note_made_up(windows);
+            }
         }
         for &feeder in feeders {
             for tenure in Vec::from_iter(self.tenures_in(feeder, windows).cloned()) {

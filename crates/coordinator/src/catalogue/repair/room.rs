@@ -6,7 +6,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::Catalogue;
 
-/// Adding up looks at every file, so it is done no more often, and only while files need copies.
+/// Adding up looks at every day, so it is done no more often, and only while files need copies.
 const COUNT_LIFE: Duration = Duration::from_secs(5);
 /// A gateway that has just started needs a moment to say that it has room.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -41,8 +41,8 @@ impl Room {
     pub fn count(&mut self, catalogue: &Catalogue, coming: impl Iterator<Item = (u16, u64)>) {
         if self.limit.is_some() && self.held.is_none() {
             let mut held = BTreeMap::from_iter(coming);
-            for file in catalogue.files() {
-                file.holders.iter().for_each(|it| *held.entry(*it).or_default() += file.seal.bytes);
+            for set in catalogue.periods.held() {
+                set.holders.iter().for_each(|it| *held.entry(*it).or_default() += set.bytes);
             }
             self.held = Some((self.now, held));
         }

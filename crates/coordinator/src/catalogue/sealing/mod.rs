@@ -162,7 +162,7 @@ impl Sealing {
         for (&(from, until), logged) in backlog.periods.iter().filter(|(it, _)| it.1 <= self.surveyed) {
             // The archive may have a period here, and a file with other bounds would shut it out.
             if overlap(&(from..until.min(catalogue.taken_over_until)), &catalogue.unaudited)
-                && catalogue.periods.get(&from).is_none()
+                && !catalogue.periods.begins_at(from)
             {
                 continue;
             }
