@@ -140,7 +140,8 @@ impl Recorder {
             let (from, version) = (day.summary().windows().start, day.summary().version);
             let name = |(number, list): (u64, List)| Some((number, list.name(life)?));
             let names = known.remove(&from).filter(|it| it.0 == version);
-            self.lists.insert(from, names.unwrap_or_else(|| (version, lists(day).filter_map(name).collect())));
+            self.lists
+                .insert(from, names.unwrap_or_else(|| (version, lists(day).filter_map(name).collect())));
         }
         self.lists.values().flat_map(|(_, names)| names).map(|(_, name)| name.clone()).collect()
     }
@@ -234,7 +235,8 @@ fn is_undecided(&Cluster { catalogue, roster, settings, .. }: &Cluster) -> bool 
 fn lists(day: &Day) -> impl Iterator<Item = (u64, List)> + use<> {
     let files = Vec::from_iter(day.scan().filter(|file| file.is_archived() || file.holders.is_empty()));
     let number = |file: &File| List::number(file.id.from);
-    let lists = files.chunk_by(|a, b| number(a) == number(b)).map(|it| (number(&it[0]), List::new(it.iter())));
+    let lists =
+        files.chunk_by(|a, b| number(a) == number(b)).map(|it| (number(&it[0]), List::new(it.iter())));
     Vec::from_iter(lists).into_iter()
 }
 

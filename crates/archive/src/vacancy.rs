@@ -24,11 +24,14 @@ pub fn can_be_judged(catalogue: &Catalogue) -> bool {
 pub fn loss(catalogue: &Catalogue, feeders: usize) -> Option<(String, Loss)> {
     let had_files = catalogue.has_had_an_archive();
     let undone = catalogue.undone().last().filter(|_| had_files)?;
-    let known =
-        catalogue.periods.days().flat_map(|day| day.files()).rfind(|it| it.id.attempt() < undone.start.start_ms()).map(|it| it.id.until);
+    let known = catalogue
+        .periods
+        .days()
+        .flat_map(|day| day.files())
+        .rfind(|it| it.id.attempt() < undone.start.start_ms())
+        .map(|it| it.id.until);
     let first = catalogue.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(catalogue.kept_from);
-    let windows =
-        known.unwrap_or(first).min(catalogue.partly_backed_up_from())..settled_before(undone.end);
+    let windows = known.unwrap_or(first).min(catalogue.partly_backed_up_from())..settled_before(undone.end);
     let (name, at) =
         (format!("{PREFIX}{}", undone.end.start_ms()), ClusterTime(undone.end.start_ms() * 1000));
     let is_new = !windows.is_empty() && !catalogue.recalled.lost_lists.contains_key(&name);

@@ -24,7 +24,8 @@ fn generate(days: u64) -> Catalogue {
         state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         state.rotate_left(32)
     };
-    let mut feeders = Vec::from_iter((0..PAIRS).map(|it| Arc::new(Vec::from_iter((it..FEEDERS).step_by(PAIRS.into())))));
+    let mut feeders =
+        Vec::from_iter((0..PAIRS).map(|it| Arc::new(Vec::from_iter((it..FEEDERS).step_by(PAIRS.into())))));
     for period in FIRST_PERIOD..FIRST_PERIOD + days * 144 {
         let [from, to] = [(); 2].map(|()| (random() % u64::from(PAIRS)) as usize);
         if period % 6 == 0 && feeders[from].len() > 1 {
@@ -93,12 +94,15 @@ fn main() {
     let (mut catalogue, mut replica) = (generate(days), Replica::default());
     show_memory(&format!("{} files", catalogue.periods.held().map(|it| it.files).sum::<usize>()));
     let snapshot = time("writing a snapshot", || postcard::to_stdvec(&catalogue).unwrap());
-    time(&format!("reading its {} bytes", snapshot.len()), || postcard::from_bytes::<Catalogue>(&snapshot).unwrap());
+    time(&format!("reading its {} bytes", snapshot.len()), || {
+        postcard::from_bytes::<Catalogue>(&snapshot).unwrap()
+    });
     drop(snapshot);
     time("a new replica", || catch_up(&mut replica, &catalogue));
     time("the holdings of all time", || Holdings::new(&catalogue, &(Window(0)..Window::NEVER)));
     let middle = catalogue.cut_until.minus(days * 216_000);
-    let file = time("finding an old file", || catalogue.files_in(&(middle..middle.plus(1))).next().unwrap().id);
+    let file =
+        time("finding an old file", || catalogue.files_in(&(middle..middle.plus(1))).next().unwrap().id);
     apply("an entry that changes no file", &mut catalogue, Change::Saved(Vec::new()));
     println!("{} bytes", time("a replica's update", || catch_up(&mut replica, &catalogue)));
     apply("a copy of an old file", &mut catalogue, Change::Copied { gateway: 40, files: vec![file] });
@@ -109,8 +113,17 @@ fn main() {
     let held = catalogue.periods.days().flat_map(|day| day.scan()).filter(|it| it.holders.contains(&3));
     let held = Vec::from_iter(held.map(|file| file.id));
     for (boot, (what, files)) in (1..).zip([("a gateway's restart", held), ("an empty disk", Vec::new())]) {
-        let (stamp, files, log) = (DiskStamp { boot, ..DiskStamp::default() }, files.into(), Default::default());
-        let check = Change::Checked { gateway: 3, stamp, log_is_whole: true, log_saved: 0, log_from: until, files, log };
+        let (stamp, files, log) =
+            (DiskStamp { boot, ..DiskStamp::default() }, files.into(), Default::default());
+        let check = Change::Checked {
+            gateway: 3,
+            stamp,
+            log_is_whole: true,
+            log_saved: 0,
+            log_from: until,
+            files,
+            log,
+        };
         apply(what, &mut catalogue, check);
     }
     show_memory("with a replica, after all that");

@@ -129,7 +129,8 @@ impl Survey {
 /// The times that may have readings of the feeders, of those that reach into `windows`.
 fn busy(catalogue: &Catalogue, feeders: &[FeederId], windows: Range<Window>) -> Vec<(Window, Window)> {
     let sealed = catalogue.periods.days_in(&windows).flat_map(|day| {
-        let is_own = |file: &&File| file.id.until > windows.start && feeders.iter().any(|it| file.has_feeder(*it));
+        let is_own =
+            |file: &&File| file.id.until > windows.start && feeders.iter().any(|it| file.has_feeder(*it));
         match feeders.iter().any(|it| day.summary().is_in_every_period(*it)) {
             true => day.summary().periods.clone(),
             false => day.files().filter(is_own).map(|file| file.id.windows()).collect(),
@@ -137,7 +138,8 @@ fn busy(catalogue: &Catalogue, feeders: &[FeederId], windows: Range<Window>) -> 
     });
     let tenures = feeders.iter().flat_map(|it| catalogue.tenures(*it)).map(|it| it.windows.clone());
     let losses = catalogue.losses.iter().filter(|loss| feeders.iter().any(|it| loss.touches(*it, &windows)));
-    let all = sealed.filter(|it| it.start < windows.end).chain(tenures).chain(losses.map(|it| it.windows.clone()));
+    let all =
+        sealed.filter(|it| it.start < windows.end).chain(tenures).chain(losses.map(|it| it.windows.clone()));
     merged(all.filter(|it| it.end > windows.start).map(|it| (it.start, it.end)))
 }
 

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews, Summary, Undone, has_archive};
+use nordlicht_core::catalogue::{
+    ArchiveStock, Catalogue, Change, File, ListNews, Summary, Undone, has_archive,
+};
 use nordlicht_core::message::sealed::ArchiveWork;
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{ClusterTime, Mono};

@@ -33,7 +33,9 @@ impl Uploads {
 
     /// Whether a rebuild would find the file, and know its seats.
     pub fn is_recorded(&self, file: &File, catalogue: &Catalogue) -> bool {
-        self.recorded.zip(catalogue.periods.get(&file.id.from)).is_some_and(|((version, _), it)| it.version <= version)
+        self.recorded
+            .zip(catalogue.periods.get(&file.id.from))
+            .is_some_and(|((version, _), it)| it.version <= version)
     }
 
     /// A rebuilt cluster may be a rehearsal. Without a manifest of its own, its files would pass for the real one's.

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_core::catalogue::{Period, Periods};
-use serde::{Serialize, Serializer};
 use serde::de::DeserializeOwned;
+use serde::{Serialize, Serializer};
 
 use crate::raft::SnapshotMeta;
 use crate::raft::record::{NAME, Record};

@@ -31,6 +31,8 @@ pub struct Disk {
     pub keeps_pace: bool,
     /// As in the last jobs.
     pub seals: Vec<SealJob>,
+    /// Each file that it seals has so many more bytes.
+    pub padding: u64,
     /// Of a damaged file.
     pub has_no_sound_block: bool,
     /// Gateways that it can't fetch from.
@@ -104,7 +106,7 @@ impl Disk {
             let readings = (file.id.until.0 - file.id.from.0) * file.feeders.len() as u64;
             assert!(file.without.iter().all(|(id, _)| self.files.contains(id)), "it can't compare {file:?}");
             let is_new = file.without.is_empty() || self.has_more;
-            (file.id, is_new.then_some(Seal { readings, fingerprint: 0, bytes: 2 * readings }))
+            (file.id, is_new.then_some(Seal { readings, fingerprint: 0, bytes: 2 * readings + self.padding }))
         };
         let waits_for = |job: &SealJob| {
             Some((job.id, job.sources.iter().find(|(source, _)| self.cut_from.contains(source))?.0))

@@ -1,5 +1,6 @@
 //! Three [`nordlicht_coordinator::Coordinator`]s in simulated time, over a perfect log, with model gateways.
 
+mod balance;
 mod disk;
 mod enrolment;
 mod full_disks;

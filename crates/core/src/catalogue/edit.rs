@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::logs::common;
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Holes,
-    ListNews, Loss, Summary, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, Undone, all_time,
-    settled_before,
+    ListNews, Loss, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Summary, Tenure, Undone,
+    all_time, settled_before,
 };
 use crate::ranges::{contains, hull, merged, overlap};
 use crate::{ClusterTime, Placement};
@@ -237,10 +237,12 @@ impl Catalogue {
                 let surplus = self.disks[&gateway].surplus.clone();
                 let has = |id: &FileId| files.binary_search(id).is_ok() && !surplus.contains(id);
                 let of_day = |day: &Summary| {
-                    let [from, until] = [day.windows().start, day.windows().end].map(|edge| files.partition_point(|id| id.from < edge));
+                    let [from, until] = [day.windows().start, day.windows().end]
+                        .map(|edge| files.partition_point(|id| id.from < edge));
                     files[from..until].iter().copied().filter(|id| !surplus.contains(id))
                 };
-                let days = self.periods.days().map(|day| day.summary()).filter(|it| it.lists(gateway, of_day(it)));
+                let days =
+                    self.periods.days().map(|day| day.summary()).filter(|it| it.lists(gateway, of_day(it)));
                 let agreed = merged(days.map(|day| (day.windows().start, day.windows().end)));
                 let differs = |day: &Summary| !contains(&agreed, &day.windows());
                 self.take_stock(at, gateway, differs, |it| has(&it.id));
@@ -514,7 +516,8 @@ impl Catalogue {
             self.periods.pack();
         }
         self.review_losses();
-        let lost = lost.iter().flat_map(|file| file.feeders.iter().map(|feeder| (*feeder, file.id.windows())));
+        let lost =
+            lost.iter().flat_map(|file| file.feeders.iter().map(|feeder| (*feeder, file.id.windows())));
         self.add_loss(Loss { sealed: true, ..Loss::new(at, lost) });
     }
 

@@ -44,7 +44,8 @@ impl Catalogue {
             bytes - day.packed().len() < BYTES_IN_AN_UPDATE
         });
         let days = Vec::from_iter(page.cloned());
-        let rest = (days.len() == changed.len()).then(|| Self { periods: Periods::default(), ..self.clone() });
+        let rest =
+            (days.len() == changed.len()).then(|| Self { periods: Periods::default(), ..self.clone() });
         (self.version >= after.0).then_some(Update { after, days, rest })
     }
 }

@@ -3,6 +3,7 @@
 //! It sweeps the catalogue again and again, a part in each round. Files with one copy come first: drains, and moves
 //! to another site, start only after a whole sweep has found none that it could mend.
 
+mod balance;
 mod room;
 mod shedding;
 
@@ -15,6 +16,7 @@ use nordlicht_core::catalogue::{Catalogue, Change, File, FileId, has_archive};
 use nordlicht_core::message::sealed::CopyJob;
 use nordlicht_wire::Window;
 
+use self::balance::{Balance, Move};
 use self::room::Room;
 use self::shedding::Shedding;
 use super::gateways::{State, States};
@@ -43,6 +45,7 @@ pub struct Repair {
     copies: BTreeMap<FileId, (CopyJob, u16)>,
     loads: BTreeMap<u16, Load>,
     room: Room,
+    balance: Balance,
     /// By source and target.
     paused: BTreeMap<(u16, u16), Mono>,
     /// The sweep goes on with the period before this window. None is its start.
@@ -86,7 +89,30 @@ impl Repair {
             changes.extend((!files.is_empty()).then_some(Change::Deleted { gateway, files }));
         }
         self.shedding.plan(catalogue, states, changes);
+        self.finish_moves(catalogue, states);
         self.sweep(cluster, states);
+        if self.was_calm
+            && !self.is_urgent
+            && self.copies.keys().all(|id| self.balance.moves.contains_key(id))
+        {
+            let moves = self.balance.plan(now, catalogue, states);
+            self.copies.extend(moves.into_iter().map(|(job, target)| (job.file, (job, target))));
+        }
+    }
+
+    /// Has the donor's copy shed once the taker has its own.
+    fn finish_moves(&mut self, catalogue: &Catalogue, states: &States) {
+        self.balance.moves.retain(|id, Move { donor, taker }| {
+            let Some(file) = catalogue.file(*id).filter(|it| it.holders.contains(donor)) else {
+                return false;
+            };
+            let staying = Vec::from_iter(file.holders.iter().copied().filter(|it| it != donor));
+            self.shedding.consider(file, &staying, states);
+            self.copies.contains_key(id)
+                || staying.contains(taker)
+                    && file.holders.iter().all(|it| states.stays(*it))
+                    && staying.len() > 1
+        });
     }
 
     pub fn copies(&self, gateway: u16) -> Vec<CopyJob> {
@@ -128,7 +154,9 @@ impl Repair {
             let summary = day.summary();
             if seen >= FILES_IN_A_ROUND {
                 return;
-            } else if !summary.is_split && !summary.has(|holders| !are_in_order(holders, states) && can_be_read(holders, states)) {
+            } else if !summary.is_split
+                && !summary.has(|holders| !are_in_order(holders, states) && can_be_read(holders, states))
+            {
                 (self.cursor, seen) = (Some(summary.windows().start), seen + summary.held.len());
                 continue;
             }
@@ -257,7 +285,8 @@ fn is_in_order(file: &File, catalogue: &Catalogue, states: &States) -> bool {
 /// What nearly every file has: two holders that stay, in two sites if there are any. Or it is archived.
 fn are_in_order(holders: &[u16], states: &States) -> bool {
     let counted = || holders.iter().copied().filter(|holder| !states.is_lost(*holder));
-    has_archive(holders) && !is_leaving_unread(holders, states) || counted().count() == 2 && states.are_safe(counted())
+    has_archive(holders) && !is_leaving_unread(holders, states)
+        || counted().count() == 2 && states.are_safe(counted())
 }
 
 fn can_be_read(holders: &[u16], states: &States) -> bool {

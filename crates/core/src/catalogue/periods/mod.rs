@@ -115,13 +115,18 @@ impl Periods {
         days.filter(move |day| overlap(&day.summary().windows(), windows))
     }
 
-    pub fn range(&self, starts: impl RangeBounds<Window>) -> impl DoubleEndedIterator<Item = (&Window, &Arc<Period>)> {
+    pub fn range(
+        &self,
+        starts: impl RangeBounds<Window>,
+    ) -> impl DoubleEndedIterator<Item = (&Window, &Arc<Period>)> {
         let starts = (starts.start_bound().cloned(), starts.end_bound().cloned());
         let day = |bound: Bound<Window>, open| match bound {
             Bound::Included(window) | Bound::Excluded(window) => window.0 / DAY_WINDOWS,
             Bound::Unbounded => open,
         };
-        self.0.range(day(starts.0, 0)..=day(starts.1, u64::MAX)).flat_map(move |(_, day)| day.periods().range(starts))
+        self.0
+            .range(day(starts.0, 0)..=day(starts.1, u64::MAX))
+            .flat_map(move |(_, day)| day.periods().range(starts))
     }
 
     /// It unpacks every day that it comes to.

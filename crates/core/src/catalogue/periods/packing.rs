@@ -33,7 +33,11 @@ struct Entry {
 }
 
 /// Where `item` is in `list`, which gets it if it is new.
-fn place<'a, T: Clone + Eq + Hash>(item: &'a T, places: &mut FxHashMap<&'a T, usize>, list: &mut Vec<T>) -> usize {
+fn place<'a, T: Clone + Eq + Hash>(
+    item: &'a T,
+    places: &mut FxHashMap<&'a T, usize>,
+    list: &mut Vec<T>,
+) -> usize {
     *places.entry(item).or_insert_with(|| {
         list.push(item.clone());
         list.len() - 1
@@ -78,7 +82,8 @@ pub fn unpack(bytes: &[u8]) -> Option<Unpacked> {
             seal.bytes = seal.bytes.wrapping_add_signed(entry.bytes);
             seal.fingerprint = u64::from_le_bytes(entry.fingerprint);
             tag = tag.wrapping_add_signed(entry.tag);
-            let (feeders, holders) = (day.feeders[entry.feeders].clone(), day.holders.get(entry.holders)?.clone());
+            let (feeders, holders) =
+                (day.feeders[entry.feeders].clone(), day.holders.get(entry.holders)?.clone());
             files.push(File { id: FileId { from, until, tag }, feeders, seal: *seal, holders });
         }
         periods.insert(files.first()?.id.from, Arc::new(Period { version, files }));

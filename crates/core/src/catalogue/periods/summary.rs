@@ -59,7 +59,9 @@ impl Summary {
                 lists.extend((!lists.iter().rev().any(|it| *it == &file.feeders)).then_some(&file.feeders));
             }
             // Nearly every period has the feeders of the one before.
-            let is_like = |it: &Period| it.files.iter().map(|it| &it.feeders).eq(period.files.iter().map(|it| &it.feeders));
+            let is_like = |it: &Period| {
+                it.files.iter().map(|it| &it.feeders).eq(period.files.iter().map(|it| &it.feeders))
+            };
             if !last.is_some_and(is_like) {
                 last = summary.take_feeders(period).then_some(period);
             }
@@ -76,7 +78,8 @@ impl Summary {
 
     /// Returns whether each feeder is in one file at most.
     fn take_feeders(&mut self, period: &Period) -> bool {
-        let all = period.files.iter().flat_map(|file| file.feeders.iter().map(move |it| (u32::from(*it), file)));
+        let all =
+            period.files.iter().flat_map(|file| file.feeders.iter().map(move |it| (u32::from(*it), file)));
         let mut all = Vec::from_iter(all);
         all.sort_unstable_by_key(|(feeder, _)| *feeder);
         let present = merged(all.iter().map(|(feeder, _)| (*feeder, feeder + 1)));
@@ -88,7 +91,11 @@ impl Summary {
 
     /// From the start of its first period to the end of its last.
     pub fn windows(&self) -> Range<Window> {
-        self.periods.first().zip(self.periods.last()).map(|(first, last)| first.start..last.end).unwrap_or_default()
+        self.periods
+            .first()
+            .zip(self.periods.last())
+            .map(|(first, last)| first.start..last.end)
+            .unwrap_or_default()
     }
 
     /// Whether any file's holders are `chosen`.
