@@ -25,7 +25,7 @@ impl Reached {
     pub(crate) fn note(&mut self, before: &Catalogue, after: &Catalogue) {
         self.sealed |=
             before.drafts.iter().any(|(id, sealers)| sealers.len() == 2 && after.file(*id).is_some());
-        self.awaited |= after.files().any(|file| after.awaits(&file.id.windows()));
+        self.awaited |= after.awaited.values().any(|it| after.files_in(&it.windows()).next().is_some());
         self.supplemented |= after.periods.values().any(|period| period.is_supplemented());
         let gateways = |file: &File| file.holders.iter().filter(|holder| **holder != ARCHIVE).count();
         self.copied |=

@@ -88,7 +88,7 @@ fn a_restart_ends_only_the_attempts_of_that_gateway_and_its_drafts_are_deleted()
     for (id, sealers) in &own {
         assert!(
             catalogue(&world).files_in(&id.windows()).any(|it| it.holders == *sealers),
-            "they have waited for it"
+            "{sealers:?} have waited for it: {:?}", Vec::from_iter(catalogue(&world).files_in(&id.windows()))
         );
     }
 }

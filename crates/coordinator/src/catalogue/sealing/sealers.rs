@@ -65,9 +65,8 @@ impl Choice<'_> {
     pub fn due<'a>(&self, feeders: &[FeederId], sources: impl IntoIterator<Item = &'a u16>) -> ClusterTime {
         let catalogue = &self.cluster.catalogue;
         let is_urgent = |feeder: &FeederId| {
-            let mut own = catalogue.tenures_in(*feeder, &self.windows);
-            own.any(|it| needs_a_file(it, catalogue.tenures(*feeder), self.states))
-                || catalogue.is_sealed(*feeder, &self.windows)
+            let own = Vec::from_iter(catalogue.tenures_in(*feeder, &self.windows).cloned());
+            own.is_empty() || own.iter().any(|it| needs_a_file(it, &own, self.states))
         };
         if sources.into_iter().any(|it| self.pressed.contains(it)) || feeders.iter().any(is_urgent) {
             return self.at;
