@@ -230,13 +230,15 @@ impl Copies {
     pub fn read_from<'a>(&self, feeder: FeederId, sets: impl Iterator<Item = &'a [u16]>) -> Vec<u16> {
         let (sets, ever) = (BTreeSet::from_iter(sets), Window(0)..Window::NEVER);
         let mut gateways = self.cover(feeder, sets.iter().copied());
-        // Until the next sealing, a log may lack what a power cut has taken.
-        if self.may_differ(feeder, &ever) {
-            gateways.extend(sets.iter().copied().flatten().filter(|it| self.report(**it).is_some()));
+        let holders = || sets.iter().copied().flatten().filter_map(|it| Some((*it, self.report(*it)?)));
+        // Until it is sealed, a log may lack what a power cut has taken.
+        if self.catalogue().is_some_and(|it| holders().any(|(holder, _)| it.is_uncompared(holder))) {
+            gateways.extend(holders().map(|(holder, _)| holder));
         }
         gateways.extend(sets.iter().any(|set| self.needs_archive(set)).then_some(ARCHIVE));
-        if self.catalogue().is_some_and(|it| self.is_behind(it) || self.has_missed_a_file(it, feeder, &ever))
-        {
+        let has_missed_a_trim =
+            |it: &Catalogue| holders().any(|(holder, said)| said.log_from > it.trimmable(holder));
+        if self.catalogue().is_some_and(|it| self.is_behind(it) || has_missed_a_trim(it)) {
             gateways.extend(self.present());
         }
         let untracked = self.catalogue().into_iter().flat_map(|catalogue| catalogue.untracked_logs(&ever));

@@ -260,7 +260,7 @@ impl View {
         // Thousands of feeders share a few pairs.
         let mut covers = HashMap::new();
         let mut read_from = |feeder, &Placement { owner, copy, .. }| {
-            let sets = holdings.map_or(&[][..], |it| it.places_of(feeder));
+            let sets = Vec::from_iter(holdings.iter().flat_map(|it| it.sets_of(feeder)));
             let cover = || copies.read_from(feeder, holdings.iter().flat_map(|it| it.sets_of(feeder)));
             covers.entry((owner, copy, copies.is_agreed(feeder), sets)).or_insert_with(cover).clone()
         };

@@ -1,11 +1,13 @@
 //! Each pair seals by itself, at its own pace.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_coordinator::Limits;
-use nordlicht_core::Placement;
-use nordlicht_core::catalogue::FileId;
-use nordlicht_wire::FeederId;
+use nordlicht_core::catalogue::{FileId, Tenure};
+use nordlicht_core::{Placement, Role};
+use nordlicht_wire::{FeederId, Window};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::placement::gateway;
 use crate::sealing::{catalogue, world};
@@ -88,7 +90,8 @@ fn a_restart_ends_only_the_attempts_of_that_gateway_and_its_drafts_are_deleted()
     for (id, sealers) in &own {
         assert!(
             catalogue(&world).files_in(&id.windows()).any(|it| it.holders == *sealers),
-            "{sealers:?} have waited for it: {:?}", Vec::from_iter(catalogue(&world).files_in(&id.windows()))
+            "{sealers:?} have waited for it: {:?}",
+            Vec::from_iter(catalogue(&world).files_in(&id.windows()))
         );
     }
 }
@@ -121,12 +124,56 @@ fn a_new_leader_gives_up_the_drafts_of_the_last_and_seals_each_feeder_once() {
     world.run(3000);
     let drafts = catalogue(&world).drafts.clone();
     assert_eq!(catalogue(&world).files_in(&windows).count(), 1);
-    let coordinators =
-        Vec::from_iter(world.map().with_role(nordlicht_core::Role::Coordinator).map(|it| it.0));
+    let coordinators = Vec::from_iter(world.map().with_role(Role::Coordinator).map(|it| it.0));
     coordinators.iter().for_each(|node| world.kill(*node));
     coordinators.iter().for_each(|node| world.boot(*node));
     world.run(MINUTE_MS);
     let known = catalogue(&world);
     assert!((0..12).all(|it| known.is_final(it, &windows) && known.holders(it, &windows).count() == 1));
     assert!(world.disks.values().all(|disk| drafts.keys().all(|id| !disk.files.contains(id))));
+}
+
+#[test]
+fn under_random_restarts_final_files_never_change_and_no_log_is_trimmed_without_a_file() {
+    for seed in 0..3 {
+        let (mut world, mut rng) = (at_a_cut(), StdRng::seed_from_u64(seed));
+        let (from, mut counted) = (catalogue(&world).sealed_until(), BTreeMap::new());
+        world.disks.values_mut().for_each(|disk| disk.has_more = rng.random());
+        for step in 0..110 {
+            let node = match rng.random_range(0..7) {
+                6 => Role::Coordinator.node(rng.random_range(0..3)),
+                index => gateway(index),
+            };
+            if step == 80 {
+                Vec::from_iter(world.map().nodes.keys().copied())
+                    .into_iter()
+                    .for_each(|node| world.boot(node));
+            } else if step < 80 && node.role == Role::Gateway && rng.random_ratio(1, 3) {
+                world.kill(node);
+            } else if step < 80 {
+                world.boot(node);
+            }
+            world.run(rng.random_range(1..60) * 100);
+            let known = catalogue(&world);
+            for (feeder, start) in
+                (0..12).flat_map(|it| (from.0..known.cut_until.0).step_by(50).map(move |at| (it, at)))
+            {
+                let span = Window(start)..Window(start + 50);
+                let files = Vec::from_iter(known.counted_files(feeder, &span).map(|file| file.id));
+                let is_stored = |id: &FileId| world.disks.values().any(|disk| disk.files.contains(id));
+                let is_logged = |it: &Tenure| it.holders.iter().all(|it| known.trimmable(*it) <= span.start);
+                assert!(files.iter().all(is_stored) && known.tenures_in(feeder, &span).all(is_logged));
+                assert!(known.holders(feeder, &span).next().is_some(), "seed {seed}, step {step}");
+                let shown = known.is_final(feeder, &span).then_some(files);
+                assert!(shown.is_none() || known.is_sealed(feeder, &span));
+                let before = counted.insert((feeder, start), shown.clone()).flatten();
+                assert!(before.is_none() || before == shown, "seed {seed}, step {step}");
+            }
+        }
+        let known = catalogue(&world);
+        assert!(
+            (0..12).all(|feeder| known.is_final(feeder, &(from..known.cut_until.minus(300)))),
+            "seed {seed}"
+        );
+    }
 }

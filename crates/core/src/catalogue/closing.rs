@@ -62,7 +62,8 @@ impl Catalogue {
         let outside = [Window(0)..within.start, within.end..Window::NEVER];
         let in_doubt = self.untracked.windows().chain(&self.unasked).chain([&self.unaudited]).chain(&outside);
         let for_all = self.awaited.values().filter(|it| it.feeders.is_none()).map(|it| it.windows());
-        let sure = without(&merged([(Window(0), self.cut_until)]), &periods(&mut in_doubt.cloned().chain(for_all)));
+        let sure =
+            without(&merged([(Window(0), self.cut_until)]), &periods(&mut in_doubt.cloned().chain(for_all)));
         let times = merged(sure.iter().chain(&self.closed.times).copied());
         if times == self.closed.times && self.closed.open.is_empty() {
             return Closed { times, open: Vec::new() };

@@ -65,11 +65,6 @@ impl Holdings {
         self.sets.keys().map(Vec::as_slice)
     }
 
-    /// Two feeders have the same sets exactly if these are equal.
-    pub fn places_of(&self, feeder: FeederId) -> &[u32] {
-        self.feeders.get(usize::from(feeder)).map_or(&[], Vec::as_slice)
-    }
-
     pub fn sets_of(&self, feeder: FeederId) -> impl Iterator<Item = &[u16]> {
         self.sets.iter().filter(move |(_, set)| set.has(feeder)).map(|(holders, _)| &holders[..])
     }

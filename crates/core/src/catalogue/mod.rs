@@ -246,6 +246,11 @@ impl Catalogue {
         self.disks.get(&gateway).map_or(Window(0), |disk| disk.log_sealed_until.min(self.cut_until))
     }
 
+    /// See [`CheckedDisk::seal_due`].
+    pub fn is_uncompared(&self, gateway: u16) -> bool {
+        self.disks.get(&gateway).is_some_and(|disk| disk.seal_due > self.trimmable(gateway))
+    }
+
     /// Whether files have gone to an archive.
     pub fn has_had_an_archive(&self) -> bool {
         self.recalled.has_archive || self.periods.held().any(|held| has_archive(&held.holders))

@@ -229,9 +229,7 @@ impl Sealing {
 fn pressed(catalogue: &Catalogue, states: &States) -> BTreeSet<u16> {
     let cut = Window(0)..catalogue.cut_until;
     let own = states.all_present().filter(|(gateway, state, report)| {
-        state.is_draining
-            || report.is_cramped
-            || catalogue.disks[gateway].seal_due > catalogue.trimmable(*gateway)
+        state.is_draining || report.is_cramped || catalogue.is_uncompared(*gateway)
     });
     let doubted = cuts::doubts(catalogue).filter(|(_, windows)| overlap(windows, &cut)).map(|it| it.0);
     own.map(|it| it.0).chain(doubted).chain(catalogue.untracked_logs(&cut)).collect()
