@@ -251,6 +251,7 @@ impl RegionHistory {
             };
             // A newcomer may be the only one left that has the history.
             let peers = owners.receivers().filter(|it| *it != assignment.me).map(|it| (it, runs(it)));
+            self.repair.is_joining = owners.joining == Some(assignment.me);
             if let Some((peer, message)) = self.repair.tick(now, &Vec::from_iter(peers)) {
                 send(peer, message);
             }

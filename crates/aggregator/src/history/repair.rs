@@ -21,6 +21,9 @@ pub const FILES_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 pub struct Repair {
+    /// It has shown nothing yet, and an owner that doesn't answer may be the one that it replaces. That one holds up no
+    /// round, and is asked again between them.
+    pub is_joining: bool,
     next_round: Mono,
     rounds: usize,
     /// The peers that this round has yet to finish with. It works on the last.
@@ -91,6 +94,7 @@ impl Repair {
             (self.waiting, self.is_extra) = (new.map(|(peer, _)| *peer).collect(), true);
         }
         let runs = self.waiting.last().is_some_and(|peer| peers.contains(&(*peer, true)));
+        let runs = runs && !(self.is_joining && self.listed == (None, false));
         if now < self.retry {
             return None;
         } else if self.tries >= if runs { TRIES } else { TRIES_IF_DOWN } {
