@@ -28,11 +28,12 @@ fn a_gateway_that_was_away_for_a_sealing_adds_nothing_that_the_files_have() {
         let thresholds = Some(Thresholds { period_windows: 50, ..Thresholds::default() });
         play(Plan { faults, thresholds, lone: None, ..Plan::draw(seed * 1000) }, seed).unwrap().history
     };
-    let away = || vec![(2_500_000..13_500_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact))];
-    let all: Vec<_> =
-        (0..12).into_par_iter().map(|seed| [reached(seed, Vec::new()), reached(seed, away())]).collect();
-    assert!(all.iter().any(|it| it[1].awaited), "{all:?}");
-    assert!(all.iter().all(|it| !it[0].awaited && !it[0].supplemented && !it[1].supplemented), "{all:?}");
+    let away = |from| vec![(from..13_500_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact))];
+    // The last goes while the past is being sealed.
+    let faults = |seed| [Vec::new(), away(2_500_000), away(600_000 + seed * 100_000)];
+    let all: Vec<_> = (0..12).into_par_iter().map(|seed| faults(seed).map(|it| reached(seed, it))).collect();
+    assert!(all.iter().any(|it| it[2].awaited) && all.iter().any(|it| it[1].copied), "{all:?}");
+    assert!(all.iter().all(|it| !it[0].awaited && it.iter().all(|it| !it.supplemented)), "{all:?}");
 }
 
 /// If the coordinators lose power first, nobody knows that the log of the first gateway to return has lost its end.

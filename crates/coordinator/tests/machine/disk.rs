@@ -55,7 +55,7 @@ pub struct Disk {
     /// By their histories.
     pub memos: BTreeMap<u64, Memo>,
     saved_memo: Option<MemoId>,
-    /// All that it has ever owned.
+    /// All that it has ever owned or copied.
     pub feeders: BTreeSet<FeederId>,
     trimmed: Window,
     log_found: u64,
@@ -112,8 +112,12 @@ impl Disk {
             Some((job.id, job.sources.iter().find(|(source, _)| self.cut_from.contains(source))?.0))
         };
         let files = || jobs.seals.iter();
+        // A file that is surplus may go before it has been compared.
+        let fails =
+            |job: &SealJob| self.cannot_seal || job.without.iter().any(|(id, _)| jobs.deletes.contains(id));
+        let failed = Vec::from_iter(files().filter(|job| fails(job)).map(|job| job.id));
         let is_done = |job: &&SealJob| {
-            waits_for(job).is_none() && !self.cannot_seal && (!self.keeps_pace || job.reach == job.id.until)
+            waits_for(job).is_none() && !fails(job) && (!self.keeps_pace || job.reach == job.id.until)
         };
         let sealed: Vec<_> = files().filter(is_done).map(seal).collect();
         let waits_for = files().filter_map(waits_for).collect();
@@ -157,11 +161,9 @@ impl Disk {
             self.fetched += usize::from(self.files.insert(job.file));
             self.unrecorded.insert(job.file);
         }
-        self.files.retain(|id| {
-            !jobs.deletes.contains(id)
-                && !(id.until > trimmed && jobs.abandoned.iter().any(|it| it.contains(&id.tag)))
-                && id.until > jobs.kept_from
-        });
+        let is_rubbish =
+            |id: &FileId| id.until > trimmed && jobs.abandoned.iter().any(|it| it.contains(&id.tag));
+        self.files.retain(|id| !jobs.deletes.contains(id) && !is_rubbish(id) && id.until > jobs.kept_from);
         self.unrecorded.retain(|id| !jobs.recorded.contains(id) && self.files.contains(id));
         let is_silent = self.silent_from.is_some_and(|from| from <= jobs.trimmable);
         let log_from = if is_silent { Window::NEVER } else { Window::of_ms(WALL_US / 1000) };
@@ -190,11 +192,7 @@ impl Disk {
             .filter(|_| !self.cannot_tidy),
             sealed,
             copied: self.unrecorded.iter().copied().collect(),
-            failed: files()
-                .filter(|_| self.cannot_seal)
-                .map(|file| file.id)
-                .chain(unmended.iter().map(|job| job.file))
-                .collect(),
+            failed: failed.into_iter().chain(unmended.iter().map(|job| job.file)).collect(),
             waits_for,
             cannot_upload: self.archive_is_down,
             verified: jobs.verifies,

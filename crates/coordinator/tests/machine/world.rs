@@ -331,7 +331,9 @@ impl World {
             .iter()
             .map(|(&gateway, &boot)| Gathered { gateway, boot, map_version })
             .collect();
-        self.disks.entry(gateway).or_default().report(&mut report);
+        let disk = self.disks.entry(gateway).or_default();
+        disk.report(&mut report);
+        disk.feeders.extend((0..).zip(&map.placements).filter(|(_, it)| it.copy == gateway).map(|it| it.0));
         (self.ailment)(gateway, map, &mut report);
         report
     }

@@ -13,7 +13,7 @@ const WINDOW_BYTES: [f64; 3] = [17.0, 19.0, 26.0];
 const COMMAND_BYTES_PER_REGION_S: f64 = 150.0;
 
 /// The horizon, a period that is filling, and the time to seal and trim.
-const LOG_S: f64 = 1500.0;
+const LOG_S: f64 = 1920.0;
 const DEVICES_ON_A_FEEDER: u64 = 1700;
 const HOUR_S: f64 = 3600.0;
 /// Below this, a size is most likely meant in megabytes or more, however small the fleet is at first.
