@@ -79,3 +79,15 @@ Recharging by the rules alone has no resting point in a battery of under an hour
 
 At first a stream's setpoint without `Given-At` was dated from when an aggregator began to read it, so that a plain `curl` would do. That is a guess: one that
 waited in a proxy replaced a newer one. It is now refused with 428, by the check that a resume has, and the guess is deleted. A sender pays one header.
+
+## Prequalification
+
+A test needs a made-up frequency, which every device's own meter contradicts. So its power travels in the command's offset, which devices don't check.
+
+| Who makes the signal | Against |
+|---|---|
+| The subcommand, as five setpoints a second | 22,000 orders for one test, each with the API's and Raft's jitter in the measured phase |
+| The controller, as a dispatch whose watts follow the signal | The first draft. A dispatch lets quick devices lead for slow ones, and learns a gain. FCR does neither, so a fleet that is too slow or too weak could pass |
+| **The same, but sized by the products' own function** | The way from the meters is left out, so the rules add 0.1 s |
+
+In a model with a plain dead time, FCR-N passes with 0.3 s and fails on stability with 0.8 s, which FCR-D still passes. No full-length test has been run, and no operator has seen the logs.

@@ -1,6 +1,7 @@
 """A dispatch gets what was accepted, and the megawatts that the cluster shows are true."""
 
 import statistics
+import subprocess
 import time
 from signal import SIGTERM
 
@@ -220,3 +221,29 @@ def rolling_restart_dents_dispatch(stage: Stage) -> Wrong | None:
     evidence = f"{len(short)} windows have a reserve of down to {min(reserves_w):.0f} W of 59,640"
     evidence += f", and the fleet gave {min(given):.0f} to {max(given):.0f} W of 50,000"
     return Wrong(evidence, len(short) + len(off)) if short or off else None
+
+
+class Sluggish(Appliance):
+    """It closes in on its order with a time constant of 3 s."""
+
+    moved = 0.0
+
+    def follow(self, order: int) -> None:
+        before, self.moved = self.moved, time.monotonic()
+        self.true_w += (self.wanted_w(order) - self.true_w) * min((self.moved - before) / 3, 1)
+
+
+@timed_case
+def slow_fleet_prequalifies(stage: Stage) -> Wrong | None:
+    cluster, _ = stage.started([10, 10], 2, appliances=[kind() for kind in [Appliance] * 10 + [Sluggish] * 10])
+    test = f"{stage.binary} prequalify --dir {cluster.dir} --product FCR-N --mw 0.02 --hold-s 5 --periods 10 --out"
+    runs = [
+        subprocess.Popen([*test.split(), id, id], cwd=stage.folder, stdout=subprocess.PIPE, text=True) for id in "01"
+    ]
+    quick, slow = (run.communicate()[0] for run in runs)
+    if [run.returncode for run in runs] != [0, 1] or "Region 1 FAILS" not in slow:
+        return Wrong(f"the quick fleet: {quick}The slow one: {slow}")
+    [log] = stage.folder.glob("0/Region0_Fcrn_Step_*_200ms.csv")
+    rows = [row.split(b",") for row in log.read_bytes().split(b"\r\n")[1:-1]]
+    at_full = [row[8] for row in rows if row[3] == b"49.900"]
+    return None if at_full[-2] == b"0.020" else Wrong(f"the log has {at_full} at 49.9 Hz")

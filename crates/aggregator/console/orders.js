@@ -11,7 +11,8 @@ export const setpointOf = ({ setpoint }) =>
   setpoint && `${share(setpoint.activation)} until ${clock(setpoint.until).slice(0, 8)}`;
 
 /** @param {Region} region */
-export const dispatchOf = ({ dispatch }) => dispatch && `${signed(dispatch.power_w / 1e6, 2)} MW`;
+export const dispatchOf = ({ dispatch }) =>
+  dispatch && `${dispatch.test ? "a test of " : ""}${signed(dispatch.power_w / 1e6, 2)} MW`;
 
 /** What a region does while it is armed, if that is not just to follow the frequency. @param {Region} region */
 function standing(region) {

@@ -35,7 +35,13 @@ export function drawStanding({ status, settings }, audit, mayOrder) {
     const clamp =
       dispatch.clamped_to_w === null ? "" : `, clamped to ${signed(dispatch.clamped_to_w / 1e6, 3)}`;
     const value = `${signed(dispatch.power_w / 1e6, 3)} MW${armed && !setpoint ? clamp : ", suspended"}`;
-    add(dispatch.streamed ? "Stream" : "Dispatch", "dispatch", id, value, dispatch.until);
+    add(
+      dispatch.test ? "Test, at most" : dispatch.streamed ? "Stream" : "Dispatch",
+      "dispatch",
+      id,
+      value,
+      dispatch.until,
+    );
   }
   const laws = settings.regions.map(({ droop }) => `${droop.deadband_mhz} to ${droop.full_mhz} mHz`);
   if (new Set(laws).size === 1) add("Droop", "droop", "all", laws[0]);

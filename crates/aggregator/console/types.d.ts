@@ -34,7 +34,13 @@ interface Region extends Aggregate {
   basis: string | null;
   armed: boolean;
   command_frequency_hz: number | null;
-  dispatch: { power_w: number; until: number; streamed: boolean; clamped_to_w: number | null } | null;
+  dispatch: {
+    power_w: number;
+    until: number;
+    streamed: boolean;
+    test: object | null;
+    clamped_to_w: number | null;
+  } | null;
   schedule: { missed: boolean; next_shortfall: object | null } | null;
   setpoint: { activation: number; until: number } | null;
   held_devices: number;

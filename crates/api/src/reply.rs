@@ -768,6 +768,10 @@ pub struct Dispatched {
     /// It is the newest setpoint of a stream.
     #[serde(default)]
     pub streamed: bool,
+    /// It is a test, whose power follows this product's answer to a made-up frequency. `power_w` is the capacity.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub test: Option<nordlicht_core::products::Trial>,
     /// What is asked instead of `power_w`, while a stream's setpoint is beyond what the region can spare.
     #[serde(default)]
     pub clamped_to_w: Option<i64>,

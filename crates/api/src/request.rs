@@ -149,3 +149,15 @@ pub struct NewNode {
     /// Its failure domain.
     pub site: String,
 }
+
+/// One of the Nordic tests: a sine, or without `period_s` the product's steps or ramps.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Test {
+    #[schema(value_type = String, example = "fcr_n")]
+    pub product: Product,
+    pub mw: f64,
+    pub period_s: Option<u16>,
+    /// How long each level is held. The rules demand 300.
+    pub hold_s: u16,
+}

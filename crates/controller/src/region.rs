@@ -263,7 +263,10 @@ impl Region {
         let call = Call::of((settings, self.id), time, frequency_mhz, &mut self.activations, capacity);
         let response =
             (call.droop + self.steering.response(call.response_w)).clamp(-FULL_ACTIVATION, FULL_ACTIVATION);
-        let offset = self.steering.offset(call.offset_w());
+        // A test is sized as its product would be, without the corrections of a dispatch. Devices would overrule it as a response.
+        let test = call.offset_w().filter(|_| call.is_test).map(|watts| self.steering.response(watts));
+        let offset = self.steering.offset(call.offset_w().filter(|_| !call.is_test));
+        let offset = test.unwrap_or(offset);
         Wanted { basis: Basis::Droop, response, answers_mhz: call.answers_mhz, offset, call }
     }
 

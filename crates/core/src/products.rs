@@ -4,6 +4,7 @@
 
 mod capacity;
 mod schedule;
+mod trial;
 
 use std::ops::RangeInclusive;
 use std::str::FromStr;
@@ -11,6 +12,7 @@ use std::str::FromStr;
 pub use capacity::{Capacity, Energy, LONGEST_ENDURANCE_MIN};
 pub use schedule::{Booking, Quarter, Schedule, Schedules};
 use serde::{Deserialize, Serialize};
+pub use trial::Trial;
 
 use crate::message::power::Headroom;
 use crate::settings::Droop;

@@ -7,7 +7,7 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, RegionId, Switch, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
-use crate::products::{NOMINAL_MHZ, Schedules};
+use crate::products::{NOMINAL_MHZ, Schedules, Trial};
 use crate::ranges::overlap;
 
 /// The load aimed at, as a share of a feeder's limit. The margin is for a load that moves between two commands.
@@ -161,6 +161,9 @@ pub struct Dispatch {
     /// For a setpoint of a stream, the map version that it made. It is clamped to what the region can spare.
     #[serde(default)]
     pub streamed: Option<u64>,
+    /// For a test, what it plays. `power_w` is then the capacity.
+    #[serde(default)]
+    pub trial: Option<Trial>,
 }
 
 impl Dispatch {
@@ -170,6 +173,10 @@ impl Dispatch {
 
     /// `None` once it has ended.
     pub fn asked_w(&self, time: ClusterTime) -> Option<i64> {
+        if let Some(trial) = self.trial {
+            let at_s = time.0.saturating_sub(self.from.0) as f64 / 1e6;
+            return (time < self.until).then(|| trial.asked_w(self.power_w, at_s));
+        }
         let ramp_us = u64::from(self.ramp_s) * 1_000_000;
         let ramped = |start: ClusterTime| match time.0.saturating_sub(start.0) {
             since_us if since_us < ramp_us => since_us as f64 / ramp_us as f64,

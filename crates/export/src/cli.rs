@@ -1,4 +1,4 @@
-//! `nordlicht export` and `nordlicht report`.
+//! `nordlicht export`, `report` and `prequalify`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,7 +15,7 @@ use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
 use crate::table::{self, Table};
-use crate::{commands, history, readings, report};
+use crate::{commands, history, prequalify, readings, report};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,6 +24,8 @@ pub enum Command {
     Export(Export),
     /// Write the frequency, and the megawatts asked, available and delivered, to one page or to CSV
     Report(report::Options),
+    /// Play the Nordic step, ramp and sine tests on a region. It exits 1 if a rule fails
+    Prequalify(prequalify::Options),
 }
 
 #[derive(clap::Subcommand)]
@@ -70,6 +72,7 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let export = match self {
             Self::Export(export) => export,
+            Self::Prequalify(options) => return options.run(),
             Self::Report(options) => return options.run().map(|()| ExitCode::SUCCESS),
         };
         match export {

@@ -11,6 +11,7 @@ mod omissions;
 mod output;
 mod parquet;
 mod partial;
+mod prequalify;
 mod readings;
 mod report;
 mod retry;

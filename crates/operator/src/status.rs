@@ -293,7 +293,8 @@ fn remarks(region: &Region) -> Vec<String> {
             .filter(|_| region.armed)
             .map(|watts| format!(", CLAMPED to {} MW", watts as f64 / 1e6))
             .unwrap_or_default();
-        format!("{} MW until {}{clamped}{suspended}", it.power_w as f64 / 1e6, moment::text(it.until))
+        let test = it.test.map(|trial| format!(" at most, as a TEST with {trial},")).unwrap_or_default();
+        format!("{} MW{test} until {}{clamped}{suspended}", it.power_w as f64 / 1e6, moment::text(it.until))
     });
     let is_streamed = region.dispatch.is_some_and(|it| it.streamed);
     let setpoint = region.setpoint.map(|it| {

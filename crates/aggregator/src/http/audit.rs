@@ -69,7 +69,9 @@ fn subject(order: &Order) -> Option<String> {
         Order::EmergencyStop { .. } => ("stop", None),
         Order::Arm { region, .. } => ("arming", region),
         Order::Manual { region, .. } | Order::ClearManual { region } => ("setpoint", region),
-        Order::Dispatch { region, .. } | Order::Stream { region, .. } => ("dispatch", Some(region)),
+        Order::Dispatch { region, .. } | Order::Stream { region, .. } | Order::Test { region, .. } => {
+            ("dispatch", Some(region))
+        }
         Order::ClearDispatch { region } => ("dispatch", region),
         Order::Droop { region, .. } => ("droop", region),
         Order::FeederLimit { feeder, .. } => ("limit", Some(feeder)),
@@ -103,6 +105,9 @@ fn in_words(order: &Order) -> String {
             "stream setpoints to region {region}, each held for {hold_s} s, from {} MW on",
             *power_w as f64 / 1e6
         ),
+        Order::Test { region, capacity_w, trial } => {
+            format!("test {} MW with {trial} in region {region}", *capacity_w as f64 / 1e6)
+        }
         Order::Schedule { bookings } => {
             let one = |Booking { region, product, quarters, watts, .. }: &Booking| {
                 format!(

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use nordlicht_api::client::Scope;
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Dispatched, Done, Granted};
-use nordlicht_api::request::{Dispatch, Stream};
+use nordlicht_api::request::{Dispatch, Stream, Test};
 use nordlicht_core::message::admin::{Order, Refusal, Request};
-use nordlicht_core::products::Capacity;
+use nordlicht_core::products::{Capacity, Product, Trial};
 use nordlicht_wire::RegionId;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -28,7 +28,11 @@ const SIGNED_WITHIN: u64 = 2;
 const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(dispatch)).routes(routes!(clear_dispatch)).routes(routes!(stream))
+    Routes::new()
+        .routes(routes!(dispatch))
+        .routes(routes!(clear_dispatch))
+        .routes(routes!(stream))
+        .routes(routes!(test))
 }
 
 /// Has a region deliver power on top of its droop law, in place of any earlier dispatch. Operator.
@@ -121,6 +125,24 @@ async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result
         clamped: power_w.map(|watts| watts != asked_w),
         runs_out_in_s: capacity.zip(power_w).and_then(|(it, watts)| runs_out_in_s(&it, watts, hold_s)),
     }))
+}
+
+/// Has a region answer a test's frequency, in place of its droop and any dispatch. `nordlicht prequalify` does this. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/test", request_body = Test, responses((status = OK, body = Done)))]
+async fn test(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
+    let (region, Test { product, mw, period_s, hold_s }) = (one_region(&id)?, json(&body)?);
+    let (capacity_w, view) = ((mw * 1e6).round() as i64, caller.view.clone());
+    let order = Order::Test { region, capacity_w, trial: Trial { product, period_s, hold_s } };
+    let id = caller.id_of(&Request::Order(order.clone()));
+    let present = Present::of(&caller.api, &view, Scope::Regions, &[region]).await?.known()?;
+    if let Some(cause) = obstacle(&view, region) {
+        return settle(caller, id, Err(cause)).await;
+    }
+    let capacity = capacity(&present, region).ok_or_else(|| unknown(region))?;
+    let ways = [(Product::FcrDDown, capacity_w), (Product::FcrDUp, capacity_w.saturating_neg())];
+    let mut needed = ways.into_iter().filter(|(other, _)| *other != product);
+    let checked = needed.try_for_each(|(_, watts)| free_w(&view, region, &capacity, watts, 0).map(drop));
+    settle(caller, id, checked.map(|()| order)).await
 }
 
 /// Ends a dispatch at once. `id` may be `all`. Operator.

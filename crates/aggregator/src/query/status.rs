@@ -164,6 +164,7 @@ impl View {
             until: until.ms(),
             ramp_s,
             streamed: dispatch.is_streamed(),
+            test: dispatch.trial,
             clamped_to_w: None,
         })
     }

@@ -31,6 +31,8 @@ pub struct Call {
     pub withheld_w: i64,
     pub is_streamed: bool,
     pub recharge_w: i64,
+    /// The dispatch is a product's answer to a test's frequency.
+    pub is_test: bool,
 }
 
 impl Call {
@@ -48,6 +50,7 @@ impl Call {
         let ffr = ffr::follow(&mut state.ffr, time, frequency_mhz, committed_at);
         let asked_w = dispatch.and_then(|it| it.asked_w(time));
         let is_streamed = asked_w.is_some() && dispatch.is_some_and(Dispatch::is_streamed);
+        let is_test = asked_w.is_some() && dispatch.is_some_and(|it| it.trial.is_some());
         let needs_capacity = scheduled.is_some() || ffr.is_some() || is_streamed;
         let capacity = if needs_capacity { capacity() } else { Capacity::default() };
         let committed = scheduled.copied().unwrap_or_default();
@@ -60,7 +63,7 @@ impl Call {
 
         let (mut lowest_mhz, mut highest_mhz) =
             scheduled.map_or_else(|| droop.span_mhz(), Committed::span_mhz).into_inner();
-        let droop = if scheduled.is_some() { 0 } else { droop.activation(frequency_mhz) };
+        let droop = if scheduled.is_some() || is_test { 0 } else { droop.activation(frequency_mhz) };
         let mut response_w = committed.response_w(frequency_mhz);
         let mut most_up_w = committed.response_w(0);
         if let Some((ffr, trigger)) = ffr {
@@ -81,6 +84,7 @@ impl Call {
             dispatch_w,
             withheld_w: (asked_w.unwrap_or(0) - dispatch_w.unwrap_or(0)).abs(),
             is_streamed,
+            is_test,
             recharge_w: recharge::follow(&mut state.recharge, time, frequency_mhz, &committed, &capacity),
         }
     }

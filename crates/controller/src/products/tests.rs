@@ -98,8 +98,16 @@ fn a_stream_is_clamped_to_the_band_and_a_dispatch_gives_way_to_a_later_schedule(
     let mut plant = Plant::selling(&[(Product::Droop, 6), (Product::AfrrUp, 3)], 1);
     let mut give = |power_w, streamed, second| {
         let (from, until) = (ClusterTime(0), ClusterTime(1_000_000_000));
-        plant.settings.regions[0].dispatch =
-            Some(Dispatch { power_w, earlier_w: 0, from, until, ramp_s: 0, reserve_w: 0, streamed });
+        plant.settings.regions[0].dispatch = Some(Dispatch {
+            trial: None,
+            power_w,
+            earlier_w: 0,
+            from,
+            until,
+            ramp_s: 0,
+            reserve_w: 0,
+            streamed,
+        });
         plant.second = second;
         let call = plant.step(50_000);
         (

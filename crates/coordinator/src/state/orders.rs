@@ -120,8 +120,16 @@ fn change_settings(
                 let earlier_w = region.dispatch.and_then(|earlier| earlier.asked_w(at)).unwrap_or(0);
                 let is_clamped = region.dispatch.is_some_and(Dispatch::is_streamed);
                 let earlier_w = if is_clamped { for_stream.clamp(earlier_w) } else { earlier_w };
-                region.dispatch =
-                    Some(Dispatch { power_w, earlier_w, from: at, until, ramp_s, reserve_w, streamed: None });
+                region.dispatch = Some(Dispatch {
+                    power_w,
+                    earlier_w,
+                    from: at,
+                    until,
+                    ramp_s,
+                    reserve_w,
+                    streamed: None,
+                    trial: None,
+                });
             }
         }
         Order::Stream { region, power_w, hold_s } => {
@@ -137,8 +145,35 @@ fn change_settings(
                 ramp_s: 0,
                 reserve_w: 0,
                 streamed: Some(map.version),
+                trial: None,
             };
             regions(settings, Some(region))?.for_each(|region| region.dispatch = Some(dispatch));
+        }
+        Order::Test { region, capacity_w, trial } => {
+            trial.check().map_err(Refusal::Invalid)?;
+            require((1..1 << 40).contains(&capacity_w), || "a test's capacity must be over 0".into())?;
+            let until = ClusterTime(at.0 + u64::from(trial.length_s()) * 1_000_000);
+            if settings
+                .schedules
+                .from(region, at)
+                .any(|(it, sold)| it.start_ms() < until.ms() && sold.products().next().is_some())
+            {
+                return Err(Refusal::Conflict(format!(
+                    "region {region} has committed its reserve during the test"
+                )));
+            }
+            let (streamed, trial) = (None, Some(trial));
+            let test = Dispatch {
+                power_w: capacity_w,
+                earlier_w: 0,
+                from: at,
+                until,
+                ramp_s: 0,
+                reserve_w: 0,
+                streamed,
+                trial,
+            };
+            regions(settings, Some(region))?.for_each(|region| region.dispatch = Some(test));
         }
         Order::Schedule { ref bookings } => {
             let (now, count) = (Quarter::of(at), settings.regions.len());

@@ -34,7 +34,11 @@ impl Step {
     pub fn redate<'a>(self, settings: &mut Settings, orders: impl Iterator<Item = (&'a AuditEntry, u64)>) {
         let given = settings.regions.clone();
         for (entry, later_us) in orders {
-            let (Order::Manual { for_s, .. } | Order::Dispatch { for_s, .. }) = entry.order else { continue };
+            let for_s = match entry.order {
+                Order::Manual { for_s, .. } | Order::Dispatch { for_s, .. } => for_s,
+                Order::Test { trial, .. } => trial.length_s(),
+                _ => continue,
+            };
             let end = |start: ClusterTime| ClusterTime(start.0 + u64::from(for_s) * 1_000_000);
             let (was, is) =
                 (entry.at, ClusterTime(self.correct(entry.at).0.saturating_sub(later_us)).max(entry.at));

@@ -33,7 +33,9 @@ impl State {
     /// Whether `order` would replace a setpoint that was streamed after map version `seen`.
     pub(super) fn has_streamed_since(&self, order: &Order, seen: u64) -> bool {
         let region = match *order {
-            Order::Stream { region, .. } | Order::Dispatch { region, .. } => Some(region),
+            Order::Stream { region, .. } | Order::Dispatch { region, .. } | Order::Test { region, .. } => {
+                Some(region)
+            }
             Order::ClearDispatch { region } => region,
             _ => return false,
         };

@@ -168,6 +168,7 @@ fn a_setpoint_from_before_a_rebuild_holds_up_no_new_one() {
         ramp_s: 0,
         reserve_w: 0,
         streamed: Some(1 << 60),
+        trial: None,
     });
     let state = World::start(rebuilt).state.clone();
     let seen = Precondition { seen: state.map_version(), ..Precondition::default() };

@@ -179,6 +179,12 @@ pub enum Order {
         region: Option<RegionId>,
         on: bool,
     },
+    /// A test of so much capacity. It takes the place of the region's dispatch, and of its droop.
+    Test {
+        region: RegionId,
+        capacity_w: i64,
+        trial: crate::products::Trial,
+    },
 }
 
 /// What an order sets.
@@ -242,7 +248,9 @@ impl Order {
             | Self::ClearDispatch { region }
             | Self::Batches { region, .. }
             | Self::Droop { region, .. } => Subject::Region(region),
-            Self::Dispatch { region, .. } | Self::Stream { region, .. } => Subject::Region(Some(region)),
+            Self::Dispatch { region, .. } | Self::Stream { region, .. } | Self::Test { region, .. } => {
+                Subject::Region(Some(region))
+            }
             Self::Schedule { .. } | Self::ClearSchedule { .. } => Subject::Schedules,
             Self::DefaultLimit { .. } => Subject::Region(None),
             Self::FeederLimit { feeder, .. } => Subject::Feeder(feeder),

@@ -15,6 +15,7 @@ use nordlicht_api::moment;
 use nordlicht_api::reply::Step;
 use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 
+pub use self::page::with_charts;
 use self::series::Series;
 use crate::output::Output;
 use crate::selection::Selection;

@@ -23,11 +23,18 @@ pub fn render(regions: &[Series], (from, to): (&str, &str), step: Step) -> Strin
         ("STEP", step.name()),
         ("SECTIONS", &all.map(section).collect::<String>()),
         ("DATA", &Value::from(data).to_string()),
+    ];
+    with_charts(include_str!("page.html"), &parts)
+}
+
+/// Fills a page's `$NAME$` with these parts, and with the library for its charts.
+pub fn with_charts(page: &str, parts: &[(&str, &str)]) -> String {
+    let library = [
         ("CHART_STYLE", include_str!("../../../aggregator/console/vendor/uPlot.min.css")),
         ("CHART_SCRIPT", include_str!("../../../aggregator/console/vendor/uPlot.iife.min.js")),
     ];
     let fill = |page: String, (name, text): (&str, &str)| page.replace(&format!("${name}$"), text);
-    parts.into_iter().fold(include_str!("page.html").to_owned(), fill)
+    parts.iter().copied().chain(library).fold(page.to_owned(), fill)
 }
 
 /// What the charts draw. A gap gets a point without values, so that no line crosses it.

@@ -368,8 +368,15 @@ fn direct_setpoints_keep_their_order_and_the_cluster_says_what_it_has_clamped() 
     bench.station.on_outcome(subject, Outcome::Done);
     for (clamped_to_w, expected) in [(None, [-3.5, 0.0]), (Some(-3_000_000), [-3.0, 1.0])] {
         bench.now.wall_ms += 200;
-        let dispatch =
-            Dispatched { power_w: -3_500_000, from: 0, until: 0, ramp_s: 0, streamed: true, clamped_to_w };
+        let dispatch = Dispatched {
+            test: None,
+            power_w: -3_500_000,
+            from: 0,
+            until: 0,
+            ramp_s: 0,
+            streamed: true,
+            clamped_to_w,
+        };
         bench.window(|region| region.dispatch = Some(dispatch));
         let sample =
             |address| bench.station.picture.sample(bench.now.steady, &Points::default_for([0]).0[&address]);

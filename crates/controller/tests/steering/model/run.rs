@@ -73,6 +73,7 @@ impl Region {
     fn dispatch_w(&self, second: f64, time: ClusterTime) -> Option<i64> {
         let dispatch = Dispatch {
             streamed: None,
+            trial: None,
             power_w: self.dispatch_w as i64,
             earlier_w: 0,
             from: time_of(ticks(2.0)),

@@ -1,0 +1,139 @@
+//! `nordlicht prequalify`: plays the Nordic tests on a region, and judges what its devices deliver.
+
+mod evidence;
+mod rules;
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nordlicht_api::client::{Client, Error, Scope};
+use nordlicht_api::reply::{Aggregate, Dispatched, Granted};
+use nordlicht_api::{Target, moment, request};
+use nordlicht_core::products::{Product, Trial};
+use nordlicht_wire::{RegionId, Window};
+
+use self::rules::Played;
+use crate::retry::retry;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    cluster: Target,
+    region: RegionId,
+    /// fcr_n, fcr_d_up or fcr_d_down
+    #[arg(long)]
+    product: Product,
+    /// The capacity to qualify
+    #[arg(long)]
+    mw: f64,
+    /// The folder for the logs and the page. It must be new or empty
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The bidding zone, for the logs' names
+    #[arg(long, default_value = "Nordic")]
+    area: String,
+    /// For a rehearsal: hold each level for less time
+    #[arg(long, default_value_t = Trial::FULL_HOLD_S)]
+    hold_s: u16,
+    /// For a rehearsal: only the sines with these periods, in seconds
+    #[arg(long, value_delimiter = ',')]
+    periods: Vec<u16>,
+}
+
+fn trials(product: Product, periods: &[u16], hold_s: u16) -> Vec<Trial> {
+    let all = &[10, 15, 25, 40, 50, 60, 70, 90, 150, 300][..if product == Product::FcrN { 10 } else { 7 }];
+    let periods = std::collections::BTreeSet::from_iter(if periods.is_empty() { all } else { periods });
+    let sines = periods.into_iter().rev().copied().map(Some);
+    [None].into_iter().chain(sines).map(|period_s| Trial { product, period_s, hold_s }).collect()
+}
+
+impl Options {
+    pub fn run(self) -> Result<ExitCode> {
+        let (wanted, full) =
+            (trials(self.product, &self.periods, self.hold_s), trials(self.product, &[], self.hold_s));
+        wanted.iter().try_for_each(|trial| trial.check()).map_err(anyhow::Error::msg)?;
+        ensure!(self.mw.is_finite() && self.mw > 0.0, "--mw must be over 0");
+        ensure!(
+            self.area.chars().all(|it| it.is_ascii_alphanumeric()),
+            "--area takes letters and digits, such as SE3"
+        );
+        let (client, out) = (self.cluster.client()?, self.out.display());
+        let mut files = fs::create_dir_all(&self.out)
+            .and_then(|()| fs::read_dir(&self.out))
+            .with_context(|| format!("cannot write in {out}"))?;
+        ensure!(files.next().is_none(), "{out} is not empty");
+        let minutes = wanted.iter().map(|it| it.length_s()).sum::<u32>().div_ceil(60);
+        eprintln!(
+            "This moves real power for {minutes} min. `nordlicht clear-dispatch {}` ends it at once.",
+            self.region
+        );
+        let played =
+            wanted.iter().map(|trial| self.play(&client, *trial).with_context(|| format!("in {trial}")));
+        let played = played.collect::<Result<Vec<_>>>()?;
+        let findings = rules::judge(self.product, &played);
+        let is_rehearsal = self.hold_s < Trial::FULL_HOLD_S || !full.iter().all(|it| wanted.contains(it));
+        let summary = evidence::summary(&self, &findings, is_rehearsal);
+        fs::write(self.out.join("index.html"), evidence::page(&summary, &played, self.mw))?;
+        println!("{summary}\nThe logs and index.html are in {out}.");
+        Ok(ExitCode::from(u8::from(!findings.iter().all(rules::Finding::passes))))
+    }
+
+    fn play(&self, client: &Client, trial: Trial) -> Result<Played> {
+        eprintln!("Playing {trial}, for {} s", trial.length_s());
+        let (Trial { product, period_s, hold_s }, path) =
+            (trial, format!("/v1/regions/{}/test", self.region));
+        let order = serde_json::to_vec(&request::Test { product, mw: self.mw, period_s, hold_s })?;
+        let Granted { map_version, .. } = client.post(&path, "application/json", &order)?;
+        let Dispatched { from, until, .. } = self.await_end(client, map_version, trial)?;
+        let range = Window::of_ms(from).plus(1)..Window::of_ms(until);
+        let windows = retry(|_| {
+            let windows = client.windows(Scope::Regions, &[self.region], range.clone())?;
+            let is_whole =
+                |it: &&Aggregate| !it.stale && it.headroom_partial == Some(false) && it.delivered_w.is_some();
+            let lacking = (range.end.0 - range.start.0) as usize - windows.iter().filter(is_whole).count();
+            if lacking > 0 {
+                Err(Error::Unavailable(format!(
+                    "the power of {lacking} windows is stale, or known for under 90% of the devices"
+                )))?;
+            }
+            Ok(windows)
+        })?;
+        let at_s = |it: &Aggregate| (it.window_start.midpoint(it.window_end) - from) as f64 / 1000.0;
+        let given = windows.iter().filter_map(|it| Some((at_s(it), it.delivered_w? / 1e6 / self.mw)));
+        let played = Played { trial, given: given.collect() };
+        let (name, log) = evidence::log(self, &played, &windows);
+        fs::write(self.out.join(name), log)?;
+        Ok(played)
+    }
+
+    /// Returns the order as it was carried out, unless another has cut it short.
+    fn await_end(&self, client: &Client, map_version: u64, trial: Trial) -> Result<Dispatched> {
+        let mut first: Option<Dispatched> = None;
+        loop {
+            let status = retry(|_| Ok(client.status()?))?;
+            let region = &status.regions[usize::from(self.region)];
+            let (now, running) =
+                (region.window.window_end, region.dispatch.filter(|it| it.test == Some(trial)));
+            match first {
+                Some(order) if now >= order.until => return Ok(order),
+                // Windows are published later than an order ends.
+                Some(order) if now + 2000 >= order.until => {}
+                _ if status.map_version < map_version => {}
+                _ => {
+                    first = first.or(running);
+                    let is_running =
+                        running.is_some() && running == first && region.armed && region.setpoint.is_none();
+                    ensure!(
+                        is_running,
+                        "another order has ended or suspended the test at {}",
+                        moment::text(now)
+                    );
+                }
+            }
+            std::thread::sleep(Duration::from_millis(500));
+        }
+    }
+}
