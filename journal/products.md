@@ -90,4 +90,4 @@ A test needs a made-up frequency, which every device's own meter contradicts. So
 | The controller, as a dispatch whose watts follow the signal | The first draft. A dispatch lets quick devices lead for slow ones, and learns a gain. FCR does neither, so a fleet that is too slow or too weak could pass |
 | **The same, but sized by the products' own function** | The way from the meters is left out, so the rules add 0.1 s |
 
-In a model with a plain dead time, FCR-N passes with 0.3 s and fails on stability with 0.8 s, which FCR-D still passes. No full-length test has been run, and no operator has seen the logs.
+In a model with a plain dead time, every product passes with 0.3 s and fails on stability with 2 s. We expected FCR-N to fail at 0.8 s, and it passes: that shows only at periods under 10 s, which the rules do not test. No full-length test has been run, and no operator has seen the logs.

@@ -146,7 +146,7 @@ mod tests {
             assert!([2.0, 6.0].iter().all(|dead_s| failures(product, 1.0, *dead_s).contains(&"Stability")));
         }
         assert!(failures(Product::FcrN, 0.3, 0.1).contains(&"Performance"));
-        assert_eq!(failures(Product::FcrN, 1.0, 0.8), ["Stability"]);
+        assert_eq!(failures(Product::FcrN, 1.0, 2.0), ["Stability"]);
         assert_eq!(failures(Product::FcrDUp, 1.0, 0.8), [""; 0]);
         assert_eq!(failures(Product::FcrDUp, 1.0, 6.5)[..3], ["Power", "Energy", "Energy"]);
     }
