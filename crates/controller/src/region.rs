@@ -167,7 +167,7 @@ impl Region {
         self.pace.on_sent(now, lease, content, !limits.is_empty());
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
-        let purpose = if changed { Purpose::Change } else { Purpose::Renewal };
+        let purpose = if changed { Purpose::Change } else { Purpose::Renewal { turn: self.renewals % 2 == 1 } };
         let standing = wanted.map(|_| self.standing(now, &call)).unwrap_or_default();
         let anchors = context.clocks.anchors(now, self.relays(now));
         assert!(now < lease.until, "a command is signed only within its lease");
@@ -204,13 +204,11 @@ impl Region {
                 &mut buffer,
             ));
             for relay in self.relays(now) {
-                let is_silent = |other| context.relays.contact(now, other) == Contact::None;
-                let is_alone = self
-                    .pairs
-                    .keys()
-                    .any(|pair| pair.contains(&relay) && pair.iter().copied().any(is_silent));
+                let partners = self.pairs.keys().filter(|pair| pair.contains(&relay)).flatten().copied();
+                let is_absent = |other: &u16| *other != relay && context.relays.contact(now, *other) != Contact::Prompt;
+                let absent = partners.filter(is_absent).collect();
                 let estimate = (region, frequency_mhz);
-                let command = ControlMessage::Command { signed: signed.clone(), purpose, is_alone, estimate };
+                let command = ControlMessage::Command { signed: signed.clone(), purpose, absent, estimate };
                 out.send(Role::Relay.node(relay), Message::Control(command));
             }
             let issued = Issued {

@@ -1,10 +1,7 @@
-//! Runs a relay: one thread for other nodes, one for what devices send, and a few that send commands.
-//!
-//! Each sender has a socket and send buffer of its own. They share the public address, because a device
-//! behind NAT hears only the address that it greeted.
+//! Runs a relay: one thread for other nodes, one for what devices send, and its [`Senders`] for commands.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, Builder};
 use std::time::Duration;
 
@@ -14,11 +11,9 @@ use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, lock
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::{RegionId, Vote};
 
+use crate::senders::Senders;
 use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
 
-const MAX_SENDERS: usize = 4;
-/// A wake-up costs as much as ten copies, so a sender sleeps until this many may leave.
-const COPIES_PER_SENDER: usize = 256;
 /// Votes and hellos come by the thousand each second, and are taken in rounds, one before each digest. A vote that is
 /// news starts a round at once. It ends when no vote waits, or after so long.
 const LONGEST_ROUND: Duration = Duration::from_millis(2);
@@ -50,17 +45,17 @@ struct Shared {
     census: Mutex<Vec<(NodeId, CensusMessage)>>,
     estimates: Mutex<BTreeMap<RegionId, u16>>,
     reception_counters: Mutex<Report>,
-    dispatch: Mutex<Dispatch>,
-    /// One for each sender.
-    calls: [Condvar; MAX_SENDERS],
+    senders: Senders,
 }
 
 pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let key = config.secrets.control_key()?;
     let mut node = Node::start(config)?;
+    let socket = node.device_socket()?.sorted(LANES)?;
     let shared = Shared {
         node: node.handle(),
-        socket: node.device_socket()?.sorted(LANES)?,
+        senders: Senders::new(Dispatch::new(node.boot), &socket)?,
+        socket,
         membership: Mutex::default(),
         device_clocks: Mutex::new(DeviceClocks::new(node.id, config.secrets.control_key()?)),
         found: Mutex::default(),
@@ -68,21 +63,15 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         census: Mutex::default(),
         estimates: Mutex::default(),
         reception_counters: Mutex::default(),
-        dispatch: Mutex::new(Dispatch::new(node.boot)),
-        calls: Default::default(),
     };
     let mut reception = Reception::new(node.id, node.boot, key);
     reception.key_list = config.secrets.key_list()?;
     let relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
-    let senders = thread::available_parallelism().map_or(1, usize::from).min(MAX_SENDERS);
-    let senders = (0..senders).map(|_| shared.socket.sender()).collect::<Result<Vec<_>, _>>()?;
     thread::scope(|scope| {
-        let started = senders
-            .iter()
-            .enumerate()
-            .try_for_each(|(index, socket)| {
+        let started = (0..shared.senders.count())
+            .try_for_each(|index| {
                 let shared = &shared;
-                let send = move || shared.send(socket, index);
+                let send = move || shared.senders.run(&shared.node, index);
                 Builder::new().name("commands".into()).spawn_scoped(scope, send).map(drop)
             })
             .and_then(|()| {
@@ -92,9 +81,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             shared.serve_nodes(&mut node, relay);
         }
         node.stop();
-        // Taking the lock first means that no sender is between its look at `stopping` and its wait.
-        drop(lock(&shared.dispatch));
-        shared.calls.iter().for_each(Condvar::notify_one);
+        shared.senders.dismiss();
         started.map(drop)
     })?;
     Ok(())
@@ -106,8 +93,8 @@ impl Shared {
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
                 let now = node.now();
-                if relay.on_message(now, from, message, || lock(&self.dispatch), &mut out) {
-                    self.calls[0].notify_one();
+                if relay.on_message(now, from, message, || self.senders.dispatch(), &mut out) {
+                    self.senders.wake();
                 }
             }
             let now = node.now();
@@ -135,7 +122,7 @@ impl Shared {
             }
             if member.report_due(now) {
                 let mut report = lock(&self.reception_counters).clone();
-                lock(&self.dispatch).add_counters(now, &mut report);
+                self.senders.dispatch().add_counters(now, &mut report);
                 self.socket.add_counters(&mut report);
                 node.add_counters(&mut report);
                 member.report(now, report, &mut out);
@@ -145,31 +132,6 @@ impl Shared {
         }
         relay.member.leave(&mut out);
         node.flush(&mut out);
-    }
-
-    /// The first sender keeps the pace. One that falls behind calls the next.
-    fn send(&self, socket: &DeviceSocket, index: usize) {
-        let call = &self.calls[index];
-        let mut dispatch = lock(&self.dispatch);
-        while !self.node.stopping() {
-            let now = self.node.now();
-            let Some(batch) = dispatch.next_batch(now) else {
-                dispatch = match dispatch.wait(now, COPIES_PER_SENDER).filter(|_| index == 0) {
-                    Some(rest) => call.wait_timeout(dispatch, rest).unwrap_or_else(PoisonError::into_inner).0,
-                    None => call.wait(dispatch).unwrap_or_else(PoisonError::into_inner),
-                };
-                continue;
-            };
-            let wants_help = index + 1 < dispatch.senders().min(MAX_SENDERS)
-                && dispatch.backlog() > COPIES_PER_SENDER
-                && dispatch.wait(now, 2 * COPIES_PER_SENDER) == Some(Duration::ZERO);
-            drop(dispatch);
-            if wants_help {
-                self.calls[index + 1].notify_one();
-            }
-            socket.send_to_many(&batch.signed, batch.addresses());
-            dispatch = lock(&self.dispatch);
-        }
     }
 
     fn receive(&self, mut reception: Reception) {
@@ -206,8 +168,11 @@ impl Shared {
                     }
                     reception.tick(now, time, &mut out);
                     self.node.flush(&mut out);
+                    if !reception.greeted.is_empty() {
+                        self.senders.dispatch().on_greeted(now, reception.greeted.drain(..));
+                    }
                     if let Some((region, deliveries)) = reception.relist(now) {
-                        lock(&self.dispatch).set_deliveries(region, deliveries);
+                        self.senders.dispatch().set_deliveries(region, deliveries);
                     }
                     if now.since(counted) >= COUNTING {
                         counted = now;

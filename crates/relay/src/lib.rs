@@ -18,16 +18,16 @@ mod lookups;
 mod pacer;
 mod reception;
 mod round_trips;
+mod senders;
 mod slowest;
 mod subscriptions;
-mod throttle;
 mod voters;
 
 use std::collections::BTreeMap;
 use std::ops::DerefMut;
 
 pub use device_clocks::DeviceClocks;
-pub use dispatch::{Batch, Dispatch};
+pub use dispatch::{Batch, Dispatch, Group};
 use nordlicht_core::member::Member;
 use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
@@ -116,12 +116,10 @@ impl Relay {
             }
             (
                 Role::Controller,
-                Message::Control(ControlMessage::Command { signed, purpose, is_alone, estimate }),
+                Message::Control(ControlMessage::Command { signed, purpose, absent, estimate }),
             ) => {
                 self.estimates.extend([estimate]);
-                let mut dispatch = dispatch();
-                dispatch.on_partners(now, is_alone);
-                dispatch.push(now, signed, purpose);
+                dispatch().push(now, signed, purpose, &absent);
                 return true;
             }
             (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {

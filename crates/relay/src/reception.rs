@@ -22,6 +22,7 @@ use crate::census::Census;
 use crate::detours::Detours;
 use crate::digester::Digester;
 use crate::directory::Directory;
+use crate::dispatch::Group;
 use crate::held::HeldDevices;
 use crate::hello_limiter::HelloLimiter;
 use crate::invitations::Invitations;
@@ -56,9 +57,7 @@ struct Feeder {
 
 impl Feeder {
     fn follow(&mut self, me: NodeId, id: FeederId, map: &ClusterMap) {
-        let rank =
-            map.placement(id).and_then(|placed| placed.relays.iter().position(|&relay| relay == me.index));
-        self.subscriptions.set_rank(rank.map(|rank| rank as u8));
+        self.subscriptions.set_relays(me.index, map.placement(id).map_or(&[], |placed| &placed.relays));
         self.addresses = addresses(id, map);
     }
 }
@@ -118,6 +117,8 @@ pub struct Reception {
     round_trips: RoundTrips,
     hello_limiter: HelloLimiter,
     held: HeldDevices,
+    /// The direct devices that have greeted. The driver drains this, for [`super::Dispatch::on_greeted`].
+    pub greeted: Vec<(RegionId, Listener)>,
 }
 
 impl Reception {
@@ -145,6 +146,7 @@ impl Reception {
             round_trips: RoundTrips::default(),
             hello_limiter: HelloLimiter::default(),
             held: HeldDevices::default(),
+            greeted: Vec::new(),
         }
     }
 
@@ -318,7 +320,7 @@ impl Reception {
             }
             stays
         });
-        deliveries.sort_by_key(|delivery| std::cmp::Reverse(delivery.urgency));
+        deliveries.sort_by_key(Group::of);
         (region.listed_at, region.listed, region.changed) = (now, deliveries.len(), false);
         Some((id, deliveries.into()))
     }
@@ -447,7 +449,11 @@ impl Reception {
                         feeder
                     });
                     feeder.greeted = now;
-                    (feeder.addresses, feeder.subscriptions.on_hello(now, seat.index, &hello, from))
+                    let greeting = feeder.subscriptions.on_hello(now, seat.index, &hello, from);
+                    if !hello.bundled && greeting != Greeting::Replayed {
+                        self.greeted.push((roll.region, feeder.subscriptions.stranger(from, seat.feeder)));
+                    }
+                    (feeder.addresses, greeting)
                 }
             };
             let Some((gateways, relays)) = addresses else { return };

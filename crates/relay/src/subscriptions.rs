@@ -1,4 +1,4 @@
-//! Where each device of a feeder listens, and the order in which a region's listeners get a command.
+//! Where each device of a feeder listens, and whether the feeder's other relay can be trusted to reach it too.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,11 +16,9 @@ const GUEST_LIFETIME: Duration = Duration::from_secs(3);
 /// A concentrator's devices greet at least every 2 s, and far more often while a relay sheds their hellos.
 const CONCENTRATOR_HEARD: Duration = Duration::from_millis(2500);
 /// A link of unknown speed, or a concentrator, which has links of every speed behind it.
-const SLOWEST: u8 = 100;
-/// Of a feeder's two relays, one sends to a listener as if its round trip were this much shorter. So they
-/// start on different devices, yet each reaches all slow links before it turns to the fast ones.
-const SECOND_COPY_MS: u8 = 24;
-
+pub const SLOWEST: u8 = 100;
+/// If so many of a feeder's last 16 direct hellos miss the other relay's answer, that is more than chance loss.
+const MISSES: u32 = 4;
 #[derive(Clone, Copy, Default)]
 struct Seat {
     /// The (boot, counter) of its last hello.
@@ -35,6 +33,9 @@ struct Subscriber {
     /// Free for reuse at 0, so there are never more listeners than seats.
     seats: u32,
     round_trip_ms: u8,
+    /// It is direct, and at its last hello had no complaint about the present partner. A concentrator always gets both
+    /// relays' copies, since one lost datagram would be lost to all of its devices.
+    hears_partner: bool,
     heard: Mono,
     until: Mono,
 }
@@ -47,6 +48,9 @@ pub struct Subscriptions {
     free: Vec<u32>,
     /// Which of the feeder's two relays this is, if either.
     rank: Option<u8>,
+    partner: Option<u16>,
+    /// A bit for each of the last direct hellos that missed the partner's answer.
+    misses: u16,
     /// Until when a concentrator of the feeder counts as working.
     concentrator_until: Mono,
     /// The seats whose direct hellos were shed since then, each with its address and the time. If the concentrator has
@@ -66,7 +70,13 @@ pub enum Greeting {
 impl Subscriptions {
     /// Guests become subscribers when the feeder comes to this relay. Subscribers stay when it goes, since they
     /// hear of that only at their next greeting.
-    pub fn set_rank(&mut self, rank: Option<u8>) {
+    pub fn set_relays(&mut self, me: u16, relays: &[u16]) {
+        let rank = relays.iter().position(|relay| *relay == me).map(|rank| rank as u8);
+        let partner = rank.and(relays.iter().copied().find(|relay| *relay != me));
+        if std::mem::replace(&mut self.partner, partner) != partner {
+            // A NAT lets a new relay through only once the device has greeted it.
+            self.listeners.iter_mut().for_each(|listener| listener.hears_partner = false);
+        }
         if std::mem::replace(&mut self.rank, rank).is_none() && rank.is_some() {
             self.listeners.iter_mut().for_each(|listener| listener.until = listener.heard + LIFETIME);
         }
@@ -84,16 +94,18 @@ impl Subscriptions {
         if (hello.boot, hello.counter) <= seat.greeted {
             return Greeting::Replayed;
         }
+        let (trusted, misses_partner) = (self.trusted_partner(), hello.missed[usize::from(self.rank == Some(0))]);
         if hello.bundled {
             self.on_concentrator(now);
         } else {
+            self.misses = self.misses << 1 | u16::from(misses_partner);
             self.stranded.remove(&index);
         }
         let before = seat.listener.checked_sub(1);
-        let mut news = false;
+        let mut news = trusted != self.trusted_partner();
         let slot =
             before.filter(|&slot| self.listeners[slot as usize].address == from).unwrap_or_else(|| {
-                news = before.is_some_and(|slot| self.leave(slot));
+                news |= before.is_some_and(|slot| self.leave(slot));
                 let slot = self.join(now, from);
                 news |= self.listeners[slot as usize].seats == 1;
                 slot
@@ -101,6 +113,7 @@ impl Subscriptions {
         let listener = &mut self.listeners[slot as usize];
         news |= now >= listener.until || (listener.seats == 1 && listener.round_trip_ms == 0);
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
+        listener.hears_partner = !hello.bundled && !misses_partner;
         listener.until =
             listener.until.max(now + if self.rank.is_some() { LIFETIME } else { GUEST_LIFETIME });
         *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1 };
@@ -143,14 +156,32 @@ impl Subscriptions {
         for listener in self.listeners.iter().filter(|listener| listener.seats > 0 && now < listener.until) {
             let is_known = listener.seats == 1 && listener.round_trip_ms > 0;
             let round_trip_ms = if is_known { listener.round_trip_ms.min(SLOWEST) } else { SLOWEST };
-            let is_first = self.rank == Some(half(listener.address));
-            let urgency = round_trip_ms + if is_first { SECOND_COPY_MS } else { 0 };
-            all.push(Listener { address: listener.address, feeder, urgency });
+            let (address, partner) = (listener.address, self.trusted_partner().filter(|_| listener.hears_partner));
+            all.push(Listener { address, feeder, round_trip_ms, is_first: self.is_first(address), partner });
         }
         if !self.hears_concentrator(now) {
             let stranded = self.stranded.values().filter(|(_, heard)| now.since(*heard) < LIFETIME);
-            all.extend(stranded.map(|&(address, _)| Listener { address, feeder, urgency: SLOWEST }));
+            all.extend(stranded.map(|&(address, _)| self.stranger(address, feeder)));
         }
+    }
+
+    /// A listener of which it knows only the address.
+    pub fn stranger(&self, address: SocketAddr, feeder: FeederId) -> Listener {
+        Listener { address, feeder, round_trip_ms: SLOWEST, is_first: self.is_first(address), partner: None }
+    }
+
+    /// How many seats listen at this one's address.
+    pub fn neighbours(&self, index: SeatId) -> u32 {
+        let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
+        listener.map_or(0, |slot| self.listeners[slot as usize].seats)
+    }
+
+    fn trusted_partner(&self) -> Option<u16> {
+        self.partner.filter(|_| self.misses.count_ones() < MISSES)
+    }
+
+    fn is_first(&self, address: SocketAddr) -> bool {
+        self.rank == Some(half(address))
     }
 
     fn seat(&mut self, index: SeatId) -> &mut Seat {
@@ -173,7 +204,7 @@ impl Subscriptions {
 
     fn join(&mut self, now: Mono, address: SocketAddr) -> u32 {
         let slot = *self.by_address.entry(address).or_insert_with(|| {
-            let listener = Subscriber { address, seats: 0, round_trip_ms: 0, heard: now, until: now };
+            let listener = Subscriber { address, seats: 0, round_trip_ms: 0, hears_partner: false, heard: now, until: now };
             let slot = self.free.pop().unwrap_or(self.listeners.len() as u32);
             match self.listeners.get_mut(slot as usize) {
                 Some(freed) => *freed = listener,

@@ -175,6 +175,7 @@ impl Relay {
         }
         let now = Mono(ms * 1000);
         self.reception.tick(now, ClusterTime(START_US + now.0), &mut Default::default());
+        self.dispatch.on_greeted(now, self.reception.greeted.drain(..));
         if let Some((region, deliveries)) = self.reception.relist(now) {
             self.dispatch.set_deliveries(region, deliveries);
         }
@@ -290,7 +291,7 @@ fn run(faults: &Faults, seconds: u64) -> Vec<Second> {
         let renewal = (ms % 315 == 1).then(|| command(ms, &relays));
         for relay in relays.iter_mut().filter(|_| !is_on(&faults.relays)) {
             if let Some(renewal) = &renewal {
-                relay.dispatch.push(Mono(now.0), renewal.clone(), Purpose::Renewal);
+                relay.dispatch.push(Mono(now.0), renewal.clone(), Purpose::Renewal { turn: ms % 2 == 0 }, &[]);
             }
             relay.run(ms, |ids, datagram| down.entry(ms + LINK_MS).or_default().push((ids, datagram)));
         }

@@ -1,5 +1,8 @@
 //! A relay's reception and dispatch, frame by frame.
 
+#[path = "relay/fan_out.rs"]
+mod fan_out;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -278,13 +281,17 @@ fn activating(activation: i16, region: u16, fence: Fence, issued: Mono) -> Bytes
     ))
 }
 
+fn listener(port: u16, round_trip_ms: u8) -> Listener {
+    Listener { address: address(port), feeder: 0, round_trip_ms, is_first: true, partner: None }
+}
+
 /// Two regions of 320 listeners.
 fn dispatch() -> Dispatch {
     let mut dispatch = Dispatch::new(BOOT);
     for region in 0..2 {
         dispatch.set_deliveries(
             region,
-            (0..320).map(|port| Listener { address: address(port), feeder: 0, urgency: 1 }).collect(),
+            (0..320).map(|port| listener(port, 10)).collect(),
         );
     }
     dispatch
@@ -299,10 +306,10 @@ fn next(dispatch: &mut Dispatch, ms: u64) -> Option<(u64, u16)> {
 #[test]
 fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
     let mut dispatch = dispatch();
-    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Renewal);
-    dispatch.push(at(0), command(1, 1, 2, at(0)), Purpose::Renewal);
+    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Renewal { turn: true }, &[]);
+    dispatch.push(at(0), command(1, 1, 2, at(0)), Purpose::Renewal { turn: true }, &[]);
     assert_eq!(next(&mut dispatch, 0), Some((1, 0)));
-    dispatch.push(at(1), command(1, 1, 3, at(1)), Purpose::Change);
+    dispatch.push(at(1), command(1, 1, 3, at(1)), Purpose::Change, &[]);
     let sent: Vec<u64> = (1..).map_while(|ms| next(&mut dispatch, ms)).map(|(seq, _)| seq).collect();
     assert_eq!(sent, [[3; 10].as_slice(), &[1; 9]].concat());
 }
@@ -310,8 +317,8 @@ fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
 #[test]
 fn fan_outs_that_never_finish_show_how_long_they_have_taken() {
     let (mut dispatch, mut report) = (dispatch(), Default::default());
-    dispatch.push(at(10_000), command(0, 1, 1, at(10_000)), Purpose::Change);
-    dispatch.push(at(10_125), command(0, 1, 2, at(10_125)), Purpose::Change);
+    dispatch.push(at(10_000), command(0, 1, 1, at(10_000)), Purpose::Change, &[]);
+    dispatch.push(at(10_125), command(0, 1, 2, at(10_125)), Purpose::Change, &[]);
     dispatch.add_counters(at(10_125), &mut report);
     assert_eq!(report.gauges.get("loop_fan_out_seconds"), Some(&0.125));
     assert!(next(&mut dispatch, 10_625).is_none());
@@ -322,11 +329,10 @@ fn fan_outs_that_never_finish_show_how_long_they_have_taken() {
 #[test]
 fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
     let mut dispatch = dispatch();
-    let listener = |port| Listener { address: address(port), feeder: 0, urgency: 9 };
-    dispatch.borrow(at(0), 0, &[5, 900, 900].map(listener));
-    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
+    dispatch.borrow(at(0), 0, &[5, 900, 900].map(|port| listener(port, 90)));
+    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change, &[]);
     assert_eq!((dispatch.backlog(), next(&mut dispatch, 0)), (321, Some((1, 900))));
-    dispatch.push(at(43_000), command(0, 1, 2, at(43_000)), Purpose::Change);
+    dispatch.push(at(43_000), command(0, 1, 2, at(43_000)), Purpose::Change, &[]);
     assert_eq!(dispatch.backlog(), 320);
 }
 
@@ -336,41 +342,18 @@ fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
     let lent = |dispatch: &mut Dispatch, ms| -> Vec<u16> {
         dispatch.deliveries(at(ms)).flat_map(|(_, all)| all.to_vec()).map(|it| it.address.port()).collect()
     };
-    dispatch.borrow(at(0), 0, &[Listener { address: address(1), feeder: 0, urgency: 9 }]);
+    dispatch.borrow(at(0), 0, &[listener(1, 90)]);
     assert_eq!(lent(&mut dispatch, 0), [1]);
-    dispatch.set_deliveries(0, [Listener { address: address(2), feeder: 0, urgency: 5 }].into());
+    dispatch.set_deliveries(0, [listener(2, 50)].into());
     assert_eq!([1, 43_000].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
-}
-
-#[test]
-fn the_commands_of_a_ramp_go_round_the_listeners() {
-    let mut dispatch = dispatch();
-    let first_ports = [(1, 20), (2, 45), (3, 75), (4, 110), (5, 150), (6, 700)].map(|(seq, activation)| {
-        let command = activating(activation, 0, Fence { epoch: Epoch(1), seq }, at(seq * 20));
-        dispatch.push(at(seq * 20), command, Purpose::Change);
-        next(&mut dispatch, seq * 20).unwrap().1
-    });
-    assert_eq!(first_ports, [0, 0, 32, 64, 96, 0]);
-}
-
-#[test]
-fn a_small_correction_goes_on_where_its_step_stopped_and_a_large_change_starts_again() {
-    let mut dispatch = dispatch();
-    let first_ports = [(1, -533), (2, -561), (3, -500), (4, 0)].map(|(seq, activation)| {
-        let command = activating(activation, 0, Fence { epoch: Epoch(1), seq }, at(seq * 40));
-        dispatch.push(at(seq * 40), command, Purpose::Change);
-        assert_eq!(dispatch.backlog(), 320);
-        next(&mut dispatch, seq * 40).unwrap().1
-    });
-    assert_eq!(first_ports, [0, 32, 64, 0]);
 }
 
 #[test]
 fn stale_commands_are_not_sent() {
     let mut dispatch = dispatch();
-    dispatch.push(at(0), command(0, 2, 5, at(0)), Purpose::Change);
-    dispatch.push(at(0), command(0, 2, 4, at(0)), Purpose::Change);
-    dispatch.push(at(0), command(0, 1, 9, at(0)), Purpose::Change);
+    dispatch.push(at(0), command(0, 2, 5, at(0)), Purpose::Change, &[]);
+    dispatch.push(at(0), command(0, 2, 4, at(0)), Purpose::Change, &[]);
+    dispatch.push(at(0), command(0, 1, 9, at(0)), Purpose::Change, &[]);
     assert_eq!(dispatch.backlog(), 320);
     assert_eq!(next(&mut dispatch, 399), Some((5, 0)));
     assert_eq!(next(&mut dispatch, 400), None);
@@ -382,7 +365,7 @@ fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
         let (mut dispatch, mut last_served) = (dispatch(), [0; 10]);
         for seq in 1..200 {
             let ms = seq * 40;
-            dispatch.push(at(ms), command(0, 1, seq, at(ms)), Purpose::Change);
+            dispatch.push(at(ms), command(0, 1, seq, at(ms)), Purpose::Change, &[]);
             for _ in 0..batches_per_command {
                 last_served[usize::from(next(&mut dispatch, ms).unwrap().1 / 32)] = ms;
             }
@@ -394,78 +377,13 @@ fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
     }
 }
 
-#[test]
-#[ignore = "known issue"]
-fn known_direct_devices_lag_swings() {
-    let (mut dispatch, mut served_ms, mut longest_ms) = (Dispatch::new(BOOT), [0; 3], 0);
-    for region in 0..3 {
-        let listener = |index: u16| {
-            let urgency = 88 - (index / 50) as u8;
-            Listener { address: address(4000 * region + index), feeder: 0, urgency }
-        };
-        dispatch.set_deliveries(region, (0..4000).map(listener).collect());
-    }
-    for ms in 0..1000 {
-        // Each region's activation changes every 20 ms.
-        for region in (0..3).filter(|region| ms % 20 == 7 * u64::from(*region)) {
-            let signed = activating(ms as i16, region, Fence { epoch: Epoch(1), seq: ms + 1 }, at(ms));
-            dispatch.push(at(ms), signed, Purpose::Change);
-        }
-        while let Some(batch) = dispatch.next_batch(at(ms)) {
-            batch.addresses().for_each(|to| served_ms[usize::from(to.port() / 4000)] = ms);
-        }
-        longest_ms = served_ms.iter().map(|served_ms| ms - served_ms).fold(longest_ms, u64::max);
-    }
-    assert!(longest_ms <= 100, "it got worse: {longest_ms} ms");
-    assert!(longest_ms <= 60, "known issue: in a ramp, a relay sent one region nothing for {longest_ms} ms");
-}
-
-/// Sends a change to so many listeners as fast as the dispatch allows. Returns when half and all had left, in
-/// ms, and the longest queue at an interface that passes a copy each `interface_ns`.
-fn fan_out(listeners: u16, interface_ns: u64, is_alone: bool) -> (u64, u64, u64) {
-    let mut dispatch = Dispatch::new(BOOT);
-    let delivery = |port| Listener { address: address(port), feeder: 0, urgency: 1 };
-    dispatch.set_deliveries(0, (0..listeners).map(delivery).collect());
-    assert_eq!(dispatch.senders(), usize::from(listeners).div_ceil(12_000));
-    dispatch.on_partners(at(0), is_alone);
-    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
-    let (mut now, mut left_us, mut drained_ns, mut longest) = (at(0), Vec::new(), 0, 0);
-    while let Some(wait) = dispatch.wait(now, 256) {
-        now = now + wait;
-        while let Some(batch) = dispatch.next_batch(now) {
-            let (us, copies) = (now.0 - at(0).0, batch.addresses().count());
-            left_us.extend(std::iter::repeat_n(us, copies));
-            drained_ns = drained_ns.max(us * 1000) + copies as u64 * interface_ns;
-            longest = longest.max((drained_ns - us * 1000) / interface_ns);
-        }
-    }
-    assert_eq!(left_us.len(), usize::from(listeners));
-    (left_us[left_us.len() / 2] / 1000, left_us[left_us.len() - 1] / 1000, longest)
-}
-
-#[test]
-fn a_change_is_spread_over_its_deadline_and_overruns_no_interface_that_could_meet_it() {
-    assert_eq!(fan_out(700, 4000, false), (0, 0, 700));
-    for (listeners, interface_ns) in [(5000, 4000), (20_000, 2400), (60_000, 800)] {
-        let (half_ms, all_ms, longest_queue) = fan_out(listeners, interface_ns, false);
-        assert!(half_ms <= 24 && all_ms <= 48, "{listeners}: {half_ms}, {all_ms}");
-        assert!(longest_queue < 1000, "{listeners}: {longest_queue}");
-    }
-}
-
-#[test]
-fn a_relay_without_its_partner_sends_all_copies_in_the_time_of_the_first_ones() {
-    let (_, all_ms, longest_queue) = fan_out(12_000, 2000, true);
-    assert!(all_ms <= 24 && longest_queue < 1000, "{all_ms}, {longest_queue}");
-}
-
 proptest! {
     #[test]
     fn garbage_changes_nothing(kind in 0u8..16, rest in proptest::collection::vec(any::<u8>(), 0..200)) {
         let bytes = [&[kind << 4], &rest[..]].concat();
         let (mut relay, mut dispatch) = (reception(0), dispatch());
         relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &bytes), |_| panic!("garbage was answered"));
-        dispatch.push(at(0), bytes.into(), Purpose::Change);
+        dispatch.push(at(0), bytes.into(), Purpose::Change, &[]);
         prop_assert!(passed_on(&mut relay).is_empty() && relay.relist(at(0)).is_none() && dispatch.backlog() == 0);
     }
 }

@@ -29,9 +29,9 @@ pub enum ControlMessage {
     Probe { boot: u64, sent: Mono },
     /// Relay to controller. It echoes the probe, which shows that the link works in both directions.
     Clock { probe_boot: u64, probe_sent: Mono, relay_boot: u64, clock: Mono },
-    /// Controller to relay. It `is_alone` if some feeder's other relay doesn't answer. Votes that agree with the
-    /// `estimate` of its region's frequency are no news.
-    Command { signed: Bytes, purpose: Purpose, is_alone: bool, estimate: (RegionId, u16) },
+    /// Controller to relay. The relay stands in for its `absent` partners, which don't answer promptly. Votes that agree
+    /// with the `estimate` of its region's frequency are no news.
+    Command { signed: Bytes, purpose: Purpose, absent: Vec<u16>, estimate: (RegionId, u16) },
     /// Controller to the others in its regions' lines.
     Reach(Reach),
     /// Controller to the region's aggregators.
@@ -84,16 +84,20 @@ pub struct Reach {
 pub enum Purpose {
     /// It goes out before any renewal.
     Change,
-    Renewal,
+    /// A region's renewals alternate in `turn`, by which a feeder's two relays share them.
+    Renewal { turn: bool },
 }
 
 /// A device or concentrator that gets a feeder's commands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Listener {
     pub address: SocketAddr,
     pub feeder: FeederId,
-    /// The higher, the sooner.
-    pub urgency: u8,
+    pub round_trip_ms: u8,
+    /// Each of a feeder's two relays is the first for half of its listeners.
+    pub is_first: bool,
+    /// The other relay, if the listener can be left to it at times.
+    pub partner: Option<u16>,
 }
 
 /// A feeder's load, from each device's newest reading, which need not be saved yet.

@@ -1,0 +1,265 @@
+//! The commands that a relay is fanning out, and which copies go next.
+//!
+//! Every copy that is owed has a time by which it should leave, and the earliest goes first. That time is sooner for a
+//! slower link, and for a copy that no other relay sends. A new command takes the place of an unfinished one, and
+//! whoever still waits keeps their time. So commands may come faster than they can be sent, and starve nobody.
+
+mod audience;
+mod queue;
+mod throttle;
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nordlicht_core::Mono;
+use nordlicht_core::message::control::{Listener, Purpose};
+use nordlicht_core::message::member::Report;
+use nordlicht_wire::{Command, CommandHead, FULL_ACTIVATION, RegionId};
+
+use self::audience::Audience;
+pub use self::queue::Group;
+use self::queue::{Due, Queue};
+use self::throttle::{News, Throttle};
+use crate::slowest::Slowest;
+
+/// About 0.1 ms of sending: the longest that a changed order waits for a busy thread.
+const BATCH: usize = 32;
+/// Unfinished commands. Beyond it the oldest is dropped and counted.
+const MAX_JOBS: usize = 256;
+/// A change counts against later ones for so long, less and less.
+const RECENT: Duration = Duration::from_millis(100);
+
+/// When a group's copies of a command are due, by whether the other relay sends it to them first.
+fn due(now: Mono, news: News, group: Group, is_second_copy: bool) -> Due {
+    let [patience, spread] = match (news, is_second_copy) {
+        (News::Step, false) => [0, 0],
+        // So a step is on time though the other relay has only just died.
+        (News::Step, true) | (News::Correction, false) => [12, 0],
+        (News::Renewal, _) => [100, 0],
+        // These use the time that is left. A ramp has no renewals, so a trickle of them must go even if none is.
+        (News::Correction, true) => [500, 500],
+    }
+    .map(Duration::from_millis);
+    Due { by: now + patience + group.slack(), spread, news }
+}
+
+struct Job {
+    head: CommandHead,
+    signed: Bytes,
+    arrived: Mono,
+    /// On this relay's clock. From then on no device would accept it.
+    expires: Mono,
+    /// Each has somebody waiting.
+    queues: Vec<Queue>,
+}
+
+fn covers(head: &CommandHead, other: &CommandHead) -> bool {
+    let CommandHead { region, first_feeder, last_feeder, .. } = *head;
+    region == other.region && first_feeder <= other.first_feeder && other.last_feeder <= last_feeder
+}
+
+/// Some copies of one command.
+pub struct Batch {
+    pub signed: Bytes,
+    head: CommandHead,
+    deliveries: Arc<[Listener]>,
+    range: Range<usize>,
+}
+
+impl Batch {
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let feeders = self.head.first_feeder..=self.head.last_feeder;
+        let listeners = self.deliveries[self.range.clone()].iter();
+        listeners.filter(move |listener| feeders.contains(&listener.feeder)).map(|listener| listener.address)
+    }
+}
+
+#[derive(Default)]
+struct Region {
+    audience: Audience,
+    last: CommandHead,
+    news: News,
+    /// When the last change came, and its size with what then counted of those before it.
+    changes: (Mono, f32),
+    /// As of the last command.
+    first_copies: usize,
+}
+
+impl Region {
+    /// A change is a step if it is over half of those just before it together.
+    fn weigh(&mut self, now: Mono, head: &CommandHead, purpose: Purpose) -> News {
+        let last = self.last;
+        if purpose != Purpose::Change {
+            return News::Renewal;
+        }
+        let is_switched = (head.classes, head.fence.epoch) != (last.classes, last.fence.epoch);
+        let size = f32::from(if is_switched { FULL_ACTIVATION } else { (head.activation() - last.activation()).abs() });
+        let recent = self.changes.1 * RECENT.saturating_sub(now.since(self.changes.0)).div_duration_f32(RECENT);
+        self.changes = (now, recent + size);
+        if 2.0 * size > recent { News::Step } else { News::Correction }
+    }
+}
+
+/// Give it lists and commands as they come. Any number of threads may take batches, in turn.
+#[derive(Default)]
+pub struct Dispatch {
+    boot: u64,
+    regions: Vec<Region>,
+    jobs: Vec<Job>,
+    throttle: Throttle,
+    finished: u64,
+    replaced: u64,
+    dropped: u64,
+    /// From a command's signing to its arrival here, and from then to its last copy.
+    slowest_arrival: Slowest,
+    slowest_fan_out: Slowest,
+}
+
+impl Dispatch {
+    pub fn new(boot: u64) -> Self {
+        Self { boot, ..Self::default() }
+    }
+
+    /// Takes a list from [`crate::Reception::relist`]. Commands under way keep to the one with which they started.
+    pub fn set_deliveries(&mut self, region: RegionId, deliveries: Arc<[Listener]>) {
+        self.audience(region).set_own(deliveries);
+    }
+
+    /// Everyone whom this relay serves, borrowed or not.
+    pub fn deliveries(&mut self, now: Mono) -> impl Iterator<Item = (RegionId, Arc<[Listener]>)> {
+        (0..=RegionId::MAX).zip(self.regions.iter_mut().map(move |region| region.audience.all(now)))
+    }
+
+    /// Serves another relay's listeners too, until they have had time to greet this one.
+    pub fn borrow(&mut self, now: Mono, region: RegionId, listeners: &[Listener]) {
+        self.audience(region).borrow(now, listeners);
+    }
+
+    /// These get the next few renewals, whichever relay's turn it is.
+    pub fn on_greeted(&mut self, now: Mono, greeted: impl IntoIterator<Item = (RegionId, Listener)>) {
+        greeted.into_iter().for_each(|(region, listener)| self.audience(region).on_greeted(now, listener));
+    }
+
+    /// Takes a controller's command, and its word on which relays are `absent`. It replaces older ones for the same
+    /// feeders.
+    pub fn push(&mut self, now: Mono, signed: Bytes, purpose: Purpose, absent: &[u16]) {
+        let Some(mut job) = self.admit(now, signed) else {
+            self.dropped += 1;
+            return;
+        };
+        for old in self.jobs.extract_if(.., |old| covers(&job.head, &old.head)) {
+            self.replaced += 1;
+            self.slowest_fan_out.note(now, now.since(old.arrived));
+            for queue in &mut job.queues {
+                old.queues.iter().find(|it| it.group == queue.group).inspect(|old| queue.succeed(old));
+            }
+        }
+        let region = &mut self.regions[usize::from(job.head.region)];
+        // The parts of a split command say the same.
+        if job.head.first_feeder == 0 || job.head.fence.seq != region.last.fence.seq + 1 {
+            region.news = region.weigh(now, &job.head, purpose);
+        }
+        (region.last, region.first_copies) = (job.head, 0);
+        let news = region.news;
+        if let Purpose::Renewal { turn } = purpose {
+            let others = region.audience.just_greeted(now).filter(|it| it.is_first == turn);
+            job.queues.extend(Queue::of_each(&others.collect()));
+        }
+        for queue in &mut job.queues {
+            let (group, is_shared) = (queue.group, queue.group.is_shared(absent));
+            let is_second_copy = is_shared && group.is_second;
+            region.first_copies += if is_second_copy { 0 } else { queue.len() };
+            if !is_shared || purpose != (Purpose::Renewal { turn: !group.is_second }) {
+                queue.owe_all(due(now, news, group, is_second_copy));
+            }
+        }
+        self.throttle.first_copies = self.regions.iter().map(|region| region.first_copies).sum();
+        job.queues.retain(|queue| queue.due().is_some());
+        self.jobs.extend((!job.queues.is_empty()).then_some(job));
+        if self.jobs.len() > MAX_JOBS {
+            self.jobs.remove(0);
+            self.dropped += 1;
+        }
+    }
+
+    /// `None` if nothing is left, or nothing may leave yet.
+    pub fn next_batch(&mut self, now: Mono) -> Option<Batch> {
+        for expired in self.jobs.extract_if(.., |job| now >= job.expires) {
+            self.slowest_fan_out.note(now, now.since(expired.arrived));
+            self.dropped += 1;
+        }
+        let (Due { news, .. }, index, queue) = self.most_urgent()?;
+        if !self.throttle.wait(now, news, BATCH).is_zero() {
+            return None;
+        }
+        let job = &mut self.jobs[index];
+        let (deliveries, range) = job.queues[queue].take(BATCH);
+        let batch = Batch { signed: job.signed.clone(), head: job.head, deliveries, range };
+        self.throttle.on_sent(now, news, batch.addresses().count());
+        job.queues.retain(|queue| queue.due().is_some());
+        if job.queues.is_empty() {
+            self.slowest_fan_out.note(now, now.since(self.jobs.remove(index).arrived));
+            self.finished += 1;
+        }
+        Some(batch)
+    }
+
+    /// The time until so many copies may leave. `None` if there is nothing to send.
+    pub fn wait(&self, now: Mono, copies: usize) -> Option<Duration> {
+        Some(self.throttle.wait(now, self.most_urgent()?.0.news, copies))
+    }
+
+    /// How many threads should be sending at most.
+    pub fn senders(&self) -> usize {
+        self.most_urgent().map_or(0, |(due, ..)| self.throttle.senders(due.news))
+    }
+
+    /// Copies still to be sent.
+    pub fn backlog(&self) -> usize {
+        self.jobs.iter().flat_map(|job| &job.queues).map(Queue::backlog).sum()
+    }
+
+    pub fn add_counters(&self, now: Mono, report: &mut Report) {
+        let hops =
+            [("loop_command_seconds", self.slowest_arrival), ("loop_fan_out_seconds", self.slowest_fan_out)];
+        report.gauges.extend(hops.into_iter().filter_map(|(name, it)| Some((name.into(), it.seconds(now)?))));
+        report.counters.extend([
+            ("relay_commands_sent".into(), self.finished),
+            ("relay_commands_replaced".into(), self.replaced),
+            ("relay_commands_dropped".into(), self.dropped),
+        ]);
+    }
+
+    fn audience(&mut self, region: RegionId) -> &mut Audience {
+        if self.regions.len() <= usize::from(region) {
+            self.regions.resize_with(usize::from(region) + 1, Region::default);
+        }
+        &mut self.regions[usize::from(region)].audience
+    }
+
+    /// The copy that is due first, across all regions, with the places of its job and queue.
+    fn most_urgent(&self) -> Option<(Due, usize, usize)> {
+        let all = self.jobs.iter().enumerate().flat_map(|(index, job)| {
+            job.queues.iter().enumerate().filter_map(move |(queue, it)| Some((it.due()?, index, queue)))
+        });
+        all.min_by_key(|(due, ..)| due.by)
+    }
+
+    /// `None` for a command that is malformed, stale or for nobody. Devices check the signature.
+    fn admit(&mut self, now: Mono, signed: Bytes) -> Option<Job> {
+        let command = Command::parse(&signed).ok()?;
+        let head = command.head;
+        let issued = command.anchor_of(self.boot).map_or(now, |anchor| anchor.issued);
+        let expires = issued + Duration::from_micros(head.accept_us.into());
+        self.slowest_arrival.note(now, now.since(issued));
+        let region = self.regions.get_mut(usize::from(head.region))?;
+        let superseded = self.jobs.iter().any(|job| covers(&job.head, &head) && job.head.fence >= head.fence);
+        let queues = Vec::from_iter(Queue::of_each(&region.audience.all(now)));
+        let is_live =
+            head.fence.epoch >= region.last.fence.epoch && !superseded && now < expires && !queues.is_empty();
+        is_live.then_some(Job { head, signed, arrived: now, expires, queues })
+    }
+}

@@ -1,0 +1,204 @@
+//! Which direct devices get which copies from a relay, and when.
+
+use std::collections::BTreeSet;
+
+use nordlicht_relay::Group;
+
+use super::*;
+
+const PARTNER: u16 = 1;
+
+/// A tenth are mobile, 35% on cable and the rest on fibre.
+fn way_down_ms(port: u16) -> u64 {
+    [(2, 32), (9, 14), (20, 5)].into_iter().find(|(below, _)| port / 2 % 20 < *below).unwrap().1
+}
+
+fn is_first(port: u16) -> bool {
+    port.is_multiple_of(2)
+}
+
+/// A change: when it comes in ms, its region and its activation.
+type Change = (u64, u16, i16);
+
+/// Sends to so many listeners in each region, as fast as the dispatch allows. Returns for each port when its copies left,
+/// in µs, and their activations.
+fn play(regions: u16, each: u16, absent: &[u16], changes: &[Change]) -> Vec<Vec<(u64, i16)>> {
+    let mut dispatch = Dispatch::new(BOOT);
+    for region in 0..regions {
+        let shared = |port| Listener {
+            is_first: is_first(port),
+            partner: Some(PARTNER),
+            ..listener(port, 2 * way_down_ms(port) as u8)
+        };
+        let mut all = Vec::from_iter((region * each..(region + 1) * each).map(shared));
+        all.sort_by_key(Group::of);
+        dispatch.set_deliveries(region, all.into());
+    }
+    let mut sent = vec![Vec::new(); usize::from(regions * each)];
+    for us in (0..(changes.last().unwrap().0 + 200) * 1000).step_by(100) {
+        let now = at(0) + Duration::from_micros(us);
+        for (seq, &(_, region, activation)) in (1..).zip(changes).filter(|(_, it)| it.0 * 1000 == us) {
+            let signed = activating(activation, region, Fence { epoch: Epoch(1), seq }, now);
+            dispatch.push(now, signed, Purpose::Change, absent);
+        }
+        while let Some(batch) = dispatch.next_batch(now) {
+            let activation = Command::parse(&batch.signed).unwrap().head.activation();
+            batch.addresses().for_each(|to| sent[usize::from(to.port())].push((us, activation)));
+        }
+    }
+    sent
+}
+
+/// When such a command had reached all that have this relay as their first, and all others, in ms.
+fn reached_ms(sent: &[Vec<(u64, i16)>], is_wanted: impl Fn(i16) -> bool) -> [u64; 2] {
+    [true, false].map(|first| {
+        let arrivals = (0..).zip(sent).filter(|(port, _)| is_first(*port) == first).map(|(port, copies)| {
+            copies.iter().find(|copy| is_wanted(copy.1)).unwrap().0 / 1000 + way_down_ms(port)
+        });
+        arrivals.max().unwrap()
+    })
+}
+
+/// Each region's activation is half the time of its last change, and changes every 20 ms for two seconds.
+fn ramp(regions: u16) -> Vec<Change> {
+    let changes = (0..100).flat_map(|step| (0..regions).map(move |region| (20 * step + 7 * region, region)));
+    changes.map(|(ms, region)| (ms.into(), region, ms as i16 / 2)).collect()
+}
+
+#[test]
+fn a_step_is_spread_over_its_deadline_and_overruns_no_interface_that_could_meet_it() {
+    assert!(play(1, 700, &[], &[(0, 0, 500)]).iter().all(|copies| copies[..] == [(0, 500)]));
+    let alone = (12_000, &[PARTNER][..], 2000, 24);
+    for (listeners, absent, interface_ns, all_ms) in
+        [(5000, &[][..], 4000, 48), (20_000, &[], 2400, 48), (60_000, &[], 800, 48), alone]
+    {
+        let mut left_us = Vec::from_iter(play(1, listeners, absent, &[(0, 0, 500)]).concat().iter().map(|it| it.0));
+        left_us.sort_unstable();
+        assert_eq!(left_us.len(), usize::from(listeners));
+        assert!(left_us[left_us.len() / 2] <= 24_000 && left_us[left_us.len() - 1] <= all_ms * 1000);
+        let mut drained_ns = 0;
+        for us in left_us {
+            drained_ns = drained_ns.max(us * 1000) + interface_ns;
+            assert!((drained_ns - us * 1000) / interface_ns < 1000, "{listeners}");
+        }
+    }
+}
+
+#[test]
+fn a_steps_copies_go_to_slow_links_first_and_no_correction_starves_the_second_ones() {
+    let [first, second] = reached_ms(&play(1, 40_000, &[], &[(0, 0, -533)]), |_| true);
+    assert!(first <= 35 && second <= 53, "{first}, {second}");
+    let corrected = play(1, 40_000, &[], &[(0, 0, -533), (20, 0, -561), (40, 0, -500), (80, 0, -500)]);
+    let [first, second] = reached_ms(&corrected, |_| true);
+    assert!(first <= 35 && second <= 56, "{first}, {second}");
+    assert!(corrected.iter().all(|copies| copies.last().unwrap().1 == -500));
+}
+
+#[test]
+fn direct_devices_keep_up_with_a_swing() {
+    for each in [4000, 20_000] {
+        for (port, copies) in (0..).zip(play(3, each, &[], &ramp(3))) {
+            // How old its command is when the next one arrives.
+            let ages = copies.windows(2).map(|pair| (pair[1].0 / 1000, 2 * pair[0].1 as u64));
+            let ages = ages.filter(|(ms, _)| (200..2000).contains(ms)).map(|(ms, signed_ms)| ms - signed_ms);
+            let oldest_ms = ages.max().unwrap() + way_down_ms(port);
+            assert!(oldest_ms <= if is_first(port) { 85 } else { 1100 }, "{each}, {port}: {oldest_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_step_in_a_swing_waits_only_for_those_that_would_be_later_still() {
+    let sent = play(1, 40_000, &[], &[ramp(1), vec![(1990, 0, -1000)]].concat());
+    let [first, second] = reached_ms(&sent, |activation| activation < 0).map(|ms| ms - 1990);
+    assert!(first <= 50 && second <= 60, "{first}, {second}");
+}
+
+/// A relay, and 40 direct devices that have greeted it.
+struct Served {
+    reception: Reception,
+    dispatch: Dispatch,
+    ms: u64,
+}
+
+impl Served {
+    fn new(index: u16) -> Self {
+        let mut served = Self { reception: reception(index), dispatch: Dispatch::new(BOOT), ms: 0 };
+        (0..40).for_each(|port| served.greet(port, Hello { device: port.into(), ..Hello::default() }));
+        served.ms += 2000;
+        served
+    }
+
+    fn greet(&mut self, port: u16, hello: Hello) {
+        self.ms += 1;
+        let (now, device) = (at(self.ms), hello.device);
+        let frame = Hello { counter: self.ms as u32, round_trip_ms: 10, ..hello }.seal(&KEY.device_key(device));
+        self.reception.on_datagram(now, TIME, (address(port), Duration::ZERO, &frame), |_| ());
+        self.reception.on_found(now, TIME, (device, Some(Seat { feeder: 0, index: device })), |_, _| ());
+        self.dispatch.on_greeted(now, self.reception.greeted.drain(..));
+    }
+
+    /// The ports that get each of the next two renewals.
+    fn renew(&mut self, absent: &[u16]) -> [BTreeSet<u16>; 2] {
+        [true, false].map(|turn| {
+            self.ms += 315;
+            let now = at(self.ms);
+            if let Some((region, all)) = self.reception.relist(now) {
+                self.dispatch.set_deliveries(region, all);
+            }
+            self.dispatch.push(now, command(0, 1, self.ms, now), Purpose::Renewal { turn }, absent);
+            let batches = Vec::from_iter(std::iter::from_fn(|| self.dispatch.next_batch(now)));
+            batches.iter().flat_map(|batch| batch.addresses()).map(|to| to.port()).collect()
+        })
+    }
+
+    /// The ports that get both.
+    fn always(&mut self, absent: &[u16]) -> Vec<u16> {
+        let [one, next] = self.renew(absent);
+        Vec::from_iter(&one & &next)
+    }
+}
+
+#[test]
+fn each_renewal_reaches_a_direct_device_from_one_relay_and_the_next_from_the_other() {
+    let [[a, b], [c, d]] = [0, 1].map(|index| Served::new(index).renew(&[]));
+    assert!(a == d && b == c && a.is_disjoint(&b) && [a.len(), b.len()] == [20; 2]);
+}
+
+#[test]
+fn a_relay_takes_the_turns_of_a_partner_that_is_absent_or_that_several_devices_miss() {
+    let mut relay = Served::new(0);
+    assert_eq!([&[2], &[PARTNER]].map(|absent| relay.always(absent).len()), [0, 40]);
+    let missing = |device| Hello { device, missed: [false, true], ..Hello::default() };
+    relay.greet(7, missing(7));
+    relay.ms += 2000;
+    assert_eq!(relay.always(&[]), [7]);
+    (0..3).for_each(|port| relay.greet(port, missing(port.into())));
+    assert_eq!(relay.always(&[]).len(), 40);
+    (0..13).for_each(|port| relay.greet(port, Hello { device: port.into(), ..Hello::default() }));
+    relay.ms += 2000;
+    assert!(relay.always(&[]).is_empty());
+}
+
+#[test]
+fn a_concentrator_gets_every_renewal_and_so_does_a_device_that_has_just_greeted() {
+    let mut relay = Served::new(0);
+    relay.greet(100, Hello { device: 100, bundled: true, ..Hello::default() });
+    relay.greet(3, Hello { device: 3, ..Hello::default() });
+    relay.greet(204, Hello { device: 4, ..Hello::default() });
+    assert_eq!(relay.always(&[]), [3, 100, 204]);
+    relay.ms += 1000;
+    assert_eq!(relay.always(&[]), [100]);
+}
+
+#[test]
+fn a_new_relay_gets_no_turn_with_a_device_that_has_not_heard_of_it() {
+    for (index, left) in [(0, 39), (1, 40)] {
+        let mut relay = Served::new(index);
+        place(&mut relay.reception, 2, [0, 2], 6000);
+        assert_eq!(relay.always(&[]).len(), 40);
+        relay.greet(3, Hello { device: 3, ..Hello::default() });
+        relay.ms += 2000;
+        assert_eq!(relay.always(&[]).len(), left);
+    }
+}
