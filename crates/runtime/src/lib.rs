@@ -39,7 +39,7 @@ pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, RotationStep, provision};
-pub use udp::{DeviceSocket, RecvBatch, SendBatch};
+pub use udp::{DeviceSocket, RecvBatch, SendBatch, XdpConfig};
 pub use wake::{Waker, wait_readable};
 
 /// Bytes from the operating system's generator.

@@ -18,7 +18,7 @@ use crate::folder::{self, Found};
 use crate::last_version::LastVersion;
 use crate::link::{LinkThread, Links, Receiver};
 use crate::space::SpaceGauge;
-use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
+use crate::{XdpConfig, DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
 
 /// The receiving side belongs to one thread. Everything else is on [`Handle`], to which it derefs.
 ///
@@ -41,6 +41,7 @@ pub struct Handle {
     last_version: Option<LastVersion>,
     drill: Option<Arc<Drill>>,
     clients: Option<SocketAddr>,
+    xdp: Option<XdpConfig>,
     /// As the map should have it.
     place: Place,
     /// The config, as SIGHUP last read it.
@@ -90,6 +91,7 @@ impl Node {
             last_version,
             drill,
             clients,
+            xdp: config.xdp.clone(),
             place,
             reloaded,
             device_keys,
@@ -141,6 +143,7 @@ impl Handle {
     pub fn device_socket(&self) -> Result<DeviceSocket> {
         let address = self.clients.with_context(|| format!("{} has no `public` address", self.id))?;
         let socket = DeviceSocket::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let socket = self.xdp.iter().try_fold(socket, DeviceSocket::with_xdp)?;
         Ok(socket.under_drill(self.drill.clone()))
     }
 

@@ -186,7 +186,7 @@ async fn revoke_token(caller: Admin, Path(id): Path<String>) -> Outcome {
     responses((status = OK, body = Done)))]
 async fn add_node(caller: Admin, Path(id): Path<String>, body: Bytes) -> Outcome {
     let NewNode { peer, public, site } = json(&body)?;
-    let spec = NodeSpec { id: node(&id)?, peer, public, listen: None, site: Some(site) };
+    let spec = NodeSpec { id: node(&id)?, peer, public, listen: None, xdp: None, site: Some(site) };
     spec.check().map_err(Failure::invalid)?;
     give(caller, Order::AddNode { node: spec.id, info: spec.info() }).await
 }

@@ -51,11 +51,7 @@ impl Throttle {
 
     /// All but steps go at half the pace, so that they build no queue further on for a step to wait in.
     fn gap(&self, news: News) -> Duration {
-        let needed = FIRST_COPIES / self.first_copies.max(1) as u32;
-        match news {
-            News::Step => needed.min(LONGEST_GAP),
-            News::Correction => (2 * needed).min(LONGEST_GAP),
-            News::Renewal => 2 * needed.min(LONGEST_GAP),
-        }
+        let gap = (FIRST_COPIES / self.first_copies.max(1) as u32).min(LONGEST_GAP);
+        if news == News::Step { gap } else { 2 * gap }
     }
 }

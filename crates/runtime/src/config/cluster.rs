@@ -10,6 +10,7 @@ use nordlicht_wire::{DeviceId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveConfig, ConcentratorConfig, TunnelSpec};
+use crate::XdpConfig;
 use crate::files::{Source, node_id};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +76,7 @@ pub struct NodeSpec {
     pub public: Option<SocketAddr>,
     /// What it binds in place of `public`, when that address is a NAT's.
     pub listen: Option<SocketAddr>,
+    pub xdp: Option<XdpConfig>,
     /// Its failure domain. Without one, its host's address is.
     pub site: Option<String>,
 }

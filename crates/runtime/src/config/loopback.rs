@@ -39,7 +39,7 @@ impl ClusterSpec {
             for index in 0..count {
                 let (peer, public) = (address()?, has_clients.then(address).transpose()?);
                 let site = Some(format!("{}-{index}", role.name()));
-                nodes.push(NodeSpec { id: role.node(index), peer, public, listen: None, site });
+                nodes.push(NodeSpec { id: role.node(index), peer, public, listen: None, xdp: None, site });
             }
         }
         Ok(Self {

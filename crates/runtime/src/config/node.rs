@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::problem::{Problem, Table, require};
 use super::{ArchiveConfig, Fleet, NodeSpec, Retention, Secrets};
+use crate::XdpConfig;
 use crate::files::{Source, folder_of, node_id};
 
 /// Paths in the file are relative to its folder. [`NodeConfig::load`] resolves them.
@@ -26,6 +27,7 @@ pub struct NodeConfig {
     pub public: Option<SocketAddr>,
     /// What it binds in place of `public`.
     pub listen: Option<SocketAddr>,
+    pub xdp: Option<XdpConfig>,
     pub site: String,
     /// For a coordinator: how long a gateway may be away before its sealed readings are copied again.
     pub repair_after_s: Option<u64>,
@@ -131,7 +133,7 @@ impl NodeConfig {
 
     pub fn spec(&self) -> NodeSpec {
         let Self { id, peer, public, listen, .. } = *self;
-        NodeSpec { id, peer, public, listen, site: Some(self.site.clone()) }
+        NodeSpec { id, peer, public, listen, xdp: self.xdp.clone(), site: Some(self.site.clone()) }
     }
 
     fn check(&self) -> Result<(), Problem> {

@@ -351,6 +351,7 @@ impl ClusterDir {
             peer: node.peer,
             public: node.public,
             listen: node.listen,
+            xdp: node.xdp.clone(),
             site: node.site(),
             repair_after_s: self.spec.repair_after_s.filter(|_| node.id.role == Role::Coordinator),
             retention: self.spec.retention,

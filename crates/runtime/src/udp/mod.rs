@@ -4,6 +4,7 @@ mod batch;
 mod outlet;
 mod port;
 mod sys;
+mod xdp;
 
 use std::io;
 use std::net::SocketAddr;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use anyhow::Context;
 pub use batch::{RecvBatch, SendBatch};
 use nix::libc;
 use nix::sys::socket::{setsockopt, sockopt};
@@ -20,6 +22,8 @@ use nordlicht_core::message::member::Report;
 use self::outlet::{Outlet, Room};
 use self::port::Port;
 use self::sys::Run;
+use self::xdp::Xdp;
+pub use self::xdp::XdpConfig;
 use crate::counters::{add_to, counters};
 use crate::drill::Drill;
 
@@ -36,6 +40,8 @@ const SENDER_PATIENCE: Duration = Duration::from_millis(100);
 counters!(Counters {
     datagrams_received,
     datagrams_sent,
+    /// A part of those.
+    datagrams_sent_by_xdp,
     /// The send buffer stayed full.
     datagrams_dropped_send_buffer,
     /// The kernel refused the destination or the size.
@@ -49,6 +55,7 @@ counters!(Counters {
 pub struct DeviceSocket {
     port: Arc<Port>,
     outlet: Arc<Outlet>,
+    xdp: Option<Xdp>,
     shared: Arc<Shared>,
     drill: Option<Arc<Drill>>,
 }
@@ -67,7 +74,7 @@ impl DeviceSocket {
         port.receivers[0].set_recv_buffer_size(BUFFER_BYTES)?;
         let outlet = Outlet::new(port.receivers[0].clone(), BUFFER_BYTES, PATIENCE)?;
         let shared = Shared { segments: AtomicBool::new(true), counters: Counters::default() };
-        Ok(Self { port: Arc::new(port), outlet: Arc::new(outlet), shared: Arc::new(shared), drill: None })
+        Ok(Self { port: Arc::new(port), outlet: Arc::new(outlet), xdp: None, shared: Arc::new(shared), drill: None })
     }
 
     /// Receives through `count` sockets, among which the kernel divides the sources. Each has a buffer of its own
@@ -97,7 +104,14 @@ impl DeviceSocket {
     /// The same address, with a small send buffer of its own. Threads that share one fight over its accounting.
     pub fn sender(&self) -> io::Result<Self> {
         let outlet = Outlet::new(Arc::new(self.port.deaf_socket()?), SENDER_BUFFER_BYTES, SENDER_PATIENCE)?;
-        Ok(Self { outlet: Arc::new(outlet), ..self.clone() })
+        let xdp = self.xdp.as_ref().map(Xdp::for_another_thread);
+        Ok(Self { outlet: Arc::new(outlet), xdp, ..self.clone() })
+    }
+
+    /// Sends what it can through AF_XDP.
+    pub fn with_xdp(self, config: &XdpConfig) -> anyhow::Result<Self> {
+        let cannot = || format!("cannot send through AF_XDP on {}; mend that, or remove `xdp`", config.interface);
+        Ok(Self { xdp: Some(Xdp::open(config, self.local_addr()).with_context(cannot)?), ..self })
     }
 
     /// Makes [`RecvBatch::iter_with_local_ip`] tell the address that each IPv4 datagram was sent to. So one
@@ -180,6 +194,15 @@ impl DeviceSocket {
         }) {
             return runs.iter().map(Run::count).sum();
         }
+        let Some(xdp) = &self.xdp else { return self.send_by_kernel(runs) };
+        let left = xdp.send(runs, self.outlet.patience);
+        let sent = runs.len() - left.len();
+        self.shared.counters.datagrams_sent.add(sent);
+        self.shared.counters.datagrams_sent_by_xdp.add(sent);
+        sent + self.send_by_kernel(&left)
+    }
+
+    fn send_by_kernel(&self, runs: &[Run]) -> usize {
         if self.shared.segments.load(Ordering::Relaxed) {
             self.transmit(runs)
         } else {

@@ -124,7 +124,7 @@ fn a_cluster_is_formed_with_the_nodes_of_the_last_init_and_only_by_the_coordinat
     let cluster = Cluster::new();
     let (mut spec, later) = (cluster.dir.spec.clone(), Role::Coordinator.node(7));
     let peer = ([127, 0, 0, 1], free_port().unwrap()).into();
-    spec.nodes.push(NodeSpec { id: later, peer, public: None, listen: None, site: None });
+    spec.nodes.push(NodeSpec { id: later, peer, public: None, listen: None, xdp: None, site: None });
     spec.nodes.iter_mut().for_each(|node| node.site = Some(format!("new-{}", node.id.index)));
     let dir = provision(&spec, &cluster.dir.path).unwrap();
     let described = spec.nodes.iter().map(|node| (node.id, node.info())).collect();

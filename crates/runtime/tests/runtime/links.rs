@@ -179,7 +179,7 @@ fn a_node_added_later_needs_no_change_to_the_others() {
     let (before, mut coordinator) = (secrets(), cluster.start(COORDINATOR));
     let (mut spec, id) = (cluster.dir.spec.clone(), Role::Controller.node(7));
     let peer = ([127, 0, 0, 1], free_port().unwrap()).into();
-    spec.nodes.insert(0, NodeSpec { id, peer, public: None, listen: None, site: None });
+    spec.nodes.insert(0, NodeSpec { id, peer, public: None, listen: None, xdp: None, site: None });
     let grown = provision(&spec, &cluster.dir.path).unwrap();
     assert!(secrets() == before && grown.telemetry_key() == cluster.dir.telemetry_key());
     assert_linked(&mut cluster.start(id), &mut coordinator);

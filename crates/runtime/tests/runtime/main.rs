@@ -6,6 +6,7 @@ mod faults;
 mod links;
 mod neighbours;
 mod udp;
+mod xdp;
 
 use std::time::{Duration, Instant};
 

@@ -8,7 +8,7 @@ use nordlicht_runtime::{DeviceSocket, RecvBatch};
 use crate::*;
 
 /// Runs the calling test again in a new namespace, and is true only there.
-fn in_own_network() -> bool {
+pub fn in_own_network() -> bool {
     if std::env::var_os("OWN_NETWORK").is_some() {
         return true;
     }

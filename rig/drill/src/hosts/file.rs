@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use nordlicht_core::{NodeId, Role};
-use nordlicht_runtime::{ClusterSpec, NodeSpec};
+use nordlicht_runtime::{ClusterSpec, NodeSpec, XdpConfig};
 use nordlicht_scenario::{Action, NodeEffect, Scenario, Selector, Shape};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,8 @@ struct Host {
     /// The hosts with a simulator share the fleet evenly.
     #[serde(default)]
     simulator: bool,
+    /// An interface through which its relays and gateways send by AF_XDP, each on one queue from 0 on.
+    xdp: Option<String>,
 }
 
 impl Hosts {
@@ -169,12 +171,15 @@ impl Addresses<'_> {
         let mut port = self.hosts.first_port + self.ips.len() as u16;
         let mut nodes = Vec::new();
         for (host, &ip) in self.hosts.hosts.iter().zip(&self.ips) {
+            let mut queues = 0..;
             for id in host.nodes(scenario) {
                 let has_clients = matches!(id.role, Role::Gateway | Role::Relay | Role::Aggregator);
                 let (peer, public) =
                     (SocketAddr::new(ip, port), has_clients.then(|| SocketAddr::new(ip, port + 1)));
                 let site = Some(host.site.as_ref().unwrap_or(&host.name).clone());
-                nodes.push(NodeSpec { id, peer, public, listen: None, site });
+                let interface = host.xdp.clone().filter(|_| matches!(id.role, Role::Gateway | Role::Relay));
+                let xdp = interface.map(|interface| XdpConfig { interface, queues: Vec::from_iter(queues.next()) });
+                nodes.push(NodeSpec { id, peer, public, listen: None, xdp, site });
                 port += 2;
             }
         }
