@@ -97,7 +97,7 @@ class Seat:
         return ((self.index + self.feeder * 7919) * 0x9E3779B9 % 2**32) * 200 >> 32
 
     def greeting_offset(self) -> int:
-        return self.feeder * 61 + self.index // 2000 * 7 + self.phase_ms() // 20 * 10
+        return self.feeder * 61 + self.index // 2000 * 7 + self.phase_ms() // 20 * 110
 
 
 @dataclass(frozen=True)
@@ -302,9 +302,9 @@ class Device:
         self.is_turned_away = False
         self.told, self.told_stop, self.routine = (0, 0), 0, 100
         self.told_baseline: int | None = None  # Until it has changed.
-        self.told_unheard, self.rested, self.came_back = False, now, now - 1
+        self.told_unheard, self.spare, self.came_back = False, 6, now - 1
         self.slow: set[Address] = set()
-        self.hello_counter = self.failed_tries = self.troubled_windows = 0
+        self.hello_counter = self.failed_tries = 0
         self.window, self.welcomed, self.must_greet = -1, False, True
         self.joined = self.greeted = now - 60 * SECOND
 
@@ -352,7 +352,7 @@ class Device:
         if cluster_time // WINDOW != self.window:
             self.window = cluster_time // WINDOW
             offset = self.seat.greeting_offset() if self.seat else 0
-            self.must_greet |= (self.window + offset) % self.greeting_period(now) == 0
+            self.must_greet |= self.is_greeting_due(now, self.window + offset)
         if self.must_greet:
             self.greet(now)
         if self.seat is None or self.clock_offset is None:
@@ -394,20 +394,30 @@ class Device:
 
     # Joining
 
-    def greeting_period(self, now: int) -> int:
-        """Call it once a window. A direct device is always active, so it greets both relays."""
-        lacking = [self.named is not None and self.clocks.of_relay.get(r) not in self.named for r in self.relays]
-        if not self.is_turned_away and (self.unanswered or self.slow or now - self.applied > 900 * MS):
-            self.troubled_windows += 1
-            return max(period for period in (1, 2, 4) if period == 1 or period <= self.troubled_windows // 2)
-        self.troubled_windows = 0
+    def is_greeting_due(self, now: int, turn: int) -> bool:
+        """Call it once a window."""
+        period, early = self.greeting_periods(now)
+        if 900 * MS <= now - self.applied < 1300 * MS:
+            self.spare = 6
+        if not early and turn % 8 == 0:
+            self.spare = min(self.spare + 1, 6)
+        if early and self.spare and turn % early == 0 and turn % period:
+            self.spare -= 1
+            return True
+        return turn % period == 0 or turn % self.routine == 0
+
+    def greeting_periods(self, now: int) -> tuple[int, int | None]:
         if self.told_baseline is not None and has_changed([self.told_baseline], self.battery.headroom_w()[:1]):
             self.told_baseline = None
+        if self.is_turned_away:
+            return 16, None
+        if self.unanswered or self.slow or now - self.applied > 900 * MS:
+            return 4, 1
         if self.told_baseline is None and (self.told_unheard or self.is_unheard()):
-            return (4 if self.told_unheard else 2) if self.rested <= now + 4800 * MS else 16
+            return 8, 2
         has_news = has_changed(self.told, self.claim()) or self.told_stop != self.held_by
-        is_amiss = self.is_unheard(3) or self.is_turned_away or has_news or any(lacking)
-        return 16 if is_amiss else self.routine
+        lacking = [self.named is not None and self.clocks.of_relay.get(r) not in self.named for r in self.relays]
+        return 16 if self.is_unheard(3) or has_news or any(lacking) else self.routine, None
 
     def is_unheard(self, seconds: int = 1) -> bool:
         return any(self.answered_window < w <= self.window - 5 * seconds - r.waited for w, r in self.unacked.items())
@@ -421,7 +431,6 @@ class Device:
         receipts: list[Ticket | Hello] = [*self.tickets, *self.hellos.values(), *filter(None, [self.ticket])]
         for receipt in receipts:
             receipt.worth = min(receipt.worth[0], self.told[0]), min(receipt.worth[1], self.told[1])
-        self.rested = min(max(self.rested, now), now + 6400 * MS) + 1600 * MS
         baseline_w, self.told_unheard = self.battery.headroom_w()[0], self.is_unheard()
         if self.told_unheard or (now >= self.next_change and not self.is_outdated()):
             self.told_baseline = baseline_w
@@ -430,7 +439,7 @@ class Device:
         first = self.battery.kind + sum(flag << 2 + bit for bit, flag in enumerate(flags) if self.seat)
         baseline = baseline_w.to_bytes(3, "little", signed=True)
         figures = b"".join(figure.to_bytes(3, "little") for figure in (*self.told, *self.battery.energy_wh()))
-        return bytes([first]) + baseline + figures + struct.pack("<HQH", self.battery.delay_ms, self.held_by, 0)
+        return bytes([first]) + baseline + figures + struct.pack("<HQ", self.battery.delay_ms, self.held_by)
 
     def greet(self, now: int) -> None:
         if not self.welcomed:
@@ -723,7 +732,7 @@ class Device:
         now = self.clock() if self.clock else now  # The signature may have taken longer than the lease had left.
         age = self.clocks.age(now, command)
         if age is None and not self.undated:
-            self.undated, self.troubled_windows = True, 0
+            self.undated, self.spare = True, 6
         if age is None or age >= min(command.accept, slow(now - self.fenced_since)):
             return "stale"
         self.clocks.on_applied(now, command, age)

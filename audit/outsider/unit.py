@@ -223,7 +223,7 @@ class Unit:
 
     def keep_in_touch(self, t: int, window: int, sampling: bool) -> None:
         no_ack, no_command = t - self.last_ack if self.pending else 0, t - self.applied
-        turn = window + self.feeder * 61 + self.phase // 20 * 10
+        turn = window + self.feeder * 61 + self.phase // 20 * 110
         if turn % (max(1, self.tickets[-1].life_s * 5 // 3) if self.tickets else 100) == 0:
             self.greet(t)
         if no_ack > SECOND:

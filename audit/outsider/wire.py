@@ -122,7 +122,7 @@ def claim(watts: tuple[int, int, int], wh: tuple[int, int], delay_ms: int) -> by
 
 def hello(key: bytes, head: tuple[int, int, int, int, int], flags: int, claim: bytes, held_by: int) -> bytes:
     """`head` is the device, its boot count, the counter, the round trip in ms and the number of its key list."""
-    return seal(key, struct.pack("<BIIIBH", 0x54, *head), le(flags, 1) + claim + le(held_by, 8) + bytes(2))
+    return seal(key, struct.pack("<BIIIBH", 0x54, *head), le(flags, 1) + claim + le(held_by, 8))
 
 
 def acked_slots(frame: bytes, plain: bytes) -> list[int]:

@@ -14,7 +14,7 @@ use crate::{FanOut, MAX_DEVICES, Regions};
 const IDLE: Duration = Duration::from_secs(2);
 /// Longer than a device without acks waits between two frames that name its seat.
 const BARRED_FOR: Duration = Duration::from_secs(2);
-/// One that has been silent this long gets no more commands. A healthy device greets every 20 s.
+/// One that has been silent this long gets no more commands. A healthy device greets every 20 to 40 s.
 const LIFETIME: Duration = Duration::from_secs(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

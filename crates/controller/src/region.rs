@@ -167,7 +167,8 @@ impl Region {
         self.pace.on_sent(now, lease, content, !limits.is_empty());
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
-        let purpose = if changed { Purpose::Change } else { Purpose::Renewal { turn: self.renewals % 2 == 1 } };
+        let purpose =
+            if changed { Purpose::Change } else { Purpose::Renewal { turn: self.renewals % 2 == 1 } };
         let standing = wanted.map(|_| self.standing(now, &call)).unwrap_or_default();
         let anchors = context.clocks.anchors(now, self.relays(now));
         assert!(now < lease.until, "a command is signed only within its lease");
@@ -205,7 +206,8 @@ impl Region {
             ));
             for relay in self.relays(now) {
                 let partners = self.pairs.keys().filter(|pair| pair.contains(&relay)).flatten().copied();
-                let is_absent = |other: &u16| *other != relay && context.relays.contact(now, *other) != Contact::Prompt;
+                let is_absent =
+                    |other: &u16| *other != relay && context.relays.contact(now, *other) != Contact::Prompt;
                 let absent = partners.filter(is_absent).collect();
                 let estimate = (region, frequency_mhz);
                 let command = ControlMessage::Command { signed: signed.clone(), purpose, absent, estimate };

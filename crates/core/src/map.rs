@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Role, Settings};
 
-/// How long devices may go on using a relay that their feeder has left. They learn of that at their next routine
-/// hello, within 20 s.
+/// How long devices may depend on a relay that their feeder has left. Voters, direct devices and some of each
+/// concentrator's learn of that at their next routine hello, within 20 s.
 pub const RELAY_PARTING: std::time::Duration = std::time::Duration::from_secs(23);
 
 /// The coordinators' agreed state, as every node holds a copy of it.

@@ -7,14 +7,10 @@ use crate::tickets::{Watts, least};
 
 /// The windows between two greetings, until a ticket sets another pace.
 const ROUTINE: u16 = 100;
-/// The same while something is amiss that costs no command, and the most that a back-off reaches.
-const UNHURRIED: u64 = 16;
-/// The most that the back-off of a device reaches on which its region or its own commands depend.
-const EAGER: u64 = 4;
-/// Each greeting earns a rest of this long, and a change of the baseline waits while more than a few are owed. So a storm
-/// in which every baseline flickers brings the relays only twice the hellos of one in which none does.
-const REST_MS: u64 = UNHURRIED * WINDOW_MS / 2;
-const RESTS_OWED: u64 = 3;
+/// A device in a hurry may greet before its turn so many times,
+const SPARE: u8 = 6;
+/// and may once more for each so many windows without hurry. So no trouble brings the relays a lasting storm.
+const REST: u32 = 8;
 /// A slower answer proves too little about any clock.
 const LONGEST_ROUND_TRIP_MS: u64 = 1000;
 /// Of the tries that get no answer, one in this many goes to the relays of the provision,
@@ -32,6 +28,18 @@ pub(crate) enum Need {
     /// Only a hello can tell the controller that its baseline has changed, or that it still runs.
     Changed,
     Urgent,
+}
+
+impl Need {
+    /// The windows between greetings, and between spare ones.
+    fn periods(self, is_eager: bool) -> Option<[u32; 2]> {
+        match self {
+            Self::Urgent => Some([if is_eager { 4 } else { 16 }, 1]),
+            Self::Changed => Some([8, 2]),
+            Self::Unhurried => Some([16, 16]),
+            Self::Routine => None,
+        }
+    }
 }
 
 /// What the rules for greeting ask of the rest of the device.
@@ -79,11 +87,11 @@ pub(crate) struct Greeter {
     /// The newest attempt, then the one before.
     sent: [Attempt; 2],
     booted: DeviceTime,
-    urgent_since: Option<DeviceTime>,
+    /// The spare greetings that it had used when it was last in a hurry, and that turn.
+    spent: u8,
+    hurried: u32,
     /// The last that the controller is sure to get, until it has changed.
     pub baseline_w: Option<i32>,
-    /// When it will owe no more rest.
-    rested: DeviceTime,
     pub tries: u32,
     /// Tries since the last answer.
     misses: u8,
@@ -101,9 +109,9 @@ pub(crate) struct Greeter {
 }
 
 /// Neighbours share a concentrator, so those that sample together greet together, and their hellos fill its
-/// datagrams. A tenth of them greets every 2 s, which keeps it subscribed.
+/// datagrams. Their ten groups are spread over a routine of 20 s or of 40, which keeps it subscribed.
 fn offset(seat: Seat) -> u64 {
-    u64::from(seat.feeder) * 61 + u64::from(seat.index / 2000) * 7 + u64::from(phase_ms(seat) / 20) * 10
+    u64::from(seat.feeder) * 61 + u64::from(seat.index / 2000) * 7 + u64::from(phase_ms(seat) / 20) * 110
 }
 
 impl Greeter {
@@ -135,32 +143,25 @@ impl Greeter {
         self.direct_answers > 1
     }
 
-    /// Starts the back-off again.
+    /// Commands have stopped or come back, so it has all its spare greetings again.
     pub fn hurry(&mut self) {
-        self.urgent_since = None;
+        self.spent = 0;
     }
 
-    /// Lets the back-off count from no earlier than this.
-    pub fn hurry_from(&mut self, start: DeviceTime) {
-        self.urgent_since = self.urgent_since.map(|since| since.max(start));
-    }
-
-    /// The one rule for pauses: half of the time for which the need has been urgent.
-    pub fn is_due(&mut self, now: DeviceTime, window: Window, situation: &Situation) -> bool {
-        self.urgent_since = self.urgent_since.or(Some(now)).filter(|_| situation.need == Need::Urgent);
-        let period = match (situation.need, self.urgent_since) {
-            (Need::Routine, _) => return false,
-            (Need::Changed, _) if self.rested <= now.plus_ms(RESTS_OWED * REST_MS) => {
-                // The first has waited a second already.
-                if self.last().was_unheard { EAGER } else { EAGER / 2 }
-            }
-            (_, None) => UNHURRIED,
-            (_, Some(since)) => {
-                let most = if situation.is_active || situation.seat.is_none() { EAGER } else { UNHURRIED };
-                1 << (now.ms_since(since) / WINDOW_MS / 2).clamp(1, most).ilog2()
-            }
-        };
-        (window.0 + situation.seat.map_or(0, offset)).is_multiple_of(period)
+    /// Call it in each window in which the need is more than routine.
+    pub fn is_due(&mut self, window: Window, situation: &Situation) -> bool {
+        let Situation { need, seat, is_active, .. } = *situation;
+        let Some([period, spare_period]) = need.periods(is_active || seat.is_none()) else { return false };
+        let turn = (window.0 + seat.map_or(0, offset)) as u32;
+        if need >= Need::Changed {
+            let hurried = core::mem::replace(&mut self.hurried, turn);
+            let rests = (turn.wrapping_sub(1) / REST).abs_diff(hurried / REST);
+            self.spent -= rests.min(self.spent.into()) as u8;
+        }
+        let is_early =
+            !turn.is_multiple_of(period) && turn.is_multiple_of(spare_period) && self.spent < SPARE;
+        self.spent += u8::from(is_early);
+        is_early || turn.is_multiple_of(period)
     }
 
     /// The census takes an unheard device's baseline for current, until a hello says that it is heard again.
@@ -191,7 +192,6 @@ impl Greeter {
             meter: situation.meter,
             held_by,
         };
-        self.rested = self.rested.clamp(now, now.plus_ms((RESTS_OWED + 1) * REST_MS)).plus_ms(REST_MS);
         self.sent[0].worth = least(self.sent[0].worth, headroom);
         self.missed |= if attempt.elsewhere { 0 } else { asked };
         (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);

@@ -134,8 +134,15 @@ mod tests {
     #[test]
     fn an_answer_has_only_the_askers_feeders_and_fits_the_urgent_lane() {
         let address = (Ipv6Addr::from_bits(u128::MAX), u16::MAX).into();
-        let all: Vec<_> =
-            (0..240).map(|index| Listener { address, feeder: index % 3, round_trip_ms: 255, is_first: true, partner: Some(u16::MAX) }).collect();
+        let all: Vec<_> = (0..240)
+            .map(|index| Listener {
+                address,
+                feeder: index % 3,
+                round_trip_ms: 255,
+                is_first: true,
+                partner: Some(u16::MAX),
+            })
+            .collect();
         let (mut out, mut feeders) = (Outbox::default(), Vec::new());
         answer(Role::Relay.node(0), &[0, 1], [(0, all.into())].into_iter(), &mut out);
         for (_, message) in &out.0 {

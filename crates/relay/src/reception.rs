@@ -436,6 +436,7 @@ impl Reception {
             let (Some(map), Some(roll)) = (&self.map, self.roster.roll(seat.feeder)) else { return };
             let region = &mut self.regions[usize::from(roll.region)];
             let guest_seats = if roll.table().is_some() { 0 } else { roll.seats() };
+            let mut may_rest = false;
             let (addresses, greeting) = match self.feeders.entry(seat.feeder) {
                 Entry::Vacant(_) if self.guest_seats + guest_seats > MAX_GUEST_SEATS => {
                     (addresses(seat.feeder, map), Greeting::Refreshed)
@@ -453,6 +454,7 @@ impl Reception {
                     if !hello.bundled && greeting != Greeting::Replayed {
                         self.greeted.push((roll.region, feeder.subscriptions.stranger(from, seat.feeder)));
                     }
+                    may_rest = feeder.subscriptions.may_rest(seat.index, &hello);
                     (feeder.addresses, greeting)
                 }
             };
@@ -465,15 +467,16 @@ impl Reception {
             self.counters.hellos += 1;
             self.held.on_hello(now, seat, hello.held_by);
             self.round_trips.add(hello.round_trip_ms);
+            let rank = region.invitations.rank(now, seat, region.panel.rank(lot, time));
             Some(Place {
                 seat,
                 feeder: seat.feeder,
                 region: roll.region,
-                rank: region.invitations.rank(now, seat, region.panel.rank(lot, time)),
+                rank,
                 version: map.version,
                 gateways,
                 relays,
-                ticket: self.census.on_hello(now, seat, &hello),
+                ticket: self.census.on_hello(now, seat, &hello, may_rest && rank >= Vote::NOMINAL_QUOTA),
             })
         } else {
             self.counters.not_enrolled += 1;

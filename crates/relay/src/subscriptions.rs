@@ -9,7 +9,7 @@ use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{FeederId, Hello, SeatId};
 use rustc_hash::FxHashMap;
 
-/// A device greets each of its relays at least every 40 s.
+/// A device greets each of its relays at least every 80 s.
 pub const LIFETIME: Duration = Duration::from_secs(100);
 /// For a feeder that is not this relay's. The device moves on, unless it has a newer map than the relay.
 const GUEST_LIFETIME: Duration = Duration::from_secs(3);
@@ -17,6 +17,11 @@ const GUEST_LIFETIME: Duration = Duration::from_secs(3);
 const CONCENTRATOR_HEARD: Duration = Duration::from_millis(2500);
 /// A link of unknown speed, or a concentrator, which has links of every speed behind it.
 pub const SLOWEST: u8 = 100;
+/// A device takes a command for older than it is by a round trip, and by 2 ms for each second since. After 40 s, one with
+/// this round trip is as far off as a mobile one after 20.
+const QUICK_MS: u8 = 40;
+/// Among so many, some greet every few seconds.
+const MANY_NEIGHBOURS: u32 = 50;
 /// If so many of a feeder's last 16 direct hellos miss the other relay's answer, that is more than chance loss.
 const MISSES: u32 = 4;
 #[derive(Clone, Copy, Default)]
@@ -94,7 +99,8 @@ impl Subscriptions {
         if (hello.boot, hello.counter) <= seat.greeted {
             return Greeting::Replayed;
         }
-        let (trusted, misses_partner) = (self.trusted_partner(), hello.missed[usize::from(self.rank == Some(0))]);
+        let (trusted, misses_partner) =
+            (self.trusted_partner(), hello.missed[usize::from(self.rank == Some(0))]);
         if hello.bundled {
             self.on_concentrator(now);
         } else {
@@ -156,7 +162,8 @@ impl Subscriptions {
         for listener in self.listeners.iter().filter(|listener| listener.seats > 0 && now < listener.until) {
             let is_known = listener.seats == 1 && listener.round_trip_ms > 0;
             let round_trip_ms = if is_known { listener.round_trip_ms.min(SLOWEST) } else { SLOWEST };
-            let (address, partner) = (listener.address, self.trusted_partner().filter(|_| listener.hears_partner));
+            let (address, partner) =
+                (listener.address, self.trusted_partner().filter(|_| listener.hears_partner));
             all.push(Listener { address, feeder, round_trip_ms, is_first: self.is_first(address), partner });
         }
         if !self.hears_concentrator(now) {
@@ -170,10 +177,13 @@ impl Subscriptions {
         Listener { address, feeder, round_trip_ms: SLOWEST, is_first: self.is_first(address), partner: None }
     }
 
-    /// How many seats listen at this one's address.
-    pub fn neighbours(&self, index: SeatId) -> u32 {
+    /// Whether a seat's commands would come as well if it greeted half as often: its neighbours keep their concentrator
+    /// subscribed, and its link leaves time for the drift of its clock.
+    pub fn may_rest(&self, index: SeatId, hello: &Hello) -> bool {
         let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
-        listener.map_or(0, |slot| self.listeners[slot as usize].seats)
+        hello.bundled
+            && (1..=QUICK_MS).contains(&hello.round_trip_ms)
+            && listener.is_some_and(|slot| self.listeners[slot as usize].seats >= MANY_NEIGHBOURS)
     }
 
     fn trusted_partner(&self) -> Option<u16> {
@@ -204,7 +214,14 @@ impl Subscriptions {
 
     fn join(&mut self, now: Mono, address: SocketAddr) -> u32 {
         let slot = *self.by_address.entry(address).or_insert_with(|| {
-            let listener = Subscriber { address, seats: 0, round_trip_ms: 0, hears_partner: false, heard: now, until: now };
+            let listener = Subscriber {
+                address,
+                seats: 0,
+                round_trip_ms: 0,
+                hears_partner: false,
+                heard: now,
+                until: now,
+            };
             let slot = self.free.pop().unwrap_or(self.listeners.len() as u32);
             match self.listeners.get_mut(slot as usize) {
                 Some(freed) => *freed = listener,

@@ -114,7 +114,7 @@ impl World {
         let relay = self.map.placements[usize::from(device.seat.feeder)].relays[rank];
         let ticket = self.relays[usize::from(relay)]
             .as_mut()
-            .and_then(|it| it.on_hello(now, device.seat, &device.hello));
+            .and_then(|it| it.on_hello(now, device.seat, &device.hello, false));
         let ticket = ticket.filter(|_| self.mute != Some(relay) && !self.rng.random_bool(self.loss));
         device.hello.missed[rank] = ticket.is_none();
         let life = Duration::from_secs(ticket.map_or(0, |it| it.life_s.into()));

@@ -171,6 +171,25 @@ fn without_coordinators_a_gateway_can_tell_a_devices_seat_if_the_table_bears_it_
 }
 
 #[test]
+fn only_a_device_that_has_many_neighbours_a_quick_link_and_no_vote_gets_a_long_ticket() {
+    let (mut relay, mut long) = (reception(0), 0);
+    place(&mut relay, 2, [0, 1], 100_000);
+    for device in 0..600 {
+        let (key, bundled) = (KEY.device_key(device), device < 500);
+        let round_trip_ms = [10, 34, 64, 0][device as usize % 4];
+        let hello = Hello { device, boot: 1, bundled, round_trip_ms, ..Hello::default() }.seal(&key);
+        relay.on_datagram(at(0), TIME, (address(bundled.into()), Duration::ZERO, &hello), |_| ());
+        relay.on_found(at(0), TIME, (device, Some(Seat { feeder: 0, index: device })), |_, frame| {
+            let place = Welcome::open(frame, &key).unwrap().place.unwrap();
+            let may_rest = (49..500).contains(&device) && device % 4 < 2 && place.rank >= Vote::NOMINAL_QUOTA;
+            assert_eq!(place.ticket.unwrap().life_s, if may_rest { 120 } else { 60 }, "{device}");
+            long += u32::from(may_rest);
+        });
+    }
+    assert!((20..200).contains(&long), "{long}");
+}
+
+#[test]
 fn hellos_are_shed_only_while_a_backlog_lasts() {
     let mut relay = reception(0);
     relay.on_batch(Mono(at(0).0 - 39_000), true);
@@ -289,10 +308,7 @@ fn listener(port: u16, round_trip_ms: u8) -> Listener {
 fn dispatch() -> Dispatch {
     let mut dispatch = Dispatch::new(BOOT);
     for region in 0..2 {
-        dispatch.set_deliveries(
-            region,
-            (0..320).map(|port| listener(port, 10)).collect(),
-        );
+        dispatch.set_deliveries(region, (0..320).map(|port| listener(port, 10)).collect());
     }
     dispatch
 }

@@ -18,7 +18,7 @@ use crate::folder::{self, Found};
 use crate::last_version::LastVersion;
 use crate::link::{LinkThread, Links, Receiver};
 use crate::space::SpaceGauge;
-use crate::{XdpConfig, DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
+use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, XdpConfig, random, start_logging};
 
 /// The receiving side belongs to one thread. Everything else is on [`Handle`], to which it derefs.
 ///

@@ -118,8 +118,6 @@ pub struct Hello {
     pub is_joining: bool,
     /// The stamp of a saved stop for which the device refuses armed commands, or 0.
     pub held_by: u64,
-    /// Always 0.
-    pub generation: u16,
 }
 
 /// What the clear header of a hello says about its way.
@@ -131,7 +129,7 @@ pub struct HelloHead {
 }
 
 impl Hello {
-    pub const LEN: usize = HEADER + 28 + TAG;
+    pub const LEN: usize = HEADER + 26 + TAG;
     const FIRST: u8 = Kind::Hello as u8 | (VERSION - 1) << 1;
 
     /// The counter of a device that has waited this long for its first welcome. The next is for its other relay.
@@ -165,7 +163,7 @@ impl Hello {
             writer.uint::<2>(
                 delay_ms.min(Claim::MAX_DELAY_MS) | u16::from(self.is_steady) << 13 | (meter as u16) << 14,
             );
-            writer.uint::<8>(self.held_by).uint::<2>(self.generation);
+            writer.uint::<8>(self.held_by);
         })
     }
 
@@ -200,7 +198,6 @@ impl Hello {
             is_steady: pace & 1 << 13 != 0,
             is_joining: flags & 32 != 0,
             held_by: body.uint::<8>(),
-            generation: body.u16(),
         })
     }
 }

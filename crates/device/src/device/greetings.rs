@@ -4,8 +4,8 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    Claim, ClusterTime, Hello, Join, KeyList, Meter, Place, Rejected, Seat, Servers, Welcome, Window,
-    phase_ms,
+    Claim, ClusterTime, Hello, Join, KeyList, Meter, Place, Rejected, Seat, Servers, WINDOW_MS, Welcome,
+    Window, phase_ms,
 };
 
 use super::headroom::has_changed;
@@ -30,14 +30,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let situation = self.situation(now);
         let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
-        let has_just_fallen_silent = situation.has_order && now >= silent_from;
+        let has_just_fallen_silent = (silent_from..silent_from.plus_ms(2 * WINDOW_MS)).contains(&now);
         let Contacts { greeter, next_routine, tickets, claim, .. } = self.contacts_mut();
         let is_back = tickets.asked_after >= Some(greeter.last().at);
         if has_just_fallen_silent {
             // However long its hellos have been shed, it must try the direct way before its order lapses.
-            greeter.hurry_from(silent_from);
+            greeter.hurry();
         }
-        if greeter.is_due(now, window, &situation) || is_back || now >= *next_routine {
+        if greeter.is_due(window, &situation) || is_back || now >= *next_routine {
             self.greet(now, host);
         } else {
             // One that abstains must notice when it is heard again.
@@ -173,7 +173,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 is_steady: situation.is_unheard && reporter.is_settled(self.last_ack, claim),
                 is_joining: self.orders.is_joining(now),
                 held_by: attempt.held_by,
-                generation: 0,
             };
             let flashed = greeter.tries.wrapping_add(u32::from(relay == 1 && attempt.awaited == BOTH));
             let server = if attempt.elsewhere { host.flashed_relay(flashed) } else { relays[relay] };

@@ -41,8 +41,9 @@ fn the_documented_schedules_are_current() {
     let page = include_str!("../../../../docs/protocol.md");
     let rows = [
         ("`life` of 60", greets(60, true)),
+        ("`life` of 120", greets(120, true)),
         ("`life` of 8", greets(8, true)),
-        ("amiss", greets(60, false)),
+        ("`period` of 16", greets(60, false)),
         ("`credit` of 64", resends),
     ];
     let wrong =

@@ -25,7 +25,8 @@ const SWEEP_ROUNDS: u32 = 10;
 /// Votes wait while an answer is made or taken, so it has at most so many entries.
 const ENTRIES_PER_ANSWER: usize = 8192;
 /// A device greets three times in a ticket's life.
-const LONGEST_LIFE_S: u32 = 60;
+const USUAL_LIFE_S: u32 = 60;
+const LONG_LIFE_S: u32 = 120;
 /// A device that is off keeps its room until its ticket ends. So where room is short, tickets are short too, as far as
 /// that takes no more than so many hellos a second.
 const SHORTEST_LIFE_S: u32 = 9;
@@ -129,7 +130,7 @@ fn draw_id(me: NodeId, ids: &mut (u64, u64)) -> u32 {
 impl Census {
     pub fn new(me: NodeId, boot: u64) -> Self {
         let (feeders, rolls, leaving, asks) = Default::default();
-        let short_life_s = LONGEST_LIFE_S;
+        let short_life_s = USUAL_LIFE_S;
         Self {
             me,
             ids: (boot, 0),
@@ -207,8 +208,9 @@ impl Census {
         self.newcomers.drain(..)
     }
 
-    /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's.
-    pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello) -> Option<Ticket> {
+    /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's. A device
+    /// that `may_rest` gets a long one, unless room is short.
+    pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello, may_rest: bool) -> Option<Ticket> {
         let Hello { device, boot, counter, claim, missed, lacks_acks, is_steady, is_joining, .. } = *hello;
         let entry = Entry { device, hello: (boot, counter), ..Entry::default() };
         if let Some(former) = self.leaving.remove(&device).filter(|former| *former != seat)
@@ -217,7 +219,8 @@ impl Census {
             feeder.register.enter(now, Entry { seat: former.index, ..entry });
         }
         let feeder = self.feeders.get_mut(seat.feeder)?;
-        let life_s = if feeder.is_tight() { self.short_life_s } else { LONGEST_LIFE_S };
+        let longest_s = if may_rest { LONG_LIFE_S } else { USUAL_LIFE_S };
+        let life_s = if feeder.is_tight() { self.short_life_s } else { longest_s };
         let (seat, claim, life_ms) = (seat.index, Some(claim), 1000 * life_s + DRIFT_MS);
         feeder
             .register
@@ -299,6 +302,6 @@ impl Census {
 
     fn choose_life(&mut self) {
         let tight: u32 = self.feeders.all.iter().filter(|it| it.is_tight()).map(|it| it.enrolled).sum();
-        self.short_life_s = (3 * tight / SHORT_HELLOS_PER_S).clamp(SHORTEST_LIFE_S, LONGEST_LIFE_S);
+        self.short_life_s = (3 * tight / SHORT_HELLOS_PER_S).clamp(SHORTEST_LIFE_S, USUAL_LIFE_S);
     }
 }

@@ -96,8 +96,13 @@ impl Region {
             return News::Renewal;
         }
         let is_switched = (head.classes, head.fence.epoch) != (last.classes, last.fence.epoch);
-        let size = f32::from(if is_switched { FULL_ACTIVATION } else { (head.activation() - last.activation()).abs() });
-        let recent = self.changes.1 * RECENT.saturating_sub(now.since(self.changes.0)).div_duration_f32(RECENT);
+        let size = f32::from(if is_switched {
+            FULL_ACTIVATION
+        } else {
+            (head.activation() - last.activation()).abs()
+        });
+        let recent =
+            self.changes.1 * RECENT.saturating_sub(now.since(self.changes.0)).div_duration_f32(RECENT);
         self.changes = (now, recent + size);
         if 2.0 * size > recent { News::Step } else { News::Correction }
     }

@@ -100,7 +100,11 @@ impl Queue {
     /// Every member is owed a copy by then, if not sooner.
     pub fn owe_all(&mut self, new: Due) {
         for (due, _) in &mut self.owed {
-            *due = Due { by: due.by.min(new.by), spread: due.spread.min(new.spread), news: due.news.max(new.news) };
+            *due = Due {
+                by: due.by.min(new.by),
+                spread: due.spread.min(new.spread),
+                news: due.news.max(new.news),
+            };
         }
         let served = self.len() - self.backlog();
         self.owed.extend((served > 0).then_some((new, served)));

@@ -72,7 +72,8 @@ fn a_step_is_spread_over_its_deadline_and_overruns_no_interface_that_could_meet_
     for (listeners, absent, interface_ns, all_ms) in
         [(5000, &[][..], 4000, 48), (20_000, &[], 2400, 48), (60_000, &[], 800, 48), alone]
     {
-        let mut left_us = Vec::from_iter(play(1, listeners, absent, &[(0, 0, 500)]).concat().iter().map(|it| it.0));
+        let mut left_us =
+            Vec::from_iter(play(1, listeners, absent, &[(0, 0, 500)]).concat().iter().map(|it| it.0));
         left_us.sort_unstable();
         assert_eq!(left_us.len(), usize::from(listeners));
         assert!(left_us[left_us.len() / 2] <= 24_000 && left_us[left_us.len() - 1] <= all_ms * 1000);
@@ -132,7 +133,8 @@ impl Served {
     fn greet(&mut self, port: u16, hello: Hello) {
         self.ms += 1;
         let (now, device) = (at(self.ms), hello.device);
-        let frame = Hello { counter: self.ms as u32, round_trip_ms: 10, ..hello }.seal(&KEY.device_key(device));
+        let frame =
+            Hello { counter: self.ms as u32, round_trip_ms: 10, ..hello }.seal(&KEY.device_key(device));
         self.reception.on_datagram(now, TIME, (address(port), Duration::ZERO, &frame), |_| ());
         self.reception.on_found(now, TIME, (device, Some(Seat { feeder: 0, index: device })), |_, _| ());
         self.dispatch.on_greeted(now, self.reception.greeted.drain(..));

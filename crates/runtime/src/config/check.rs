@@ -7,10 +7,10 @@ use nordlicht_core::Role;
 use nordlicht_core::settings::Droop;
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS};
 
-use crate::XdpConfig;
 use super::TunnelSpec;
 use super::problem::{Problem, Table, require, require_file_name};
 use super::{ClusterSpec, Fleet, NodeSpec, OPERATOR, Retention};
+use crate::XdpConfig;
 
 /// They are in every coordinator's config, and in one entry of the log.
 const MAX_FOUNDING_IDS: usize = 1_000_000;
@@ -97,9 +97,13 @@ impl NodeSpec {
         };
         reachable(self.peer)?;
         if let Some(XdpConfig { queues, .. }) = &self.xdp {
-            require(matches!(id.role, Role::Relay | Role::Gateway), || format!("{id} sends nothing to devices; remove `xdp`"))?;
+            require(matches!(id.role, Role::Relay | Role::Gateway), || {
+                format!("{id} sends nothing to devices; remove `xdp`")
+            })?;
             let are_distinct = BTreeSet::from_iter(queues).len() == queues.len();
-            require(!queues.is_empty() && are_distinct, || format!("the `xdp` of {id} needs one or more `queues`, each once, such as [0, 1]"))?;
+            require(!queues.is_empty() && are_distinct, || {
+                format!("the `xdp` of {id} needs one or more `queues`, each once, such as [0, 1]")
+            })?;
         }
         match (id.role, self.public) {
             (Role::Controller | Role::Coordinator, public) => {

@@ -74,7 +74,13 @@ impl DeviceSocket {
         port.receivers[0].set_recv_buffer_size(BUFFER_BYTES)?;
         let outlet = Outlet::new(port.receivers[0].clone(), BUFFER_BYTES, PATIENCE)?;
         let shared = Shared { segments: AtomicBool::new(true), counters: Counters::default() };
-        Ok(Self { port: Arc::new(port), outlet: Arc::new(outlet), xdp: None, shared: Arc::new(shared), drill: None })
+        Ok(Self {
+            port: Arc::new(port),
+            outlet: Arc::new(outlet),
+            xdp: None,
+            shared: Arc::new(shared),
+            drill: None,
+        })
     }
 
     /// Receives through `count` sockets, among which the kernel divides the sources. Each has a buffer of its own
@@ -110,7 +116,8 @@ impl DeviceSocket {
 
     /// Sends what it can through AF_XDP.
     pub fn with_xdp(self, config: &XdpConfig) -> anyhow::Result<Self> {
-        let cannot = || format!("cannot send through AF_XDP on {}; mend that, or remove `xdp`", config.interface);
+        let cannot =
+            || format!("cannot send through AF_XDP on {}; mend that, or remove `xdp`", config.interface);
         Ok(Self { xdp: Some(Xdp::open(config, self.local_addr()).with_context(cannot)?), ..self })
     }
 

@@ -178,7 +178,8 @@ impl Addresses<'_> {
                     (SocketAddr::new(ip, port), has_clients.then(|| SocketAddr::new(ip, port + 1)));
                 let site = Some(host.site.as_ref().unwrap_or(&host.name).clone());
                 let interface = host.xdp.clone().filter(|_| matches!(id.role, Role::Gateway | Role::Relay));
-                let xdp = interface.map(|interface| XdpConfig { interface, queues: Vec::from_iter(queues.next()) });
+                let xdp =
+                    interface.map(|interface| XdpConfig { interface, queues: Vec::from_iter(queues.next()) });
                 nodes.push(NodeSpec { id, peer, public, listen: None, xdp, site });
                 port += 2;
             }

@@ -81,7 +81,8 @@ impl Xdp {
             IpAddr::V4(ip) if !ip.is_loopback() => ip,
             _ => bail!("it carries only IPv4 to other machines, and this node listens on {bound}"),
         };
-        let open = |&queue| Queue::open(link.ifindex() as u32, queue).with_context(|| format!("queue {queue}"));
+        let open =
+            |&queue| Queue::open(link.ifindex() as u32, queue).with_context(|| format!("queue {queue}"));
         let interface = Interface {
             name: name.clone(),
             mac,
@@ -158,7 +159,8 @@ impl Interface {
         let mut ip = Ipv4Hdr::zeroed();
         ip.reset(64, IpProto::Udp);
         (ip.source, ip.destination) = (self.source.ip().to_bits().into(), to.ip().to_bits().into());
-        (ip.total_length, ip.identification) = (((Ipv4Hdr::LEN + UdpHdr::LEN + len) as u16).into(), identification.into());
+        (ip.total_length, ip.identification) =
+            (((Ipv4Hdr::LEN + UdpHdr::LEN + len) as u16).into(), identification.into());
         ip.calc_checksum();
         let (source, destination) = (self.source.port().into(), to.port().into());
         let udp = UdpHdr { source, destination, length: ((UdpHdr::LEN + len) as u16).into(), check: 0 };

@@ -31,9 +31,11 @@ pub struct Ring {
 
 impl Ring {
     pub fn open(interface: u32, queue: u32) -> Result<Self> {
-        let frames = UmemCfgBuilder { frame_size: FrameSize::TwoK, frame_count: FRAMES, ..Default::default() };
+        let frames =
+            UmemCfgBuilder { frame_size: FrameSize::TwoK, frame_count: FRAMES, ..Default::default() };
         let frames = Umem::map(frames.build()?)?;
-        let sizes = RingConfigBuilder { rx_count: 0, tx_count: FRAMES, fill_count: 1, completion_count: FRAMES };
+        let sizes =
+            RingConfigBuilder { rx_count: 0, tx_count: FRAMES, fill_count: 1, completion_count: FRAMES };
         let mut builder = XdpSocketBuilder::new().map_err(explain)?;
         let (rings, mut flags) = builder.build_rings(&frames, sizes.build()?).map_err(explain)?;
         // Without copying, the card would receive into these frames too, and the kernel get nothing from this queue.
@@ -76,14 +78,18 @@ impl Ring {
 
 fn explain(error: SocketError) -> anyhow::Error {
     let (cause, remedy) = match error {
-        SocketError::SocketCreation(cause) => (cause, "it needs CAP_NET_RAW, and a kernel that allows it AF_XDP"),
+        SocketError::SocketCreation(cause) => {
+            (cause, "it needs CAP_NET_RAW, and a kernel that allows it AF_XDP")
+        }
         SocketError::Bind(cause) if cause.kind() == io::ErrorKind::ResourceBusy => {
             (cause, "another process has that queue")
         }
         SocketError::Bind(cause) => (cause, "the interface must have that queue"),
         SocketError::SetSockOpt { inner, .. }
         | SocketError::GetSockOpt { inner, .. }
-        | SocketError::RingMap { inner, .. } => (inner, "it must be allowed to lock 1 MB of memory for each queue"),
+        | SocketError::RingMap { inner, .. } => {
+            (inner, "it must be allowed to lock 1 MB of memory for each queue")
+        }
     };
     anyhow::Error::new(cause).context(remedy)
 }

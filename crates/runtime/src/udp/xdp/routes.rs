@@ -33,7 +33,8 @@ impl Routes {
     fn parse(interface: &str, routes: &str, neighbours: &str) -> Self {
         let ip = |hex: &str| Some(Ipv4Addr::from(u32::from_str_radix(hex, 16).ok()?.to_ne_bytes()));
         let route = |line: &str| {
-            let [name, network, router, _, _, _, metric, mask, ..] = Vec::from_iter(line.split_whitespace())[..]
+            let [name, network, router, _, _, _, metric, mask, ..] =
+                Vec::from_iter(line.split_whitespace())[..]
             else {
                 return None;
             };
@@ -41,7 +42,9 @@ impl Routes {
             Some(Route { network: ip(network)?, mask: ip(mask)?, metric: metric.parse().ok()?, router })
         };
         let neighbour = |line: &str| {
-            let [ip, _, flags, mac, _, name] = Vec::from_iter(line.split_whitespace())[..] else { return None };
+            let [ip, _, flags, mac, _, name] = Vec::from_iter(line.split_whitespace())[..] else {
+                return None;
+            };
             let mac = hex::decode(mac.replace(':', "")).ok()?.try_into().ok()?;
             (name == interface && flags != "0x0").then_some((ip.parse().ok()?, mac))
         };
