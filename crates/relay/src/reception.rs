@@ -117,7 +117,7 @@ pub struct Reception {
     round_trips: RoundTrips,
     hello_limiter: HelloLimiter,
     held: HeldDevices,
-    /// The direct devices that have greeted. The driver drains this, for [`super::Dispatch::on_greeted`].
+    /// Those who have greeted, and whom it serves by turns. The driver drains this, for [`super::Dispatch::on_greeted`].
     pub greeted: Vec<(RegionId, Listener)>,
 }
 
@@ -451,8 +451,9 @@ impl Reception {
                     });
                     feeder.greeted = now;
                     let greeting = feeder.subscriptions.on_hello(now, seat.index, &hello, from);
-                    if !hello.bundled && greeting != Greeting::Replayed {
-                        self.greeted.push((roll.region, feeder.subscriptions.stranger(from, seat.feeder)));
+                    if greeting != Greeting::Replayed {
+                        let shared = feeder.subscriptions.shared(seat);
+                        self.greeted.extend(shared.map(|listener| (roll.region, listener)));
                     }
                     may_rest = feeder.subscriptions.may_rest(seat.index, &hello);
                     (feeder.addresses, greeting)

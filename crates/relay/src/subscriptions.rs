@@ -152,9 +152,7 @@ impl Subscriptions {
 
     /// Whether this direct hello would take its seat away from a concentrator, be that alive or dead.
     pub fn would_desert(&self, index: SeatId, from: SocketAddr) -> bool {
-        let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
-        self.concentrator_until > Mono(0)
-            && listener.is_none_or(|slot| self.listeners[slot as usize].address != from)
+        self.concentrator_until > Mono(0) && self.listener(index).is_none_or(|it| it.address != from)
     }
 
     /// Appends the live listeners.
@@ -172,18 +170,28 @@ impl Subscriptions {
         }
     }
 
+    /// A seat's listener, if the other relay is trusted to serve it too.
+    pub fn shared(&self, seat: nordlicht_wire::Seat) -> Option<Listener> {
+        let listener =
+            self.listener(seat.index).filter(|it| it.hears_partner && self.trusted_partner().is_some())?;
+        Some(self.stranger(listener.address, seat.feeder))
+    }
+
+    fn listener(&self, index: SeatId) -> Option<&Subscriber> {
+        Some(&self.listeners[self.seats.get(index as usize)?.listener.checked_sub(1)? as usize])
+    }
+
     /// A listener of which it knows only the address.
-    pub fn stranger(&self, address: SocketAddr, feeder: FeederId) -> Listener {
+    fn stranger(&self, address: SocketAddr, feeder: FeederId) -> Listener {
         Listener { address, feeder, round_trip_ms: SLOWEST, is_first: self.is_first(address), partner: None }
     }
 
     /// Whether a seat's commands would come as well if it greeted half as often: its neighbours keep their concentrator
     /// subscribed, and its link leaves time for the drift of its clock.
     pub fn may_rest(&self, index: SeatId, hello: &Hello) -> bool {
-        let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
         hello.bundled
             && (1..=QUICK_MS).contains(&hello.round_trip_ms)
-            && listener.is_some_and(|slot| self.listeners[slot as usize].seats >= MANY_NEIGHBOURS)
+            && self.listener(index).is_some_and(|it| it.seats >= MANY_NEIGHBOURS)
     }
 
     fn trusted_partner(&self) -> Option<u16> {
