@@ -277,7 +277,7 @@ class Vectors(unittest.TestCase):
             [self.obeys(seq, up_to=up_to) for seq, up_to in enumerate([499, 500, 499, 501])], [None, -200] * 2
         )
         with mock.patch.object(StillBattery, "headroom_w", return_value=(0, 3_000, 9_000)):
-            self.assertEqual((self.device.order, self.device.greeting_period(SECOND)), (-100, 16))
+            self.assertEqual((self.device.order, self.device.greeting_periods(SECOND)[0]), (-100, 16))
         with mock.patch.object(StillBattery, "headroom_w", return_value=(0, 3_000, 450)):
             self.device.greet(SECOND)
         self.assertEqual(self.device.order, -20)
