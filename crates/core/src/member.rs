@@ -125,9 +125,9 @@ impl Member {
         self.fetcher.ask(now, out);
     }
 
-    /// Call it at least every 20 ms.
+    /// Call it at least every 20 ms, or on a gateway with each beat.
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
-        if self.left || now < self.next_heartbeat {
+        if self.left || now + self.lead() < self.next_heartbeat {
             return;
         }
         self.fetcher.tick(now, out);
@@ -217,7 +217,12 @@ impl Member {
     }
 
     pub fn report_due(&self, now: Mono) -> bool {
-        !self.left && now >= self.next_report
+        !self.left && now + self.lead() >= self.next_report
+    }
+
+    /// A gateway wakes only for its beats, so it sends with one what would be due just after it.
+    fn lead(&self) -> Duration {
+        if self.me.role == Role::Gateway { HEARTBEAT / 10 } else { Duration::ZERO }
     }
 
     /// Sends the report to the aggregators, and the part that placement acts on to the coordinators too.

@@ -27,7 +27,8 @@ use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Feeders, Gateway, Replies};
 
 const SOCKETS: usize = 8;
-const RECEIVE_SLOTS: usize = 32 * SOCKETS;
+/// The sockets are read in turn into the same slots, which then stay in the cache.
+const RECEIVE_SLOTS: usize = 64;
 /// Beyond this, reads are dropped, and whoever asked asks again.
 const QUEUED_READS: usize = 2048;
 /// Beyond this, windows of power are not saved, and requests for them are dropped.
@@ -145,7 +146,7 @@ fn serve(
         disk.must_yield.store(gateway.budget.is_short_of_cores(), Ordering::Relaxed);
         match rest {
             Rest::None => {}
-            Rest::Nap(nap) => thread::sleep(nap),
+            Rest::Nap(nap) => io.node.wait(nap, &[]),
             Rest::Wait(longest) => io.node.wait(longest, &fds),
         }
     }
@@ -174,12 +175,15 @@ impl Host for Io<'_> {
     }
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
-        if self.socket.recv(&mut self.received) == 0 {
-            return Received { fill: 0.0, is_full: self.received.is_full() };
+        let mut all = Received::default();
+        for part in 0..SOCKETS {
+            if self.socket.recv_part(part, &mut self.received) > 0 {
+                gateway.on_datagrams(now, self.received.joined(Reading::LEN), &mut self.replies);
+                all.fill = all.fill.max(self.received.most_bytes() as f64 / self.room as f64);
+            }
+            all.is_full |= self.received.is_full();
         }
-        gateway.on_datagrams(now, self.received.joined(Reading::LEN), &mut self.replies);
-        let fill = self.received.most_bytes() as f64 / self.room as f64;
-        Received { fill, is_full: self.received.is_full() }
+        all
     }
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {

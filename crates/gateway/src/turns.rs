@@ -8,17 +8,17 @@ use nordlicht_core::Mono;
 use crate::Gateway;
 use crate::budget::{Account, Work};
 
-/// A wake-up costs as much as 200 readings. So while they flow, the gateway sleeps and takes them in batches:
-/// for as long as a socket takes to fill by a quarter, within these limits.
+/// A wake-up costs as much as 300 readings. So while they flow, the gateway sleeps and takes them in batches: until its
+/// next beat, or for as long as a socket takes to fill by a quarter, but at least for this long.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
-const LONGEST_NAP: Duration = Duration::from_millis(6);
-const IDLE_WAIT: Duration = Duration::from_millis(10);
+/// After so much deferred work, the socket is read again before any rest.
+const LONGEST_UNREAD: Duration = Duration::from_millis(6);
 /// The socket and deferred work take turns of about this length. If one runs over, the other gets as long.
 const SLICE: Duration = Duration::from_micros(500);
 /// The socket gets no more than this, so that a stall of the thread is not followed by one of its heartbeats.
 const LONGEST_SLICE: Duration = Duration::from_millis(20);
 /// A thread that sleeps for longer has been denied a core, and has not been idle.
-const LONGEST_REST: Duration = Duration::from_millis(30);
+const LONGEST_REST: Duration = Duration::from_millis(75);
 /// Messages that have queued get at least this long before the next commit. A gateway that began new commits first
 /// would, once overloaded, save readings and never ack them.
 const MESSAGES_TURN: Duration = Duration::from_millis(10);
@@ -61,7 +61,7 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rest {
     None,
-    /// It sleeps for this long, whatever arrives.
+    /// It sleeps for this long, or until a message or a disk result comes. Datagrams don't wake it.
     Nap(Duration),
     /// It sleeps until something arrives, or at most for this long.
     Wait(Duration),
@@ -78,6 +78,8 @@ pub struct Turns {
     /// What has arrived since the last nap, as in [`Received::fill`].
     arrived: f64,
     nap: Duration,
+    /// When the nap ends. A turn before that leaves the socket alone.
+    reads_at: Mono,
     resting_since: Option<Mono>,
 }
 
@@ -89,15 +91,16 @@ impl Turns {
         self.account.ran = host.thread_time();
 
         let mut now = start;
-        let is_queued = loop {
-            let Received { fill, is_full } = host.receive(gateway, now);
-            (now, self.arrived) = (host.now(), self.arrived + fill);
-            self.queued_since = is_full.then(|| self.queued_since.unwrap_or(now));
-            self.book(gateway, now);
-            if !is_full || now.since(start) >= self.deferred_for.clamp(SLICE, LONGEST_SLICE) {
-                break is_full;
-            }
-        };
+        let is_queued = now >= self.reads_at
+            && loop {
+                let Received { fill, is_full } = host.receive(gateway, now);
+                (now, self.arrived) = (host.now(), self.arrived + fill);
+                self.queued_since = is_full.then(|| self.queued_since.unwrap_or(now));
+                self.book(gateway, now);
+                if !is_full || now.since(start) >= self.deferred_for.clamp(SLICE, LONGEST_SLICE) {
+                    break is_full;
+                }
+            };
         host.tick(gateway, now);
 
         // What has been taken comes before what has not, or an overload would save ever later and ack ever less.
@@ -106,16 +109,20 @@ impl Turns {
         let has_more = defer(now, slice, |step, now| (host.step(gateway, step, now), host.now()));
         self.deferred_for = if gateway.has_overdue_commits() { SLICE } else { host.now().since(now) };
         // Datagrams have come while it worked, so a rest now would be no sign that it keeps up.
-        if has_more || is_queued || self.deferred_for > LONGEST_NAP {
+        if has_more || is_queued || self.deferred_for > LONGEST_UNREAD {
             return Rest::None;
         }
-        self.resting_since = Some(host.now());
-        if self.arrived == 0.0 {
-            return Rest::Wait(IDLE_WAIT);
+        let now = *self.resting_since.insert(host.now());
+        let due = gateway.due(now);
+        if start >= self.reads_at {
+            if self.arrived == 0.0 {
+                return Rest::Wait(due.since(now));
+            }
+            let slack = 0.25 / std::mem::take(&mut self.arrived);
+            self.nap = self.nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_REST);
+            self.reads_at = due.min(now + self.nap);
         }
-        let slack = 0.25 / std::mem::take(&mut self.arrived);
-        self.nap = self.nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_NAP);
-        Rest::Nap(self.nap)
+        Rest::Nap(self.reads_at.since(now))
     }
 
     fn book(&mut self, gateway: &mut Gateway, now: Mono) {

@@ -69,12 +69,13 @@ impl Message {
         }
     }
 
-    /// A coordinator takes such a message when it next wakes anyway. Waking costs it more than all its work.
+    /// A coordinator or gateway takes such a message when it next wakes anyway. Waking costs it more than all its work.
     pub fn can_wait(&self) -> bool {
         match self {
             Self::Member(member::MemberMessage::Heartbeat(beat)) => !beat.wants_echo,
             Self::Member(member::MemberMessage::Report(_)) => true,
             Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
+            Self::Windows(windows::WindowsMessage::Seen { .. }) => true,
             _ => false,
         }
     }

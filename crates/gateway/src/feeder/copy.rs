@@ -135,6 +135,10 @@ impl CatchingUp {
     /// By then the owner has said it.
     const TOLD_FOR: Duration = Duration::from_secs(3);
 
+    pub fn is_over(&self) -> bool {
+        self.0.is_none()
+    }
+
     pub fn on_batch(&mut self, now: Mono, owner_boot: u64, batch: &Batch) {
         let claim = CaughtUp { feeder: batch.feeder, epoch: batch.epoch, owner_boot };
         if batch.complete_from.is_some() {

@@ -14,7 +14,7 @@ use copy::{CatchingUp, Cutoff, Unshared};
 use itertools::Itertools;
 pub use ledger::{Bit, Ledger, Merged};
 use nordlicht_core::catalogue::settled_before;
-use nordlicht_core::{ClusterTime, Placement, Witnesses};
+use nordlicht_core::{ClusterTime, Mono, Placement, Witnesses};
 use nordlicht_runtime::prefetch_all;
 use nordlicht_store::{Gain, Reader, Span};
 use nordlicht_wire::{FeederId, Seat, Window};
@@ -130,15 +130,18 @@ pub struct Feeder {
     pub cutoff: Cutoff,
     pub unshared: Unshared,
     pub catching_up: CatchingUp,
+    is_listed: bool,
 }
 
 impl Feeder {
-    /// This gateway has no intake for it, no readings, and nothing to tell aggregators. So it is with most.
-    pub fn is_blank(&self) -> bool {
+    /// This gateway has no intake for it, no readings, and nothing to tell. So it is with most.
+    fn is_blank(&self, now: Mono) -> bool {
         self.role.taking().is_none()
             && self.ledger.is_empty()
             && self.withheld.is_empty()
             && self.unshared.is_empty()
+            && self.catching_up.is_over()
+            && !self.cutoff.is_parting(now)
     }
 
     /// Its [`Role::partner`], if it has any readings that this could lack.
@@ -165,6 +168,8 @@ impl Feeder {
 #[derive(Default)]
 pub struct Feeders {
     all: Vec<Feeder>,
+    /// Those that may not be blank, in order. So no regular work grows with the other gateways' feeders.
+    listed: Vec<FeederId>,
     /// Those whose role is [`Role::taking`], in order. They are a small share, and are visited several times a tick.
     taking: Vec<FeederId>,
     floor: Window,
@@ -236,7 +241,19 @@ impl Feeders {
         if index >= self.all.len() {
             self.all.resize_with(index + 1, Feeder::default);
         }
+        if !std::mem::replace(&mut self.all[index].is_listed, true) {
+            self.listed.insert(self.listed.partition_point(|other| *other < feeder), feeder);
+        }
         &mut self.all[index]
+    }
+
+    /// Takes the blank ones off the list.
+    pub(crate) fn sweep(&mut self, now: Mono) {
+        self.listed.retain(|id| {
+            let feeder = &mut self.all[usize::from(*id)];
+            feeder.is_listed = !feeder.is_blank(now);
+            feeder.is_listed
+        });
     }
 
     #[inline]
@@ -244,12 +261,13 @@ impl Feeders {
         self.all.get(usize::from(feeder))
     }
 
+    /// In order. It leaves out most of those that are blank.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (FeederId, &Feeder)> {
-        (0..=FeederId::MAX).zip(&self.all)
+        self.listed.iter().map(|id| (*id, &self.all[usize::from(*id)]))
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (FeederId, &mut Feeder)> {
-        (0..=FeederId::MAX).zip(&mut self.all)
+        pick(&mut self.all, self.listed.iter().map(|id| (*id, *id))).map(|(feeder, id)| (id, feeder))
     }
 
     /// See [`Role::taking`].

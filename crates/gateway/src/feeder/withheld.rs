@@ -9,8 +9,8 @@ use nordlicht_wire::Window;
 
 /// Usually the next commit or the one after publishes it, as while two gateways own a feeder.
 const NAMED_AFTER: Duration = Duration::from_secs(1);
-/// A former owner that isn't the copy never learns that a window is published. It names it in so many beats, and the aggregators remember.
-const LAST_BEATS: u8 = 20;
+/// A former owner that isn't the copy never learns that a window is published. It names it in so many strong beats, and the aggregators remember.
+const LAST_BEATS: u8 = 10;
 
 struct Wait {
     first_ack: Mono,
@@ -39,7 +39,7 @@ impl Withheld {
         self.0.remove(&window);
     }
 
-    /// From the first to the last that the aggregators have to be told of. Call it with each beat.
+    /// From the first to the last that the aggregators have to be told of. Call it with each strong beat.
     pub fn name(&mut self, now: Mono, floor: Window, has_intake: bool) -> Option<Range<Window>> {
         self.0.retain(|window, wait| {
             wait.beats_left -= u8::from(wait.is_overdue(now) && !has_intake);

@@ -59,9 +59,12 @@ impl Gateway {
     }
 
     pub(super) fn send_batches(&mut self, now: Mono, out: &mut Outbox) {
-        self.batches_due = false;
+        self.rhythm.batches_due = false;
+        let may_wait = self.replication.has_unsent() && !self.replication.owes_answers();
         self.replication.send_batches(now, self.log.barrier(), out);
-        self.log.commit(now);
+        if self.rhythm.syncs_after_sending(may_wait) {
+            self.log.commit(now);
+        }
     }
 
     /// Finishes every commit that is now on both disks, and gives up those that are overdue.

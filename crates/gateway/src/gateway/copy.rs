@@ -33,6 +33,9 @@ impl Gateway {
                     }
                     None => self.counters.copies_rejected += 1,
                 }
+                if self.rhythm.syncs_after_copying() {
+                    self.log.commit(now);
+                }
             }
             CopyMessage::Copied { id, comparison } => {
                 self.replication.on_copied(from.index, id, comparison);

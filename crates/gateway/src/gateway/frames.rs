@@ -161,7 +161,7 @@ impl Gateway {
     }
 
     /// Tells the controllers, through the aggregators, what the feeders draw now.
-    pub(super) fn send_loads(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+    pub(super) fn send_loads(&mut self, time: ClusterTime, out: &mut Outbox) {
         let Some((map, roster)) = &self.view else { return };
         let loads = self.feeders.all_taking().filter_map(|owned| {
             let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
@@ -171,7 +171,7 @@ impl Gateway {
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
             Some(load)
         });
-        self.live.send_loads(now, loads, out);
+        self.live.send_loads(loads, out);
     }
 
     /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.

@@ -8,11 +8,11 @@ mod placement;
 mod recalls;
 mod report;
 mod reseating;
+mod rhythm;
 mod sealed;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::member::Member;
@@ -22,6 +22,7 @@ use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKeys};
 
+use self::rhythm::{BEATS_A_SECOND, Beat, ROUND, Rhythm};
 use crate::budget::Budget;
 use crate::counters::Counters;
 use crate::disk::health::{DiskHealth, Trouble};
@@ -43,13 +44,10 @@ use crate::replication::offers::Offers;
 use crate::replication::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
 
-/// The gateway fsyncs once a tick.
-const TICK: Duration = Duration::from_millis(50);
-/// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
-const COMMIT_PHASES: u64 = 8;
 /// A swamped gateway waits for up to so many rounds until a feeder has a reading for each seat.
 const SWAMPED_ROUNDS: u64 = 4;
-const TICKS_A_SECOND: u64 = 20;
+/// One step of work commits about so many readings on each thread. A feeder counts as many more as the second says.
+const READINGS_IN_A_STEP: [usize; 2] = [16_000, 100];
 
 /// Its driver gives it datagrams ([`Self::on_datagrams`]), messages ([`Self::on_message`]), the disk's results
 /// ([`Self::on_done`]) and the time ([`Self::tick`]). It calls [`Self::work`] until nothing is left, and hands
@@ -89,14 +87,12 @@ pub struct Gateway {
     /// Work that is done a feeder at a time, between datagrams.
     to_enrol: VecDeque<FeederId>,
     to_commit: VecDeque<FeederId>,
-    batches_due: bool,
     doubt: Doubt,
     /// Counts up from a random number: nonces of routes.
     unique: u128,
     commits: u64,
-    ticks: u64,
+    rhythm: Rhythm,
     trouble: Option<Trouble>,
-    ticked: Mono,
     reported: Mono,
 }
 
@@ -141,13 +137,11 @@ impl Gateway {
             counters: Counters::default(),
             to_enrol: VecDeque::new(),
             to_commit: VecDeque::new(),
-            batches_due: false,
             doubt: Doubt::new(me, boot),
             unique: random,
             commits: 0,
-            ticks: 0,
+            rhythm: Rhythm::new(me.index),
             trouble: None,
-            ticked: Mono(0),
             reported: Mono(0),
         }
     }
@@ -223,7 +217,7 @@ impl Gateway {
         }
     }
 
-    /// Call it every few milliseconds while readings arrive, and at least every 20 ms.
+    /// Call it after messages, and no later than [`Self::due`].
     /// `add_counters` completes a report with what only the driver knows.
     pub fn tick(&mut self, now: Mono, add_counters: impl FnOnce(&mut Report), out: &mut Outbox) {
         self.member.tick(now, out);
@@ -233,8 +227,7 @@ impl Gateway {
             return;
         }
         self.follow_enrolments(now, out);
-        self.send_loads(now, time, out);
-        if now.since(self.ticked) >= TICK {
+        if now >= self.rhythm.due {
             self.beat(now, time, out);
         }
         if self.member.report_due(now) {
@@ -242,6 +235,12 @@ impl Gateway {
             add_counters(&mut report);
             self.member.report(now, report, out);
         }
+    }
+
+    /// When [`Self::tick`] next has work, if no message comes.
+    pub(crate) fn due(&self, now: Mono) -> Mono {
+        let beats = self.view.is_some() && self.member.time(now).is_some();
+        if beats { self.rhythm.due } else { now + rhythm::BEAT / 5 }
     }
 
     /// Does one short piece of deferred work. False when there is none.
@@ -255,11 +254,16 @@ impl Gateway {
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
         let enrolled = self.enrol_next();
         if !self.to_commit.is_empty() {
-            let count = self.to_commit.len().min(2 * self.workers_for(MOST_WORKERS));
-            let mut feeders: Vec<FeederId> = self.to_commit.drain(..count).collect();
+            let (mut left, mut feeders) =
+                (READINGS_IN_A_STEP[0] * self.workers_for(MOST_WORKERS), Vec::new());
+            while let Some(feeder) = self.to_commit.pop_front_if(|_| left > 0) {
+                let readings = self.feeders.taking(feeder).map_or(0, |owned| owned.intake.rows.len());
+                left = left.saturating_sub(readings + READINGS_IN_A_STEP[1]);
+                feeders.push(feeder);
+            }
             feeders.sort_unstable();
             self.commit(&feeders, time);
-        } else if self.batches_due {
+        } else if self.rhythm.batches_due {
             self.send_batches(now, out);
         } else {
             return enrolled;
@@ -271,7 +275,7 @@ impl Gateway {
     pub(crate) fn has_overdue_commits(&mut self) -> bool {
         let oldest = self.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));
         oldest.is_some_and(|owned| {
-            self.ticks >= owned.last_commit + 2 && owned.intake.rows.len() >= 2 * owned.intake.seats()
+            self.rhythm.beats >= owned.last_commit + 2 && owned.intake.rows.len() >= 2 * owned.intake.seats()
         })
     }
 
@@ -300,39 +304,43 @@ impl Gateway {
     }
 
     fn beat(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        let elapsed = now.since(self.ticked);
-        self.ticked = if elapsed < 2 * TICK { self.ticked + TICK } else { now };
-        self.ticks += 1;
+        let Beat { since_last, phase } = self.rhythm.beat(now, time);
         // Readings may have waited in an intake until their windows are due to be final. No word may pass over them.
-        if elapsed > OVERDUE {
+        if since_last > OVERDUE {
             self.compare_again(|_| true);
         }
         // Commits that an overloaded gateway has not got round to must not hold back those that it has.
-        if self.batches_due {
+        if self.rhythm.batches_due {
             self.send_batches(now, out);
         }
-        self.end_handovers(time);
-        self.queue_commits();
-        self.batches_due = true;
+        if let Some(phase) = phase {
+            self.send_loads(time, out);
+            self.send_power(time, out);
+            self.end_handovers(time);
+            self.queue_commits(phase);
+        }
+        self.rhythm.batches_due = true;
         self.recall();
 
         self.budget.beat(self.feeders.all_taking().map(|it| it.intake.seats()).sum());
         self.strays.tick();
-        self.send_power(time, out);
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
         }
         self.release_acks(now, out);
-        let watermark = self.watermark(now, time);
-        self.publisher.tick(now, &self.feeders, &watermark, out);
+        if phase.is_some() {
+            let watermark = self.watermark(now, time);
+            self.publisher.tick(now, &self.feeders, &watermark, out);
+        }
         self.fetch(now, out);
         self.make_offers(now);
         self.watch_disk(now, time);
         self.files.tick(now, &self.log, out);
         self.feeders.raise_floor(settled_before(time.window()));
-        if self.ticks.is_multiple_of(TICKS_A_SECOND) {
+        if self.rhythm.beats.is_multiple_of(BEATS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
             self.borrow_tables(out);
+            self.feeders.sweep(now);
         }
     }
 
@@ -349,20 +357,21 @@ impl Gateway {
         }
     }
 
-    fn queue_commits(&mut self) {
+    fn queue_commits(&mut self, phase: u64) {
         for role in self.feeders.taking_roles() {
             // A change of phase must not make acks late, and a gateway that hands over may be about to stop.
-            let longest = if role.handing_over_since().is_some() { COMMIT_PHASES / 4 } else { COMMIT_PHASES };
+            let longest = if role.handing_over_since().is_some() { ROUND / 4 } else { ROUND };
             let Some(owned) = role.taking_mut() else { continue };
             // Much of a commit's cost is for each seat. If the kernel drops most readings, that would take all the time.
             let is_thin = self.budget.is_swamped() && owned.intake.rows.len() < owned.intake.seats();
-            if is_thin && self.ticks < owned.last_commit + SWAMPED_ROUNDS * longest
-                || self.to_commit.contains(&owned.feeder)
-            {
-                continue;
-            }
-            if owned.commit_phase == self.ticks % COMMIT_PHASES || self.ticks >= owned.last_commit + longest {
-                owned.last_commit = self.ticks;
+            let waited = self.rhythm.beats - owned.last_commit;
+            let is_due = if is_thin {
+                waited >= SWAMPED_ROUNDS * longest
+            } else {
+                owned.commit_phase == phase || waited >= longest
+            };
+            if is_due && !self.to_commit.contains(&owned.feeder) {
+                owned.last_commit = self.rhythm.beats;
                 self.to_commit.push_back(owned.feeder);
             }
         }

@@ -8,29 +8,28 @@ use nordlicht_core::message::copy::Purpose;
 use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
-use super::{COMMIT_PHASES, Gateway, TICKS_A_SECOND};
+use super::Gateway;
+use super::rhythm::{self, BEATS_A_SECOND};
 use crate::disk::Read;
 use crate::replication::offers::Scope;
 
-/// Feeders with the same copy commit together, this many at a time, so that they share a message.
-const FEEDERS_IN_A_PHASE: u64 = 16;
 /// Time for a new owner to get the same map and open its intake, before devices are sent to it.
-const TICKS_BEFORE_ROUTES: u64 = 3;
+const BEATS_BEFORE_ROUTES: u64 = 3;
 /// Enough for a device to lose several routes.
-const HANDOVER_TICKS: u64 = 2 * TICKS_A_SECOND;
+const HANDOVER_BEATS: u64 = 2 * BEATS_A_SECOND;
 
 impl Gateway {
     /// Whether the feeder's readings earn a route.
     #[inline]
     pub(super) fn sends_devices_away(&self, feeder: FeederId) -> bool {
         self.feeders.get(feeder).is_none_or(|it| match it.role.handing_over_since() {
-            Some(since) => self.ticks >= since + TICKS_BEFORE_ROUTES,
+            Some(since) => self.rhythm.beats >= since + BEATS_BEFORE_ROUTES,
             None => it.role.taking().is_none(),
         })
     }
 
     pub(super) fn end_handovers(&mut self, time: ClusterTime) {
-        let is_over = |since| self.ticks >= since + HANDOVER_TICKS;
+        let is_over = |since| self.rhythm.beats >= since + HANDOVER_BEATS;
         let ended = self.feeders.taking_roles().filter(|role| role.handing_over_since().is_some_and(is_over));
         for feeder in Vec::from_iter(ended.filter_map(|role| Some(role.taking()?.feeder))) {
             self.commit(&[feeder], time);
@@ -51,7 +50,7 @@ impl Gateway {
         let Some((map, _)) = &self.view else { return };
         let feeders = |to: u16, widest: Scope| {
             let is_covered = |(peer, scope)| peer == to && scope <= widest;
-            let placed = self.feeders.iter().take(map.placements.len());
+            let placed = self.feeders.iter().filter(|(id, _)| usize::from(*id) < map.placements.len());
             placed.filter(|(_, it)| it.held_for().is_some_and(is_covered)).map(|(feeder, _)| feeder).collect()
         };
         for (peer, offer) in self.offers.tick(now, map.version, &self.log, feeders) {
@@ -104,7 +103,7 @@ impl Gateway {
             feeder.cutoff.on_move(now);
             self.offers.withdraw(partner);
         }
-        self.feeders.place(self.me.index, id, placement, time.window(), self.ticks);
+        self.feeders.place(self.me.index, id, placement, time.window(), self.rhythm.beats);
         if self.feeders.of(id).role.handing_over_since().is_some() {
             self.commit_intake(id, time);
         } else if placement.owner == self.me.index {
@@ -116,10 +115,9 @@ impl Gateway {
     fn assign_phases(&mut self) {
         let mut ranks: BTreeMap<u16, u64> = BTreeMap::new();
         for owned in self.feeders.all_taking() {
-            let placement = owned.placement;
-            *ranks.entry(placement.copy).or_default() += 1;
-            let groups_before = (ranks[&placement.copy] - 1) / FEEDERS_IN_A_PHASE;
-            owned.commit_phase = (3 * u64::from(placement.copy) + groups_before) % COMMIT_PHASES;
+            let rank = ranks.entry(owned.placement.copy).or_default();
+            owned.commit_phase = rhythm::phase([self.me.index, owned.placement.copy], *rank);
+            *rank += 1;
         }
     }
 

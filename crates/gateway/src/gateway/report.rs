@@ -24,7 +24,7 @@ impl Gateway {
         silent.extend(self.replication.stalled(now));
         let placed = self.view.as_ref().map_or(0, |(map, _)| map.placements.len());
         let (floor, mut word) = (self.feeders.floor(), Watermark { time, ..Watermark::default() });
-        for (id, feeder) in self.feeders.iter_mut().filter(|(_, feeder)| !feeder.is_blank()) {
+        for (id, feeder) in self.feeders.iter_mut() {
             let taking = feeder.role.taking();
             let copy_may_differ =
                 taking.is_some_and(|it| !it.is_agreed() || silent.contains(&it.placement.copy));

@@ -53,7 +53,7 @@ impl Headrooms {
         self.seats.get(seat)?.following()
     }
 
-    /// Whether to open another frame. More than one for each seat in 50 ms are a flood.
+    /// Whether to open another frame. More than one for each seat in 100 ms are a flood.
     pub fn admit(&mut self, seat: usize, seats: usize) -> bool {
         prefetch_at(&self.seats, seat);
         prefetch_at(&self.ages, seat);
@@ -129,7 +129,7 @@ impl Headrooms {
         }
     }
 
-    /// Adds the windows that are due. Call it about every 50 ms.
+    /// Adds the windows that are due. Call it ten times a second.
     pub fn send(&mut self, feeder: FeederId, time: ClusterTime, due: &mut Vec<FeederPower>) {
         self.opened = 0;
         let wait = self.wait_windows(time.window());

@@ -8,23 +8,19 @@ mod power_log;
 pub mod publisher;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use nordlicht_core::loads::{Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role, Roster};
 use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, RegionId, Window};
 pub use power_files::{PowerFiles, PowerJob};
 use power_log::PowerLog;
 
-const LOADS_EVERY: Duration = Duration::from_millis(100);
-
 pub struct LiveView {
     regions: Vec<RegionId>,
     aggregators: Receivers,
-    loads_due: Mono,
     /// The devices of each of the last loads.
     pub heard: Vec<(FeederId, u32)>,
     sent: PowerLog,
@@ -38,7 +34,6 @@ impl LiveView {
         Self {
             regions: Vec::new(),
             aggregators: Receivers::new(),
-            loads_due: Mono(0),
             heard: Vec::new(),
             sent: PowerLog::default(),
             jobs: None,
@@ -87,14 +82,11 @@ impl LiveView {
         std::mem::take(self.jobs.get_or_insert_default())
     }
 
-    /// Call it every few milliseconds. It asks for the `loads` only when they are due.
-    pub fn send_loads(&mut self, now: Mono, loads: impl Iterator<Item = Load>, out: &mut Outbox) {
-        if now >= self.loads_due {
-            self.loads_due = now + LOADS_EVERY;
-            self.heard.clear();
-            let loads = loads.inspect(|load| self.heard.push((load.feeder, load.devices)));
-            let placed = loads.filter_map(|load| Some((*self.regions.get(usize::from(load.feeder))?, load)));
-            send_loads(&Vec::from_iter(placed), &self.aggregators, out);
-        }
+    /// Call it ten times a second.
+    pub fn send_loads(&mut self, loads: impl Iterator<Item = Load>, out: &mut Outbox) {
+        self.heard.clear();
+        let loads = loads.inspect(|load| self.heard.push((load.feeder, load.devices)));
+        let placed = loads.filter_map(|load| Some((*self.regions.get(usize::from(load.feeder))?, load)));
+        send_loads(&Vec::from_iter(placed), &self.aggregators, out);
     }
 }

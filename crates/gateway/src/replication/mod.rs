@@ -92,6 +92,14 @@ impl Replication {
         self.owed_marks.get(&peer).copied().unwrap_or(0)
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn owes_answers(&self) -> bool {
+        !self.answers.is_empty()
+    }
+
     /// Sends what has been added. `ticket` is the commit that will put it on this gateway's disk.
     pub fn send_batches(&mut self, now: Mono, ticket: Ticket, out: &mut Outbox) {
         for (peer, (batches, pending)) in std::mem::take(&mut self.unsent) {

@@ -151,6 +151,16 @@ impl DeviceSocket {
     /// Never blocks.
     pub fn recv(&self, batch: &mut RecvBatch) -> usize {
         batch.fill(self.fds(), self.port.receivers.len());
+        self.on_received(batch)
+    }
+
+    /// [`Self::recv`] from one of the sockets into which it is [`Self::divided`].
+    pub fn recv_part(&self, part: usize, batch: &mut RecvBatch) -> usize {
+        batch.fill(self.fds().nth(part).into_iter(), 1);
+        self.on_received(batch)
+    }
+
+    fn on_received(&self, batch: &mut RecvBatch) -> usize {
         if let Some(drill) = &self.drill {
             drill.cut_received(self, batch);
         }

@@ -111,10 +111,11 @@ impl GatewayProcess {
     /// Runs its threads for one step of the world.
     pub fn run(&mut self, network: &mut Network, out: &mut Outbox) {
         let (io, now, step) = (&mut self.io, network.now * 1000, STEP * 1000);
-        let has_input = !(io.socket.is_empty() && io.messages.is_empty() && io.disk.done.is_empty());
+        let has_news = !(io.messages.is_empty() && io.disk.done.is_empty());
         let mut wakes = match self.rest {
             Rest::None => io.at,
-            Rest::Wait(_) if has_input => io.at,
+            Rest::Wait(_) if !io.socket.is_empty() => io.at,
+            _ if has_news => io.at,
             Rest::Nap(span) | Rest::Wait(span) => io.at + span.as_nanos() as u64,
         };
         while wakes < now + step {
