@@ -93,7 +93,7 @@ impl std::ops::AddAssign for Totals {
 }
 
 /// Adds up the planes of one feeder's window. Every device has its first slot, so only that one decides the spread.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Planes {
     sums: Totals,
     first_slot: Spread,
@@ -132,12 +132,16 @@ pub struct Counter {
 }
 
 impl Counter {
+    /// It indexes nothing by the reading, so a loop over it is vectorised.
     #[inline(always)]
-    pub fn count(&mut self, interval: Interval, values: &Values) {
-        let eighths = interval.eighths();
-        self.class_watt_eighths[values.state.class() as usize] +=
-            i64::from(values.power_w) * i64::from(eighths);
-        self.mode_eighths[values.state.mode() as usize] += u32::from(eighths);
+    pub fn count(&mut self, interval: Interval, Values { power_w, state, .. }: &Values) {
+        let watt_eighths = i64::from(*power_w) << (3 - interval as u8);
+        for (class, sum) in (0..).zip(&mut self.class_watt_eighths) {
+            *sum += if state.class() as u8 == class { watt_eighths } else { 0 };
+        }
+        for (mode, sum) in (0..).zip(&mut self.mode_eighths) {
+            *sum += if state.mode() as u8 == mode { u32::from(interval.eighths()) } else { 0 };
+        }
     }
 
     /// `mhz` has the frequency of each reading counted. Each is taken to be from a device of its own.

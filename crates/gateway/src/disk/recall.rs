@@ -42,7 +42,7 @@ impl Recall {
         if let Some(resum) = self.resums.iter_mut().find(|it| it.stretch == Stretch::of(window)) {
             let left = &mut resum.left[(window.0 % Stretch::WINDOWS) as usize];
             let wanted = &rows[..rows.len().min(*left as usize)];
-            resum.sums.add(wanted, |_, _| ());
+            resum.sums.add(wanted);
             *left -= wanted.len() as u32;
         }
         let [start, end] = [slot, slot + 1]

@@ -3,169 +3,15 @@
 //! A clear bit shows that a reading is new. A set bit doesn't show that it is known, since a slot can have two. Only
 //! the log can tell that, and where it finds a new one, the ledger counts that window again.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-
-use nordlicht_core::Totals;
 use nordlicht_core::message::copy::Mark;
-use nordlicht_core::totals::Planes;
 use nordlicht_runtime::{prefetch, prefetch_all};
-use nordlicht_store::{Block, Encoder, Gain, Plane, Row, Span};
-use nordlicht_wire::{Interval, ReadingHead, SeatId, Window};
+use nordlicht_store::{Block, Encoder, Gain, Row, Span};
+use nordlicht_wire::{Interval, ReadingHead, SeatId, Stretch, Window};
 
-use super::intervals::{Codes, Intervals};
+use super::entry::Entry;
 
-/// A seat's bit in a bitmap.
-pub struct Bit<'a> {
-    word: &'a mut u64,
-    mask: u64,
-}
-
-impl<'a> Bit<'a> {
-    /// `None` if the bitmap ends before it.
-    #[inline]
-    pub fn find(bits: &'a mut [u64], seat: SeatId) -> Option<Self> {
-        Some(Self { word: bits.get_mut(seat as usize / 64)?, mask: 1 << (seat % 64) })
-    }
-
-    #[inline]
-    pub fn of(bits: &'a mut [u64], seat: SeatId) -> Self {
-        Self::find(bits, seat).expect("the bitmap has room for the seat")
-    }
-
-    #[inline]
-    pub fn is_set(&self) -> bool {
-        *self.word & self.mask != 0
-    }
-
-    /// Sets it. False if it was set.
-    #[inline]
-    pub fn claim(self) -> bool {
-        let was_set = self.is_set();
-        *self.word |= self.mask;
-        !was_set
-    }
-}
-
-/// One feeder's window.
-#[derive(Clone, Debug, Default)]
-pub struct Entry {
-    /// For each slot in turn, a bit for each seat.
-    words: Box<[u64]>,
-    /// The words of one slot.
-    width: usize,
-    intervals: Codes,
-    /// The seats with two readings in a slot, or with two intervals.
-    conflicts: BTreeSet<SeatId>,
-    planes: Planes,
-    fingerprint: u64,
-    /// The newest totals known to have been on two disks.
-    pub published: Totals,
-}
-
-impl Entry {
-    /// A slot's bits. Seats beyond them have no reading.
-    #[inline]
-    fn bits(&self, slot: u8) -> &[u64] {
-        self.words.get(self.range(slot)).unwrap_or_default()
-    }
-
-    /// A slot's bits for at least so many seats.
-    #[inline]
-    fn bits_mut(&mut self, slot: u8, seats: usize) -> &mut [u64] {
-        if self.bits(slot).len() < seats.div_ceil(64) {
-            self.grow(slot.into(), seats.div_ceil(64));
-        }
-        let range = self.range(slot);
-        &mut self.words[range]
-    }
-
-    #[inline]
-    fn range(&self, slot: u8) -> Range<usize> {
-        usize::from(slot) * self.width..(usize::from(slot) + 1) * self.width
-    }
-
-    fn word(&self, slot: u8, index: usize) -> u64 {
-        self.bits(slot).get(index).copied().unwrap_or(0)
-    }
-
-    /// Exact sizes, because a gateway keeps a million of these.
-    #[cold]
-    fn grow(&mut self, slot: usize, width: usize) {
-        let (slots, width) = (self.slots().max(slot + 1), width.max(self.width));
-        let mut words = vec![0; slots * width];
-        for (new, old) in words.chunks_mut(width).zip(self.words.chunks(self.width.max(1))) {
-            new[..old.len()].copy_from_slice(old);
-        }
-        (self.words, self.width) = (words.into(), width);
-    }
-
-    fn slots(&self) -> usize {
-        self.words.len() / self.width.max(1)
-    }
-
-    /// A word of the seats that have a reading in any slot.
-    fn seen(&self, index: usize) -> u64 {
-        if index >= self.width {
-            return 0;
-        }
-        self.words[index..].iter().step_by(self.width).fold(0, |seen, word| seen | word)
-    }
-
-    pub fn totals(&self) -> Totals {
-        let devices = match self.slots() {
-            1 if self.conflicts.is_empty() => self.planes.sums().readings,
-            _ => (0..self.width).map(|index| self.seen(index).count_ones()).sum(),
-        };
-        Totals { conflicts: self.conflicts.len() as u32, ..self.planes.totals(devices) }
-    }
-
-    /// A slot's bits and the window's intervals, as far as room has been made for them.
-    #[inline]
-    fn slot(&mut self, slot: u8) -> (&mut [u64], Intervals<'_>) {
-        let Self { words, width, intervals, .. } = self;
-        let start = words.len().min(usize::from(slot) * *width);
-        let (earlier, rest) = words.split_at_mut(start);
-        (
-            rest.get_mut(..*width).unwrap_or_default(),
-            intervals.with(earlier.get(..*width).unwrap_or_default()),
-        )
-    }
-
-    fn set_bits(&mut self, plane: &Plane) {
-        let Some((last, _)) = plane.words().last() else { return };
-        if self.overlaps(plane) {
-            let twice = Vec::from_iter(plane.seats().filter(|seat| self.has(plane.slot, *seat)));
-            self.conflicts.extend(twice);
-        }
-        let held = self.bits_mut(plane.slot, (last + 1) * 64);
-        plane.words().for_each(|(index, bits)| held[index] |= bits);
-    }
-
-    /// Takes one of `intervals` for each of the plane's seats, whose bits must be set.
-    fn note_intervals(&mut self, plane: &Plane, intervals: impl Iterator<Item = Interval>) {
-        self.intervals.make_room(self.width * 64);
-        let (mut known, mut mixed) = (self.slot(plane.slot).1, Vec::new());
-        for (seat, interval) in plane.seats().zip(intervals) {
-            mixed.extend((!known.allow(seat, interval)).then_some(seat));
-            known.note(seat, interval);
-        }
-        self.conflicts.extend(mixed);
-    }
-
-    fn has(&self, slot: u8, seat: SeatId) -> bool {
-        self.word(slot, seat as usize / 64) >> (seat % 64) & 1 != 0
-    }
-
-    fn overlaps(&self, plane: &Plane) -> bool {
-        plane.words().any(|(index, bits)| bits & self.word(plane.slot, index) != 0)
-    }
-
-    fn add_sums(&mut self, plane: &Plane) {
-        self.planes.add(plane.slot, plane.totals);
-        self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
-    }
-}
+/// The newest spans still change, so their sums are not packed.
+const PLAIN_SPANS: usize = 2;
 
 /// What a ledger has made of a block.
 pub struct Merged {
@@ -180,11 +26,13 @@ pub struct Merged {
 pub struct Ledger {
     /// In order. Nearly every access is to the last.
     spans: Vec<(Span, Box<[Entry; Span::WINDOWS as usize]>)>,
+    /// The sums of all earlier spans are packed.
+    plain_from: Span,
 }
 
 impl Ledger {
     /// The index of a window's span, or where that would go, and the window's place in it.
-    #[inline]
+    #[inline(always)]
     fn find(&self, window: Window) -> (Result<usize, usize>, usize) {
         match self.spans.last().map(|(last, _)| window.0.wrapping_sub(last.0 * Span::WINDOWS)) {
             Some(place @ ..Span::WINDOWS) => (Ok(self.spans.len() - 1), place as usize),
@@ -194,11 +42,17 @@ impl Ledger {
 
     #[inline(never)]
     fn search(&self, window: Window) -> (Result<usize, usize>, usize) {
-        let index = self.spans.binary_search_by_key(&Span::of(window), |(span, _)| *span);
+        let (span, first) = (Span::of(window), self.spans.first().map_or(0, |(first, _)| first.0));
+        // Usually no span is missing.
+        let guess = span.0.wrapping_sub(first) as usize;
+        let index = match self.spans.get(guess) {
+            Some((found, _)) if *found == span => Ok(guess),
+            _ => self.spans.binary_search_by_key(&span, |(span, _)| *span),
+        };
         (index, (window.0 % Span::WINDOWS) as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, window: Window) -> Option<&Entry> {
         let (index, place) = self.find(window);
         Some(&self.spans[index.ok()?].1[place])
@@ -206,6 +60,7 @@ impl Ledger {
 
     pub fn entry(&mut self, window: Window) -> &mut Entry {
         let (index, place) = self.find(window);
+        self.plain_from = self.plain_from.min(Span::of(window));
         let index = index.unwrap_or_else(|index| {
             self.spans.insert(index, (Span::of(window), Box::new(std::array::from_fn(|_| Entry::default()))));
             index
@@ -213,26 +68,41 @@ impl Ledger {
         &mut self.spans[index].1[place]
     }
 
-    /// A slot's bits and its window's intervals, as far as room has been made for them. The sums of what is claimed
-    /// follow with [`Self::add_own`].
-    #[inline]
-    pub fn slot(&mut self, window: Window, slot: u8) -> (&mut [u64], Intervals<'_>) {
-        let (Ok(index), place) = self.find(window) else { return Default::default() };
-        self.spans[index].1[place].slot(slot)
+    /// The windows of a stretch, or none if it has no reading.
+    pub fn of(&self, stretch: Stretch) -> &[Entry] {
+        const _: () = assert!(Span::WINDOWS.is_multiple_of(Stretch::WINDOWS));
+        let (index, place) = self.find(stretch.windows().start);
+        index.map_or(&[], |index| &self.spans[index].1[place..][..Stretch::WINDOWS as usize])
     }
 
-    /// Makes room for readings like this one, from so many seats.
-    pub fn make_room_for(&mut self, head: &ReadingHead, seats: usize) {
-        self.make_room(head.window(), head.slot(), seats);
-        if head.interval != Interval::Ms200 {
-            self.entry(head.window()).intervals.make_room(seats);
+    /// Whether a reading's slot is taken.
+    #[inline(always)]
+    pub fn holds(&self, head: &ReadingHead) -> bool {
+        self.get(head.window()).is_some_and(|entry| entry.has(head.slot(), head.seat.index))
+    }
+
+    /// Takes the slot of an authentic reading, on a feeder of so many seats. False if it is taken, or the seat has
+    /// another interval in that window. The sums of what is claimed follow with [`Self::add_own`].
+    #[inline(always)]
+    pub fn claim(&mut self, head: &ReadingHead, seats: usize) -> bool {
+        let (seat, bit) = (head.seat.index, 1 << (head.seat.index % 64));
+        if let (Interval::Ms200, (Ok(index), place)) = (head.interval, self.find(head.window()))
+            && let Some(word) = self.spans[index].1[place].usual_word(seat)
+        {
+            return std::mem::replace(word, *word | bit) & bit == 0;
         }
+        self.claim_any(head.window(), head.slot(), (seat, head.interval), seats)
     }
 
-    /// A slot's bits, with room for so many seats.
     #[inline(never)]
-    pub fn make_room(&mut self, window: Window, slot: u8, seats: usize) -> &mut [u64] {
-        self.entry(window).bits_mut(slot, seats)
+    fn claim_any(
+        &mut self,
+        window: Window,
+        slot: u8,
+        (seat, interval): (SeatId, Interval),
+        seats: usize,
+    ) -> bool {
+        self.entry(window).claim(slot, seat, interval, seats)
     }
 
     /// Starts loading the list of spans. Each step of warming needs what the one before has loaded.
@@ -253,8 +123,15 @@ impl Ledger {
         bits.into_iter().for_each(prefetch_all);
     }
 
+    /// It also packs what it keeps.
     pub(super) fn forget_before(&mut self, floor: Window) {
         self.spans.retain(|(span, _)| span.windows().start >= floor);
+        for (_, entries) in
+            self.spans.iter_mut().rev().skip(PLAIN_SPANS).take_while(|(span, _)| *span >= self.plain_from)
+        {
+            entries.iter_mut().for_each(Entry::pack);
+        }
+        self.plain_from = self.spans.iter().nth_back(PLAIN_SPANS - 1).map_or(Span(0), |(span, _)| *span);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -262,22 +139,21 @@ impl Ledger {
     }
 
     pub fn mark(&self, window: Window) -> Mark {
-        let Some(Entry { planes, fingerprint, .. }) = self.get(window) else {
-            return Mark { window, ..Mark::default() };
-        };
-        Mark { window, readings: planes.sums().readings, fingerprint: *fingerprint }
+        let (readings, fingerprint) = self.get(window).map_or((0, 0), |it| (it.readings, it.fingerprint));
+        Mark { window, readings, fingerprint }
     }
 
-    /// Seats beyond them have no reading. If a slot has none, neither have the later ones.
-    pub fn bits(&self, window: Window, slot: u8) -> &[u64] {
-        self.get(window).map_or(&[], |entry| entry.bits(slot))
+    /// How many readings each window of a stretch has.
+    pub fn counts(&self, stretch: Stretch) -> [u32; Stretch::WINDOWS as usize] {
+        let entries = self.of(stretch);
+        std::array::from_fn(|step| entries.get(step).map_or(0, |entry| entry.readings))
     }
 
     /// The windows from `first` on that hold readings.
     pub fn since(&self, first: Window) -> impl Iterator<Item = (Window, &Entry)> {
         let spans = self.spans.iter().skip_while(move |(span, _)| span.windows().end <= first);
         let all = spans.flat_map(|(span, entries)| (span.windows().start.0..).map(Window).zip(&**entries));
-        all.filter(move |(window, entry)| *window >= first && entry.planes.sums().readings > 0)
+        all.filter(move |(window, entry)| *window >= first && entry.readings > 0)
     }
 
     /// Tells the newest window of each seat of word `index` that has a reading.
@@ -310,16 +186,11 @@ impl Ledger {
 
     /// Adds a block that shares no reading with the ledger.
     fn add(&mut self, block: &Block) {
-        let intervals = block.intervals();
-        let has_short = !intervals.is_empty();
-        let mut intervals = intervals.into_iter().chain(std::iter::repeat(Interval::Ms200));
+        let mut intervals = block.intervals().into_iter();
         for plane in block.planes() {
             let entry = self.entry(plane.window);
-            entry.set_bits(&plane);
+            entry.set_bits(&plane, &mut intervals);
             entry.add_sums(&plane);
-            if has_short || !entry.intervals.is_empty() {
-                entry.note_intervals(&plane, &mut intervals);
-            }
         }
     }
 
@@ -344,10 +215,7 @@ impl Ledger {
 
     /// Counts the windows of a gain anew. With `others` it must have all their readings, and no bit may be only claimed.
     pub fn recount<'a>(&mut self, gain: &'a Gain, others: impl IntoIterator<Item = &'a Block>) {
-        for &window in &gain.windows {
-            let entry = self.entry(window);
-            *entry = Entry { published: entry.published, ..Entry::default() };
-        }
+        gain.windows.iter().for_each(|window| self.entry(*window).clear());
         let is_wanted = |block: &&Block| gain.windows.range(block.windows()).next().is_some();
         let blocks = gain.blocks.iter().chain(others).filter(is_wanted);
         select(blocks, |row| gain.windows.contains(&row.window)).inspect(|all| self.add(all));

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod copy;
+mod entry;
 mod intervals;
 mod ledger;
 mod owned;
@@ -11,8 +12,9 @@ use std::collections::BTreeSet;
 use std::io;
 
 use copy::{CatchingUp, Cutoff, Unshared};
+pub use entry::Entry;
 use itertools::Itertools;
-pub use ledger::{Bit, Ledger, Merged};
+pub use ledger::{Ledger, Merged};
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::{ClusterTime, Mono, Placement, Witnesses};
 use nordlicht_runtime::prefetch_all;
@@ -114,7 +116,7 @@ impl Role {
         if let Self::Copy(it) | Self::Former(it) = self {
             let ended = it.handover.take();
             assert!(
-                ended.is_none_or(|it| it.owned.intake.rows.is_empty()),
+                ended.is_none_or(|it| it.owned.intake.cells.is_empty()),
                 "the ledger has bits that no log will"
             );
         }
@@ -189,6 +191,8 @@ impl Feeders {
                     overlapping.extend(block.planes().map(|plane| (block.feeder(), plane.window)));
                 }
             }
+            // Packing as it goes keeps a start from taking more memory than a run.
+            feeders.all.iter_mut().for_each(|feeder| feeder.ledger.forget_before(Window(0)));
             cursor = page.next;
         }
         let by_span = overlapping.into_iter().chunk_by(|(feeder, window)| (*feeder, Span::of(*window)));
@@ -377,8 +381,8 @@ mod tests {
         let mut feeders = Feeders::default();
         let readings = [(0, 3, 100, 0), (0, 3, 101, 5), (0, 4, 100, 0), (0, 4, 900, 0), (2, 70, 7, 0)];
         for (feeder, seat, window, slot) in readings {
-            Bit::of(feeders.of(feeder).ledger.make_room(Window(window), slot, seat as usize + 1), seat)
-                .claim();
+            let interval = nordlicht_wire::Interval::Ms25;
+            feeders.of(feeder).ledger.entry(Window(window)).claim(slot, seat, interval, seat as usize + 1);
         }
         let ends = [(0, 3, 20_400), (0, 4, 180_200), (2, 70, 1600)];
         let ends = ends.map(|(feeder, index, ms)| (Seat { feeder, index }, ms));

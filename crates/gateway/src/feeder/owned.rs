@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use nordlicht_core::Placement;
 use nordlicht_core::message::copy::Batch;
-use nordlicht_store::{Block, Encoder, Span};
+use nordlicht_store::Block;
 use nordlicht_wire::{FeederId, Window};
 
 use super::Ledger;
@@ -67,17 +67,6 @@ impl Owned {
         self.agreement.is_settled()
     }
 
-    /// Turns the intake's readings into blocks, one for each span.
-    pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
-        let (mut rows, mut blocks) = (&mut self.intake.rows[..], Vec::new());
-        while let Some(windows) = rows.last().map(|row| Span::of(row.window).windows()) {
-            let others = itertools::partition(&mut *rows, |row| !windows.contains(&row.window));
-            blocks.push(encoder.encode(self.feeder, &rows[others..]));
-            rows = &mut rows[..others];
-        }
-        blocks
-    }
-
     /// Makes a commit into batch `number`. `ledger` must have counted `blocks`. The copy has yet to answer `owed` marks in bulk.
     pub fn pack(
         &mut self,
@@ -94,11 +83,6 @@ impl Owned {
         windows.dedup();
         let fresh = windows.clone();
         windows.extend(receipts.repeated_windows());
-        // A summary may cover only what is on two disks, so the copy is asked about whatever is not known to be.
-        windows.extend(receipts.stretches.iter().flat_map(|it| it.each_window()).filter(|&window| {
-            let known = ledger.get(window).filter(|_| !self.agreement.doubts(window));
-            ledger.mark(window).readings != known.map_or(0, |entry| entry.published.readings)
-        }));
         let bulk = self.agreement.on_packed(number, floor, owed, &mut windows);
         let compares_all = bulk == Bulk::All;
         if compares_all {
@@ -106,19 +90,31 @@ impl Owned {
         }
         windows.sort_unstable();
         windows.dedup();
+        // A summary may cover only what is on two disks, so the copy is asked about whatever is not known to be. Those
+        // windows keep no totals here, since each commit that waits for a lost copy would have fifty.
+        let mut marks = Vec::from_iter(windows.iter().map(|window| ledger.mark(*window)));
+        for stretch in &receipts.stretches {
+            let unknown = stretch.each_window().zip(ledger.of(*stretch)).filter(|(window, entry)| {
+                !entry.is_published() || entry.readings > 0 && self.agreement.doubts(*window)
+            });
+            marks.extend(unknown.map(|(window, _)| ledger.mark(window)));
+        }
+        marks.sort_unstable_by_key(|mark| mark.window);
+        marks.dedup();
+        let counts = marks.iter().map(|mark| (mark.window, mark.readings)).collect();
         let batch = Batch {
             feeder: self.feeder,
             epoch: self.placement.epoch,
             ended: self.ended,
             blocks: self.for_the_copy(blocks, floor),
-            marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
+            marks,
             complete_from: compares_all.then_some(floor),
         };
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
         let bulk_marks = if bulk == Bulk::None { 0 } else { windows.len() };
         let totals = windows.into_iter().map(totals).collect();
-        (batch, PendingAcks { feeder: self.feeder, receipts, totals, fresh, number, bulk_marks })
+        (batch, PendingAcks { feeder: self.feeder, receipts, counts, totals, fresh, number, bulk_marks })
     }
 
     fn for_the_copy(&mut self, blocks: &[Block], floor: Window) -> Vec<Bytes> {
@@ -134,7 +130,7 @@ impl Owned {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_store::Row;
+    use nordlicht_store::{Encoder, Row};
 
     use super::*;
 

@@ -25,7 +25,7 @@ impl Gateway {
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
-                let blocks = owned.encode(&mut worker.encoder);
+                let blocks = worker.encoder.encode_cells(owned.feeder, &mut owned.intake.cells);
                 blocks.iter().for_each(|block| ledger.add_own(block));
                 let closing =
                     Closing { number, time, floor, credit, has_next: is_at_ease && is_mine(owned.feeder) };
@@ -53,7 +53,7 @@ impl Gateway {
 
     /// Out of turn. A reading in the intake has its bit in the ledger, but no mark, offer or read of the log shows it.
     pub(super) fn commit_intake(&mut self, feeder: FeederId, time: ClusterTime) {
-        if self.feeders.taking(feeder).is_some_and(|owned| !owned.intake.rows.is_empty()) {
+        if self.feeders.taking(feeder).is_some_and(|owned| !owned.intake.cells.is_empty()) {
             self.commit(&[feeder], time);
         }
     }
@@ -146,15 +146,14 @@ impl Gateway {
             pending.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window))
         {
             withheld.on_published(window);
-            let published = &mut ledger.entry(window).published;
-            if totals.readings > published.readings {
-                *published = totals;
+            if ledger.entry(window).publish(totals) {
                 self.publisher.publish(FeederWindow { feeder, window, totals });
             }
         }
         // A later commit, with another copy, may have published them already.
         for (window, totals) in pending.totals.iter().filter(|_| pending.receipts.readings > 0) {
-            let is_published = ledger.get(*window).is_some_and(|it| it.published.readings >= totals.readings);
+            let is_published =
+                ledger.get(*window).is_some_and(|it| it.published_readings() >= totals.readings);
             if differs(*window) && pending.fresh.binary_search(window).is_ok() && !is_published {
                 withheld.on_acked(now, *window);
             }
@@ -171,8 +170,8 @@ impl Gateway {
             }
             for (_, theirs) in differing {
                 owned.agreement.unsettle([theirs.window]);
-                let sent = pending.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
-                if theirs.readings >= sent.map_or(0, |index| pending.totals[index].1.readings).max(1) {
+                let sent = pending.counts.binary_search_by_key(&theirs.window, |(window, _)| *window);
+                if theirs.readings >= sent.map_or(0, |index| pending.counts[index].1).max(1) {
                     self.fetcher.want_window(peer, feeder, theirs.window);
                 }
             }

@@ -257,7 +257,7 @@ impl Gateway {
             let (mut left, mut feeders) =
                 (READINGS_IN_A_STEP[0] * self.workers_for(MOST_WORKERS), Vec::new());
             while let Some(feeder) = self.to_commit.pop_front_if(|_| left > 0) {
-                let readings = self.feeders.taking(feeder).map_or(0, |owned| owned.intake.rows.len());
+                let readings = self.feeders.taking(feeder).map_or(0, |owned| owned.intake.cells.len());
                 left = left.saturating_sub(readings + READINGS_IN_A_STEP[1]);
                 feeders.push(feeder);
             }
@@ -275,7 +275,7 @@ impl Gateway {
     pub(crate) fn has_overdue_commits(&mut self) -> bool {
         let oldest = self.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));
         oldest.is_some_and(|owned| {
-            self.rhythm.beats >= owned.last_commit + 2 && owned.intake.rows.len() >= 2 * owned.intake.seats()
+            self.rhythm.beats >= owned.last_commit + 2 && owned.intake.cells.len() >= 2 * owned.intake.seats()
         })
     }
 
@@ -363,7 +363,7 @@ impl Gateway {
             let longest = if role.handing_over_since().is_some() { ROUND / 4 } else { ROUND };
             let Some(owned) = role.taking_mut() else { continue };
             // Much of a commit's cost is for each seat. If the kernel drops most readings, that would take all the time.
-            let is_thin = self.budget.is_swamped() && owned.intake.rows.len() < owned.intake.seats();
+            let is_thin = self.budget.is_swamped() && owned.intake.cells.len() < owned.intake.seats();
             let waited = self.rhythm.beats - owned.last_commit;
             let is_due = if is_thin {
                 waited >= SWAMPED_ROUNDS * longest

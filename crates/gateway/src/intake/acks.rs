@@ -114,11 +114,11 @@ impl Intake {
     pub fn close(&mut self, closing: Closing, ledger: &Ledger, unique: &mut u64) -> Receipts {
         let (Closing { number, time, floor, credit, has_next }, now) = (closing, closing.time.window());
         let mut receipts =
-            self.pace.begin((number, time), has_next, self.seat_states.len(), self.rows.len() as u64);
+            self.pace.begin((number, time), has_next, self.seat_states.len(), self.cells.len() as u64);
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
         // By seat, that of its new rows which no note covers.
-        let mut fingerprints = self.summaries.add(&self.rows, self.seat_states.len(), floor);
+        let mut fingerprints = self.summaries.add(&self.cells, self.seat_states.len(), floor);
         for Note { seat, fingerprint, .. } in &self.late {
             fingerprints[*seat as usize] = fingerprints[*seat as usize].wrapping_sub(*fingerprint);
         }
@@ -127,7 +127,7 @@ impl Intake {
         }
 
         if !self.pace.holds() {
-            receipts.acks.reserve(self.rows.len().min(self.seat_states.len()) + self.late.len());
+            receipts.acks.reserve(self.cells.len().min(self.seat_states.len()) + self.late.len());
         }
         let mut drafter =
             Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
@@ -188,7 +188,7 @@ impl Intake {
         *unique = drafter.unique;
         self.summaries.on_committed();
         self.late.clear();
-        self.rows.clear();
+        self.cells.clear();
         (self.first, self.joins) = (now.minus(1), 0);
         receipts.named -= self.pace.waiting();
         receipts.sources =

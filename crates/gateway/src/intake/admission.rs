@@ -1,9 +1,11 @@
 //! Sorts a reading by its clear header, so that duplicates and excess cost no decryption.
 
+use std::ops::Range;
+
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_wire::{
-    Ack, HORIZON_WINDOWS, LiveBatch, MAX_AHEAD_MS, ReadingHead, Refusal, Stretch, Verdict, WINDOW_MS,
+    Ack, HORIZON_WINDOWS, LiveBatch, MAX_AHEAD_MS, ReadingHead, Refusal, Stretch, Verdict, WINDOW_MS, Window,
 };
 
 use crate::budget::{Class, LIVE_FOR_EACH_OLD};
@@ -128,6 +130,13 @@ impl<'a> Admission<'a> {
         head.time_ms + self.wanted.live_ms > self.now_ms
     }
 
+    /// The sample times at which a new reading is [`Sort::Live`], if its seat is enrolled from `first` on and has no end.
+    #[inline(always)]
+    pub fn usual_ms(&self, first: Window) -> Range<u64> {
+        let oldest_ms = (self.now_ms + 1).saturating_sub(self.wanted.live_ms).max(first.start_ms());
+        oldest_ms..(self.now_ms + MAX_AHEAD_MS + 1).min(self.vouched.all_until().start_ms())
+    }
+
     /// Whether it would take a new reading of this age.
     #[inline(always)]
     pub fn has_time_for(&self, head: &ReadingHead) -> bool {
@@ -151,9 +160,6 @@ impl<'a> Admission<'a> {
         limited: impl Fn() -> bool,
         counters: &mut Counters,
     ) -> Option<Sort> {
-        if !held && self.is_live(head) && head.time_ms <= self.now_ms + MAX_AHEAD_MS && !limited() {
-            return Some(Sort::Live);
-        }
         let unwanted = if head.time_ms > self.now_ms + MAX_AHEAD_MS {
             if head.time_ms <= self.latest_ms {
                 return shed(&mut counters.shed_early);

@@ -3,7 +3,7 @@
 use nordlicht_core::message::query::{Cause, Contact};
 use nordlicht_wire::{Connection, HORIZON_WINDOWS, SeatId, Window};
 
-use crate::feeder::{Bit, Ledger};
+use crate::feeder::Ledger;
 
 /// Times are seconds since 1970.
 pub struct Contacts {
@@ -47,14 +47,12 @@ impl Contacts {
     }
 
     /// The ledger knows of the last minutes before this gateway owned the feeder.
-    pub fn of(&self, seat: SeatId, ledger: &mut Ledger, following: Option<bool>) -> Contact {
+    pub fn of(&self, seat: SeatId, ledger: &Ledger, following: Option<bool>) -> Contact {
         let ms = |second: u32| u64::from(second) * 1000;
         let heard = self.heard.get(seat as usize).copied().filter(|second| *second > 0).or_else(|| {
             let mut windows = (0..HORIZON_WINDOWS).map(|back| self.since.minus(back));
-            let is_set = |window: &Window| {
-                (0..8)
-                    .any(|slot| Bit::find(ledger.slot(*window, slot).0, seat).is_some_and(|bit| bit.is_set()))
-            };
+            let is_set =
+                |window: &Window| ledger.get(*window).is_some_and(|it| (0..8).any(|slot| it.has(slot, seat)));
             windows.find(is_set).map(second)
         });
         let refused = self.refused.get(seat as usize).copied().flatten();

@@ -20,7 +20,7 @@ use std::num::NonZeroU16;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
-use nordlicht_store::Row;
+use nordlicht_store::{Cell, Row};
 use nordlicht_wire::{
     Credit, FeederId, HeadroomReport, Join, Key, LiveBatch, MasterKeys, Reading, ReadingHead, Rejected,
     SeatId, Values, Window,
@@ -127,7 +127,8 @@ pub struct Intake {
     /// The last start of an enrolment. Earlier readings have to be checked against their own.
     all_enrolled_from: Window,
     first: Window,
-    pub rows: Vec<Row>,
+    /// The new readings, in the order of arrival.
+    pub cells: Vec<Cell>,
     /// New readings since the last report, and those of them that were not live.
     pub accepted: u32,
     pub backlog: u32,
@@ -148,13 +149,13 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(feeder: FeederId, now: Window) -> Self {
-        let (seat_states, rows, accepted, sources, late, repeats, rivals, joins) = Default::default();
+        let (seat_states, cells, accepted, sources, late, repeats, rivals, joins) = Default::default();
         Self {
             feeder,
             seat_states,
             all_enrolled_from: Window(0),
             first: now.minus(1),
-            rows,
+            cells,
             accepted,
             backlog: 0,
             ration: Ration::default(),

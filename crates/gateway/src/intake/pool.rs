@@ -20,7 +20,7 @@ pub const MOST_WORKERS: usize = 4;
 pub struct Worker {
     pub encoder: Encoder,
     pub counters: Counters,
-    pub unbatched: super::batches::Unbatched,
+    pub opened: super::readings::Opened,
     /// Keeps the nonces of its acks apart.
     pub unique: u64,
 

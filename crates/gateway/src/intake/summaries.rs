@@ -11,12 +11,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use nordlicht_runtime::{prefetch_all, prefetch_at};
-use nordlicht_store::Row;
+use multiversion::multiversion;
+use nordlicht_runtime::prefetch_all;
+use nordlicht_store::{Cell, Row};
 use nordlicht_wire::{SeatId, Stretch, Summary, Window};
 
 use crate::disk::recall::{Dispute, Recall, Resum};
-use crate::feeder::Ledger;
+use crate::feeder::{Entry, Ledger};
 
 /// Each time that a seat has sent so many more duplicates, it is told of two more stretches. So a small credit soon gets
 /// past minutes of saved readings, to the lost ones behind them.
@@ -41,20 +42,14 @@ pub struct Sums {
 }
 
 impl Sums {
-    /// It passes on each row's seat and print.
     #[inline]
-    pub fn add(&mut self, rows: &[Row], mut pass_on: impl FnMut(usize, u32)) {
-        // Rows come in no order of seats, so each would wait for its own cache line.
-        if rows.len() >= self.by_seat.len() / 16 {
-            prefetch_all(&self.by_seat[..]);
-        }
+    pub fn add(&mut self, rows: &[Row]) {
         for row in rows {
-            let (seat, print) = (row.seat as usize, print(row));
+            let seat = row.seat as usize;
             if self.by_seat.len() <= seat {
                 self.by_seat.resize(seat + 1, 0);
             }
-            self.by_seat[seat] = self.by_seat[seat].wrapping_add(print);
-            pass_on(seat, print);
+            self.by_seat[seat] = self.by_seat[seat].wrapping_add(print(row));
         }
         self.readings += rows.len() as u64;
     }
@@ -135,17 +130,16 @@ impl Summaries {
     }
 
     /// Takes a commit's new readings, and returns their fingerprints by seat.
-    pub fn add(&mut self, mut rows: &[Row], seats: usize, floor: Window) -> Vec<u32> {
+    pub fn add(&mut self, mut cells: &[Cell], seats: usize, floor: Window) -> Vec<u32> {
         let mut added = vec![0u32; seats];
         while let Some(oldest) = self.columns.first_entry().filter(|it| *it.key() < Stretch::of(floor)) {
             oldest.remove();
         }
-        while let Some(stretch) = rows.first().map(|row| Stretch::of(row.window)) {
-            let (sums, windows) = (&mut self.columns.entry(stretch).or_default().sums, stretch.windows());
-            let count = rows.iter().take_while(|row| windows.contains(&row.window)).count();
+        while let Some(stretch) = cells.first().map(|cell| Stretch::of(cell.window())) {
+            let sums = &mut self.columns.entry(stretch).or_default().sums;
             sums.make_room(seats);
-            sums.add(&rows[..count], |seat, print| added[seat] = added[seat].wrapping_add(print));
-            rows = &rows[count..];
+            let count = add_prints(cells, stretch, [&mut sums.by_seat, &mut added]);
+            (sums.readings, cells) = (sums.readings + count as u64, &cells[count..]);
         }
         added
     }
@@ -218,25 +212,19 @@ impl Summaries {
     }
 
     fn is_whole(&self, stretch: Stretch, ledger: &Ledger) -> bool {
-        self.columns.get(&stretch).map_or(0, |it| it.sums.readings) == total(counts(stretch, ledger))
+        self.columns.get(&stretch).map_or(0, |it| it.sums.readings) == total(ledger.counts(stretch))
     }
 
     /// `ledger` must have counted every bit that is claimed. A stretch whose sums are not ready has empty summaries.
     pub fn of<'a>(&'a self, stretch: Stretch, ledger: &'a Ledger) -> Table<'a> {
         let column = self.columns.get(&stretch).filter(|_| self.is_ready(stretch, ledger));
-        let slots = |(step, window)| {
-            (0..8).map(move |slot| (step, slot, ledger.bits(window, slot))).take_while(|it| !it.2.is_empty())
-        };
-        let mut planes = Vec::with_capacity(Stretch::WINDOWS as usize);
-        if column.is_some() {
-            stretch.each_window().enumerate().for_each(|window| planes.extend(slots(window)));
-        }
+        let entries = if column.is_some() { ledger.of(stretch) } else { &[] };
         Table {
             stretch,
             sums: column.map_or(&[], |it| &it.sums.by_seat),
-            planes,
-            word: usize::MAX,
-            bits: [0; 32],
+            entries,
+            group: usize::MAX,
+            bits: [[0; _]; _],
         }
     }
 
@@ -253,7 +241,7 @@ impl Summaries {
         let wanted = Vec::from_iter(self.resumming.extract_if(.., |_, it| *it == Resumming::Wanted));
         for (stretch, _) in wanted {
             if !self.is_whole(stretch, ledger) {
-                let left = counts(stretch, ledger);
+                let left = ledger.counts(stretch);
                 self.columns.entry(stretch).or_default().sums = Sums::default();
                 self.resumming.insert(stretch, Resumming::Running);
                 recall.resums.push(Resum { stretch, left, sums: Sums::default() });
@@ -291,23 +279,48 @@ impl Summaries {
     }
 }
 
-fn counts(stretch: Stretch, ledger: &Ledger) -> [u32; Stretch::WINDOWS as usize] {
-    std::array::from_fn(|step| ledger.mark(stretch.windows().start.plus(step as u64)).readings)
+/// Adds the prints of the first cells to their seats' sums, while they are in the stretch. Returns how many those are.
+#[multiversion(targets = "simd")]
+fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize {
+    let ([kept, added], windows, mut prints, mut done) = (sums, stretch.windows(), [0; 64], 0);
+    for some in cells.chunks(prints.len()) {
+        let count = some.iter().take_while(|cell| windows.contains(&cell.window())).count();
+        // Cells come in no order of seats, so each would wait for its own cache line.
+        if done == 0 && count == prints.len() && kept.len() <= 4096 {
+            prefetch_all(kept);
+        }
+        for (sum, cell) in prints.iter_mut().zip(&some[..count]) {
+            *sum = print(&cell.row());
+        }
+        for (print, cell) in prints.iter().zip(&some[..count]) {
+            let seat = cell.seat() as usize;
+            (kept[seat], added[seat]) = (kept[seat].wrapping_add(*print), added[seat].wrapping_add(*print));
+        }
+        done += count;
+        if count < some.len() {
+            break;
+        }
+    }
+    done
 }
 
 fn total(counts: [u32; Stretch::WINDOWS as usize]) -> u64 {
     counts.into_iter().map(u64::from).sum()
 }
 
+/// The words of the ledger that are transposed together: a cache line.
+const LANES: usize = 8;
+type Squares = [[u64; LANES]; 32];
+
 /// Each seat's summary of one stretch. It is quickest for seats in order.
 pub struct Table<'a> {
     pub stretch: Stretch,
     sums: &'a [u32],
-    /// The ledger's bits, each with its window's step into the stretch, and its slot.
-    planes: Vec<(usize, u8, &'a [u64])>,
-    /// The [`Summary::bits`] of the 64 seats of this word: the first 32 in the low halves.
-    word: usize,
-    bits: [u64; 32],
+    entries: &'a [Entry],
+    /// The [`Summary::bits`] of this group of seats. Each word of the ledger makes one lane, with its first 32 seats in the
+    /// low halves.
+    group: usize,
+    bits: Squares,
 }
 
 impl Table<'_> {
@@ -315,48 +328,48 @@ impl Table<'_> {
     #[inline(always)]
     pub fn summary(&mut self, seat: SeatId, first: Window) -> Summary {
         let Some(&fingerprint) = self.sums.get(seat as usize) else { return Summary::default() };
-        if self.word != seat as usize / 64 {
-            self.load(seat as usize / 64);
+        let (group, lane) = (seat as usize / 64 / LANES, seat as usize / 64 % LANES);
+        if std::mem::replace(&mut self.group, group) != group {
+            load(self.entries, group * LANES, &mut self.bits);
         }
-        let bits = self.bits[seat as usize % 32] >> (seat & 32);
+        let bits = self.bits[seat as usize % 32][lane] >> (seat & 32);
         Summary::from_bits(bits as u32, fingerprint).placed(self.stretch, first)
-    }
-
-    #[inline(never)]
-    fn load(&mut self, word: usize) {
-        let mut rows = [0u64; 32];
-        for &(step, slot, bits) in &self.planes {
-            prefetch_at(bits, word + 8);
-            let seats = bits.get(word).copied().unwrap_or(0);
-            rows[step] |= seats;
-            for (digit, row) in rows[Summary::SLOT_SHIFT..][..3].iter_mut().enumerate() {
-                *row = *row & !seats | (seats * u64::from(slot >> digit & 1));
-            }
-        }
-        (self.word, self.bits) = (word, transposed(rows));
     }
 }
 
-/// Transposes two squares of 32 by 32 bits, the low halves and the high ones, by swapping ever smaller corners.
-#[inline]
-fn transposed(mut rows: [u64; 32]) -> [u64; 32] {
-    #[inline(always)]
-    fn swap_corners<const SIDE: usize>(rows: &mut [u64; 32]) {
-        let low_bits = u64::MAX / ((1 << SIDE) + 1);
-        for square in rows.chunks_exact_mut(2 * SIDE) {
-            let (upper, lower) = square.split_at_mut(SIDE);
-            for (upper, lower) in upper.iter_mut().zip(lower) {
-                let differing = (*upper >> SIDE ^ *lower) & low_bits;
-                (*upper, *lower) = (*upper ^ differing << SIDE, *lower ^ differing);
+/// Turns the ledger's bits by window, from word `first` on, into bits by seat. So it transposes squares of 32 by 32
+/// bits, by swapping ever smaller corners.
+#[multiversion(targets = "simd")]
+fn load(entries: &[Entry], first: usize, rows: &mut Squares) {
+    *rows = [[0; _]; _];
+    for (step, entry) in entries.iter().enumerate() {
+        for (slot, bits) in entry.slot_bits().enumerate() {
+            let bits = bits.get(first..).unwrap_or_default();
+            let seats: [u64; LANES] = std::array::from_fn(|lane| bits.get(lane).copied().unwrap_or(0));
+            rows[step] = std::array::from_fn(|lane| rows[step][lane] | seats[lane]);
+            for (digit, row) in rows[Summary::SLOT_SHIFT..][..3].iter_mut().enumerate() {
+                let digit = (slot as u64 >> digit & 1).wrapping_neg();
+                *row = std::array::from_fn(|lane| row[lane] & !seats[lane] | seats[lane] & digit);
             }
         }
     }
-    swap_corners::<16>(&mut rows);
-    swap_corners::<8>(&mut rows);
-    swap_corners::<4>(&mut rows);
-    swap_corners::<2>(&mut rows);
-    swap_corners::<1>(&mut rows);
-    rows
+    swap_corners::<16>(rows);
+    swap_corners::<8>(rows);
+    swap_corners::<4>(rows);
+    swap_corners::<2>(rows);
+    swap_corners::<1>(rows);
+}
+
+#[inline(always)]
+fn swap_corners<const SIDE: usize>(rows: &mut Squares) {
+    let low_bits = u64::MAX / ((1 << SIDE) + 1);
+    for square in rows.chunks_exact_mut(2 * SIDE) {
+        let (upper, lower) = square.split_at_mut(SIDE);
+        for (upper, lower) in upper.as_flattened_mut().iter_mut().zip(lower.as_flattened_mut()) {
+            let differing = (*upper >> SIDE ^ *lower) & low_bits;
+            (*upper, *lower) = (*upper ^ differing << SIDE, *lower ^ differing);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -388,7 +401,7 @@ mod tests {
         }
         let (mut ledger, mut summaries) = (Ledger::default(), Summaries::default());
         ledger.merge(&Encoder::default().encode(0, &rows));
-        summaries.add(&rows, 200, Window(0));
+        summaries.add(&Vec::from_iter(rows.iter().copied().map(Cell::from)), 200, Window(0));
         (rows, ledger, summaries)
     }
 

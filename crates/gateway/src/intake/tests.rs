@@ -104,7 +104,7 @@ impl Bench {
     /// Reads from the log what the summaries want, and saves the new readings.
     fn commit(&mut self) -> Receipts {
         let wanted = self.intake.summaries.start_recall(&self.ledger, &mut 0);
-        for block in self.intake.rows.iter().map(|row| Encoder::default().encode(0, &[*row])) {
+        for block in self.intake.cells.iter().map(|row| Encoder::default().encode(0, &[row.row()])) {
             self.ledger.add_own(&block);
             self.store.append(block);
         }
@@ -163,7 +163,7 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
     assert_eq!(
-        bench.intake.rows.len(),
+        bench.intake.cells.len(),
         3,
         "a refusal doesn't take the slot, and older windows were enrolled"
     );
@@ -188,7 +188,11 @@ fn a_reading_is_not_acked_as_the_duplicate_of_an_invalid_one() {
         .take(&[Reading { values: Values { frequency_mhz: 0, ..valid.values }, ..valid }, valid].map(sealed));
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
     assert_eq!(bench.intake.summaries.waiting(), 0);
-    assert_eq!(bench.intake.rows, [intake::row(&valid.head, valid.values)], "it is saved in its own right");
+    assert_eq!(
+        bench.intake.cells,
+        [intake::row(&valid.head, valid.values).into()],
+        "it is saved in its own right"
+    );
 }
 
 #[test]
@@ -198,10 +202,10 @@ fn forged_unknown_and_early_frames_change_nothing() {
     bench.take(&forged.chain([reading(12, 0), reading(0, -1000)].map(sealed)).collect::<Vec<_>>());
     let counters = &bench.worker.counters;
     assert_eq!((counters.rejected_forged, counters.rejected_unknown_seat, counters.shed_early), (20, 1, 1));
-    assert!(bench.intake.rows.is_empty() && bench.refusals().is_empty());
+    assert!(bench.intake.cells.is_empty() && bench.refusals().is_empty());
 
     bench.take(&[reading(0, 0), reading(0, 1000)].map(sealed));
-    assert_eq!(bench.intake.rows.len(), 2, "neither the slots nor the quota were spent");
+    assert_eq!(bench.intake.cells.len(), 2, "neither the slots nor the quota were spent");
 }
 
 /// Those of one device's `own` readings that a summary covers with the right fingerprint.
@@ -296,7 +300,7 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     bench.take(&[sealed(live)]);
     for named in [&[][..], &[], &[Verdict::Saved]] {
         bench.take(&frames);
-        assert!(bench.intake.rows.iter().all(|row| row.window == NOW));
+        assert!(bench.intake.cells.iter().all(|row| row.window() == NOW));
         let acks = bench.acks_if(|window| window == differing.head.window());
         assert_eq!((summarised(&acks, &[agreed]), &verdicts(&acks, 1, agreed)[..]), (vec![agreed], named));
         assert_eq!((summarised(&acks, &[differing]), verdicts(&acks, 1, differing)), (vec![], vec![]));
@@ -412,7 +416,7 @@ fn a_seat_has_one_interval_in_a_window_also_after_a_change_of_owner() {
             }
             bench.take(&[sealed(*second)]);
             let is_same = first.head.interval == second.head.interval;
-            assert_eq!(bench.intake.rows.len(), usize::from(is_same), "{first:?}, then {second:?}");
+            assert_eq!(bench.intake.cells.len(), usize::from(is_same), "{first:?}, then {second:?}");
             assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)][usize::from(is_same)..]);
         }
     }
@@ -425,11 +429,11 @@ fn a_reading_waits_while_an_enrolment_may_have_ended_its_seat() {
     bench.vouched.extend(NOW.minus(5), SeatSet::default());
     let frames = [reading(0, 2000), reading(0, 0), reading(1, 0)].map(sealed);
     bench.take(&frames);
-    assert_eq!((bench.intake.rows.len(), bench.worker.counters.shed_roster_unsure), (1, 2));
+    assert_eq!((bench.intake.cells.len(), bench.worker.counters.shed_roster_unsure), (1, 2));
 
     bench.vouched.extend(NOW.plus(5), [0].into_iter().collect());
     bench.take(&frames);
-    assert_eq!(Vec::from_iter(bench.intake.rows.iter().map(|row| row.seat)), [0, 1]);
+    assert_eq!(Vec::from_iter(bench.intake.cells.iter().map(|row| row.seat())), [0, 1]);
     assert!(bench.refusals().is_empty());
 }
 
@@ -445,7 +449,7 @@ fn each_class_is_opened_only_while_it_is_afforded_but_for_the_feeders_ration() {
             bench.take(&[sealed(reading(seat, age_ms))]);
         }
         let counters = &bench.worker.counters;
-        assert_eq!((bench.intake.rows.len() as u64, counters.duplicates_accepted), (20 + old, duplicates));
+        assert_eq!((bench.intake.cells.len() as u64, counters.duplicates_accepted), (20 + old, duplicates));
         assert_eq!((counters.shed_backlog, counters.shed_duplicates), (10 - old, 10 - duplicates));
         assert_eq!(counters.frames_opened, 20 + old + duplicates);
     }
@@ -519,7 +523,7 @@ fn a_forged_batch_spends_nothing_and_a_flood_of_them_is_shed_unopened() {
     }
     let counters = &bench.worker.counters;
     assert_eq!(
-        (counters.rejected_forged, bench.intake.rows.len(), counters.shed_over_credit),
+        (counters.rejected_forged, bench.intake.cells.len(), counters.shed_over_credit),
         (100, 2, 2 * 68)
     );
 }

@@ -3,6 +3,8 @@
 //!
 //! None of it is saved. Devices report again to a new owner.
 
+use std::ops::Range;
+
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower};
@@ -43,6 +45,9 @@ pub struct Headrooms {
     ages: Vec<((u32, u32), u8)>,
     open: Box<[Open; RING as usize]>,
     batches_until: Window,
+    /// By the time last given: the windows that take readings, and how late one can be dated.
+    taken: Range<Window>,
+    latest_ms: u64,
     next_sweep: Window,
     /// Frames opened since windows were last sent.
     opened: usize,
@@ -101,6 +106,7 @@ impl Headrooms {
     #[inline(always)]
     pub fn expect_batches(&mut self, now: Window) {
         self.batches_until = now.plus(BATCHES_LINGER);
+        self.prepare(now, 0);
     }
 
     #[inline(always)]
@@ -108,24 +114,37 @@ impl Headrooms {
         if now < self.batches_until { LiveBatch::WAIT_WINDOWS } else { 0 }
     }
 
-    /// For new readings of one window and interval.
+    /// Call it before [`Self::add`].
     #[inline(always)]
-    pub fn counter(&mut self, window: Window, interval: Interval, now: Window, seats: usize) -> Counter<'_> {
+    pub fn prepare(&mut self, now: Window, seats: usize) {
         self.make_room(seats);
         // One window ahead, since a device's clock may be.
-        let windows = WINDOWS + self.wait_windows(now);
-        let is_open = window.0.wrapping_sub(now.plus(2).minus(windows).0) < windows;
-        let open = is_open.then(|| &mut self.open[(window.0 % RING) as usize]).map(|open| {
-            if open.window != window {
-                *open = Open { window, ..Open::default() };
+        self.taken = now.plus(2).minus(WINDOWS + self.wait_windows(now))..now.plus(2);
+        self.latest_ms = now.end_ms() + MAX_AHEAD_MS;
+    }
+
+    /// Takes a new reading.
+    #[inline(always)]
+    pub fn add(&mut self, head: &ReadingHead, values: &Values) {
+        let reading = self.seats[head.seat.index as usize].on_reading(head, values, self.latest_ms);
+        let (window, eighths) = (head.window(), head.interval.eighths());
+        if !self.taken.contains(&window) {
+            return;
+        }
+        let open = &mut self.open[(window.0 % RING) as usize];
+        if open.window != window {
+            *open = Open { window, ..Open::default() };
+        }
+        open.eighths += u32::from(eighths);
+        if reading.is_current() {
+            let (class, weight) = (&mut open.classes[values.state.class() as usize], i64::from(eighths));
+            open.known_eighths += u32::from(eighths);
+            class.delivered_w +=
+                weight * i64::from(reading.holds_command()) * i64::from(reading.delivered_w());
+            if !reading.is_faulty() {
+                let [up_w, down_w] = reading.offered_w().map(|watts| weight * i64::from(watts));
+                class.offered += power::Headroom { up_w, down_w };
             }
-            open
-        });
-        Counter {
-            open,
-            seats: &mut self.seats,
-            latest_ms: now.end_ms() + MAX_AHEAD_MS,
-            eighths: interval.eighths().into(),
         }
     }
 
@@ -145,35 +164,6 @@ impl Headrooms {
             self.ages.iter_mut().for_each(|(_, sweeps)| *sweeps = sweeps.saturating_sub(1));
             self.seats.iter_mut().for_each(|seat| seat.expire(time));
         }
-    }
-}
-
-pub struct Counter<'a> {
-    open: Option<&'a mut Open>,
-    seats: &'a mut [Latest],
-    /// No reading can be dated later.
-    latest_ms: u64,
-    eighths: i64,
-}
-
-impl Counter<'_> {
-    #[inline(always)]
-    pub fn warm(&self, seat: usize) {
-        prefetch_at(self.seats, seat);
-    }
-
-    #[inline(always)]
-    pub fn add(&mut self, head: &ReadingHead, values: &Values) {
-        let reading = self.seats[head.seat.index as usize].on_reading(head, values, self.latest_ms);
-        let Some(open) = &mut self.open else { return };
-        let known = self.eighths * i64::from(reading.is_current());
-        open.eighths += self.eighths as u32;
-        open.known_eighths += known as u32;
-        let class = &mut open.classes[values.state.class() as usize];
-        let [up_w, down_w] = reading.offered_w().map(|watts| known * i64::from(watts));
-        let sound = i64::from(!reading.is_faulty());
-        class.offered += power::Headroom { up_w: sound * up_w, down_w: sound * down_w };
-        class.delivered_w += known * i64::from(reading.holds_command()) * i64::from(reading.delivered_w());
     }
 }
 
@@ -229,7 +219,8 @@ mod tests {
             let (seat, time_ms) =
                 (Seat { feeder: 0, index: row.seat }, row.window.start_ms() + u64::from(row.offset_ms));
             let head = ReadingHead { seat, time_ms, interval: row.interval, boot: 1, report: 1 };
-            headrooms.counter(row.window, row.interval, now, 11).add(&head, &row.values);
+            headrooms.prepare(now, 11);
+            headrooms.add(&head, &row.values);
         }
         headrooms.send(0, ClusterTime((now.end_ms() + SEND_AFTER_MS) * 1000), &mut due);
         due
@@ -282,7 +273,8 @@ mod tests {
         let (seat, time_ms) = (Seat { feeder: 0, index }, NOW.start_ms() - age_ms);
         let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report };
         let values = Values { power_w, ..row(NOW, index, mode, 7).values };
-        headrooms.counter(head.window(), head.interval, NOW, 10).add(&head, &values);
+        headrooms.prepare(NOW, 10);
+        headrooms.add(&head, &values);
     }
 
     fn load(headrooms: &Headrooms, ended: &[(SeatId, bool)]) -> Load {

@@ -3,6 +3,7 @@
 //! Every reading visits its seat, and every seat is summed ten times a second. So a seat is four words that never
 //! straddle a cache line, and its figures take only 32-bit arithmetic without branches, which the compiler vectorises.
 
+use multiversion::multiversion;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::{Holding, Load};
 use nordlicht_core::message::power::Headroom;
@@ -160,6 +161,7 @@ impl Latest {
 }
 
 /// The sum over a feeder's seats. One that is silent counts only if it `is_taken`.
+#[multiversion(targets = "simd")]
 pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bool) -> Load {
     let (mut load, mut ages_ms, now_ms) = (Load { time, ..Load::default() }, 0, time.ms() as u32);
     for (first, seats) in (0..).step_by(SUMMED_AT_ONCE).zip(seats.chunks(SUMMED_AT_ONCE)) {
@@ -204,7 +206,7 @@ struct Held {
 }
 
 impl Heard {
-    #[inline(never)]
+    #[inline(always)]
     fn among(seats: &[Latest], now_ms: u32) -> Self {
         let mut sums = Self::default();
         for seat in seats {

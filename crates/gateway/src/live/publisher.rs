@@ -191,11 +191,11 @@ impl Stream {
                 return;
             };
             let (before, entries) = (windows.len(), feeders.get(feeder).map(|it| it.ledger.since(*from)));
-            let published = entries.into_iter().flatten().filter(|(_, entry)| entry.published.readings > 0);
+            let published = entries.into_iter().flatten().filter(|(_, entry)| entry.published_readings() > 0);
             windows.extend(published.map(|(window, entry)| FeederWindow {
                 feeder,
                 window,
-                totals: entry.published,
+                totals: entry.published(),
             }));
             *room = room.saturating_sub(windows.len() - before);
             *next += 1;

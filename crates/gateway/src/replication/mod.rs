@@ -32,7 +32,9 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 pub struct PendingAcks {
     pub feeder: FeederId,
     pub receipts: Receipts,
-    /// The totals that the batch's marks stand for.
+    /// The readings that each of the batch's marks stands for.
+    pub counts: Vec<(Window, u32)>,
+    /// The totals of those that it publishes if the copy agrees.
     pub totals: Vec<(Window, Totals)>,
     /// The windows of its new readings, in rising order.
     pub fresh: Vec<Window>,

@@ -1,8 +1,10 @@
 //! A column of integers as bytes: groups of 64, each packed to the width of its own range.
 
 use bitpacking::{BitPacker, BitPacker1x};
+use multiversion::multiversion;
 
 use super::Damage;
+use super::plane::seats_of;
 use super::varint::{self, Input};
 
 const GROUP: usize = 64;
@@ -10,6 +12,7 @@ const PACK: usize = BitPacker1x::BLOCK_LEN;
 /// A group's first byte is a width in bits, or this plus a count of values that are not zero.
 const SPARSE: u8 = 64;
 
+#[multiversion(targets = "simd")]
 pub fn write(values: &[i32], out: &mut Vec<u8>) {
     let mut base = 0;
     for group in values.chunks(GROUP) {
@@ -39,11 +42,13 @@ pub fn estimate(values: &[i32]) -> usize {
     values.chunks(GROUP).map(len).sum()
 }
 
+#[inline(always)]
 fn count_set(group: &[i32]) -> u32 {
     group.iter().map(|&value| u32::from(value != 0)).sum()
 }
 
 /// The least value, and the bits that the others need above it.
+#[inline(always)]
 fn range(group: &[i32]) -> (i32, u8) {
     let (min, max) =
         group.iter().fold((i32::MAX, i32::MIN), |(min, max), &value| (min.min(value), max.max(value)));
@@ -58,14 +63,18 @@ fn packed_len(count: usize, width: u8) -> usize {
     (count * usize::from(width)).div_ceil(8)
 }
 
+#[inline(always)]
 fn write_sparse(group: &[i32], set: u8, out: &mut Vec<u8>) {
     out.push(SPARSE + set);
-    for (position, &value) in group.iter().enumerate().filter(|(_, value)| **value != 0) {
+    let positions =
+        (0..).zip(group).fold(0, |bits, (at, &value): (u64, _)| bits | u64::from(value != 0) << at);
+    for position in seats_of(0, positions) {
         out.push(position as u8);
-        varint::put_signed(out, value.into());
+        varint::put_signed(out, group[position as usize].into());
     }
 }
 
+#[inline(always)]
 fn write_packed(group: &[i32], base: i32, width: u8, out: &mut Vec<u8>) {
     let mut above = [0; GROUP];
     for (above, value) in above.iter_mut().zip(group) {
@@ -77,6 +86,11 @@ fn write_packed(group: &[i32], base: i32, width: u8, out: &mut Vec<u8>) {
     }
     // Values are packed from the lowest bit up, so a short group's padding is a suffix.
     out.extend_from_slice(&packed[..packed_len(group.len(), width)]);
+}
+
+/// Whether the next column has only zeroes.
+pub fn is_zero(input: Input, count: usize) -> bool {
+    input.0.get(..count.div_ceil(GROUP)).is_some_and(|groups| groups.iter().all(|first| *first == SPARSE))
 }
 
 /// Replaces `values` with the next column.

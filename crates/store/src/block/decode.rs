@@ -61,9 +61,10 @@ impl Block {
     /// Each row's interval, or none if all are 200 ms. It reads one column, which is a byte for 64 others.
     pub fn intervals(&self) -> Vec<Interval> {
         let (mut input, mut timing) = (Input(&self.bytes[self.planes.end..]), Vec::new());
-        let read = input
-            .varint::<usize>()
-            .and_then(|_| column::read(&mut input, self.readings as usize, &mut timing));
+        if input.varint::<usize>().is_err() || column::is_zero(input, self.readings as usize) {
+            return Vec::new();
+        }
+        let read = column::read(&mut input, self.readings as usize, &mut timing);
         if read.is_err() || timing.iter().fold(0, |all, timing| all | timing) & 3 == 0 {
             return Vec::new();
         }
@@ -101,6 +102,7 @@ impl Block {
         let mut later = columns.power_change.iter().zip(&columns.state_change);
         let mut history = History::default();
         history.reset(self.readings as usize);
+        let mut history = history.places();
         for plane in self.planes() {
             let place = plane.place();
             for (word, bits) in plane.words() {

@@ -1,103 +1,82 @@
-//! Sorting rows by (window, slot, seat) in one pass, by giving every seat of every plane a cell.
+//! Sorting cells by (window, slot, seat) in one pass, by giving every seat of every plane a place.
 
-use nordlicht_wire::{Interval, Values, WINDOW_MS, Window};
+use nordlicht_wire::{WINDOW_MS, Window};
 
-use super::plane::SEATS;
-use crate::{Row, Span};
+use super::Cell;
+use crate::Span;
 
 const PLACES: usize = Span::WINDOWS as usize * 8;
 const UNUSED: u32 = u32::MAX;
 
-/// What a row says beyond its position.
-#[derive(Clone, Copy, Default)]
-pub struct Cell {
-    pub values: Values,
-    pub offset_ms: u8,
-    pub interval: Interval,
-}
-
-impl From<&Row> for Cell {
-    #[inline]
-    fn from(row: &Row) -> Self {
-        Self { values: row.values, offset_ms: row.offset_ms, interval: row.interval }
-    }
-}
-
 /// A plane's number in its span: 8 times the window's position, plus the slot.
-#[inline]
-pub fn place(row: &Row, first: Window) -> usize {
-    let window = row.window.0.wrapping_sub(first.0);
+#[inline(always)]
+pub fn place(cell: Cell, first: Window) -> usize {
+    let window = cell.window().0.wrapping_sub(first.0);
     assert!(
-        window < Span::WINDOWS && u64::from(row.offset_ms) < WINDOW_MS,
+        window < Span::WINDOWS && u64::from(cell.offset_ms()) < WINDOW_MS,
         "a row lies outside its span or window"
     );
-    window as usize * 8 + usize::from(row.slot())
+    window as usize * 8 + usize::from(cell.slot())
 }
 
 #[derive(Default)]
 pub struct Grid {
-    /// Each place's first cell, or `UNUSED`.
+    /// Where each place's plane starts, or `UNUSED`.
     starts: Vec<u32>,
     places: Vec<usize>,
-    /// Cells in a plane: a multiple of 64.
+    /// Seats in a plane: a multiple of 64.
     width: usize,
-    /// Which cells are filled. The others keep what earlier blocks left.
+    /// Which seats of each plane have a cell. The others' indexes are what earlier blocks left.
     bitmap: Vec<u64>,
-    cells: Vec<Cell>,
+    indexes: Vec<u32>,
 }
 
 impl Grid {
-    /// False if the rows are too thinly spread for a grid to be worth its memory, or two have one cell.
-    pub fn fill(&mut self, rows: &[Row], first: Window) -> bool {
-        // This pass also brings the rows into the cache, much faster than scattering them would.
-        let last_seat = rows.iter().map(|row| row.seat).max().unwrap_or(0);
-        assert!(last_seat < SEATS, "a seat beyond 24 bits");
-        self.width = (last_seat as usize + 1).next_multiple_of(64);
+    /// The cells are of so many `seats`. False if they are too thinly spread for a grid to be worth its memory, or two
+    /// have one position.
+    pub fn fill(&mut self, cells: &[Cell], first: Window, seats: usize) -> bool {
+        self.width = seats.next_multiple_of(64);
         self.starts.resize(PLACES, UNUSED);
         self.places.drain(..).for_each(|place| self.starts[place] = UNUSED);
         self.bitmap.clear();
-        let most_cells = (8 * rows.len()).max(1 << 20).min(256 * rows.len());
+        let most = (8 * cells.len()).max(1 << 20).min(256 * cells.len());
 
-        let mut rest = rows;
-        while let Some(row) = rest.first() {
+        let mut done = 0;
+        while let Some(&cell) = cells.get(done) {
             let start = self.bitmap.len() * 64;
-            if start + self.width > most_cells {
+            if start + self.width > most {
                 return false;
             }
-            self.starts[place(row, first)] = start as u32;
-            self.places.push(place(row, first));
+            self.starts[place(cell, first)] = start as u32;
+            self.places.push(place(cell, first));
             self.bitmap.resize((start + self.width) / 64, 0);
-            self.cells.resize(self.cells.len().max(start + self.width), Cell::default());
-            rest = &rest[self.scatter(rest, first)..];
+            self.indexes.resize(self.indexes.len().max(start + self.width), 0);
+            done = self.scatter(cells, done, first);
         }
         self.places.sort_unstable();
-        self.readings() == rows.len()
+        self.bitmap.iter().map(|word| word.count_ones() as usize).sum::<usize>() == cells.len()
     }
 
-    /// Stops at the first row whose plane has no cells yet, and returns how many came before it.
-    fn scatter(&mut self, rows: &[Row], first: Window) -> usize {
+    /// Stops at the first cell whose plane has no room yet, and returns its index.
+    fn scatter(&mut self, cells: &[Cell], from: usize, first: Window) -> usize {
         let (starts, bitmap) = (&self.starts[..PLACES], &mut self.bitmap[..]);
-        let cells = &mut self.cells[..bitmap.len() * 64];
-        for (done, row) in rows.iter().enumerate() {
-            let index = starts[place(row, first)] as usize + row.seat as usize;
-            if index >= cells.len() {
-                return done;
+        let indexes = &mut self.indexes[..bitmap.len() * 64];
+        for (index, &cell) in (from..).zip(&cells[from..]) {
+            let at = starts[place(cell, first)] as usize + cell.seat() as usize;
+            if at >= indexes.len() {
+                return index;
             }
-            bitmap[index / 64] |= 1 << (index % 64);
-            cells[index] = row.into();
+            bitmap[at / 64] |= 1 << (at % 64);
+            indexes[at] = index as u32;
         }
-        rows.len()
+        cells.len()
     }
 
-    /// In order: each plane's place, its seat bitmap, and its cells by seat.
-    pub fn planes(&self) -> impl ExactSizeIterator<Item = (usize, &[u64], &[Cell])> {
+    /// In order: each plane's place, its seat bitmap, and by seat the indexes of its cells.
+    pub fn planes(&self) -> impl ExactSizeIterator<Item = (usize, &[u64], &[u32])> {
         self.places.iter().map(|&place| {
             let start = self.starts[place] as usize;
-            (place, &self.bitmap[start / 64..][..self.width / 64], &self.cells[start..][..self.width])
+            (place, &self.bitmap[start / 64..][..self.width / 64], &self.indexes[start..][..self.width])
         })
-    }
-
-    pub fn readings(&self) -> usize {
-        self.bitmap.iter().map(|word| word.count_ones() as usize).sum()
     }
 }

@@ -20,6 +20,16 @@ impl History {
     }
 
     #[inline]
+    pub fn places(&mut self) -> Places<'_> {
+        Places(&mut self.0)
+    }
+}
+
+/// A loop keeps this in registers.
+pub struct Places<'a>(&'a mut [Previous]);
+
+impl Places<'_> {
+    #[inline]
     pub fn at(&mut self, seat: SeatId) -> &mut Previous {
         let mask = self.0.len() - 1;
         &mut self.0[seat as usize & mask]

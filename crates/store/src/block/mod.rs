@@ -1,5 +1,6 @@
 //! A block: some readings of one feeder and one span, in columns, with a checksum.
 
+mod cell;
 mod column;
 mod decode;
 mod encode;
@@ -13,6 +14,7 @@ pub(crate) mod varint;
 use std::ops::Range;
 
 use bytes::Bytes;
+pub use cell::Cell;
 pub use encode::Encoder;
 use nordlicht_wire::{FeederId, SeatId, Window};
 use packed::Unpacker;
@@ -49,6 +51,7 @@ pub struct Block {
     feeder: FeederId,
     span: Span,
     readings: u32,
+    windows: Range<Window>,
     /// Where the planes are. The columns follow them.
     planes: Range<usize>,
 }
@@ -116,7 +119,7 @@ impl Block {
         let (feeder, span) = (input.varint()?, Span(input.varint()?));
         let count: u32 = input.varint()?;
         let start = bytes.len() - input.0.len();
-        let (mut readings, mut previous) = (0u32, None);
+        let (mut readings, mut previous, mut windows) = (0u32, None, Range::default());
         for _ in 0..count {
             let plane = Plane::read(&mut input, span)?;
             let place = Some((plane.window, plane.slot));
@@ -125,9 +128,10 @@ impl Block {
             }
             readings = readings.checked_add(plane.totals.readings).ok_or(Damage::Malformed)?;
             previous = place;
+            widen(&mut windows, plane.window);
         }
         let planes = start..bytes.len() - input.0.len();
-        Ok(Self { bytes, feeder, span, readings, planes })
+        Ok(Self { bytes, feeder, span, readings, windows, planes })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -154,14 +158,18 @@ impl Block {
 
     /// From its first window to its last.
     pub fn windows(&self) -> Range<Window> {
-        let mut windows = self.planes().map(|plane| plane.window);
-        windows.next().map_or_else(Range::default, |first| first..windows.last().unwrap_or(first).plus(1))
+        self.windows.clone()
     }
 
     /// It covers all that its readings say, and adds over disjoint sets.
     pub fn fingerprint(&self) -> u64 {
         self.planes().fold(0, |sum, plane| sum.wrapping_add(plane.fingerprint))
     }
+}
+
+/// Adds the window of a block's next plane.
+fn widen(windows: &mut Range<Window>, window: Window) {
+    *windows = if windows.is_empty() { window } else { windows.start }..window.plus(1);
 }
 
 /// A block's values, each column in the order of its planes and their seats.

@@ -6,7 +6,6 @@ use nordlicht_core::roster::SeatTable;
 use nordlicht_wire::{FeederId, Join, Key, Kind, LiveBatch, MasterKeys, Reading, Seat};
 
 use crate::counters::Counters;
-use crate::feeder::Bit;
 use crate::intake::admission::shed;
 
 /// Strays opened in one tick, over all feeders. Each costs a key derivation too.
@@ -71,7 +70,7 @@ impl Strays {
         if genuine && kind == Kind::Join && table.holder(seat.index).is_some() {
             let seats = self.joins.entry(seat.feeder).or_default();
             seats.resize(seats.len().max(table.seats().div_ceil(64) as usize), 0);
-            Bit::of(seats, seat.index).claim();
+            seats[seat.index as usize / 64] |= 1 << (seat.index % 64);
         }
         proof.ok().map(|((), (key, _))| key)
     }

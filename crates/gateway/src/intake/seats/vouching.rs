@@ -36,6 +36,10 @@ impl Vouched {
         }
     }
 
+    pub fn all_until(&self) -> Window {
+        self.all_until
+    }
+
     #[inline]
     pub fn covers_all(&self, window: Window) -> bool {
         window < self.all_until

@@ -1,0 +1,278 @@
+//! What a ledger has of one window. A gateway keeps a million of these, so each takes one cache line.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use nordlicht_core::Totals;
+use nordlicht_core::totals::Planes;
+use nordlicht_store::Plane;
+use nordlicht_wire::{Interval, SeatId};
+
+use super::intervals::Intervals;
+
+#[derive(Clone, Debug, Default)]
+#[repr(align(64))]
+pub struct Entry {
+    /// For each slot in turn, a bit for each seat.
+    words: Box<[u64]>,
+    /// The words of one slot.
+    width: u32,
+    pub(super) readings: u32,
+    pub(super) fingerprint: u64,
+    published_readings: u32,
+    sums: Stored,
+    unusual: Option<Box<Unusual>>,
+}
+
+const _: () = assert!(size_of::<Entry>() == 64);
+
+#[derive(Clone, Debug, Default)]
+struct Unusual {
+    intervals: Intervals,
+    /// The seats with two readings in a slot, or with two intervals.
+    conflicts: BTreeSet<SeatId>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Sums {
+    planes: Planes,
+    published: Totals,
+}
+
+#[derive(Clone, Debug)]
+enum Stored {
+    Plain(Box<Sums>),
+    /// In a fifth of the room. No bytes stand for no readings.
+    Packed(Box<[u8]>),
+}
+
+impl Default for Stored {
+    fn default() -> Self {
+        Self::Packed(Box::default())
+    }
+}
+
+impl Entry {
+    /// A slot's bits. Seats beyond them have no reading.
+    #[inline]
+    pub fn bits(&self, slot: u8) -> &[u64] {
+        self.words.get(self.range(slot)).unwrap_or_default()
+    }
+
+    /// A slot's bits for at least so many seats.
+    #[inline]
+    fn bits_mut(&mut self, slot: u8, seats: usize) -> &mut [u64] {
+        if self.bits(slot).len() < seats.div_ceil(64) {
+            self.grow(slot.into(), seats.div_ceil(64));
+        }
+        let range = self.range(slot);
+        &mut self.words[range]
+    }
+
+    #[inline]
+    fn range(&self, slot: u8) -> Range<usize> {
+        usize::from(slot) * self.width()..(usize::from(slot) + 1) * self.width()
+    }
+
+    #[inline(always)]
+    fn width(&self) -> usize {
+        self.width as usize
+    }
+
+    #[inline(always)]
+    pub(super) fn word(&self, slot: u8, index: usize) -> u64 {
+        let word = self.words.get(usize::from(slot) * self.width() + index);
+        word.filter(|_| index < self.width()).copied().unwrap_or(0)
+    }
+
+    #[inline(always)]
+    pub fn has(&self, slot: u8, seat: SeatId) -> bool {
+        self.word(slot, seat as usize / 64) >> (seat % 64) & 1 != 0
+    }
+
+    #[cold]
+    fn grow(&mut self, slot: usize, width: usize) {
+        let (slots, width) = (self.slots().max(slot + 1), width.max(self.width()));
+        let mut words = vec![0; slots * width];
+        for (new, old) in words.chunks_mut(width).zip(self.words.chunks(self.width().max(1))) {
+            new[..old.len()].copy_from_slice(old);
+        }
+        (self.words, self.width) = (words.into(), width as u32);
+    }
+
+    /// The bits of each slot that has room.
+    #[inline]
+    pub fn slot_bits(&self) -> impl Iterator<Item = &[u64]> {
+        self.words.chunks(self.width().max(1))
+    }
+
+    fn slots(&self) -> usize {
+        self.words.len() / self.width().max(1)
+    }
+
+    /// A word of the seats that have a reading in any slot.
+    pub fn seen(&self, index: usize) -> u64 {
+        self.slot_bits().filter_map(|bits| bits.get(index)).fold(0, |seen, word| seen | word)
+    }
+
+    /// The word for a reading at 200 ms, if setting its bit is all that [`Self::claim`] would do.
+    #[inline(always)]
+    pub(super) fn usual_word(&mut self, seat: SeatId) -> Option<&mut u64> {
+        // Only short intervals give a window a second slot.
+        self.words.get_mut(seat as usize / 64).filter(|_| self.unusual.is_none())
+    }
+
+    /// See [`super::Ledger::claim`].
+    #[inline]
+    pub(super) fn claim(&mut self, slot: u8, seat: SeatId, interval: Interval, seats: usize) -> bool {
+        if self.has(slot, seat) || !self.allows(slot, seat, interval) {
+            return false;
+        }
+        self.bits_mut(slot, seats)[seat as usize / 64] |= 1 << (seat % 64);
+        self.note(seat, interval);
+        true
+    }
+
+    /// Whether a reading has the interval of its seat's others. One at 200 ms is noted only by its bit in the first slot.
+    #[inline]
+    fn allows(&self, slot: u8, seat: SeatId, interval: Interval) -> bool {
+        match self.unusual.as_ref().and_then(|it| it.intervals.of(seat)) {
+            Some(noted) => noted == interval,
+            None => slot == 0 || !self.has(0, seat),
+        }
+    }
+
+    #[inline]
+    fn note(&mut self, seat: SeatId, interval: Interval) {
+        if interval != Interval::Ms200 {
+            let seats = self.width() * 64;
+            self.unusual.get_or_insert_default().intervals.note(seat, interval, seats);
+        }
+    }
+
+    /// Takes one of `intervals` for each of the plane's seats. There need be none if all are 200 ms.
+    pub(super) fn set_bits(
+        &mut self,
+        plane: &Plane,
+        intervals: &mut impl ExactSizeIterator<Item = Interval>,
+    ) {
+        let Some((last, _)) = plane.words().last() else { return };
+        let mut conflicts = Vec::new();
+        if plane.words().any(|(index, bits)| bits & self.word(plane.slot, index) != 0) {
+            conflicts.extend(plane.seats().filter(|seat| self.has(plane.slot, *seat)));
+        }
+        let held = self.bits_mut(plane.slot, (last + 1) * 64);
+        plane.words().for_each(|(index, bits)| held[index] |= bits);
+        if intervals.len() > 0 || self.unusual.is_some() {
+            for seat in plane.seats() {
+                let interval = intervals.next().unwrap_or_default();
+                conflicts.extend((!self.allows(plane.slot, seat, interval)).then_some(seat));
+                self.note(seat, interval);
+            }
+        }
+        if !conflicts.is_empty() || plane.slot > 0 {
+            self.unusual.get_or_insert_default().conflicts.extend(conflicts);
+        }
+    }
+
+    pub(super) fn add_sums(&mut self, plane: &Plane) {
+        self.sums_mut().planes.add(plane.slot, plane.totals);
+        self.readings = self.readings.wrapping_add(plane.totals.readings);
+        self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
+    }
+
+    pub fn totals(&self) -> Totals {
+        let conflicts = self.unusual.as_ref().map(|it| it.conflicts.len() as u32);
+        let devices = match conflicts {
+            None => self.readings,
+            Some(_) => (0..self.width()).map(|index| self.seen(index).count_ones()).sum(),
+        };
+        Totals { conflicts: conflicts.unwrap_or(0), ..self.sums().planes.totals(devices) }
+    }
+
+    /// The newest totals known to have been on two disks.
+    pub fn published(&self) -> Totals {
+        self.sums().published
+    }
+
+    pub fn published_readings(&self) -> u32 {
+        self.published_readings
+    }
+
+    pub fn is_published(&self) -> bool {
+        self.published_readings == self.readings
+    }
+
+    /// False if they are no news.
+    pub fn publish(&mut self, totals: Totals) -> bool {
+        let is_news = totals.readings > self.published_readings;
+        if is_news {
+            (self.sums_mut().published, self.published_readings) = (totals, totals.readings);
+        }
+        is_news
+    }
+
+    /// Forgets all but what was published.
+    pub(super) fn clear(&mut self) {
+        let published = std::mem::take(self).published();
+        self.publish(published);
+    }
+
+    /// For a window that is unlikely to change again.
+    pub(super) fn pack(&mut self) {
+        if let Stored::Plain(sums) = &self.sums {
+            // An owner has usually published all, and a copy nothing.
+            let published = Some(sums.published).filter(|it| it.readings > 0 && it != sums.planes.sums());
+            let bytes = postcard::to_extend(&(sums.planes, published), Vec::with_capacity(256));
+            self.sums = Stored::Packed(bytes.expect("sums have a postcard encoding")[..].into());
+        }
+    }
+
+    fn sums(&self) -> Cow<'_, Sums> {
+        match &self.sums {
+            Stored::Plain(sums) => Cow::Borrowed(sums),
+            Stored::Packed(bytes) if bytes.is_empty() => Cow::default(),
+            Stored::Packed(bytes) => {
+                let (planes, published): (Planes, Option<Totals>) =
+                    postcard::from_bytes(bytes).expect("they were packed here");
+                let usual = if self.published_readings > 0 { *planes.sums() } else { Totals::default() };
+                Cow::Owned(Sums { planes, published: published.unwrap_or(usual) })
+            }
+        }
+    }
+
+    fn sums_mut(&mut self) -> &mut Sums {
+        if let Stored::Packed(_) = self.sums {
+            self.sums = Stored::Plain(Box::new(self.sums().into_owned()));
+        }
+        let Stored::Plain(sums) = &mut self.sums else { unreachable!("they were just unpacked") };
+        sums
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_store::{Encoder, Row};
+    use nordlicht_wire::Values;
+
+    use super::*;
+
+    #[test]
+    fn packing_changes_no_totals_whatever_was_published() {
+        let values = Values { power_w: -700, frequency_mhz: 50_010, ..Values::default() };
+        for published_after in 0..5 {
+            let mut entry = Entry::default();
+            for (step, (seat, offset_ms)) in [(0, 0), (70, 0), (70, 100), (3, 100)].into_iter().enumerate() {
+                let row = Row { seat, offset_ms, interval: Interval::Ms100, values, ..Row::default() };
+                assert!(entry.claim(row.slot(), seat, row.interval, 100));
+                Encoder::default().encode(0, &[row]).planes().for_each(|plane| entry.add_sums(&plane));
+                assert!(step != published_after || entry.publish(entry.totals()));
+                let before = (entry.totals(), entry.published());
+                entry.pack();
+                assert_eq!((entry.totals(), entry.published()), before);
+                assert_eq!(before.0.readings as usize, step + 1);
+            }
+        }
+    }
+}
