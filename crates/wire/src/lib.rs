@@ -39,7 +39,7 @@ pub use headroom::{Connection, Headroom, HeadroomReport, ScaledHeadroom};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey, MasterKeys};
 pub use live_batch::LiveBatch;
-pub use reading::{Body, Class, Mode, Reading, ReadingHead, SlowReading, State, Values};
+pub use reading::{Class, Mode, Reading, ReadingHead, SlowReading, State, Values};
 pub use route::{Join, Route, Servers};
 pub use session::{Claim, Hello, HelloHead, Meter, Place, Ticket, Wait, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};

@@ -249,6 +249,11 @@ impl Reading {
         frame[0] & 0xF0 == Kind::Reading as u8
     }
 
+    #[inline(always)]
+    pub fn is_one_at(frame: &[u8; Self::LEN], interval: Interval) -> bool {
+        frame[0] & 0xF3 == Kind::Reading as u8 | interval as u8
+    }
+
     /// The header, not yet authenticated.
     #[inline]
     pub fn head_of(frame: &[u8; Self::LEN]) -> ReadingHead {
@@ -264,26 +269,9 @@ impl Reading {
     /// Authenticates a frame that is known to be a reading, and gives its values.
     #[inline(always)]
     pub fn open_values(frame: &[u8; Self::LEN], key: &Key) -> Result<Values, Rejected> {
-        let mut body = Body::default();
-        Self::open_body(frame, key, &mut body).map(|()| body.values())
-    }
-
-    /// The same in two steps. Many frames open sooner if no value is read in between.
-    #[inline(always)]
-    pub fn open_body(frame: &[u8; Self::LEN], key: &Key, body: &mut Body) -> Result<(), Rejected> {
-        let mut bytes = [0; 8];
-        open_body(key, frame, &mut bytes[..Self::BODY]).map(|()| body.0 = bytes)
-    }
-}
-
-/// The decrypted body of a [`Reading`].
-#[derive(Clone, Copy, Default)]
-pub struct Body([u8; 8]);
-
-impl Body {
-    #[inline(always)]
-    pub fn values(&self) -> Values {
-        Values::read(&mut Reader(&self.0))
+        let mut body = [0; Self::BODY];
+        open_body(key, frame, &mut body)?;
+        Ok(Values::read(&mut Reader(&body)))
     }
 }
 

@@ -56,7 +56,7 @@ impl Default for Stored {
 impl Entry {
     /// A slot's bits. Seats beyond them have no reading.
     #[inline]
-    pub fn bits(&self, slot: u8) -> &[u64] {
+    pub(super) fn bits(&self, slot: u8) -> &[u64] {
         self.words.get(self.range(slot)).unwrap_or_default()
     }
 
@@ -101,6 +101,12 @@ impl Entry {
         (self.words, self.width) = (words.into(), width as u32);
     }
 
+    /// Starts loading its first bits.
+    #[inline]
+    pub fn warm(&self) {
+        nordlicht_runtime::prefetch_all(&self.words[..self.words.len().min(32)]);
+    }
+
     /// The bits of each slot that has room.
     #[inline]
     pub fn slot_bits(&self) -> impl Iterator<Item = &[u64]> {
@@ -116,39 +122,25 @@ impl Entry {
         self.slot_bits().filter_map(|bits| bits.get(index)).fold(0, |seen, word| seen | word)
     }
 
-    /// The word for a reading at 200 ms, if setting its bit is all that [`Self::claim`] would do.
+    /// See [`super::Ledger::claims`].
     #[inline(always)]
-    pub(super) fn usual_word(&mut self, seat: SeatId) -> Option<&mut u64> {
-        // Only short intervals give a window a second slot.
-        self.words.get_mut(seat as usize / 64).filter(|_| self.unusual.is_none())
-    }
-
-    /// See [`super::Ledger::claim`].
-    #[inline]
-    pub(super) fn claim(&mut self, slot: u8, seat: SeatId, interval: Interval, seats: usize) -> bool {
-        if self.has(slot, seat) || !self.allows(slot, seat, interval) {
-            return false;
+    pub(super) fn claims(
+        &mut self,
+        (slot, interval): (u8, Interval),
+        seats: usize,
+        grow: bool,
+    ) -> Option<Claims<'_>> {
+        let lacks_intervals = interval != Interval::Ms200 && self.unusual.is_none();
+        if lacks_intervals || self.bits(slot).len() < seats.div_ceil(64) {
+            grow.then(|| self.bits_mut(slot, seats))?;
+            if lacks_intervals {
+                self.unusual = Some(Box::default());
+            }
         }
-        self.bits_mut(slot, seats)[seat as usize / 64] |= 1 << (seat % 64);
-        self.note(seat, interval);
-        true
-    }
-
-    /// Whether a reading has the interval of its seat's others. One at 200 ms is noted only by its bit in the first slot.
-    #[inline]
-    fn allows(&self, slot: u8, seat: SeatId, interval: Interval) -> bool {
-        match self.unusual.as_ref().and_then(|it| it.intervals.of(seat)) {
-            Some(noted) => noted == interval,
-            None => slot == 0 || !self.has(0, seat),
-        }
-    }
-
-    #[inline]
-    fn note(&mut self, seat: SeatId, interval: Interval) {
-        if interval != Interval::Ms200 {
-            let seats = self.width() * 64;
-            self.unusual.get_or_insert_default().intervals.note(seat, interval, seats);
-        }
+        let Range { start, end } = self.range(slot);
+        let (earlier, bits) = self.words[..end].split_at_mut(start);
+        let intervals = self.unusual.as_mut().map(|it| &mut it.intervals);
+        Some(Claims { bits, earlier, interval, intervals })
     }
 
     /// Takes one of `intervals` for each of the plane's seats. There need be none if all are 200 ms.
@@ -167,11 +159,12 @@ impl Entry {
         if intervals.len() > 0 || self.unusual.is_some() {
             for seat in plane.seats() {
                 let interval = intervals.next().unwrap_or_default();
-                conflicts.extend((!self.allows(plane.slot, seat, interval)).then_some(seat));
-                self.note(seat, interval);
+                let mut claims = self.claims((plane.slot, interval), 0, true).expect("it may grow");
+                conflicts.extend((!claims.fits(seat)).then_some(seat));
+                claims.claim(seat);
             }
         }
-        if !conflicts.is_empty() || plane.slot > 0 {
+        if !conflicts.is_empty() {
             self.unusual.get_or_insert_default().conflicts.extend(conflicts);
         }
     }
@@ -185,8 +178,8 @@ impl Entry {
     pub fn totals(&self) -> Totals {
         let conflicts = self.unusual.as_ref().map(|it| it.conflicts.len() as u32);
         let devices = match conflicts {
-            None => self.readings,
-            Some(_) => (0..self.width()).map(|index| self.seen(index).count_ones()).sum(),
+            None if self.slots() <= 1 => self.readings,
+            _ => (0..self.width()).map(|index| self.seen(index).count_ones()).sum(),
         };
         Totals { conflicts: conflicts.unwrap_or(0), ..self.sums().planes.totals(devices) }
     }
@@ -251,6 +244,39 @@ impl Entry {
     }
 }
 
+/// One slot of a window, for readings at one interval. It has room for all seats.
+pub struct Claims<'a> {
+    bits: &'a mut [u64],
+    /// Those of the earlier slots.
+    earlier: &'a [u64],
+    interval: Interval,
+    intervals: Option<&'a mut Intervals>,
+}
+
+impl Claims<'_> {
+    #[inline(always)]
+    pub fn is_free(&self, seat: SeatId) -> bool {
+        self.bits[seat as usize / 64] >> (seat % 64) & 1 == 0 && self.fits(seat)
+    }
+
+    /// Whether the seat's other readings have this interval. One at 200 ms shows only by its bit in the first slot.
+    #[inline(always)]
+    fn fits(&self, seat: SeatId) -> bool {
+        self.intervals.as_ref().is_none_or(|intervals| match intervals.of(seat) {
+            Some(noted) => noted == self.interval,
+            None => self.earlier.get(seat as usize / 64).is_none_or(|word| word >> (seat % 64) & 1 == 0),
+        })
+    }
+
+    #[inline(always)]
+    pub fn claim(&mut self, seat: SeatId) {
+        self.bits[seat as usize / 64] |= 1 << (seat % 64);
+        if let Some(intervals) = self.intervals.as_mut().filter(|_| self.interval != Interval::Ms200) {
+            intervals.note(seat, self.interval, self.bits.len() * 64);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use nordlicht_store::{Encoder, Row};
@@ -265,7 +291,7 @@ mod tests {
             let mut entry = Entry::default();
             for (step, (seat, offset_ms)) in [(0, 0), (70, 0), (70, 100), (3, 100)].into_iter().enumerate() {
                 let row = Row { seat, offset_ms, interval: Interval::Ms100, values, ..Row::default() };
-                assert!(entry.claim(row.slot(), seat, row.interval, 100));
+                entry.claims((row.slot(), row.interval), 100, true).unwrap().claim(seat);
                 Encoder::default().encode(0, &[row]).planes().for_each(|plane| entry.add_sums(&plane));
                 assert!(step != published_after || entry.publish(entry.totals()));
                 let before = (entry.totals(), entry.published());

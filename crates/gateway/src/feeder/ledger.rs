@@ -6,9 +6,9 @@
 use nordlicht_core::message::copy::Mark;
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Encoder, Gain, Row, Span};
-use nordlicht_wire::{Interval, ReadingHead, SeatId, Stretch, Window};
+use nordlicht_wire::{ReadingHead, SeatId, Stretch, Window};
 
-use super::entry::Entry;
+use super::entry::{Claims, Entry};
 
 /// The newest spans still change, so their sums are not packed.
 const PLAIN_SPANS: usize = 2;
@@ -81,28 +81,16 @@ impl Ledger {
         self.get(head.window()).is_some_and(|entry| entry.has(head.slot(), head.seat.index))
     }
 
-    /// Takes the slot of an authentic reading, on a feeder of so many seats. False if it is taken, or the seat has
-    /// another interval in that window. The sums of what is claimed follow with [`Self::add_own`].
+    /// The slot of readings like this one, on a feeder of so many seats. `None` if it has no room for them, and may not
+    /// `grow`. The sums of what is claimed follow with [`Self::add_own`].
     #[inline(always)]
-    pub fn claim(&mut self, head: &ReadingHead, seats: usize) -> bool {
-        let (seat, bit) = (head.seat.index, 1 << (head.seat.index % 64));
-        if let (Interval::Ms200, (Ok(index), place)) = (head.interval, self.find(head.window()))
-            && let Some(word) = self.spans[index].1[place].usual_word(seat)
-        {
-            return std::mem::replace(word, *word | bit) & bit == 0;
-        }
-        self.claim_any(head.window(), head.slot(), (seat, head.interval), seats)
-    }
-
-    #[inline(never)]
-    fn claim_any(
-        &mut self,
-        window: Window,
-        slot: u8,
-        (seat, interval): (SeatId, Interval),
-        seats: usize,
-    ) -> bool {
-        self.entry(window).claim(slot, seat, interval, seats)
+    pub fn claims(&mut self, head: &ReadingHead, seats: usize, grow: bool) -> Option<Claims<'_>> {
+        let entry = match self.find(head.window()) {
+            (Ok(index), place) => &mut self.spans[index].1[place],
+            _ if grow => self.entry(head.window()),
+            _ => return None,
+        };
+        entry.claims((head.slot(), head.interval), seats, grow)
     }
 
     /// Starts loading the list of spans. Each step of warming needs what the one before has loaded.
@@ -239,7 +227,7 @@ mod tests {
 
     use nordlicht_core::disk::MemoryDisk;
     use nordlicht_store::{Store, count};
-    use nordlicht_wire::Values;
+    use nordlicht_wire::{Interval, Values};
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 

@@ -382,7 +382,13 @@ mod tests {
         let readings = [(0, 3, 100, 0), (0, 3, 101, 5), (0, 4, 100, 0), (0, 4, 900, 0), (2, 70, 7, 0)];
         for (feeder, seat, window, slot) in readings {
             let interval = nordlicht_wire::Interval::Ms25;
-            feeders.of(feeder).ledger.entry(Window(window)).claim(slot, seat, interval, seat as usize + 1);
+            feeders
+                .of(feeder)
+                .ledger
+                .entry(Window(window))
+                .claims((slot, interval), seat as usize + 1, true)
+                .unwrap()
+                .claim(seat);
         }
         let ends = [(0, 3, 20_400), (0, 4, 180_200), (2, 70, 1600)];
         let ends = ends.map(|(feeder, index, ms)| (Seat { feeder, index }, ms));

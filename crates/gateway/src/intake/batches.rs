@@ -2,16 +2,20 @@
 
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::query::Cause;
-use nordlicht_wire::LiveBatch;
+use nordlicht_runtime::prefetch_at;
+use nordlicht_wire::{LiveBatch, Reading};
 
 use super::{Context, Intake, LOOK_AHEAD};
-use crate::intake::readings::Taking;
+use crate::intake::admission::Admission;
 
 /// A feeder stops batching above the first share of its limit, and starts again under the second. Its load is then
 /// exact by the time that a limit binds, unless it jumps there, and jumps are sent at once.
 const NEAR_LIMIT: [f64; 2] = [0.8, 0.7];
 /// A device may keep a change of so many watts to itself, however little it draws.
 const UNTOLD_W: u64 = 50;
+
+/// The readings of a run of live batches, by their window's remainder. One window's are taken in one go.
+pub type Unbatched = [Vec<Reading>; 8];
 
 impl Intake {
     /// Decides whether its acks allow batches. It has a `limit_w` only if its region's settings do.
@@ -28,35 +32,40 @@ impl Intake {
     /// A device sends a live batch only once. So one whose newest slot is taken is a replay, or from a second device with
     /// that id, which stops batching for want of acks.
     #[inline(never)]
-    pub(super) fn take_live_batches(
+    pub(super) fn unbatch(
         &mut self,
         frames: &[[u8; LiveBatch::LEN]],
-        taking: &mut Taking<'_>,
-        context: &mut Context<'_>,
+        admission: &Admission<'_>,
+        Context { time, ledger, worker, .. }: &mut Context<'_>,
+        unbatched: &mut Unbatched,
     ) {
+        let counters = &mut worker.counters;
         let warm = |intake: &Self, frame| {
-            intake.warm_seat(&LiveBatch::newest_of(frame));
-            intake.headrooms.warm(LiveBatch::newest_of(frame).seat.index as usize);
+            let seat = LiveBatch::newest_of(frame).seat.index as usize;
+            prefetch_at(&intake.seat_states, seat);
+            intake.headrooms.warm(seat);
         };
         frames.iter().take(LOOK_AHEAD).for_each(|frame| warm(self, frame));
         for (index, frame) in frames.iter().enumerate() {
             frames.get(index + LOOK_AHEAD).into_iter().for_each(|later| warm(self, later));
-            let counters = &mut context.worker.counters;
             let (newest, count) = (LiveBatch::newest_of(frame), LiveBatch::count_of(frame) as u64);
             let seat = newest.seat.index as usize;
             let Some(seat_state) = self.seat_states.get_mut(seat) else {
                 counters.rejected_unknown_seat += 1;
                 continue;
             };
-            if context.ledger.holds(&newest) {
+            if ledger.holds(&newest) {
                 counters.shed_duplicates += 1;
-            } else if !taking.admission.has_time_for(&newest) {
+            } else if !admission.has_time_for(&newest) {
                 counters.shed_backlog += count;
             } else if let Ok(batch) =
                 self.next_keys.open(newest.seat.index, &mut seat_state.key, |key| LiveBatch::open(frame, key))
             {
-                self.headrooms.expect_batches(context.time.window());
-                batch.readings().for_each(|reading| self.take_live(&reading, taking, context));
+                let oldest = newest.window().0 + 1 - count;
+                for (window, reading) in (oldest as usize..).zip(batch.readings()) {
+                    unbatched[window % unbatched.len()].push(reading);
+                }
+                self.headrooms.expect_batches(time.window());
             } else {
                 counters.rejected_forged += 1;
                 self.contacts.on_refused(newest.seat.index, Cause::WrongKey);

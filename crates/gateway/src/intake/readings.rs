@@ -1,33 +1,73 @@
 //! The hot path: from a reading's frame to its cell.
 //!
-//! Nearly all readings are *usual*: live, new, and of a seat that is sure to be enrolled. Those are opened many in a row,
-//! and then accepted many in a row. The processor then does all that needs only a header while the cipher runs, and
-//! nothing waits for the cipher's result. Every other frame is taken by itself, and [`Admission::sort`] decides on it.
+//! Nearly all readings are *usual*: live, new, and of a seat that is sure to be enrolled. Those are taken a slot at a time,
+//! by a loop that does little beside the cipher. Every other frame is taken by itself, and [`Admission::sort`] decides on it.
 
 use std::ops::Range;
 
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
-use nordlicht_wire::{Batch, Body, Kind, Reading, ReadingHead, Refusal, Values, Verdict};
+use nordlicht_store::Row;
+use nordlicht_wire::{
+    Batch, Interval, Key, Kind, MAX_AHEAD_MS, Reading, ReadingHead, Refusal, Rejected, Values, Verdict,
+};
 
 use super::acks::{LiveBit, note};
-use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender, row};
+use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
 use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
+use crate::live::Latest;
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
-const OPENED_AT_ONCE: usize = 64;
 
 /// A run while it is taken.
-pub(super) struct Taking<'a> {
-    pub admission: Admission<'a>,
+struct Taking<'a> {
+    admission: Admission<'a>,
     /// The sample times of usual readings.
     usual_ms: Range<u64>,
     source: u32,
     sender: Sender,
     /// Something else than a new reading is to be answered at its source.
     is_answered: bool,
+}
+
+/// A reading as it has come: in a frame of its own, or out of a batch that has been opened.
+trait Offered: Copy {
+    fn head(&self) -> ReadingHead;
+    fn is_reading_at(&self, interval: Interval) -> bool;
+    fn open(&self, key: &Key) -> Result<Values, Rejected>;
+}
+
+impl Offered for [u8; Reading::LEN] {
+    #[inline(always)]
+    fn head(&self) -> ReadingHead {
+        Reading::head_of(self)
+    }
+
+    #[inline(always)]
+    fn is_reading_at(&self, interval: Interval) -> bool {
+        Reading::is_one_at(self, interval)
+    }
+
+    #[inline(always)]
+    fn open(&self, key: &Key) -> Result<Values, Rejected> {
+        Reading::open_values(self, key)
+    }
+}
+
+impl Offered for Reading {
+    fn head(&self) -> ReadingHead {
+        self.head
+    }
+
+    fn is_reading_at(&self, interval: Interval) -> bool {
+        self.head.interval == interval
+    }
+
+    fn open(&self, _: &Key) -> Result<Values, Rejected> {
+        Ok(self.values)
+    }
 }
 
 impl Intake {
@@ -53,13 +93,17 @@ impl Intake {
             _ => {
                 heads.iter().for_each(|head| ledger.warm_bits(head.window(), head.slot()));
                 frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_seat(&Reading::head_of(frame)));
+                (0..LOOK_AHEAD)
+                    .step_by(4)
+                    .for_each(|ahead| prefetch_at(&self.cells, self.cells.len() + ahead));
             }
         }
     }
 
     #[inline(always)]
-    pub(super) fn warm_seat(&self, head: &ReadingHead) {
+    fn warm_seat(&self, head: &ReadingHead) {
         prefetch_at(&self.seat_states, head.seat.index as usize);
+        self.headrooms.warm(head.seat.index as usize);
     }
 
     /// Sorts, opens and accepts a run's frames.
@@ -80,18 +124,24 @@ impl Intake {
             sender: Sender::of(run.from),
             is_answered: false,
         };
-        self.headrooms.prepare(context.time.window(), self.seat_states.len());
         match run.frames {
-            Frames::Single(mut frames) => {
-                while !frames.is_empty() {
-                    let usual = self.take_usual(frames, taking, context);
-                    frames = &frames[usual..];
-                    if usual < OPENED_AT_ONCE && !frames.is_empty() {
-                        frames = &frames[self.take_unusual(frames, taking, context)..];
+            Frames::Single(frames) => self.take_train(frames, taking, context),
+            Frames::Live(frames) => {
+                let mut unbatched = std::mem::take(&mut context.worker.unbatched);
+                self.unbatch(frames, &taking.admission, context, &mut unbatched);
+                for readings in &mut unbatched {
+                    let mut rest = &readings[..];
+                    while let Some(first) = rest.first() {
+                        let usual = self.take_usual(rest, taking, context, |_| false);
+                        if usual == 0 {
+                            self.take_opened(first, taking, context);
+                        }
+                        rest = &rest[usual.max(1)..];
                     }
+                    readings.clear();
                 }
+                context.worker.unbatched = unbatched;
             }
-            Frames::Live(frames) => self.take_live_batches(frames, taking, context),
             Frames::Batch(frame) => {
                 for reading in self.open_batch(frame, context).iter().flat_map(Batch::readings) {
                     self.take_opened(&reading, taking, context);
@@ -105,78 +155,123 @@ impl Intake {
         self.accepted += (self.cells.len() - cells_before) as u32;
     }
 
-    /// Takes some of the first frames while they are usual readings, and returns how many.
+    /// Links differ in their delay, so a train can have readings of several slots mixed. The first slot's turn puts the
+    /// others off. Reports keep their place, since the readings that follow name them.
     #[inline(always)]
-    fn take_usual(
+    fn take_train(
         &mut self,
         frames: &[[u8; Reading::LEN]],
         taking: &mut Taking<'_>,
         context: &mut Context<'_>,
-    ) -> usize {
-        let count = self.open_usual(frames, &taking.usual_ms, context.ledger, &mut context.worker.opened.0);
-        let mut done = 0;
-        while done < count {
-            let Context { ledger, worker, .. } = context;
-            let accepted =
-                self.accept_all(&frames[done..count], &worker.opened.0[done..count], taking, ledger);
-            worker.counters.frames_opened += accepted as u64;
-            done += accepted + 1;
-            if done <= count {
-                let reading = Reading {
-                    head: Reading::head_of(&frames[done - 1]),
-                    values: worker.opened.0[done - 1].values(),
-                };
-                self.take_opened(&reading, taking, context);
+    ) {
+        let [mut put_off, mut others] = std::mem::take(&mut context.worker.put_off);
+        let mut rest = frames;
+        while !rest.is_empty() {
+            let usual = self.take_usual(rest, taking, context, |frame| {
+                let waits = Reading::is_one(frame) && taking.usual_ms.contains(&frame.head().time_ms);
+                put_off.extend(waits.then_some(frame));
+                waits
+            });
+            rest = &rest[if usual > 0 { usual } else { self.take_unusual(rest, taking, context) }..];
+            if rest.is_empty() {
+                std::mem::swap(&mut put_off, &mut others);
+                put_off.clear();
+                rest = &others;
             }
         }
-        count
+        context.worker.put_off = [put_off, others];
     }
 
-    #[inline(never)]
-    fn open_usual(
-        &self,
-        frames: &[[u8; Reading::LEN]],
-        usual_ms: &Range<u64>,
-        ledger: &Ledger,
-        opened: &mut [Body; OPENED_AT_ONCE],
-    ) -> usize {
-        for (index, (frame, body)) in frames.iter().zip(opened).enumerate() {
-            let head = Reading::head_of(frame);
-            if let Some(later) = frames.get(index + LOOK_AHEAD) {
-                self.warm_seat(&Reading::head_of(later));
-            }
-            let Some(seat_state) = self.seat_states.get(head.seat.index as usize) else { return index };
-            if !Reading::is_one(frame)
-                || !usual_ms.contains(&head.time_ms)
-                || ledger.holds(&head)
-                || seat_state.ends
-            {
-                return index;
-            }
-            self.headrooms.warm(head.seat.index as usize);
-            prefetch_at(&self.cells, self.cells.len() + index);
-            if Reading::open_body(frame, &seat_state.key, body).is_err() {
-                return index;
-            }
-        }
-        frames.len().min(OPENED_AT_ONCE)
-    }
-
-    /// Returns how many came before the first that is invalid or has lost its slot.
-    #[inline(never)]
-    fn accept_all(
+    /// Takes usual readings for the slot of the first, and passes over those that it can `put_off`. Returns how many.
+    #[inline(always)]
+    fn take_usual<F: Offered>(
         &mut self,
-        frames: &[[u8; Reading::LEN]],
-        opened: &[Body],
+        frames: &[F],
         taking: &Taking<'_>,
-        ledger: &mut Ledger,
+        context: &mut Context<'_>,
+        put_off: impl FnMut(&F) -> bool,
     ) -> usize {
-        for (index, (frame, body)) in frames.iter().zip(opened).enumerate() {
-            if !self.accept(&Reading::head_of(frame), body.values(), taking, ledger) {
-                return index;
-            }
+        let (first, before) = (frames[0].head(), self.cells.len());
+        if !frames[0].is_reading_at(first.interval)
+            || !taking.usual_ms.contains(&first.time_ms)
+            || context.ledger.holds(&first)
+        {
+            return 0;
         }
-        frames.len()
+        let done = self.take_slot::<F, true>(frames, taking, context, put_off);
+        context.worker.counters.frames_opened += (self.cells.len() - before) as u64;
+        done
+    }
+
+    /// Makes readings for the slot of the first part of the next commit. It stops at one that is forged or invalid, whose
+    /// slot is taken, or whose seat has another interval in that window. If they have to be `USUAL`, it stops at any other.
+    /// If not, they must be authentic, since they can make the ledger grow.
+    ///
+    /// The cipher waits for every earlier write to reach the cache, so all that this writes must be warm.
+    #[inline(never)]
+    fn take_slot<F: Offered, const USUAL: bool>(
+        &mut self,
+        frames: &[F],
+        &Taking { ref usual_ms, source, sender, .. }: &Taking<'_>,
+        Context { time, ledger, worker, .. }: &mut Context<'_>,
+        mut put_off: impl FnMut(&F) -> bool,
+    ) -> usize {
+        let (first, seat_states) = (frames[0].head(), &mut self.seat_states[..]);
+        let (window, interval) = (first.window(), first.interval);
+        let slot_ms = window.start_ms() + u64::from(first.slot() * interval.ms());
+        let mut times_ms = slot_ms..slot_ms + u64::from(interval.ms());
+        if USUAL {
+            times_ms = times_ms.start.max(usual_ms.start)..times_ms.end.min(usual_ms.end);
+        }
+        let Some(mut claims) = ledger.claims(&first, seat_states.len(), !USUAL) else { return 0 };
+        let LiveBit { dense, bit } = LiveBit::of(self.first, &first);
+        let (latest, latest_ms) =
+            (self.headrooms.seats(seat_states.len()), time.window().end_ms() + MAX_AHEAD_MS);
+        let (mut rest, mut cells) = (frames, std::mem::take(&mut self.cells));
+        let mut paired = worker.paired.0.iter_mut();
+        while let [frame, others @ ..] = rest {
+            if let Some(later) = others.get(LOOK_AHEAD - 1) {
+                prefetch_at(seat_states, later.head().seat.index as usize);
+                prefetch_at(latest, later.head().seat.index as usize);
+            }
+            let (head, seat) = (frame.head(), frame.head().seat.index);
+            if !frame.is_reading_at(interval) || !times_ms.contains(&head.time_ms) {
+                if !put_off(frame) {
+                    break;
+                }
+                rest = others;
+                continue;
+            }
+            let Some(seat_state) = seat_states.get_mut(seat as usize) else { break };
+            if !claims.is_free(seat) || USUAL && seat_state.ends || paired.len() == 0 {
+                break;
+            }
+            prefetch_at(&cells, cells.len() + LOOK_AHEAD);
+            let Some(values) = frame.open(&seat_state.key).ok().filter(Values::is_valid) else { break };
+
+            claims.claim(seat);
+            let row =
+                Row { window, seat, offset_ms: (head.time_ms - window.start_ms()) as u8, interval, values };
+            cells.push(row.into());
+            *paired.next().expect("it has room") =
+                latest[seat as usize].on_reading(&head, &values, latest_ms);
+            // Each of two devices with one id must get only the acks of its own readings.
+            let is_alone = (seat_state.slots == 0)
+                | (seat_state.dense == dense) & (seat_state.source == source)
+                || seat_state.dense == dense
+                    && self.sources[seat_state.source as usize] == self.sources[source as usize];
+            if bit != 0 && is_alone {
+                (seat_state.slots, seat_state.dense) = (seat_state.slots | bit, dense);
+                (seat_state.source, seat_state.sender) = (source, Some(sender));
+            } else {
+                note(&mut self.late, &cells[cells.len() - 1].row(), source, dense);
+            }
+            rest = others;
+        }
+        let count = Paired::MOST - paired.len();
+        self.cells = cells;
+        self.headrooms.add((window, interval), time.window(), &worker.paired.0[..count]);
+        frames.len() - rest.len()
     }
 
     /// Takes the first frame, and any copies of it that it can shed. Returns how many that is.
@@ -233,24 +328,6 @@ impl Intake {
         Some(batch)
     }
 
-    /// Takes a reading out of an authentic live batch.
-    #[inline(always)]
-    pub(super) fn take_live(
-        &mut self,
-        reading: &Reading,
-        taking: &mut Taking<'_>,
-        context: &mut Context<'_>,
-    ) {
-        let Reading { head, values } = reading;
-        let is_usual =
-            taking.usual_ms.contains(&head.time_ms) && !self.seat_states[head.seat.index as usize].ends;
-        if is_usual && self.accept(head, *values, taking, context.ledger) {
-            context.worker.counters.frames_opened += 1;
-        } else {
-            self.take_opened(&{ *reading }, taking, context);
-        }
-    }
-
     /// Takes any authentic reading.
     #[inline(never)]
     fn take_opened(&mut self, reading: &Reading, taking: &mut Taking<'_>, context: &mut Context<'_>) {
@@ -289,7 +366,7 @@ impl Intake {
         context: &mut Context<'_>,
     ) {
         let is_new = matches!(sort, Sort::Live | Sort::Old);
-        if is_new && self.accept(&reading.head, reading.values, taking, context.ledger) {
+        if is_new && self.take_slot::<_, false>(&[*reading], taking, context, |_| false) == 1 {
             context.worker.counters.backlog_accepted += u64::from(sort == Sort::Old);
         } else {
             let sort = if is_new { Sort::Unwanted(Verdict::Refused(Refusal::Invalid)) } else { sort };
@@ -297,44 +374,17 @@ impl Intake {
             taking.is_answered = true;
         }
     }
-
-    /// Makes an authentic reading part of the next commit. False, and nothing has changed, if its values are invalid,
-    /// its slot is taken, or its seat has another interval in that window.
-    #[inline(always)]
-    fn accept(
-        &mut self,
-        head: &ReadingHead,
-        values: Values,
-        taking: &Taking<'_>,
-        ledger: &mut Ledger,
-    ) -> bool {
-        if !values.is_valid() || !ledger.claim(head, self.seat_states.len()) {
-            return false;
-        }
-        self.cells.push(row(head, values).into());
-        self.headrooms.add(head, &values);
-        let (seat_state, source) = (&mut self.seat_states[head.seat.index as usize], taking.source);
-        let LiveBit { dense, bit } = LiveBit::of(self.first, head);
-        // Each of two devices with one id must get only the acks of its own readings. Whether the seat has an ack to
-        // come is too scattered to predict, so that takes no branch.
-        let is_alone = (seat_state.slots == 0) | (seat_state.dense == dense) & (seat_state.source == source)
-            || seat_state.dense == dense
-                && self.sources[seat_state.source as usize] == self.sources[source as usize];
-        if bit != 0 && is_alone {
-            (seat_state.slots, seat_state.dense) = (seat_state.slots | bit, dense);
-            (seat_state.source, seat_state.sender) = (source, Some(taking.sender));
-        } else {
-            note(&mut self.late, &self.cells[self.cells.len() - 1].row(), source, dense);
-        }
-        true
-    }
 }
 
-/// The bodies of the readings that were opened last.
-pub struct Opened([Body; OPENED_AT_ONCE]);
+/// Some of one slot's new readings, each with its seat's report. Their power is added up together.
+pub struct Paired([Latest; Self::MOST]);
 
-impl Default for Opened {
+impl Paired {
+    const MOST: usize = 256;
+}
+
+impl Default for Paired {
     fn default() -> Self {
-        Self([Body::default(); _])
+        Self([Latest::default(); _])
     }
 }

@@ -219,6 +219,7 @@ impl Summaries {
     pub fn of<'a>(&'a self, stretch: Stretch, ledger: &'a Ledger) -> Table<'a> {
         let column = self.columns.get(&stretch).filter(|_| self.is_ready(stretch, ledger));
         let entries = if column.is_some() { ledger.of(stretch) } else { &[] };
+        entries.iter().for_each(Entry::warm);
         Table {
             stretch,
             sums: column.map_or(&[], |it| &it.sums.by_seat),
@@ -292,10 +293,21 @@ fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize 
         for (sum, cell) in prints.iter_mut().zip(&some[..count]) {
             *sum = print(&cell.row());
         }
-        for (print, cell) in prints.iter().zip(&some[..count]) {
-            let seat = cell.seat() as usize;
-            (kept[seat], added[seat]) = (kept[seat].wrapping_add(*print), added[seat].wrapping_add(*print));
+        // A processor that guards against store bypass starts no load while the place of an earlier store is unknown.
+        let (eights, rest) = some[..count].as_chunks::<8>();
+        let mut add = |seat: SeatId, print: u32| {
+            let seat = seat as usize;
+            (kept[seat], added[seat]) = (kept[seat].wrapping_add(print), added[seat].wrapping_add(print));
+        };
+        for (cells, prints) in eights.iter().zip(prints.as_chunks::<8>().0) {
+            cells
+                .each_ref()
+                .map(|cell| cell.seat())
+                .into_iter()
+                .zip(*prints)
+                .for_each(|(seat, print)| add(seat, print));
         }
+        rest.iter().zip(&prints[count - rest.len()..]).for_each(|(cell, print)| add(cell.seat(), *print));
         done += count;
         if count < some.len() {
             break;

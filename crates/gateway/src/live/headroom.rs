@@ -3,16 +3,12 @@
 //!
 //! None of it is saved. Devices report again to a new owner.
 
-use std::ops::Range;
-
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
-use nordlicht_wire::{
-    FeederId, HeadroomReport, Interval, LiveBatch, MAX_AHEAD_MS, ReadingHead, SeatId, Values, Window,
-};
+use nordlicht_wire::{FeederId, HeadroomReport, Interval, LiveBatch, SeatId, Window};
 
 use super::latest::{self, Latest};
 
@@ -45,9 +41,6 @@ pub struct Headrooms {
     ages: Vec<((u32, u32), u8)>,
     open: Box<[Open; RING as usize]>,
     batches_until: Window,
-    /// By the time last given: the windows that take readings, and how late one can be dated.
-    taken: Range<Window>,
-    latest_ms: u64,
     next_sweep: Window,
     /// Frames opened since windows were last sent.
     opened: usize,
@@ -106,7 +99,6 @@ impl Headrooms {
     #[inline(always)]
     pub fn expect_batches(&mut self, now: Window) {
         self.batches_until = now.plus(BATCHES_LINGER);
-        self.prepare(now, 0);
     }
 
     #[inline(always)]
@@ -114,37 +106,19 @@ impl Headrooms {
         if now < self.batches_until { LiveBatch::WAIT_WINDOWS } else { 0 }
     }
 
-    /// Call it before [`Self::add`].
+    /// Each new reading goes to its seat's [`Latest::on_reading`], and what that returns to [`Self::add`].
     #[inline(always)]
-    pub fn prepare(&mut self, now: Window, seats: usize) {
+    pub fn seats(&mut self, seats: usize) -> &mut [Latest] {
         self.make_room(seats);
-        // One window ahead, since a device's clock may be.
-        self.taken = now.plus(2).minus(WINDOWS + self.wait_windows(now))..now.plus(2);
-        self.latest_ms = now.end_ms() + MAX_AHEAD_MS;
+        &mut self.seats[..seats]
     }
 
-    /// Takes a new reading.
+    /// Takes new readings of one window and interval.
     #[inline(always)]
-    pub fn add(&mut self, head: &ReadingHead, values: &Values) {
-        let reading = self.seats[head.seat.index as usize].on_reading(head, values, self.latest_ms);
-        let (window, eighths) = (head.window(), head.interval.eighths());
-        if !self.taken.contains(&window) {
-            return;
-        }
-        let open = &mut self.open[(window.0 % RING) as usize];
-        if open.window != window {
-            *open = Open { window, ..Open::default() };
-        }
-        open.eighths += u32::from(eighths);
-        if reading.is_current() {
-            let (class, weight) = (&mut open.classes[values.state.class() as usize], i64::from(eighths));
-            open.known_eighths += u32::from(eighths);
-            class.delivered_w +=
-                weight * i64::from(reading.holds_command()) * i64::from(reading.delivered_w());
-            if !reading.is_faulty() {
-                let [up_w, down_w] = reading.offered_w().map(|watts| weight * i64::from(watts));
-                class.offered += power::Headroom { up_w, down_w };
-            }
+    pub fn add(&mut self, (window, interval): (Window, Interval), now: Window, paired: &[Latest]) {
+        // One window ahead, since a device's clock may be.
+        if (now.plus(2).minus(WINDOWS + self.wait_windows(now))..now.plus(2)).contains(&window) {
+            self.open[(window.0 % RING) as usize].add(window, interval.eighths(), paired);
         }
     }
 
@@ -168,6 +142,23 @@ impl Headrooms {
 }
 
 impl Open {
+    #[inline(never)]
+    fn add(&mut self, window: Window, eighths: u8, paired: &[Latest]) {
+        for paired in paired.chunks(latest::SUMMED_AT_ONCE) {
+            if self.window != window {
+                *self = Self { window, ..Self::default() };
+            }
+            let (known, classes) = latest::power(paired);
+            self.eighths += u32::from(eighths) * paired.len() as u32;
+            self.known_eighths += u32::from(eighths) * known;
+            for (class, sums) in self.classes.iter_mut().zip(classes) {
+                let [up_w, down_w, delivered_w] = sums.map(|watts| i64::from(eighths) * i64::from(watts));
+                class.offered += power::Headroom { up_w, down_w };
+                class.delivered_w += delivered_w;
+            }
+        }
+    }
+
     fn close(&self, feeder: FeederId) -> FeederPower {
         let classes = self.classes.map(|ClassPower { offered, delivered_w }| ClassPower {
             offered: power::Headroom { up_w: offered.up_w / 8, down_w: offered.down_w / 8 },
@@ -180,7 +171,7 @@ impl Open {
 #[cfg(test)]
 mod tests {
     use nordlicht_store::Row;
-    use nordlicht_wire::{Class, Headroom, Mode, Seat, State};
+    use nordlicht_wire::{Class, Headroom, Mode, ReadingHead, Seat, State, Values};
 
     use super::*;
     use crate::live::latest::{EMPTY, FULL, SILENT_MS};
@@ -219,8 +210,8 @@ mod tests {
             let (seat, time_ms) =
                 (Seat { feeder: 0, index: row.seat }, row.window.start_ms() + u64::from(row.offset_ms));
             let head = ReadingHead { seat, time_ms, interval: row.interval, boot: 1, report: 1 };
-            headrooms.prepare(now, 11);
-            headrooms.add(&head, &row.values);
+            let paired = headrooms.seats(11)[row.seat as usize].on_reading(&head, &row.values, now.end_ms());
+            headrooms.add((row.window, row.interval), now, &[paired]);
         }
         headrooms.send(0, ClusterTime((now.end_ms() + SEND_AFTER_MS) * 1000), &mut due);
         due
@@ -273,8 +264,8 @@ mod tests {
         let (seat, time_ms) = (Seat { feeder: 0, index }, NOW.start_ms() - age_ms);
         let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report };
         let values = Values { power_w, ..row(NOW, index, mode, 7).values };
-        headrooms.prepare(NOW, 10);
-        headrooms.add(&head, &values);
+        let paired = headrooms.seats(10)[index as usize].on_reading(&head, &values, NOW.end_ms());
+        headrooms.add((head.window(), head.interval), NOW, &[paired]);
     }
 
     fn load(headrooms: &Headrooms, ended: &[(SeatId, bool)]) -> Load {

@@ -17,7 +17,7 @@ pub const SILENT_MS: i32 = 600_000;
 pub const EMPTY: u8 = 0;
 pub const FULL: u8 = 15;
 /// No figure of a seat reaches 2^22, so a sum over this many fits in 32 bits.
-const SUMMED_AT_ONCE: usize = 512;
+pub const SUMMED_AT_ONCE: usize = 512;
 
 /// The bits of each part of a [`State`].
 const CLASS: State = State::new(Class::Solar, false, 0);
@@ -179,6 +179,24 @@ pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bo
     }
     load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
     load
+}
+
+/// How many of up to [`SUMMED_AT_ONCE`] readings name their report, and by class what those offer each way and deliver.
+#[multiversion(targets = "simd")]
+pub fn power(paired: &[Latest]) -> (u32, [[i32; 3]; 4]) {
+    let (mut known, mut classes) = (0, [[0; 3]; 4]);
+    for reading in paired {
+        let [up_w, down_w] = reading.offered_w().map(|watts| only_if(!reading.is_faulty(), watts));
+        let delivered_w = only_if(reading.holds_command(), reading.delivered_w());
+        add(&mut known, reading.is_current(), 1);
+        for (class, [up, down, delivered]) in Class::ALL.into_iter().zip(&mut classes) {
+            let counts = reading.is_current() & reading.is(CLASS, State::new(class, false, 0));
+            add(up, counts, up_w);
+            add(down, counts, down_w);
+            add(delivered, counts, delivered_w);
+        }
+    }
+    (known.cast_unsigned(), classes)
 }
 
 /// The part of a [`Load`] that some seats' devices add while they are heard.
