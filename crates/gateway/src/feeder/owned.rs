@@ -6,14 +6,14 @@ use bytes::Bytes;
 use nordlicht_core::Placement;
 use nordlicht_core::message::copy::Batch;
 use nordlicht_store::Block;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, Stretch, Window};
 
-use super::Ledger;
 use super::agreement::{Agreement, Bulk};
+use super::{Entry, Ledger};
 use crate::intake::Intake;
 use crate::intake::seats::vouching::Vouched;
-use crate::replication::PendingAcks;
 use crate::replication::receipts::Receipts;
+use crate::replication::{PendingAcks, Standing};
 
 /// About two seconds, which is as far back as devices on working links resend.
 const RECENT_COMMITS: usize = 6;
@@ -67,15 +67,15 @@ impl Owned {
         self.agreement.is_settled()
     }
 
-    /// Makes a commit into batch `number`. `ledger` must have counted `blocks`. The copy has yet to answer `owed` marks in bulk.
+    /// Makes a commit into batch `number`. `ledger` must have counted `blocks`.
     pub fn pack(
         &mut self,
         number: u64,
         blocks: &[Block],
         ledger: &Ledger,
         floor: Window,
-        owed: usize,
-        receipts: Receipts,
+        copy: Standing,
+        mut receipts: Receipts,
     ) -> (Batch, PendingAcks) {
         let mut windows: Vec<Window> =
             blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
@@ -83,38 +83,36 @@ impl Owned {
         windows.dedup();
         let fresh = windows.clone();
         windows.extend(receipts.repeated_windows());
-        let bulk = self.agreement.on_packed(number, floor, owed, &mut windows);
+        // A summary may cover only what is on two disks, so the copy is asked about whatever is not known to be.
+        let unknown = |stretch: &Stretch| {
+            let is_unknown = |(window, entry): &(Window, &Entry)| {
+                !entry.is_published() || entry.readings > 0 && self.agreement.doubts(*window)
+            };
+            stretch.each_window().zip(ledger.of(*stretch)).filter(is_unknown).map(|(window, _)| window)
+        };
+        // Otherwise each commit that waits for a lost copy would keep the totals of fifty windows.
+        receipts.withhold(|stretch| copy.is_stalled && unknown(stretch).next().is_some());
+        windows.extend(receipts.stretches.iter().flat_map(unknown));
+        let bulk = self.agreement.on_packed(number, floor, copy.owed_marks, &mut windows);
         let compares_all = bulk == Bulk::All;
         if compares_all {
             windows.extend(ledger.since(floor).map(|(window, _)| window));
         }
         windows.sort_unstable();
         windows.dedup();
-        // A summary may cover only what is on two disks, so the copy is asked about whatever is not known to be. Those
-        // windows keep no totals here, since each commit that waits for a lost copy would have fifty.
-        let mut marks = Vec::from_iter(windows.iter().map(|window| ledger.mark(*window)));
-        for stretch in &receipts.stretches {
-            let unknown = stretch.each_window().zip(ledger.of(*stretch)).filter(|(window, entry)| {
-                !entry.is_published() || entry.readings > 0 && self.agreement.doubts(*window)
-            });
-            marks.extend(unknown.map(|(window, _)| ledger.mark(window)));
-        }
-        marks.sort_unstable_by_key(|mark| mark.window);
-        marks.dedup();
-        let counts = marks.iter().map(|mark| (mark.window, mark.readings)).collect();
         let batch = Batch {
             feeder: self.feeder,
             epoch: self.placement.epoch,
             ended: self.ended,
             blocks: self.for_the_copy(blocks, floor),
-            marks,
+            marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
             complete_from: compares_all.then_some(floor),
         };
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
         let bulk_marks = if bulk == Bulk::None { 0 } else { windows.len() };
         let totals = windows.into_iter().map(totals).collect();
-        (batch, PendingAcks { feeder: self.feeder, receipts, counts, totals, fresh, number, bulk_marks })
+        (batch, PendingAcks { feeder: self.feeder, receipts, totals, fresh, number, bulk_marks })
     }
 
     fn for_the_copy(&mut self, blocks: &[Block], floor: Window) -> Vec<Bytes> {

@@ -30,8 +30,8 @@ impl Gateway {
                 let closing =
                     Closing { number, time, floor, credit, has_next: is_at_ease && is_mine(owned.feeder) };
                 let receipts = owned.intake.close(closing, ledger, &mut worker.unique);
-                let owed = replication.owed_marks(owned.placement.copy);
-                *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks));
+                let copy = replication.standing(owned.placement.copy);
+                *packed = Some((owned.pack(number, &blocks, ledger, floor, copy, receipts), blocks));
             }
         });
         let committed = jobs.into_iter().filter_map(|(owned, _, packed)| {
@@ -170,8 +170,8 @@ impl Gateway {
             }
             for (_, theirs) in differing {
                 owned.agreement.unsettle([theirs.window]);
-                let sent = pending.counts.binary_search_by_key(&theirs.window, |(window, _)| *window);
-                if theirs.readings >= sent.map_or(0, |index| pending.counts[index].1).max(1) {
+                let sent = pending.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
+                if theirs.readings >= sent.map_or(0, |index| pending.totals[index].1.readings).max(1) {
                     self.fetcher.want_window(peer, feeder, theirs.window);
                 }
             }

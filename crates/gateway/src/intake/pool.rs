@@ -22,7 +22,7 @@ pub struct Worker {
     pub counters: Counters,
     /// The frames of a train that wait for their slot's turn, and those that are having it.
     pub put_off: [Vec<[u8; Reading::LEN]>; 2],
-    pub paired: super::readings::Paired,
+    pub paired: crate::live::Paired,
     pub unbatched: super::batches::Unbatched,
     /// Keeps the nonces of its acks apart.
     pub unique: u64,

@@ -16,7 +16,7 @@ use super::acks::{LiveBit, note};
 use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
 use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
-use crate::live::Latest;
+use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
@@ -228,7 +228,7 @@ impl Intake {
         let (latest, latest_ms) =
             (self.headrooms.seats(seat_states.len()), time.window().end_ms() + MAX_AHEAD_MS);
         let (mut rest, mut cells) = (frames, std::mem::take(&mut self.cells));
-        let mut paired = worker.paired.0.iter_mut();
+        let (paired, mut count) = (&mut worker.paired, 0);
         while let [frame, others @ ..] = rest {
             if let Some(later) = others.get(LOOK_AHEAD - 1) {
                 prefetch_at(seat_states, later.head().seat.index as usize);
@@ -243,7 +243,7 @@ impl Intake {
                 continue;
             }
             let Some(seat_state) = seat_states.get_mut(seat as usize) else { break };
-            if !claims.is_free(seat) || USUAL && seat_state.ends || paired.len() == 0 {
+            if !claims.is_free(seat) || USUAL && seat_state.ends || count >= Paired::MOST {
                 break;
             }
             prefetch_at(&cells, cells.len() + LOOK_AHEAD);
@@ -253,8 +253,8 @@ impl Intake {
             let row =
                 Row { window, seat, offset_ms: (head.time_ms - window.start_ms()) as u8, interval, values };
             cells.push(row.into());
-            *paired.next().expect("it has room") =
-                latest[seat as usize].on_reading(&head, &values, latest_ms);
+            paired.set(count, latest[seat as usize].on_reading(&head, &values, latest_ms));
+            count += 1;
             // Each of two devices with one id must get only the acks of its own readings.
             let is_alone = (seat_state.slots == 0)
                 | (seat_state.dense == dense) & (seat_state.source == source)
@@ -268,9 +268,8 @@ impl Intake {
             }
             rest = others;
         }
-        let count = Paired::MOST - paired.len();
         self.cells = cells;
-        self.headrooms.add((window, interval), time.window(), &worker.paired.0[..count]);
+        self.headrooms.add((window, interval), time.window(), paired, count);
         frames.len() - rest.len()
     }
 
@@ -373,18 +372,5 @@ impl Intake {
             self.turn_away(reading, sort, taking.source, context);
             taking.is_answered = true;
         }
-    }
-}
-
-/// Some of one slot's new readings, each with its seat's report. Their power is added up together.
-pub struct Paired([Latest; Self::MOST]);
-
-impl Paired {
-    const MOST: usize = 256;
-}
-
-impl Default for Paired {
-    fn default() -> Self {
-        Self([Latest::default(); _])
     }
 }

@@ -220,6 +220,7 @@ impl Summaries {
         let column = self.columns.get(&stretch).filter(|_| self.is_ready(stretch, ledger));
         let entries = if column.is_some() { ledger.of(stretch) } else { &[] };
         entries.iter().for_each(Entry::warm);
+        column.inspect(|it| prefetch_all(&it.sums.by_seat[..it.sums.by_seat.len().min(2048)]));
         Table {
             stretch,
             sums: column.map_or(&[], |it| &it.sums.by_seat),
@@ -285,7 +286,9 @@ impl Summaries {
 fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize {
     let ([kept, added], windows, mut prints, mut done) = (sums, stretch.windows(), [0; 64], 0);
     for some in cells.chunks(prints.len()) {
-        let count = some.iter().take_while(|cell| windows.contains(&cell.window())).count();
+        let is_in = |cell: &&Cell| cell.window().0.wrapping_sub(windows.start.0) < Stretch::WINDOWS;
+        let are_all_in = some.iter().filter(is_in).count() == some.len();
+        let count = if are_all_in { some.len() } else { some.iter().take_while(is_in).count() };
         // Cells come in no order of seats, so each would wait for its own cache line.
         if done == 0 && count == prints.len() && kept.len() <= 4096 {
             prefetch_all(kept);
@@ -293,21 +296,10 @@ fn add_prints(cells: &[Cell], stretch: Stretch, sums: [&mut [u32]; 2]) -> usize 
         for (sum, cell) in prints.iter_mut().zip(&some[..count]) {
             *sum = print(&cell.row());
         }
-        // A processor that guards against store bypass starts no load while the place of an earlier store is unknown.
-        let (eights, rest) = some[..count].as_chunks::<8>();
-        let mut add = |seat: SeatId, print: u32| {
-            let seat = seat as usize;
-            (kept[seat], added[seat]) = (kept[seat].wrapping_add(print), added[seat].wrapping_add(print));
-        };
-        for (cells, prints) in eights.iter().zip(prints.as_chunks::<8>().0) {
-            cells
-                .each_ref()
-                .map(|cell| cell.seat())
-                .into_iter()
-                .zip(*prints)
-                .for_each(|(seat, print)| add(seat, print));
+        for (print, cell) in prints.iter().zip(&some[..count]) {
+            let seat = cell.seat() as usize;
+            (kept[seat], added[seat]) = (kept[seat].wrapping_add(*print), added[seat].wrapping_add(*print));
         }
-        rest.iter().zip(&prints[count - rest.len()..]).for_each(|(cell, print)| add(cell.seat(), *print));
         done += count;
         if count < some.len() {
             break;

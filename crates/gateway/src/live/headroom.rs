@@ -10,7 +10,7 @@ use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{FeederId, HeadroomReport, Interval, LiveBatch, SeatId, Window};
 
-use super::latest::{self, Latest};
+use super::latest::{self, Latest, Paired};
 
 /// A window is first sent this long after its end, when nearly all its readings are in,
 const SEND_AFTER_MS: u64 = 100;
@@ -115,10 +115,16 @@ impl Headrooms {
 
     /// Takes new readings of one window and interval.
     #[inline(always)]
-    pub fn add(&mut self, (window, interval): (Window, Interval), now: Window, paired: &[Latest]) {
+    pub fn add(
+        &mut self,
+        (window, interval): (Window, Interval),
+        now: Window,
+        paired: &Paired,
+        count: usize,
+    ) {
         // One window ahead, since a device's clock may be.
-        if (now.plus(2).minus(WINDOWS + self.wait_windows(now))..now.plus(2)).contains(&window) {
-            self.open[(window.0 % RING) as usize].add(window, interval.eighths(), paired);
+        if count > 0 && (now.plus(2).minus(WINDOWS + self.wait_windows(now))..now.plus(2)).contains(&window) {
+            self.open[(window.0 % RING) as usize].add(window, interval.eighths(), paired, count);
         }
     }
 
@@ -143,19 +149,17 @@ impl Headrooms {
 
 impl Open {
     #[inline(never)]
-    fn add(&mut self, window: Window, eighths: u8, paired: &[Latest]) {
-        for paired in paired.chunks(latest::SUMMED_AT_ONCE) {
-            if self.window != window {
-                *self = Self { window, ..Self::default() };
-            }
-            let (known, classes) = latest::power(paired);
-            self.eighths += u32::from(eighths) * paired.len() as u32;
-            self.known_eighths += u32::from(eighths) * known;
-            for (class, sums) in self.classes.iter_mut().zip(classes) {
-                let [up_w, down_w, delivered_w] = sums.map(|watts| i64::from(eighths) * i64::from(watts));
-                class.offered += power::Headroom { up_w, down_w };
-                class.delivered_w += delivered_w;
-            }
+    fn add(&mut self, window: Window, eighths: u8, paired: &Paired, count: usize) {
+        if self.window != window {
+            *self = Self { window, ..Self::default() };
+        }
+        let (known, classes) = latest::power(paired, count);
+        self.eighths += u32::from(eighths) * count as u32;
+        self.known_eighths += u32::from(eighths) * known;
+        for (class, sums) in self.classes.iter_mut().zip(classes) {
+            let [up_w, down_w, delivered_w] = sums.map(|watts| i64::from(eighths) * i64::from(watts));
+            class.offered += power::Headroom { up_w, down_w };
+            class.delivered_w += delivered_w;
         }
     }
 
@@ -204,6 +208,12 @@ mod tests {
         }
     }
 
+    fn one(reading: Latest) -> Paired {
+        let mut paired = Paired::default();
+        paired.set(0, reading);
+        paired
+    }
+
     fn sums(headrooms: &mut Headrooms, rows: &[Row], now: Window) -> Vec<FeederPower> {
         let mut due = Vec::new();
         for row in rows {
@@ -211,7 +221,7 @@ mod tests {
                 (Seat { feeder: 0, index: row.seat }, row.window.start_ms() + u64::from(row.offset_ms));
             let head = ReadingHead { seat, time_ms, interval: row.interval, boot: 1, report: 1 };
             let paired = headrooms.seats(11)[row.seat as usize].on_reading(&head, &row.values, now.end_ms());
-            headrooms.add((row.window, row.interval), now, &[paired]);
+            headrooms.add((row.window, row.interval), now, &one(paired), 1);
         }
         headrooms.send(0, ClusterTime((now.end_ms() + SEND_AFTER_MS) * 1000), &mut due);
         due
@@ -265,7 +275,7 @@ mod tests {
         let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report };
         let values = Values { power_w, ..row(NOW, index, mode, 7).values };
         let paired = headrooms.seats(10)[index as usize].on_reading(&head, &values, NOW.end_ms());
-        headrooms.add((head.window(), head.interval), NOW, &[paired]);
+        headrooms.add((head.window(), head.interval), NOW, &one(paired), 1);
     }
 
     fn load(headrooms: &Headrooms, ended: &[(SeatId, bool)]) -> Load {

@@ -7,6 +7,7 @@ use multiversion::multiversion;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::{Holding, Load};
 use nordlicht_core::message::power::Headroom;
+use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Meter, Mode, ReadingHead, SeatId, State, Values};
 
 /// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
@@ -17,7 +18,7 @@ pub const SILENT_MS: i32 = 600_000;
 pub const EMPTY: u8 = 0;
 pub const FULL: u8 = 15;
 /// No figure of a seat reaches 2^22, so a sum over this many fits in 32 bits.
-pub const SUMMED_AT_ONCE: usize = 512;
+const SUMMED_AT_ONCE: usize = 512;
 
 /// The bits of each part of a [`State`].
 const CLASS: State = State::new(Class::Solar, false, 0);
@@ -165,6 +166,7 @@ impl Latest {
 pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bool) -> Load {
     let (mut load, mut ages_ms, now_ms) = (Load { time, ..Load::default() }, 0, time.ms() as u32);
     for (first, seats) in (0..).step_by(SUMMED_AT_ONCE).zip(seats.chunks(SUMMED_AT_ONCE)) {
+        prefetch_all(seats);
         let heard = Heard::among(seats, now_ms);
         heard.add_to(&mut load);
         ages_ms += heard.ages_ms as u64;
@@ -181,11 +183,33 @@ pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bo
     load
 }
 
-/// How many of up to [`SUMMED_AT_ONCE`] readings name their report, and by class what those offer each way and deliver.
+/// New readings, each with its seat's report, in columns. Their power is added up together.
+pub struct Paired([[u32; Self::MOST]; 3]);
+
+impl Paired {
+    pub const MOST: usize = SUMMED_AT_ONCE;
+
+    #[inline(always)]
+    pub fn set(&mut self, index: usize, Latest { sides, report, reading, .. }: Latest) {
+        [self.0[0][index], self.0[1][index], self.0[2][index]] = [sides, report, reading];
+    }
+}
+
+impl Default for Paired {
+    fn default() -> Self {
+        Self([[0; _]; _])
+    }
+}
+
+/// How many of the first `count` readings name their report, and by class what those offer each way and deliver.
 #[multiversion(targets = "simd")]
-pub fn power(paired: &[Latest]) -> (u32, [[i32; 3]; 4]) {
+pub fn power(paired: &Paired, count: usize) -> (u32, [[i32; 3]; 4]) {
     let (mut known, mut classes) = (0, [[0; 3]; 4]);
-    for reading in paired {
+    // Whole vectors, since the last few readings would take longer one by one than all the others.
+    for index in 0..count.next_multiple_of(16).min(Paired::MOST) {
+        let [sides, report, reading] = paired.0.each_ref().map(|column| column[index]);
+        let report = report & u32::from((index as u32) < count as u32).wrapping_neg();
+        let reading = Latest { sides, report, reading, time_ms: 0 };
         let [up_w, down_w] = reading.offered_w().map(|watts| only_if(!reading.is_faulty(), watts));
         let delivered_w = only_if(reading.holds_command(), reading.delivered_w());
         add(&mut known, reading.is_current(), 1);

@@ -9,7 +9,7 @@ pub mod publisher;
 
 use std::ops::Range;
 
-pub use latest::Latest;
+pub use latest::Paired;
 use nordlicht_core::loads::{Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};

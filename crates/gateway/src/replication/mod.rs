@@ -32,9 +32,7 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 pub struct PendingAcks {
     pub feeder: FeederId,
     pub receipts: Receipts,
-    /// The readings that each of the batch's marks stands for.
-    pub counts: Vec<(Window, u32)>,
-    /// The totals of those that it publishes if the copy agrees.
+    /// The totals that the batch's marks stand for.
     pub totals: Vec<(Window, Totals)>,
     /// The windows of its new readings, in rising order.
     pub fresh: Vec<Window>,
@@ -42,6 +40,15 @@ pub struct PendingAcks {
     pub number: u64,
     /// How many marks it has, if it compares in bulk.
     pub bulk_marks: usize,
+}
+
+/// How far a copy is behind with its answers.
+#[derive(Clone, Copy)]
+pub struct Standing {
+    /// Those that were sent in bulk.
+    pub owed_marks: usize,
+    /// A commit with it is [`OVERDUE`].
+    pub is_stalled: bool,
 }
 
 pub struct InFlight {
@@ -67,6 +74,8 @@ struct Answer {
 pub struct Replication {
     boot: u64,
     next_id: u64,
+    /// When [`Self::send_batches`] was last called.
+    sent_at: Mono,
     unsent: BTreeMap<u16, (Vec<Batch>, Vec<PendingAcks>)>,
     in_flight: VecDeque<InFlight>,
     answers: VecDeque<Answer>,
@@ -80,7 +89,7 @@ impl Replication {
     pub fn new(boot: u64) -> Self {
         let (unsent, in_flight, answers, silent_since, owed_marks) = Default::default();
         // Ids start at random, so that an answer to an earlier boot matches nothing.
-        Self { boot, next_id: boot, unsent, in_flight, answers, silent_since, owed_marks }
+        Self { boot, next_id: boot, sent_at: Mono(0), unsent, in_flight, answers, silent_since, owed_marks }
     }
 
     pub fn add(&mut self, peer: u16, batch: Batch, pending: PendingAcks) {
@@ -90,8 +99,11 @@ impl Replication {
         all_pending.push(pending);
     }
 
-    pub fn owed_marks(&self, peer: u16) -> usize {
-        self.owed_marks.get(&peer).copied().unwrap_or(0)
+    pub fn standing(&self, peer: u16) -> Standing {
+        Standing {
+            owed_marks: self.owed_marks.get(&peer).copied().unwrap_or(0),
+            is_stalled: self.stalled(self.sent_at).contains(&peer),
+        }
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -104,6 +116,7 @@ impl Replication {
 
     /// Sends what has been added. `ticket` is the commit that will put it on this gateway's disk.
     pub fn send_batches(&mut self, now: Mono, ticket: Ticket, out: &mut Outbox) {
+        self.sent_at = now;
         for (peer, (batches, pending)) in std::mem::take(&mut self.unsent) {
             self.next_id = self.next_id.wrapping_add(1);
             let id = self.next_id;

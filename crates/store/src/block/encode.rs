@@ -119,10 +119,9 @@ struct Draft {
     columns: Columns,
     /// How many readings have gone into `columns`, and how many of them were a seat's first.
     filled: (usize, usize),
-    /// One plane's seats, its cells in their order, what history had for those, and their frequencies.
+    /// One plane's seats, its cells in their order, and their frequencies.
     words: Vec<(usize, u64)>,
     cells: Vec<Cell>,
-    previous: Vec<Previous>,
     mhz: Vec<u16>,
     planes_start: usize,
     out: Vec<u8>,
@@ -140,7 +139,6 @@ impl Draft {
         (self.feeder, self.span, self.filled, self.planes_start) = (feeder, span, (0, 0), self.out.len());
         self.history.reset(readings);
         self.cells.resize(self.cells.len().max(readings), Cell::default());
-        self.previous.resize(self.cells.len(), Previous::default());
         self.mhz.resize(self.cells.len(), 0);
         let Columns { timing, frequency, power, state, power_change, state_change } = &mut self.columns;
         for column in [timing, frequency, power, state, power_change, state_change] {
@@ -183,32 +181,16 @@ impl Draft {
         let [power_change, state_change] =
             [power_change, state_change].map(|column| &mut column[all - first..][..count]);
         let (mut history, mut firsts, mut fingerprint) = (self.history.places(), 0, 0u64);
-        // Each loop's stores go to places that it knows early. Otherwise every step would wait for the one before.
-        let previous = &mut self.previous[..count];
-        let mut all_previous = previous.iter_mut().zip(&self.cells);
-        for &(word, bits) in &self.words {
-            for (seat, (previous, cell)) in plane::seats_of(word, bits).zip(&mut all_previous) {
-                *previous = std::mem::replace(history.at(seat), Previous::new(seat, cell.values()));
-            }
-        }
-        let mut laters = 0;
-        for (cells, previous) in self.cells[..count].chunks(64).zip(previous.chunks(64)) {
-            let is_first = firsts_among(cells, previous);
-            for index in plane::seats_of(0, is_first) {
-                let values = cells[index as usize].values();
-                (power[firsts], state[firsts]) = (values.power_w, values.state.0.into());
-                firsts += 1;
-            }
-            for index in plane::seats_of(0, !is_first & u64::MAX >> (64 - cells.len())) {
-                let (values, previous) = (cells[index as usize].values(), previous[index as usize]);
-                power_change[laters] = values.power_w.wrapping_sub(previous.power_w);
-                state_change[laters] = (values.state.0 ^ previous.state().0).into();
-                laters += 1;
-            }
-        }
-        for (cell, &timing) in self.cells[..count].iter().zip(&timing[all..]) {
-            fingerprint =
-                fingerprint.wrapping_add(hasher.of(place, cell.seat(), timing as u16, cell.values()));
+        for (done, (cell, &timing)) in self.cells[..count].iter().zip(&timing[all..][..count]).enumerate() {
+            let (seat, values) = (cell.seat(), cell.values());
+            // Whether a seat is new is too scattered to predict, so write both forms and keep one.
+            let previous = std::mem::replace(history.at(seat), Previous::new(seat, values));
+            power[firsts] = values.power_w;
+            state[firsts] = values.state.0.into();
+            power_change[done - firsts] = values.power_w.wrapping_sub(previous.power_w);
+            state_change[done - firsts] = (values.state.0 ^ previous.state().0).into();
+            firsts += usize::from(!previous.is_of(seat));
+            fingerprint = fingerprint.wrapping_add(hasher.of(place, seat, timing as u16, values));
         }
         self.filled = (all + count, first + firsts);
         fingerprint
@@ -232,13 +214,6 @@ impl Draft {
         let (bytes, windows) = (Bytes::copy_from_slice(out), std::mem::take(&mut self.windows));
         Block { bytes, feeder: self.feeder, span: self.span, readings: all as u32, windows, planes }
     }
-}
-
-/// A bit for each of up to 64 cells that is its seat's first.
-#[multiversion(targets = "simd")]
-fn firsts_among(cells: &[Cell], previous: &[Previous]) -> u64 {
-    let is_first = cells.iter().zip(previous).map(|(cell, previous)| !previous.is_of(cell.seat()));
-    is_first.enumerate().fold(0, |bits, (index, is_first)| bits | u64::from(is_first) << index)
 }
 
 /// Fills in the timings and frequencies of one feeder's slot, and adds its cells up.

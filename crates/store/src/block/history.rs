@@ -7,7 +7,7 @@ use nordlicht_wire::{SeatId, State, Values};
 #[derive(Default)]
 pub struct History(Vec<Previous>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Previous {
     seat_and_state: u32,
     pub power_w: i32,
