@@ -27,8 +27,8 @@ pub struct Owned {
     /// How many seats have an end in that table.
     pub ended: u32,
     pub vouched: Vouched,
-    /// The tick, of each round of commits, on which this feeder commits.
-    pub commit_phase: u64,
+    /// How many feeders with the same copy come before it.
+    pub rank: u64,
     /// The tick of its last commit.
     pub last_commit: u64,
     pub agreement: Agreement,
@@ -48,7 +48,7 @@ impl Owned {
             table_revision: None,
             ended: 0,
             vouched: Vouched::default(),
-            commit_phase: 0,
+            rank: 0,
             last_commit: tick,
             agreement: Agreement::default(),
             recent: VecDeque::new(),

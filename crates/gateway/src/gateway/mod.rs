@@ -304,7 +304,7 @@ impl Gateway {
     }
 
     fn beat(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        let Beat { since_last, phase } = self.rhythm.beat(now, time);
+        let Beat { since_last, phase } = self.rhythm.beat(now, time, self.budget.load());
         // Readings may have waited in an intake until their windows are due to be final. No word may pass over them.
         if since_last > OVERDUE {
             self.compare_again(|_| true);
@@ -368,7 +368,8 @@ impl Gateway {
             let is_due = if is_thin {
                 waited >= SWAMPED_ROUNDS * longest
             } else {
-                owned.commit_phase == phase || waited >= longest
+                self.rhythm.phase_of([self.me.index, owned.placement.copy], owned.rank) == phase
+                    || waited >= longest
             };
             if is_due && !self.to_commit.contains(&owned.feeder) {
                 owned.last_commit = self.rhythm.beats;

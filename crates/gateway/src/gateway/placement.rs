@@ -89,7 +89,7 @@ impl Gateway {
                 self.place((now, time), feeder, *placement);
             }
         }
-        self.assign_phases();
+        self.assign_ranks();
         self.vouching.on_intakes_changed();
         let stale = self.feeders.all_taking().filter(|owned| {
             roster.table(owned.feeder).is_some_and(|table| owned.table_revision != Some(table.revision()))
@@ -112,11 +112,11 @@ impl Gateway {
         self.offer_to_owner(id);
     }
 
-    fn assign_phases(&mut self) {
+    fn assign_ranks(&mut self) {
         let mut ranks: BTreeMap<u16, u64> = BTreeMap::new();
         for owned in self.feeders.all_taking() {
             let rank = ranks.entry(owned.placement.copy).or_default();
-            owned.commit_phase = rhythm::phase([self.me.index, owned.placement.copy], *rank);
+            owned.rank = *rank;
             *rank += 1;
         }
     }

@@ -13,7 +13,10 @@ pub const BEATS_A_SECOND: u64 = 20;
 /// Each feeder commits once in a round of so many beats.
 pub const ROUND: u64 = 8;
 /// The feeders of one pair commit together, up to this many.
-const FEEDERS_IN_A_PHASE: u64 = 64;
+const FEEDERS_IN_A_PHASE: u64 = 48;
+/// Above the first load a gateway spreads each pair's feeders over the round, until it is under the second. Commits
+/// would otherwise wait for each other, and a sync is by then a small part of its cost.
+const SPREADS_AT: [f32; 2] = [0.25, 0.18];
 /// A beat may come this much before its cluster time, since the clocks drift.
 const EARLY_US: u64 = 5000;
 const BEAT_US: u64 = BEAT.as_micros() as u64;
@@ -27,6 +30,7 @@ pub struct Rhythm {
     /// The beats so far. Waits are counted in these, so that a pause of the process ends none.
     pub beats: u64,
     was_strong: bool,
+    spreads: bool,
     /// A beat has come since commits were last sent to their copies.
     pub batches_due: bool,
     /// The log's sync waits for the copy's commit, until the next beat at most.
@@ -41,12 +45,13 @@ pub struct Beat {
 
 impl Rhythm {
     pub fn new(gateway: u16) -> Self {
-        let (due, last, beats, was_strong, batches_due, sync_waits) = Default::default();
+        let (due, last, beats, was_strong, spreads, batches_due, sync_waits) = Default::default();
         let offset_us = EARLY_US + u64::from(gateway) * 13_000 % 35_000;
-        Self { offset_us, due, last, beats, was_strong, batches_due, sync_waits }
+        Self { offset_us, due, last, beats, was_strong, spreads, batches_due, sync_waits }
     }
 
-    pub fn beat(&mut self, now: Mono, time: ClusterTime) -> Beat {
+    pub fn beat(&mut self, now: Mono, time: ClusterTime, load: f32) -> Beat {
+        self.spreads = load > SPREADS_AT[usize::from(self.spreads)];
         let own_us = (time.0 + EARLY_US).saturating_sub(self.offset_us);
         let (number, left_us) = (own_us / BEAT_US, BEAT_US + EARLY_US - own_us % BEAT_US);
         self.due = now + Duration::from_micros(left_us.max(BEAT_US * 3 / 4));
@@ -56,9 +61,15 @@ impl Rhythm {
         Beat { since_last, phase: self.was_strong.then_some(number % ROUND / 2) }
     }
 
+    /// The [`Beat::phase`] on which a feeder commits. Its owner has `rank` others with the same copy before it.
+    pub fn phase_of(&self, [owner, copy]: [u16; 2], rank: u64) -> u64 {
+        let later = if self.spreads { rank } else { rank / FEEDERS_IN_A_PHASE };
+        (u64::from(owner) + u64::from(copy) + later) % (ROUND / 2)
+    }
+
     /// Whether to sync the log, now that the beat's commits are sent. Nothing else waits for it if it `may_wait`.
     pub fn syncs_after_sending(&mut self, may_wait: bool) -> bool {
-        self.sync_waits = may_wait && !self.sync_waits;
+        self.sync_waits = may_wait && !self.spreads && !self.sync_waits;
         !self.sync_waits
     }
 
@@ -66,11 +77,6 @@ impl Rhythm {
     pub fn syncs_after_copying(&mut self) -> bool {
         std::mem::take(&mut self.sync_waits)
     }
-}
-
-/// The [`Beat::phase`] on which a feeder commits. Its owner has `rank` others with the same copy before it.
-pub fn phase([owner, copy]: [u16; 2], rank: u64) -> u64 {
-    (u64::from(owner) + u64::from(copy) + rank / FEEDERS_IN_A_PHASE) % (ROUND / 2)
 }
 
 #[cfg(test)]
@@ -81,7 +87,7 @@ mod tests {
     fn strong_beats(gateway: u16, start: Mono, time: impl Fn(Mono) -> u64) -> Vec<(u64, u64)> {
         let (mut rhythm, mut now, mut all) = (Rhythm::new(gateway), start, Vec::new());
         while now.0 < 20_000_000 {
-            all.extend(rhythm.beat(now, ClusterTime(time(now))).phase.map(|phase| (now.0, phase)));
+            all.extend(rhythm.beat(now, ClusterTime(time(now)), 0.0).phase.map(|phase| (now.0, phase)));
             now = Mono(rhythm.due.0 + 300);
         }
         all
