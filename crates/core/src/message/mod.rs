@@ -75,7 +75,7 @@ impl Message {
             Self::Member(member::MemberMessage::Heartbeat(beat)) => !beat.wants_echo,
             Self::Member(member::MemberMessage::Report(_)) => true,
             Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
-            Self::Windows(windows::WindowsMessage::Seen { .. }) => true,
+            Self::Windows(windows::WindowsMessage::Follow { .. }) => true,
             _ => false,
         }
     }

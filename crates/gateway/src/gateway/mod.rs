@@ -330,7 +330,7 @@ impl Gateway {
         self.release_acks(now, out);
         if phase.is_some() {
             let watermark = self.watermark(now, time);
-            self.publisher.tick(now, &self.feeders, &watermark, out);
+            self.publisher.tick(&self.feeders, &watermark, out);
         }
         self.fetch(now, out);
         self.make_offers(now);

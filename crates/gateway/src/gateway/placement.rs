@@ -9,7 +9,7 @@ use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
-use super::rhythm::{self, BEATS_A_SECOND};
+use super::rhythm::BEATS_A_SECOND;
 use crate::disk::Read;
 use crate::replication::offers::Scope;
 

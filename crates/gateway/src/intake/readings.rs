@@ -9,7 +9,8 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Batch, Interval, Key, Kind, MAX_AHEAD_MS, Reading, ReadingHead, Refusal, Rejected, Values, Verdict,
+    Batch, HEADER, Interval, Key, Kind, MAX_AHEAD_MS, Reading, ReadingHead, Refusal, Rejected, Values,
+    Verdict,
 };
 
 use super::acks::{LiveBit, note};
@@ -20,6 +21,8 @@ use crate::live::Paired;
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
+/// As [`LOOK_AHEAD`], for frames that are shed unopened.
+const SHED_AHEAD: usize = 96;
 
 /// A run while it is taken.
 struct Taking<'a> {
@@ -273,7 +276,7 @@ impl Intake {
         frames.len() - rest.len()
     }
 
-    /// Takes the first frame, and any copies of it that it can shed. Returns how many that is.
+    /// Takes the first frame, and any after it that it can shed at a glance. Returns how many that is.
     #[inline(never)]
     fn take_unusual(
         &mut self,
@@ -287,13 +290,19 @@ impl Intake {
             self.take_headroom(head.seat.index, frame, counters);
             return 1;
         }
-        let Some(&seat_state) = self.seat_states.get(head.seat.index as usize) else {
+        let Some(seat_state) = self.seat_states.get(head.seat.index as usize) else {
             counters.rejected_unknown_seat += 1;
             return 1;
         };
         let held = context.ledger.holds(&head);
         if held && seat_state.sender == Some(taking.sender) && taking.admission.is_repeated_anyway(&head) {
-            let copies = frames.iter().take_while(|it| *it == frame).count();
+            // Whatever has the same header would be shed too.
+            let header =
+                |frame: &[u8; Reading::LEN]| frame.first_chunk::<HEADER>().copied().map(u128::from_ne_bytes);
+            let copies = frames.iter().take_while(|it| header(it) == header(frame)).count();
+            for later in frames.iter().skip(SHED_AHEAD).take(copies) {
+                prefetch_at(&self.seat_states, later.head().seat.index as usize);
+            }
             counters.shed_duplicates += copies as u64;
             return copies;
         }

@@ -11,7 +11,6 @@ use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::feeder::Feeders;
 
-const EVERY: Duration = Duration::from_millis(100);
 /// About as many windows of a refill as go out with one message.
 const REFILL_STEP: usize = 20_000;
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1500);
@@ -50,7 +49,6 @@ struct Stream {
 pub struct Publisher {
     me: u16,
     boot: u64,
-    due: Mono,
     /// Indexed by feeder.
     region_of: Vec<RegionId>,
     regions: Vec<Region>,
@@ -59,8 +57,8 @@ pub struct Publisher {
 
 impl Publisher {
     pub fn new(me: NodeId, boot: u64) -> Self {
-        let (due, region_of, regions, subscribers) = Default::default();
-        Self { me: me.index, boot, due, region_of, regions, subscribers }
+        let (region_of, regions, subscribers) = Default::default();
+        Self { me: me.index, boot, region_of, regions, subscribers }
     }
 
     pub fn publish(&mut self, window: FeederWindow) {
@@ -121,12 +119,8 @@ impl Publisher {
     }
 
     /// The `watermark` is of all regions together.
-    pub fn tick(&mut self, now: Mono, feeders: &Feeders, watermark: &Watermark, out: &mut Outbox) {
-        if now < self.due {
-            return;
-        }
-        // A little early, so that it falls on every second tick of the gateway.
-        self.due = now + (EVERY - EVERY / 10);
+    /// Call it ten times a second.
+    pub fn tick(&mut self, feeders: &Feeders, watermark: &Watermark, out: &mut Outbox) {
         self.share_out(watermark);
         for (id, subscriber) in &mut self.subscribers {
             let (mut regions, mut room) = (Vec::new(), REFILL_STEP);
@@ -226,14 +220,9 @@ mod tests {
         let mut publisher = Publisher::new(Role::Gateway.node(0), 1);
         publisher.configure(Mono(0), &map, &Roster::numbered(&[1, 1], 2));
         let mut tick = |regions, parting| {
-            let (now, mut out) = (publisher.due, Outbox::default());
+            let (now, mut out) = (Mono(0), Outbox::default());
             publisher.on_message(now, aggregator, &WindowsMessage::Follow { regions, seen: None });
-            publisher.tick(
-                now,
-                &Feeders::default(),
-                &Watermark { parting, ..Watermark::default() },
-                &mut out,
-            );
+            publisher.tick(&Feeders::default(), &Watermark { parting, ..Watermark::default() }, &mut out);
             let [(_, Message::Windows(WindowsMessage::Publish(sent)))] = &out.0[..] else {
                 panic!("{out:?}")
             };

@@ -16,6 +16,8 @@ pub struct Strays {
     /// Indexed by feeder.
     opened: Vec<u32>,
     opened_in_all: u32,
+    /// The seat and first byte of the frame that was answered last in this tick. One route answers a device's burst.
+    answered: Option<(Seat, u8)>,
     /// A bit for each seat with a genuine join since the last report, so that a replayed one counts once.
     joins: BTreeMap<FeederId, Vec<u64>>,
 }
@@ -23,7 +25,7 @@ pub struct Strays {
 impl Strays {
     pub fn tick(&mut self) {
         self.opened.fill(0);
-        self.opened_in_all = 0;
+        (self.opened_in_all, self.answered) = (0, None);
     }
 
     /// How many devices of each feeder have sent a join since the last call.
@@ -53,7 +55,8 @@ impl Strays {
         // A tick is a quarter of a window, so this answers every device once a window. A few joins are enough
         // to tell the coordinators that an owner can't be reached.
         let share = if hurried && kind == Kind::Join { 16 } else { 16 + table.seats() / 4 };
-        if self.opened_in_all >= MOST_IN_A_TICK || *opened >= share {
+        if self.opened_in_all >= MOST_IN_A_TICK || *opened >= share || self.answered == Some((seat, frame[0]))
+        {
             return shed(&mut counters.shed_strays);
         }
         let Some(device) = table.device(seat.index) else { return shed(&mut counters.rejected_unknown_seat) };
@@ -66,6 +69,7 @@ impl Strays {
         let genuine = proof.is_ok();
         counters.rejected_forged += u64::from(!genuine);
         *opened += u32::from(genuine);
+        self.answered = genuine.then_some((seat, frame[0]));
         // A seat that has ended says nothing of the owner, and its key may be a thief's.
         if genuine && kind == Kind::Join && table.holder(seat.index).is_some() {
             let seats = self.joins.entry(seat.feeder).or_default();
