@@ -11,7 +11,8 @@ use crate::budget::{Account, Work};
 /// A wake-up costs as much as 300 readings. So while they flow, the gateway sleeps and takes them in batches: until its
 /// next beat, or for as long as a socket takes to fill by a quarter, but at least for this long.
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
-/// After so much deferred work, the socket is read again before any rest.
+/// After so much deferred work, the socket is read again before any rest. No nap lets more work than this gather, since
+/// the budget would take that for a queue, and shed the backlog.
 const LONGEST_UNREAD: Duration = Duration::from_millis(6);
 /// The socket and deferred work take turns of about this length. If one runs over, the other gets as long.
 const SLICE: Duration = Duration::from_micros(500);
@@ -120,7 +121,8 @@ impl Turns {
             }
             let slack = 0.25 / std::mem::take(&mut self.arrived);
             self.nap = self.nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_REST);
-            self.reads_at = due.min(now + self.nap);
+            let longest = LONGEST_UNREAD.div_f32(gateway.budget.busy().max(0.01));
+            self.reads_at = due.min(now + self.nap.min(longest));
         }
         Rest::Nap(self.reads_at.since(now))
     }
