@@ -60,6 +60,8 @@ pub struct Feeds {
     feeders: Arc<[FeederId]>,
     map: Arc<ClusterMap>,
     placed: Placed,
+    /// The holders by all earlier maps.
+    formers: BTreeSet<u16>,
     streams: BTreeMap<u16, Feed>,
     debts: BTreeMap<FeederId, Debt>,
     /// The latest [`Debt::restoring`] that has ended.
@@ -80,6 +82,7 @@ impl Feeds {
             debts: feeders.iter().map(|feeder| (*feeder, Debt::of_everything(window))).collect(),
             feeders,
             map,
+            formers: BTreeSet::new(),
             streams: BTreeMap::new(),
             restored_from: Window(0),
             stranded: Vec::new(),
@@ -122,7 +125,7 @@ impl Feeds {
                     self.debts.entry(feeder).or_default().on_move([was, is], unseen, window);
                 }
             }
-            self.placed = Placed::new(&feeders, map);
+            self.formers.extend(std::mem::replace(&mut self.placed, Placed::new(&feeders, map)).holders);
         }
         self.feeders = feeders;
         self.streams.retain(|gateway, _| is_member(map, *gateway));
@@ -174,6 +177,13 @@ impl Feeds {
         }
         all.retain(|gateway| is_member(&self.map, *gateway));
         all
+    }
+
+    /// Whether it is known to have had a part in the region since this aggregator took that.
+    pub fn has_met(&self, gateway: u16) -> bool {
+        self.streams.contains_key(&gateway)
+            || self.placed.holders.contains(&gateway)
+            || self.formers.contains(&gateway)
     }
 
     /// Notes one piece of a stream, and returns whether any before it was lost. `all_kept` is about its own windows.

@@ -142,7 +142,9 @@ impl OwnedRegion {
         self.balancer.wait = self.feeds.wait(time.window());
         self.balancer.tick(time, &self.enrolled, &mut self.recent);
         let mut remade = Vec::new();
-        for answers in self.balancer.missed.tick((now, time.window()), self.id, map, out) {
+        let may_have_owned =
+            |gateway, from| from < self.started.plus(AHEAD_WINDOWS) || self.feeds.has_met(gateway);
+        for answers in self.balancer.missed.tick((now, time.window()), self.id, (map, may_have_owned), out) {
             answers.commands.iter().for_each(|command| _ = self.log(command.clone()));
             let whole = whole_by_fences(&answers.commands).filter(|window| !self.recent.is_logged(*window));
             self.mark_logged(whole.collect());

@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::copy::CopyMessage;
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
 
 const REPEAT: Duration = Duration::from_millis(400);
+/// One that the map has down is told only in every so many rounds. A lost site would else be dialled all the time.
+const ROUNDS_FOR_THE_DOWN: u64 = 16;
 
 pub struct Doubt {
     me: NodeId,
@@ -18,17 +20,19 @@ pub struct Doubt {
     /// The id of each peer's own last doubt.
     theirs: BTreeMap<u16, u64>,
     due: Mono,
+    rounds: u64,
 }
 
 impl Doubt {
     pub fn new(me: NodeId, boot: u64) -> Self {
         let (heard, theirs, due) = Default::default();
-        Self { me, id: boot, damaged: false, heard, theirs, due }
+        Self { me, id: boot, damaged: false, heard, theirs, due, rounds: 0 }
     }
 
     pub fn on_damage(&mut self) {
         (self.id, self.damaged, self.due) = (self.id.wrapping_add(1), true, Mono(0));
         self.heard.clear();
+        self.rounds = 0;
     }
 
     /// Returns whether this doubt of the peer's is new.
@@ -37,6 +41,10 @@ impl Doubt {
         // A peer that has restarted has forgotten the damage, perhaps before it had offered everything.
         if is_new && self.damaged {
             self.heard.remove(&peer);
+        }
+        // It may be running long before the map says so.
+        if is_new {
+            self.rounds = 0;
         }
         is_new
     }
@@ -57,7 +65,10 @@ impl Doubt {
             return;
         }
         self.due = now + REPEAT;
-        for (peer, _) in map.with_role(Role::Gateway) {
+        let tells_all = self.rounds.is_multiple_of(ROUNDS_FOR_THE_DOWN);
+        self.rounds += 1;
+        for (peer, _) in map.with_role(Role::Gateway).filter(|it| tells_all || it.1.state != NodeState::Down)
+        {
             if peer != self.me && !self.heard.contains(&peer.index) {
                 out.send(peer, Message::Copy(CopyMessage::Doubt { id: self.id, damaged: self.damaged }));
             }

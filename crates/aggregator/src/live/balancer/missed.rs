@@ -92,12 +92,12 @@ impl Missed {
         Some(&mut asked.answers)
     }
 
-    /// Any gateway may have owned a feeder then, and any controller held the region, so all are asked.
+    /// It asks every controller, and each gateway that `may_have_owned` a feeder from some window on.
     pub fn tick(
         &mut self,
         (now, window): (Mono, Window),
         region: RegionId,
-        map: &ClusterMap,
+        (map, may_have_owned): (&ClusterMap, impl Fn(u16, Window) -> bool),
         out: &mut Outbox,
     ) -> Vec<Answers> {
         let is_down = |node: &NodeId| map.nodes.get(node).is_some_and(|it| it.state == NodeState::Down);
@@ -119,7 +119,9 @@ impl Missed {
             let turn = keys.start..lane.last.unwrap_or(keys.end).clamp(keys.start, keys.end);
             let newest = |keys| self.wanted.range(keys).next_back().copied();
             let Some(key) = newest(turn).or_else(|| newest(keys)) else { continue };
-            let keepers = map.with_role(Role::Gateway).chain(map.with_role(Role::Controller));
+            let owners =
+                map.with_role(Role::Gateway).filter(|it| may_have_owned(it.0.index, key.windows().start));
+            let keepers = owners.chain(map.with_role(Role::Controller));
             let (down, awaited): (BTreeSet<_>, _) = keepers.map(|(node, _)| node).partition(is_down);
             down.into_iter().for_each(|node| add_newest(self.owed.entry(node).or_default(), [key]));
             for node in &awaited {
