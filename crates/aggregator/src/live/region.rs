@@ -140,7 +140,9 @@ impl OwnedRegion {
             self.feeds.expect_batches(time.window());
         }
         self.balancer.wait = self.feeds.wait(time.window());
-        self.balancer.tick(time, &self.enrolled, &mut self.recent);
+        let is_doubted =
+            |window| self.feeds.doubts(now, time.window()).iter().any(|it| it.of(window).next().is_some());
+        self.balancer.tick(time, (&self.enrolled, is_doubted), &mut self.recent);
         let mut remade = Vec::new();
         let may_have_owned =
             |gateway, from| from < self.started.plus(AHEAD_WINDOWS) || self.feeds.has_met(gateway);

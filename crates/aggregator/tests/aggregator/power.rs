@@ -325,3 +325,13 @@ fn while_history_lags_no_old_chunk_is_asked_for_or_dropped() {
     world.run_s(90.0);
     assert_rebuilt(&world, (60, 1680));
 }
+
+#[test]
+fn no_gateway_is_asked_to_repeat_the_power_of_a_silent_feeder() {
+    let mut world = World::after(2.0);
+    (world.holder, world.reporting) = (Some(0), [0, 0, 0, SIZES[3]]);
+    run_s(&mut world, 60);
+    world.repeats = 0;
+    run_s(&mut world, 60);
+    assert_eq!(world.repeats, 0);
+}

@@ -10,7 +10,7 @@ use nordlicht_core::disk::KEPT_SPANS;
 use nordlicht_core::message::control::{ControlMessage, Issued};
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
 use super::OPEN_WINDOWS;
 use crate::window::chunk::{ChunkKey, Logged};
@@ -22,7 +22,8 @@ const OLD_EVERY: Duration = Duration::from_millis(200);
 /// What has come for one chunk.
 pub struct Answers {
     pub key: ChunkKey,
-    pub powers: BTreeMap<(Window, FeederId), FeederPower>,
+    /// Two gateways may each have one for a feeder and window.
+    pub powers: Vec<FeederPower>,
     /// In the order of their fences.
     pub commands: Vec<Logged>,
 }
@@ -72,10 +73,7 @@ impl Missed {
 
     pub fn on_powers(&mut self, from: NodeId, windows: &Range<Window>, feeders: &[FeederPower]) {
         let Some(Answers { powers, .. }) = self.on_answer(from, windows) else { return };
-        for new in feeders.iter().filter(|it| windows.contains(&it.window)) {
-            let known = powers.entry((new.window, new.feeder)).or_insert(*new);
-            *known = std::cmp::max_by_key(*known, *new, |it| it.known_eighths);
-        }
+        powers.extend(feeders.iter().filter(|it| windows.contains(&it.window)));
     }
 
     pub fn on_commands(&mut self, from: NodeId, windows: &Range<Window>, issued: &[Issued]) {
@@ -135,7 +133,7 @@ impl Missed {
                 );
             }
             self.wanted.remove(&key);
-            let answers = Answers { key, powers: BTreeMap::new(), commands: Vec::new() };
+            let answers = Answers { key, powers: Vec::new(), commands: Vec::new() };
             let asked = Asked { awaited, until: now + PATIENCE, answers };
             *lane = Lane { asked: Some(asked), last: Some(key), next: now + rest };
         }

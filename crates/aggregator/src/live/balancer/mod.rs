@@ -2,6 +2,7 @@
 
 mod missed;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -82,7 +83,13 @@ impl Balancer {
         window < self.next
     }
 
-    pub fn tick(&mut self, time: ClusterTime, enrolled: &Enrolled, recent: &mut Recent) {
+    /// `is_doubted` tells whether the streams may have lost anything of a window.
+    pub fn tick(
+        &mut self,
+        time: ClusterTime,
+        (enrolled, is_doubted): (&Enrolled, impl Fn(Window) -> bool),
+        recent: &mut Recent,
+    ) {
         let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS)).minus(self.wait);
         let first_new = std::mem::replace(&mut self.next, due);
         // A region of which nothing has come has no headroom coverage. Of the time before a start or in a pause, nothing is known.
@@ -94,8 +101,13 @@ impl Balancer {
         let from = std::mem::replace(&mut self.closed, closed).max(closed.minus(HORIZON_WINDOWS));
         for window in (from.0..closed.0).map(Window) {
             let open = self.open.get(&window).map_or(&[][..], |open| &open.feeders);
-            let is_missing = |(place, devices)| devices > 0 && open.get(place).is_none_or(Option::is_none);
-            if enrolled.all_at(window).enumerate().any(is_missing) {
+            let is_missing =
+                |&(place, devices): &(usize, u64)| devices > 0 && open.get(place).is_none_or(Option::is_none);
+            let mut missing = enrolled.all_at(window).enumerate().filter(is_missing).peekable();
+            // Of a silent feeder, no gateway has anything to repeat.
+            let has_readings = |(place, _)| recent.row(window).is_none_or(|row| row.cell(place).readings > 0);
+            let is_late = window.plus(OPEN_WINDOWS) < closed;
+            if missing.peek().is_some() && (is_late || missing.any(has_readings) || is_doubted(window)) {
                 self.missed.add(window..window.plus(1));
             }
         }
@@ -140,7 +152,9 @@ pub struct Repeated(pub(crate) RegionId, pub(crate) Remade);
 
 /// Revises the balances that the repeated windows, or the commands by now, know more of. Log the repeated commands first.
 pub fn make_up(Answers { key, powers, commands }: Answers, recent: &mut Recent) -> Option<Remade> {
-    let (powers, mut sums) = (Vec::from_iter(powers.values()), Vec::new());
+    let (mut powers, mut sums) = (Vec::from_iter(&powers), Vec::new());
+    powers.sort_by_cached_key(|it| (it.window, it.feeder, Reverse(it.known_eighths)));
+    powers.dedup_by_key(|it| (it.window, it.feeder));
     for feeders in powers.chunk_by(|a, b| a.window == b.window) {
         let (window, sum) = (feeders[0].window, Sums::of(feeders.iter().copied()));
         let new = balance(window, sum.clone(), recent);
