@@ -72,6 +72,7 @@ pub(super) fn difference(before: Totals, cell: Totals) -> Difference {
     (sums, (std::array::from_fn(at), seldom))
 }
 
+#[inline(always)]
 pub(super) fn restore(
     before: Totals,
     ((more, devices, power, frequency), (often, seldom)): Difference,
@@ -101,6 +102,30 @@ pub(super) fn restore(
     }
 }
 
+/// Reads what postcard has written. A region's week has five million cells, and serde took half of its time.
+#[inline(always)]
+fn take_difference(bytes: &mut &[u8]) -> Option<Difference> {
+    #[inline(always)]
+    fn numbers<const N: usize>(bytes: &mut &[u8]) -> Option<[i64; N]> {
+        let mut all = [0; N];
+        for number in &mut all {
+            let mut zigzag = 0_u64;
+            for shift in (0..64).step_by(7) {
+                let byte = *bytes.split_off_first()?;
+                zigzag |= u64::from(byte & 0x7f) << shift;
+                if byte < 0x80 {
+                    break;
+                }
+            }
+            *number = (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed();
+        }
+        Some(all)
+    }
+    let [readings, devices, power, frequency, often @ ..] = numbers::<9>(bytes)?;
+    let seldom = if *bytes.split_off_first()? == 0 { None } else { Some(numbers(bytes)?) };
+    Some(((readings as i32, devices as i32, power, frequency), (often, seldom)))
+}
+
 /// One feeder's cells of consecutive windows, as memory holds them.
 pub fn encode_column(cells: impl Iterator<Item = Totals>) -> Vec<u8> {
     let (mut bytes, mut before) = (Vec::with_capacity(1024), Totals::default());
@@ -114,8 +139,7 @@ pub fn encode_column(cells: impl Iterator<Item = Totals>) -> Vec<u8> {
 pub fn decode_column(mut bytes: &[u8]) -> impl Iterator<Item = Totals> {
     let mut before = Totals::default();
     std::iter::from_fn(move || {
-        let (stored, rest) = postcard::take_from_bytes(bytes).ok()?;
-        (before, bytes) = (restore(before, stored), rest);
+        before = restore(before, take_difference(&mut bytes)?);
         Some(before)
     })
 }
@@ -170,11 +194,15 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
 fn decode_body(key: ChunkKey, mut body: &[u8]) -> Option<Chunk> {
     let (mut chunk, mut before) = (Chunk::empty(key), Arc::<Row>::default());
     for place in &mut chunk.rows {
-        let ((grade, cells, commands, balance, sound), rest): (StoredRow, _) =
-            postcard::take_from_bytes(body).ok()?;
-        let cells = cells.into_iter().enumerate().map(|(place, cell)| restore(before.cell(place), cell));
+        let ((grade, count), mut rest): ((Grade, usize), _) = postcard::take_from_bytes(body).ok()?;
+        let mut cells = Vec::with_capacity(count.min(rest.len()));
+        for place in 0..count {
+            cells.push(restore(before.cell(place), take_difference(&mut rest)?));
+        }
+        let ((commands, balance, sound), rest): ((_, Option<(Balance, _)>, _), _) =
+            postcard::take_from_bytes(rest).ok()?;
         let balance = balance.map(|(balance, evidence)| Balance { evidence, ..balance });
-        before = Arc::new(Row { cells: cells.collect(), commands, balance, sound });
+        before = Arc::new(Row { cells, commands, balance, sound });
         (*place, body) = ((grade, before.clone()), rest);
     }
     chunk.logged = u64::from_le_bytes(body.try_into().ok()?);
