@@ -7,7 +7,7 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, StaleCause};
 use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
-use nordlicht_wire::{RegionId, Window};
+use nordlicht_wire::{LiveBatch, RegionId, Window};
 
 use crate::cluster::copies::Copies;
 use crate::cluster::reports::Cluster;
@@ -88,7 +88,9 @@ impl View {
     /// The window that answers about a selection show. A slow gateway of other regions doesn't hold it back.
     pub fn current_of(&self, selection: &Selection) -> Window {
         let own = selection.regions.keys().filter_map(|region| Some(self.served(*region)?.current));
-        own.fold(ended_before(self.time, SETTLE_MS), Window::min).max(self.current)
+        let batches = selection.regions.keys().any(|region| self.map.settings.batches(*region));
+        own.fold(ended_before(self.time, SETTLE_MS + u64::from(batches) * LiveBatch::WAIT_MS), Window::min)
+            .max(self.current)
     }
 
     /// All of `scope` if `ids` is empty. The error is an id that doesn't exist.
