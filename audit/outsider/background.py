@@ -20,7 +20,7 @@ class Background:
         keys = tomllib.loads((self.c.dir / "admin" / "keys.toml").read_text())
         keys["command"] = json.loads(self.c.cli("device-keys", "0"))["command_public_key"]
         feeders = [
-            {"first_device": sum(self.c.sizes[:n]), "devices": size, "links": "home"}
+            {"first_device": sum(self.c.sizes[:n]), "devices": size, "direct": 0, "links": "home"}
             for n, size in enumerate(self.c.sizes)
         ]
         meter = {"step_mhz": 1.0, "noise_mhz": 5.0, "bias_mhz": 0.0, "average_ms": 0, "update_ms": 0}
@@ -32,7 +32,7 @@ class Background:
             "mix": [0.25, 0.2, 0.2, 0.35],
             "battery_wh": 9000.0,
         }
-        fleet |= {"meters": [[1.0, meter]], "ids": "consecutive", "access": "bundled", "duplicate": 0.0, "reorder": 0.0}
+        fleet |= {"meters": [[1.0, meter]], "ids": "consecutive", "duplicate": 0.0, "reorder": 0.0}
         swing = {"at": 1.0, "until": 5.0, "zones": [REGIONS - 1], "shape": {"swing": {"hz": -0.2, "period_s": 4.0}}}
         scenario: dict[str, Any] = {
             "seed": 1,
