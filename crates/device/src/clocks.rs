@@ -3,7 +3,7 @@
 //! A round trip bounds a relay's clock. A command that has been dated by one clock bounds all that it names. So no
 //! server's death or restart makes a device ask for anything.
 
-use nordlicht_wire::{Command, Mono, drift};
+use nordlicht_wire::{Anchor, Command, Mono, drift};
 
 use crate::DeviceTime;
 
@@ -26,23 +26,18 @@ impl Bound {
         Self { clock, offset: reading.0.wrapping_sub(drift::at_most(at.0)).wrapping_add(1) }
     }
 
-    /// By how much the clock can be past a reading that it has reached. `None` disproves the bound.
+    /// By how much the clock can be past a reading that it has reached. Less than 0 disproves the bound.
     #[inline(always)]
-    fn beyond(self, reading: Mono, now: DeviceTime) -> Option<u64> {
-        drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading.0).cast_signed().try_into().ok()
+    fn beyond(self, reading: Mono, now: DeviceTime) -> i64 {
+        drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading.0).cast_signed()
     }
 
-    /// The greatest age of a command that names this clock. One that disproves the bound drops it.
+    /// The same for a command that names this clock. The search begins at the place `usual`.
     #[inline(always)]
-    fn date(&mut self, now: DeviceTime, command: &Command<'_>) -> Option<u64> {
-        if self.clock == 0 {
-            return None;
-        }
-        let age_us = self.beyond(command.anchor_of(self.clock)?.issued, now);
-        if age_us.is_none() {
-            *self = Self::default();
-        }
-        age_us
+    fn date(self, now: DeviceTime, command: &Command<'_>, usual: usize) -> Option<i64> {
+        let anchor = command.anchors_from(usual).find(|anchor| anchor.clock == self.clock);
+        let anchor = anchor.or_else(|| command.anchor_of(self.clock)).filter(|_| self.clock != 0)?;
+        Some(self.beyond(anchor.issued, now))
     }
 
     #[inline(always)]
@@ -76,7 +71,7 @@ impl Clocks {
         asked: DeviceTime,
         now: DeviceTime,
     ) -> bool {
-        if self.bounds.iter().any(|known| known.clock == clock && known.beyond(reading, now).is_none()) {
+        if self.bounds.iter().any(|known| known.clock == clock && known.beyond(reading, now) < 0) {
             // That clock has run too fast, and what was taught may rest on it.
             self.forget_taught();
             self.forget(relay);
@@ -100,27 +95,54 @@ impl Clocks {
     /// Takes a signed command, and drops the bounds that it disproves.
     #[inline(always)]
     pub fn date(&mut self, now: DeviceTime, command: &Command<'_>) -> Dated {
-        let (mut least_us, mut relays) = (u64::MAX, 0);
-        let (own, taught) = self.bounds.split_at_mut(RELAYS);
-        for (relay, bound) in own.iter_mut().enumerate() {
-            if let Some(age_us) = bound.date(now, command) {
-                (least_us, relays) = (least_us.min(age_us), relays | 1 << relay);
-            }
-        }
-        for bound in taught {
-            least_us = bound.date(now, command).map_or(least_us, |age_us| least_us.min(age_us));
-        }
-        Dated { age_us: (least_us < u64::MAX).then_some(least_us), relays }
+        self.date_unless_disproved(now, command).unwrap_or_else(|| self.drop_disproved(now, command))
+    }
+
+    #[inline(always)]
+    fn date_unless_disproved(&self, now: DeviceTime, command: &Command<'_>) -> Option<Dated> {
+        let [first, second, taught @ ..] = &self.bounds;
+        let own = [first.date(now, command, TAUGHT), second.date(now, command, TAUGHT)];
+        let relays = u8::from(own[0].is_some()) | u8::from(own[1].is_some()) << 1;
+        let taught = [
+            taught[0].date(now, command, 0),
+            taught[1].date(now, command, 1),
+            taught[2].date(now, command, 2),
+        ];
+        let least_us =
+            own.iter().chain(&taught).fold(i64::MAX, |least, age| least.min(age.unwrap_or(i64::MAX)));
+        Some(Dated { age_us: (least_us < i64::MAX).then_some(least_us.try_into().ok()?), relays })
+    }
+
+    #[cold]
+    fn drop_disproved(&mut self, now: DeviceTime, command: &Command<'_>) -> Dated {
+        let is_disproved = |bound: &&mut Bound| bound.date(now, command, 0).is_some_and(i64::is_negative);
+        self.bounds.iter_mut().filter(is_disproved).for_each(|bound| *bound = Bound::default());
+        self.date_unless_disproved(now, command).expect("the others hold")
     }
 
     /// Learns the first clocks of a command that is at most `age_us` old.
     #[inline(always)]
     pub fn learn(&mut self, now: DeviceTime, command: &Command<'_>, age_us: u64) {
-        let known = self.bounds;
-        for (bound, anchor) in self.bounds[RELAYS..].iter_mut().zip(command.anchors()) {
+        let bound_of = |anchor: Anchor| {
             let since_us = u64::from(anchor.slack_us) + drift::at_most(age_us);
-            let new = Bound::new(anchor.clock, Mono(anchor.issued.0.wrapping_add(since_us)), now);
-            *bound = known[RELAYS..].iter().copied().find(|known| known.is_tighter_than(new)).unwrap_or(new);
+            Bound::new(anchor.clock, Mono(anchor.issued.0.wrapping_add(since_us)), now)
+        };
+        let taught = self.bounds.last_chunk_mut::<TAUGHT>().expect("they are the last");
+        if taught.iter().zip(command.anchors()).any(|(bound, anchor)| bound.clock != anchor.clock) {
+            line_up(taught, command.anchors().map(bound_of));
         }
+        for (bound, new) in taught.iter_mut().zip(command.anchors().map(bound_of)) {
+            let is_tighter = bound.is_tighter_than(Bound { clock: bound.clock, ..new });
+            bound.offset = core::hint::select_unpredictable(is_tighter, bound.offset, new.offset);
+        }
+    }
+}
+
+/// Gives each place the clock of the `new` bound there, with the known bound if there is one.
+#[cold]
+fn line_up(taught: &mut [Bound; TAUGHT], new: impl Iterator<Item = Bound>) {
+    let known = *taught;
+    for (bound, new) in taught.iter_mut().zip(new) {
+        *bound = known.into_iter().find(|known| known.clock == new.clock).unwrap_or(new);
     }
 }

@@ -20,6 +20,7 @@ mod host;
 mod orders;
 mod schedule;
 mod stop;
+mod terms;
 mod tickets;
 mod time;
 
@@ -30,4 +31,5 @@ pub use fallback::{Fallback, Lane};
 pub use host::{Event, Host, NewKeys, Path};
 pub use orders::{Ignored, Order};
 pub use stop::Stop;
+pub use terms::Terms;
 pub use time::DeviceTime;

@@ -1,12 +1,13 @@
 //! Which commands a device obeys, how far, and for how long. `docs/safety.md` has the argument.
 
 use nordlicht_wire::{
-    Class, Command, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Switch, Vote, drift,
+    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Switch, Vote,
+    drift,
 };
 
 use crate::clocks::Clocks;
-use crate::tickets::{Kept, Tickets, Watts, least};
-use crate::{DeviceTime, Stop};
+use crate::tickets::{Kept, Stub, Tickets, Watts};
+use crate::{DeviceTime, Stop, Terms};
 
 /// A sample contradicts a command's frequency if it is more than this on the side that asks for less. The protocol
 /// lets a meter be off by as much, and the two together are the 100 mHz by which a response may be wrong.
@@ -29,6 +30,7 @@ pub struct Order {
     sample_mhz: u16,
     /// The thousandths of its present headroom that are counted, up and down.
     shares: [u16; 2],
+    activation: i16,
     quota: u8,
     /// False if the command leaves the device to its own schedule: its class is not named, or a stop holds it.
     pub acts: bool,
@@ -41,9 +43,16 @@ impl Order {
     /// What this device is to give, in thousandths of its present headroom.
     #[inline]
     pub fn activation(&self) -> i16 {
-        let asked = self.activations[usize::from(self.is_overruled)];
-        let share = self.shares[usize::from(asked < 0)] * u16::from(self.acts);
-        (i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION)) as i16
+        self.activation
+    }
+
+    /// Call it after each change of what the activation follows from.
+    #[inline(always)]
+    fn update_activation(&mut self) {
+        let asked = if self.is_overruled { self.activations[1] } else { self.activations[0] };
+        let share = if asked < 0 { self.shares[1] } else { self.shares[0] };
+        let activation = i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION);
+        self.activation = if self.acts { activation as i16 } else { 0 };
     }
 
     #[inline]
@@ -69,6 +78,28 @@ pub enum Ignored {
     Uncounted,
 }
 
+/// What a valid command's switch has changed.
+pub(crate) struct Switched {
+    /// To be saved.
+    pub new_stop: Option<Stop>,
+    /// [`Orders::held_by`] has changed.
+    pub is_news: bool,
+}
+
+/// What [`Orders`] needs only when a ticket, a claim or a stop is new.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Standing {
+    pub tickets: Tickets,
+    pub stop: Stop,
+    headroom: Watts,
+}
+
+impl Standing {
+    pub fn new(stop: Stop) -> Self {
+        Self { stop, ..Self::default() }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 #[repr(C)]
 pub(crate) struct Orders {
@@ -78,22 +109,22 @@ pub(crate) struct Orders {
     pub unnamed_relays: u8,
     /// The saved stop has overruled the last valid command.
     is_held: bool,
-    /// Whether a newer ticket than `ticket` may be counted next.
-    awaits_count: bool,
+    /// Whether a newer ticket than `ticket` may be counted next, or its worth has changed.
+    must_count: bool,
     class: Class,
-    headroom: Watts,
     /// It knows of no fence from before, so it takes only commands that were signed later.
     fenced_since: DeviceTime,
     /// The one in use.
-    ticket: Kept,
-    pub stop: Stop,
+    ticket: Stub,
+    /// The saved stop's stamp in the device's region.
+    stop_stamp: u64,
     /// What sampling uses starts behind its fence.
     pub order: Order,
 }
 
 impl Orders {
-    pub fn new(stop: Stop, now: DeviceTime) -> Self {
-        Self { stop, fenced_since: now, ..Self::default() }
+    pub fn new(now: DeviceTime) -> Self {
+        Self { fenced_since: now, ..Self::default() }
     }
 
     #[inline]
@@ -123,7 +154,7 @@ impl Orders {
 
     /// The stamp that hellos state.
     pub fn held_by(&self) -> u64 {
-        self.group.filter(|_| self.is_held).map_or(0, |(region, _)| self.stop.stamp_in(region))
+        if self.is_held { self.stop_stamp } else { 0 }
     }
 
     #[inline]
@@ -133,13 +164,14 @@ impl Orders {
 
     /// Epochs compare only within a region, so a device that changes region starts as after a boot. A claim is counted
     /// only on the feeder where it was made.
-    pub fn join(&mut self, now: DeviceTime, region: RegionId, feeder: FeederId, tickets: &mut Tickets) {
+    pub fn join(&mut self, now: DeviceTime, region: RegionId, feeder: FeederId, standing: &mut Standing) {
+        self.stop_stamp = standing.stop.stamp_in(region);
         let Some(known) = self.group.replace((region, feeder)) else { return };
         if known.0 != region {
             self.start_over(now);
         }
         if known != (region, feeder) {
-            self.drop_tickets(tickets);
+            self.drop_tickets(&mut standing.tickets);
         }
     }
 
@@ -149,6 +181,11 @@ impl Orders {
         self.clocks.forget_taught();
     }
 
+    pub fn forget_stop(&mut self, standing: &mut Standing) {
+        (standing.stop, self.stop_stamp) = Default::default();
+    }
+
+    #[cold]
     pub fn drop_tickets(&mut self, tickets: &mut Tickets) {
         (*tickets, self.ticket, self.order.is_counted) = Default::default();
     }
@@ -156,49 +193,49 @@ impl Orders {
     pub fn on_ticket(&mut self, feeder: FeederId, asked: DeviceTime, kept: Kept, tickets: &mut Tickets) {
         if self.group.is_some_and(|(_, known)| known == feeder) && Some(asked) > tickets.asked_after {
             tickets.add(kept);
-            self.awaits_count = true;
+            self.must_count = true;
         }
     }
 
-    /// The device has sent a hello with this claim.
+    pub fn set_headroom(&mut self, class: Class, headroom: Watts, standing: &mut Standing) {
+        (self.class, standing.headroom) = (class, headroom);
+        self.order.shares = standing.tickets.shares(headroom);
+        self.order.update_activation();
+    }
+
+    /// The device has sent a hello with this claim. Its shares follow with the next command.
     pub fn on_claimed(&mut self, claimed: Watts, tickets: &mut Tickets) {
         tickets.on_claim(claimed);
-        self.ticket.worth = least(self.ticket.worth, claimed);
+        self.must_count = true;
     }
 
-    pub fn set_headroom(&mut self, class: Class, headroom: Watts) {
-        (self.class, self.headroom) = (class, headroom);
-        self.order.shares = self.shares();
-    }
-
-    #[inline]
-    fn shares(&self) -> [u16; 2] {
-        let (full, worth) = (FULL_ACTIVATION as u64, self.ticket.worth);
-        [0, 1].map(|way| {
-            let (worth_w, present_w) = (u64::from(worth[way]), u64::from(self.headroom[way]));
-            (if worth_w >= present_w { full } else { full * worth_w / present_w }) as u16
-        })
-    }
-
-    /// Takes into use the newest ticket that a command counts, if there is one.
-    #[inline(always)]
-    fn count(&mut self, command: &Command<'_>, hold_until: DeviceTime, tickets: &Tickets) -> bool {
-        let still_counts = self.ticket.is_counted(command, hold_until);
-        if still_counts && !self.awaits_count {
-            return true;
+    /// Takes into use the newest ticket that a command counts, and says whether any counts.
+    #[cold]
+    fn count(&mut self, command: &Command<'_>, hold_until: DeviceTime, standing: &mut Standing) -> bool {
+        if let Some((ticket, is_newest)) = standing.tickets.use_counted(command, hold_until) {
+            (self.ticket, self.must_count) = (ticket, !is_newest);
         }
-        let Some((kept, is_newest)) = tickets.counted(command, hold_until) else { return still_counts };
-        (self.ticket, self.awaits_count) = (kept, !is_newest);
-        true
+        self.order.shares = standing.tickets.shares(standing.headroom);
+        self.ticket.is_counted(command, hold_until)
+    }
+
+    #[cold]
+    fn take_switch(&mut self, head: &CommandHead, stop: &mut Stop) -> Switched {
+        let (before, held_by) = (core::mem::replace(stop, stop.after(head)), self.held_by());
+        (self.stop_stamp, self.is_held) = (stop.stamp_in(head.region), stop.outranks(head));
+        Switched { new_stop: (*stop != before).then_some(*stop), is_news: self.held_by() != held_by }
     }
 
     /// Holds the order against a sample of the device's own meter. Says whether that changed it.
     #[inline(always)]
     pub fn on_sample(&mut self, now: DeviceTime, sample_mhz: u16) -> bool {
         self.order.sample_mhz = sample_mhz;
-        let is_overruled = self.order.is_contradicted();
-        core::mem::replace(&mut self.order.is_overruled, is_overruled) != is_overruled
-            && self.in_force(now).is_some()
+        if self.order.is_contradicted() == self.order.is_overruled {
+            return false;
+        }
+        self.order.is_overruled ^= true;
+        self.order.update_activation();
+        self.in_force(now).is_some()
     }
 
     /// The cheap checks, which come before the signature's.
@@ -212,16 +249,16 @@ impl Orders {
         }
     }
 
-    /// Applies a signed command that [`Self::wants`] passed. The caller saves the stop if that changes.
+    /// Applies a signed command that [`Self::wants`] passed.
     #[inline(always)]
     pub fn apply(
         &mut self,
         now: DeviceTime,
-        command: &Command<'_>,
-        feeder: FeederId,
-        tickets: &mut Tickets,
-    ) -> Result<Order, Ignored> {
-        let head = &command.head;
+        (terms, feeder): (&Terms<'_>, FeederId),
+        standing: &mut Standing,
+        on_switch: impl FnOnce(Switched),
+    ) -> Result<(), Ignored> {
+        let (command, head) = (&terms.command, &terms.command.head);
         assert!(head.fence > self.order.fence, "a device applies only rising fences");
         let dated = self.clocks.date(now, command);
         self.unnamed_relays = !dated.relays & 0b11;
@@ -232,30 +269,25 @@ impl Orders {
         let left_us = hold_us.checked_sub(age_us).ok_or(Ignored::Expired)?;
         self.clocks.learn(now, command, age_us);
         let hold_until = DeviceTime(now.0 + drift::at_least(left_us));
-        self.stop = self.stop.after(head);
-        self.is_held = self.stop.outranks(head);
-        // Relief is sized for the devices that are seen to obey. One that has held no command must first say that it is back.
-        if now >= self.order.hold_until && command.relieves(feeder) {
-            self.drop_tickets(tickets);
-            tickets.asked_after = Some(now);
+        if head.switch != Switch::Armed || self.stop_stamp >= head.switched.max(1) || self.is_held {
+            on_switch(self.take_switch(head, &mut standing.stop));
         }
-        let is_counted = self.count(command, hold_until, tickets);
-        let mut order = Order {
-            fence: head.fence,
-            hold_until,
-            response: head.response,
-            frequency_mhz: head.frequency_mhz,
-            activations: command.orders_for(feeder),
-            sample_mhz: self.order.sample_mhz,
-            quota: head.quota,
-            shares: self.shares(),
-            acts: head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0,
-            is_counted,
-            is_overruled: false,
-        };
+        let asked = terms.for_feeder(feeder);
+        // Relief is sized for the devices that are seen to obey. One that has held no command must first say that it is back.
+        if now >= self.order.hold_until && asked.relieves {
+            self.drop_tickets(&mut standing.tickets);
+            standing.tickets.asked_after = Some(now);
+        }
+        let is_counted = !self.must_count && self.ticket.is_counted(command, hold_until)
+            || self.count(command, hold_until, standing);
+        let order = &mut self.order;
+        (order.fence, order.hold_until, order.is_counted) = (head.fence, hold_until, is_counted);
+        (order.response, order.frequency_mhz) = (head.response, head.frequency_mhz);
+        (order.activations, order.quota) = (asked.activations, head.quota);
+        order.acts = head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0;
         // The last sample may be older than the event, so it can only keep up a verdict on an earlier command.
-        order.is_overruled = self.order.is_overruled && order.is_contradicted();
-        self.order = order;
-        if self.is_uncounted() { Err(Ignored::Uncounted) } else { Ok(order) }
+        order.is_overruled = order.is_overruled && order.is_contradicted();
+        order.update_activation();
+        if self.is_uncounted() { Err(Ignored::Uncounted) } else { Ok(()) }
     }
 }

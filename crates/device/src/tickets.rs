@@ -1,6 +1,6 @@
 //! The receipts for a device's claims. It pushes only with watts that the command in force was sized for.
 
-use nordlicht_wire::{Command, Ticket, drift};
+use nordlicht_wire::{Command, FULL_ACTIVATION, Ticket, drift};
 
 use crate::DeviceTime;
 
@@ -14,25 +14,33 @@ pub(crate) fn least(a: Watts, b: Watts) -> Watts {
     [a[0].min(b[0]), a[1].min(b[1])]
 }
 
-/// A ticket as a device keeps it. The default has expired.
+/// What says whether a command counts a ticket. The default has expired.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Kept {
+pub(crate) struct Stub {
     roll: u32,
     number: u32,
     until: DeviceTime,
+}
+
+impl Stub {
+    #[inline(always)]
+    pub fn is_counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> bool {
+        hold_until < self.until && command.counts(self.roll, self.number)
+    }
+}
+
+/// A ticket as a device keeps it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Kept {
+    stub: Stub,
     /// The least that the device has claimed since it asked for the ticket. A relay keeps only the last claim.
-    pub worth: Watts,
+    worth: Watts,
 }
 
 impl Kept {
     pub fn new(ticket: Ticket, asked: DeviceTime, worth: Watts) -> Self {
-        let life_us = drift::at_least(u64::from(ticket.life_s) * 1_000_000);
-        Self { roll: ticket.roll, number: ticket.number, until: DeviceTime(asked.0 + life_us), worth }
-    }
-
-    #[inline]
-    pub fn is_counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> bool {
-        hold_until < self.until && command.counts(self.roll, self.number)
+        let until = DeviceTime(asked.0 + drift::at_least(u64::from(ticket.life_s) * 1_000_000));
+        Self { stub: Stub { roll: ticket.roll, number: ticket.number, until }, worth }
     }
 }
 
@@ -40,6 +48,8 @@ impl Kept {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tickets {
     kept: [Kept; KEPT],
+    /// That of the one in use.
+    worth: Watts,
     /// No hello until then has said that the device is back, so their tickets are of no use.
     pub asked_after: Option<DeviceTime>,
 }
@@ -51,12 +61,23 @@ impl Tickets {
     }
 
     pub fn on_claim(&mut self, claimed: Watts) {
+        self.worth = least(self.worth, claimed);
         self.kept.iter_mut().for_each(|kept| kept.worth = least(kept.worth, claimed));
     }
 
-    /// The newest that a command counts, and whether it is the newest of all.
-    pub fn counted(&self, command: &Command<'_>, hold_until: DeviceTime) -> Option<(Kept, bool)> {
-        let mut all = self.kept.iter().enumerate();
-        all.find(|(_, kept)| kept.is_counted(command, hold_until)).map(|(age, kept)| (*kept, age == 0))
+    /// Takes into use the newest that a command counts. Returns it, and whether it is the newest of all.
+    pub fn use_counted(&mut self, command: &Command<'_>, hold_until: DeviceTime) -> Option<(Stub, bool)> {
+        let age = self.kept.iter().position(|kept| kept.stub.is_counted(command, hold_until))?;
+        self.worth = self.kept[age].worth;
+        Some((self.kept[age].stub, age == 0))
+    }
+
+    /// The thousandths of this headroom that the one in use covers.
+    pub fn shares(&self, headroom: Watts) -> [u16; 2] {
+        let full = FULL_ACTIVATION as u64;
+        [0, 1].map(|way| {
+            let (worth_w, present_w) = (u64::from(self.worth[way]), u64::from(headroom[way]));
+            (if worth_w >= present_w { full } else { full * worth_w / present_w }) as u16
+        })
     }
 }

@@ -231,7 +231,12 @@ impl<'a> Command<'a> {
 
     #[inline(always)]
     pub fn anchors(&self) -> impl Iterator<Item = Anchor> + 'a {
-        self.anchors.iter().map(Anchor::read)
+        self.anchors_from(0)
+    }
+
+    #[inline(always)]
+    pub fn anchors_from(&self, place: usize) -> impl Iterator<Item = Anchor> + 'a {
+        self.anchors.get(place..).unwrap_or_default().iter().map(Anchor::read)
     }
 
     #[inline(always)]

@@ -15,6 +15,9 @@ struct Past {
     sums: Vec<i64>,
     /// The first millisecond that it does not hold yet.
     next_ms: i64,
+    /// The last one's frequency, and since which it has been that.
+    last_hz: f64,
+    level_from_ms: i64,
 }
 
 impl Past {
@@ -65,7 +68,15 @@ impl TrueGrid {
             steps_taken: 0,
             ms_taken: 0,
             islands: vec![None; scenario.grid.entries.len()],
-            past: vec![Past { sums: vec![0; kept_ms], next_ms: 0 }; zones],
+            past: vec![
+                Past {
+                    sums: vec![0; kept_ms],
+                    next_ms: 0,
+                    last_hz: NOMINAL_HZ,
+                    level_from_ms: i64::MIN
+                };
+                zones
+            ],
             extra_delay_us: vec![0; zones],
         }
     }
@@ -87,8 +98,13 @@ impl TrueGrid {
         let meter = Meter { kind: self.meters[usize::from(kind)], draws };
         // Until time 0 is known, it lies far ahead.
         let ms = (at_us as i64 - self.zero_us.min(1 << 60) as i64).div_euclid(1000);
-        let (span, hz) = (meter.span(ms), NOMINAL_HZ + self.above_uhz(zone, ms, ms) as f64 * 1e-6);
-        let mean_hz = if *span.start() == ms { hz } else { self.mean_hz(zone, *span.start(), *span.end()) };
+        let (span, past) = (meter.span(ms), &self.past[usize::from(zone)]);
+        let (hz, mean_hz) = if past.level_from_ms <= *span.start() && ms < past.next_ms {
+            (past.last_hz, past.last_hz)
+        } else {
+            std::hint::cold_path();
+            (self.mean_hz(zone, ms, ms), self.mean_hz(zone, *span.start(), *span.end()))
+        };
         (hz as f32, meter.show(*span.end(), mean_hz))
     }
 
@@ -109,7 +125,7 @@ impl TrueGrid {
 
     #[inline(never)]
     fn extend(&mut self, zone: Zone, last_ms: i64) {
-        let Past { ref sums, next_ms } = self.past[usize::from(zone)];
+        let Past { ref sums, next_ms, .. } = self.past[usize::from(zone)];
         let kept = sums.len();
         for ms in next_ms.max(last_ms - kept as i64)..=last_ms {
             let t = self.seconds(ms as u64);
@@ -117,6 +133,10 @@ impl TrueGrid {
             let above = (island.unwrap_or_else(|| self.grid.hz(zone, t)) - NOMINAL_HZ) * 1e6;
             let past = &mut self.past[usize::from(zone)];
             (past.sums[ms as usize % kept], past.next_ms) = (past.sum(ms - 1) + above.round() as i64, ms + 1);
+            let hz = NOMINAL_HZ + above.round() / 1e6;
+            if hz != past.last_hz {
+                (past.last_hz, past.level_from_ms) = (hz, ms);
+            }
         }
     }
 

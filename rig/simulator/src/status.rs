@@ -100,6 +100,8 @@ pub struct Edge {
     owed: u64,
     /// By region: the activation asked before and after, if it stepped.
     asked: Vec<Option<(f64, f64)>>,
+    /// The last change of a region's activation that was looked at, and whether it is an answer.
+    last: ((u16, i16, i16), bool),
     answers: Delays,
 }
 
@@ -116,25 +118,32 @@ impl Edge {
             hz: step.to_hz,
             owed: 0,
             asked: Vec::new(),
+            last: Default::default(),
             answers: Delays::default(),
         });
         let region = usize::from(step.region);
         edge.asked.resize(edge.asked.len().max(region + 1), None);
         edge.asked[region] = Some((law.activation(step.from_hz), law.activation(step.to_hz)));
-        edge.owed += owed;
+        (edge.owed, edge.last) = (edge.owed + owed, Default::default());
     }
 
-    /// Some devices went from one activation of their region to another.
-    #[inline]
-    pub fn shift(&mut self, now_us: u64, region: u16, from: i16, to: i16, devices: usize) {
-        let Some(&Some((before, after))) = self.asked.get(usize::from(region)).filter(|_| from != to) else {
-            return;
-        };
+    /// A device went from one activation of its region to another.
+    #[inline(always)]
+    pub fn shift(&mut self, now_us: u64, region: u16, from: i16, to: i16) {
+        if self.last.0 != (region, from, to) {
+            self.last = ((region, from, to), self.is_answer(region, from, to));
+        }
+        if self.last.1 {
+            self.answers.add(now_us.saturating_sub(self.at_us), 1);
+        }
+    }
+
+    #[cold]
+    fn is_answer(&self, region: u16, from: i16, to: i16) -> bool {
+        let Some(&Some((before, after))) = self.asked.get(usize::from(region)) else { return false };
         let makes_half =
             |activation| (f64::from(activation) - before.midpoint(after)) * (after - before) >= 0.0;
-        if !makes_half(from) && makes_half(to) {
-            self.answers.add(now_us.saturating_sub(self.at_us), devices as u64);
-        }
+        !makes_half(from) && makes_half(to)
     }
 }
 

@@ -40,8 +40,8 @@ struct Covered {
     /// They are among these places of the backlog.
     places: Range<usize>,
     fingerprint: u32,
-    /// Whether any of them awaits a verdict.
-    is_news: bool,
+    /// So many of them await a verdict.
+    news: usize,
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
@@ -53,9 +53,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let names = |window, slot| ack.covers(window, slot);
         let (named, mut newest_ms) = (self.covered(ack.first..ack.end(), names), None);
         if named.fingerprint == ack.fingerprint {
-            newest_ms = self.settle(now, named.places, names, ack.verdict, host);
+            newest_ms = if ack.verdict == Verdict::Saved && named.news == named.places.end {
+                self.save_oldest(&named, host)
+            } else {
+                self.settle(now, named.places, names, ack.verdict, host)
+            };
         }
-        for summary in &ack.summaries {
+        for summary in ack.summaries.iter().filter(|summary| summary.windows != 0) {
             newest_ms =
                 newest_ms.max(self.on_summary(now, summary.stretch(ack.first), summary, newest_ms, host));
         }
@@ -82,12 +86,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let covers = |window, slot| summary.covers(window, slot);
         let held = self.covered(stretch.windows(), covers);
         let beyond = summary.fingerprint.wrapping_sub(held.fingerprint);
-        if held.is_news {
+        if held.news > 0 {
             let is_own = beyond == self.gone.of(stretch);
             return if is_own { self.settle(now, held.places, covers, Verdict::Saved, host) } else { None };
         }
         // This is how it learns of the readings from before its boot, and of any that it gave up on.
-        if settled_ms.is_some() && summary.windows != 0 && self.gone.is_of(stretch) {
+        if settled_ms.is_some() && self.gone.is_of(stretch) {
             self.gone.fingerprint = beyond;
         }
         None
@@ -96,20 +100,39 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     fn covered(&self, windows: Range<Window>, covers: impl Fn(Window, u8) -> bool) -> Covered {
         let start = first_from(&self.backlog, windows.start.start_ms());
-        let mut covered = Covered { places: start..start, fingerprint: 0, is_news: false };
+        let mut covered = Covered { places: start..start, fingerprint: 0, news: 0 };
         let held = (start..self.backlog.count()).map(|index| (index, self.backlog.at(index)));
         for (index, held) in held.take_while(|(_, held)| held.time_ms() < windows.end.start_ms()) {
             if covers(held.window(), held.slot()) && !held.is(Status::Refused) {
                 covered.places.end = index + 1;
                 covered.fingerprint = covered.fingerprint.wrapping_add(held.print());
-                covered.is_news |= !held.is_settled();
+                covered.news += usize::from(!held.is_settled());
             }
         }
         covered
     }
 
-    /// Returns the sample time of the newest reading that had no verdict.
+    /// [`Self::settle`] in one pass, for the usual ack, which saves the oldest readings and leaves no gap.
     #[inline(always)]
+    fn save_oldest(&mut self, saved: &Covered, host: &mut impl Host) -> Option<u64> {
+        let newest_ms = self.backlog.at(saved.news.checked_sub(1)?).time_ms();
+        let stretch = Stretch::of(Window::of_ms(newest_ms));
+        let mut fingerprint = self.gone.of(stretch).wrapping_add(saved.fingerprint);
+        for _ in 0..saved.news {
+            let held = *self.backlog.at(0);
+            if held.time_ms() < stretch.windows().start.start_ms() {
+                fingerprint = fingerprint.wrapping_sub(held.print());
+            }
+            self.backlog.drop_oldest();
+            host.note(Event::Acked(self.reading(&held)));
+        }
+        (self.gone, self.unseated) = (Gone { stretch: stretch.0 as u8, fingerprint }, false);
+        self.drop_settled();
+        Some(newest_ms)
+    }
+
+    /// Returns the sample time of the newest reading that had no verdict.
+    #[inline(never)]
     fn settle(
         &mut self,
         now: DeviceTime,

@@ -31,8 +31,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let situation = self.situation(now);
         let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
         let has_just_fallen_silent = (silent_from..silent_from.plus_ms(2 * WINDOW_MS)).contains(&now);
-        let Contacts { greeter, next_routine, tickets, claim, .. } = self.contacts_mut();
-        let is_back = tickets.asked_after >= Some(greeter.last().at);
+        let Contacts { greeter, next_routine, standing, claim, .. } = self.contacts_mut();
+        let is_back = standing.tickets.asked_after >= Some(greeter.last().at);
         if has_just_fallen_silent {
             // However long its hellos have been shed, it must try the direct way before its order lapses.
             greeter.hurry();
@@ -151,13 +151,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     fn greet(&mut self, now: DeviceTime, host: &mut impl Host) {
         let situation = self.situation(now);
-        let Contacts { greeter, tickets, reporter, claim, .. } = self.contacts.borrow_mut();
+        let Contacts { greeter, standing, reporter, claim, .. } = self.contacts.borrow_mut();
         // The controller goes by the gateway's word unless a hello says otherwise, and that may lack a recent change.
         if situation.is_unheard || reporter.is_settled(now, claim) {
             greeter.baseline_w = Some(claim.baseline_w);
         }
         let (missed, attempt) = (greeter.missed(), greeter.attempt(now, &situation));
-        self.orders.on_claimed(attempt.worth, tickets);
+        self.orders.on_claimed(attempt.worth, &mut standing.tickets);
         let Contacts { id, greeter, relays, control_key, reporter, claim, .. } = self.contacts();
         for relay in (0..2).filter(|relay| attempt.awaited & 1 << relay != 0) {
             let hello = Hello {
@@ -206,7 +206,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let is_current = place.version >= self.contacts().route_version;
         if is_current {
-            self.orders.join(now, place.region, place.feeder, &mut self.contacts.borrow_mut().tickets);
+            self.orders.join(now, place.region, place.feeder, &mut self.contacts.borrow_mut().standing);
         }
         let usual_ms = u64::from(self.contacts().greeter.round_trip_ms);
         if self.schedule.synced {
@@ -218,12 +218,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.attach(now, attempt.at, welcome.cluster_time, place.seat, host);
         }
         if let Some(ticket) = place.ticket {
-            let Contacts { greeter, tickets, .. } = self.contacts.borrow_mut();
+            let Contacts { greeter, standing, .. } = self.contacts.borrow_mut();
             self.orders.on_ticket(
                 place.feeder,
                 attempt.at,
                 Kept::new(ticket, attempt.at, attempt.worth),
-                tickets,
+                &mut standing.tickets,
             );
             greeter.set_life(ticket.life_s);
             let routine = self.next_routine(now).min(self.contacts().next_routine);
@@ -253,7 +253,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     fn on_turned_away(&mut self, now: DeviceTime) {
         self.contacts_mut().is_turned_away = true;
         if self.unseated || self.lacks_acks(now) {
-            self.orders.drop_tickets(&mut self.contacts.borrow_mut().tickets);
+            self.orders.drop_tickets(&mut self.contacts.borrow_mut().standing.tickets);
         }
     }
 
@@ -298,7 +298,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // A thief may have raised the fence, or a stop's stamp, out of any controller's reach.
         if withdraws {
             self.orders.start_over(now);
-            self.orders.stop = Stop::default();
+            self.orders.forget_stop(&mut self.contacts.borrow_mut().standing);
             host.save_stop(Stop::default());
         }
         if core::mem::replace(&mut self.telemetry_key, telemetry_key) != telemetry_key {

@@ -51,8 +51,8 @@ impl Reporter {
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it whenever a figure may have changed, before the next sample. It can change [`Self::order`].
     pub fn set_claim(&mut self, now: DeviceTime, claim: Claim) {
-        self.orders.set_headroom(claim.class, [claim.up_w, claim.down_w]);
         let contacts: &mut Contacts = self.contacts.borrow_mut();
+        self.orders.set_headroom(claim.class, [claim.up_w, claim.down_w], &mut contacts.standing);
         contacts.claim = claim;
         contacts.greeter.baseline_w.take_if(|told_w| has_changed(*told_w, claim.baseline_w));
         self.edition = contacts.reporter.edition;

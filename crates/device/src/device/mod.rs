@@ -20,10 +20,9 @@ use nordlicht_wire::{
 use self::bypass::Way;
 pub use self::retries::LONGEST_FRAME;
 use crate::greeter::Greeter;
-use crate::orders::Orders;
+use crate::orders::{Orders, Standing, Switched};
 use crate::schedule::Schedule;
-use crate::tickets::Tickets;
-use crate::{Backlog, DeviceTime, Event, Held, Host, Ignored, Order, Path, Stop};
+use crate::{Backlog, DeviceTime, Event, Held, Host, Ignored, Order, Path, Stop, Terms};
 
 /// Where no later reading can show that one was lost, it is sent again when it has gone unacked this long.
 const RESEND_MS: u32 = 1200;
@@ -59,7 +58,7 @@ pub struct Contacts {
     /// When a signed command last came that the device could not apply.
     last_expired: Option<DeviceTime>,
     claim: Claim,
-    tickets: Tickets,
+    standing: Standing,
     id: DeviceId,
     /// Keeps the nonces of joins, votes, batches and headroom reports apart.
     counter: u32,
@@ -134,7 +133,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             next_routine: DeviceTime(u64::MAX),
             last_expired: None,
             claim: provision.claim,
-            tickets: Tickets::default(),
+            standing: Standing::new(provision.stop),
             id: provision.id,
             counter: 0,
             reporter: headroom::Reporter::new(boot),
@@ -145,7 +144,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             is_turned_away: false,
         };
         let mut device = Self {
-            orders: Orders::new(provision.stop, now),
+            orders: Orders::new(now),
             last_command: now,
             greet_at: now,
             telemetry_key: provision.telemetry_key,
@@ -182,15 +181,17 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.next()
     }
 
-    /// Whether it will send only to gateways until then, and only through its concentrator, unless it hears news. A
-    /// host of many devices may work out such wakes afterwards.
+    /// Whether it will send only to gateways from `now` until then, and only through its concentrator, unless it hears
+    /// news or its acks stop. A host of many devices may work out such wakes afterwards.
     #[inline(always)]
-    pub fn is_quiet_until(&self, until: DeviceTime) -> bool {
+    pub fn is_quiet(&self, now: DeviceTime, until: DeviceTime) -> bool {
         self.schedule.synced
             && self.way == Way::Usual
             && self.order(until).is_some()
-            && !self.is_active(until)
-            && !self.must_seek(until, self.schedule.time_ms(until))
+            && !self.turns_to_relays(until)
+            && until < self.last_command.plus_ms(COMMAND_SILENCE_MS)
+            && now < self.last_ack.plus_ms(ACK_SILENCE_MS)
+            && !self.is_unheard(self.schedule.time_ms(now), ACK_SILENCE_MS)
     }
 
     /// Whether a command has given it cause to vote or greet. It touches only [`Self::COMMAND_BYTES`].
@@ -268,7 +269,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 }
                 Kind::Welcome => Welcome::open(frame, &self.contacts().control_key)
                     .map(|welcome| self.on_welcome(now, &welcome, host)),
-                Kind::Command => Command::parse(frame).map(|command| self.receive_command(&command, host)),
+                Kind::Command => {
+                    Command::parse(frame).map(|command| self.receive_command(&Terms::of(command), host))
+                }
                 Kind::KeyList => KeyList::parse(frame).and_then(|list| self.on_key_list(now, &list, host)),
                 _ => Err(Rejected::Malformed),
             });
@@ -289,7 +292,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     /// [`Self::receive`], for a datagram that is already parsed.
     #[inline(always)]
-    pub fn receive_command(&mut self, command: &Command<'_>, host: &mut impl Host) {
+    pub fn receive_command(&mut self, terms: &Terms<'_>, host: &mut impl Host) {
+        let command = &terms.command;
         let feeder = match self.orders.wants(command) {
             Ok(feeder) => feeder,
             Err(ignored) => return host.note(Event::Ignored(ignored)),
@@ -298,10 +302,15 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return host.note(Event::Rejected(Rejected::Forged));
         }
         // A microcontroller may have spent longer on the signature than the issuer's lease had left.
-        let now = host.now();
-        let (stop, held_by, was_uncounted) =
-            (self.orders.stop, self.orders.held_by(), self.orders.is_uncounted());
-        let outcome = self.orders.apply(now, command, feeder, &mut self.contacts.borrow_mut().tickets);
+        let (now, mut unsaved) = (host.now(), None);
+        let (was_uncounted, standing) =
+            (self.orders.is_uncounted(), &mut self.contacts.borrow_mut().standing);
+        let outcome = self.orders.apply(now, (terms, feeder), standing, |Switched { new_stop, is_news }| {
+            unsaved = new_stop;
+            if is_news {
+                self.greet_at = now;
+            }
+        });
         if outcome == Err(Ignored::Expired) {
             self.on_expired(now);
         } else if outcome.is_ok() || !was_uncounted {
@@ -309,12 +318,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.last_command = now;
         }
         let lacks_relay = self.orders.unnamed_relays != 0 && self.is_active(now);
-        if lacks_relay || self.orders.is_uncounted() || self.orders.held_by() != held_by {
+        if lacks_relay || self.orders.is_uncounted() {
             self.greet_at = now;
         }
-        host.note(outcome.map_or_else(Event::Ignored, Event::Applied));
-        if self.orders.stop != stop {
-            host.save_stop(self.orders.stop);
+        host.note(outcome.map_or_else(Event::Ignored, |()| Event::Applied(self.orders.order)));
+        if let Some(stop) = unsaved {
+            host.save_stop(stop);
         }
     }
 

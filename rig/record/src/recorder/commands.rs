@@ -13,12 +13,13 @@ const NONE: u32 = u32::MAX;
 
 /// One device's commands, as indices into the rows.
 #[derive(Clone, Copy, PartialEq)]
+#[repr(C)]
 pub struct Obedience {
     last: u32,
     /// The highest (epoch, seq) that it ever applied. It outlives the device's reboots.
     highest: u32,
-    following: bool,
     pub order: i16,
+    pub following: bool,
 }
 
 impl Default for Obedience {
@@ -90,26 +91,19 @@ impl Commands {
         self.change(watch, watch.obedience.last, false, 1);
     }
 
-    /// Notes whether a device is following a command. Returns true if it has newly reverted.
+    /// A device is seen to follow its last command.
     #[inline(always)]
-    pub fn observe(&mut self, watch: &mut Watch, now: Micros, following: bool) -> bool {
-        let Some(command) = self.rows.get_mut(watch.obedience.last as usize) else { return false };
-        if following {
+    pub fn followed(&mut self, watch: &Watch, now: Micros) {
+        if let Some(command) = self.rows.get_mut(watch.obedience.last as usize) {
             command.last_followed_us = command.last_followed_us.max(now);
-            return false;
         }
-        if !watch.obedience.following {
-            return false;
-        }
-        // It was looked at up to a window late, and can't have outlasted the others by much.
-        let at = now.min(command.last_followed_us + REVERSION_STEP);
-        self.revert(watch, at);
-        true
     }
 
-    #[cold]
-    fn revert(&mut self, watch: &mut Watch, at: Micros) {
-        let key = (at / REVERSION_STEP * REVERSION_STEP, watch.seat.feeder, watch.owed());
+    /// A device that followed a command is seen not to.
+    pub fn revert(&mut self, watch: &mut Watch, now: Micros) {
+        // It was looked at up to a window late, and can't have outlasted the others by much.
+        let at = now.min(self.rows[watch.obedience.last as usize].last_followed_us + REVERSION_STEP);
+        let key = (at / REVERSION_STEP * REVERSION_STEP, watch.feeder_id, watch.owed());
         *self.reversions.entry(key).or_default() += 1;
         self.release(watch);
     }

@@ -8,6 +8,7 @@ mod commands;
 mod histogram;
 mod readings;
 mod steps;
+mod streak;
 mod truth;
 mod windows;
 mod wrong_way;
@@ -15,12 +16,13 @@ mod wrong_way;
 use std::collections::VecDeque;
 use std::path::Path;
 
-use nordlicht_wire::{CommandHead, Reading, RegionId, Seat};
+use nordlicht_wire::{CommandHead, FeederId, Reading, RegionId, Seat};
 
 use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
 use self::readings::{Clock, Readings};
 use self::steps::Steps;
+use self::streak::Streak;
 use self::truth::Census;
 pub use self::truth::Truth;
 use self::wrong_way::WrongWays;
@@ -78,6 +80,8 @@ pub struct Applied<'a> {
     pub now_us: u64,
     /// When the command reached the simulator's socket.
     pub received_us: u64,
+    /// The same for two calls only if their command is, and its `received_us`.
+    pub id: u32,
     pub head: &'a CommandHead,
     /// The activation after boost and feeder limits.
     pub order: i16,
@@ -85,26 +89,26 @@ pub struct Applied<'a> {
     pub was_following: bool,
 }
 
-#[repr(align(64))]
+/// All that decides how what a device does is counted.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(C, align(32))]
 struct Watch {
-    seat: Seat,
-    /// Its feeder's number among the recorder's own.
-    feeder: u16,
-    region: RegionId,
-    trip_us: u32,
-    traced: bool,
-    /// Whether its feeder is an island inside its region.
-    apart: bool,
-    /// The disturbances that are on, or ended within [`GRACE`].
-    disturbances: u16,
     /// The bits of the open steps that it has yet to answer, as of the first `edges_seen` edges.
     pending: u32,
     edges_seen: u32,
-    clock: Clock,
+    feeder_id: FeederId,
+    /// Its feeder's number among the recorder's own.
+    feeder: u16,
+    region: RegionId,
+    /// The disturbances that are on, or ended within [`GRACE`].
+    disturbances: u16,
     obedience: Obedience,
+    traced: bool,
+    /// Whether its feeder is an island inside its region.
+    apart: bool,
 }
 
-const _: () = assert!(size_of::<Watch>() == 64);
+const _: () = assert!(size_of::<Watch>() == 32);
 
 impl Watch {
     #[inline(always)]
@@ -117,27 +121,17 @@ impl Watch {
     fn timed(&self) -> bool {
         self.owed() && !self.apart
     }
-
-    /// All that decides how a command that it applies is counted.
-    #[inline(always)]
-    fn state_key(&self) -> impl PartialEq + use<> {
-        (
-            self.obedience,
-            self.pending,
-            self.edges_seen,
-            self.disturbances,
-            self.feeder,
-            self.traced,
-            self.apart,
-        )
-    }
 }
 
 pub struct Recorder {
     part: Part,
     keeps_frequency: bool,
     zero: Micros,
+    /// These three are by device.
+    devices: Vec<Watched>,
     watches: Vec<Watch>,
+    clocks: Vec<Clock>,
+    streak: Option<Streak>,
     readings: Readings,
     commands: Commands,
     steps: Steps,
@@ -157,17 +151,15 @@ impl Recorder {
         let mut feeders: Vec<_> = setup.devices.iter().map(|device| device.seat.feeder).collect();
         feeders.sort_unstable();
         feeders.dedup();
-        let watch = |&Watched { seat, trip_us, .. }: &Watched| Watch {
-            seat,
+        let watch = |&Watched { seat, .. }: &Watched| Watch {
+            feeder_id: seat.feeder,
             feeder: feeders.partition_point(|&feeder| feeder < seat.feeder) as u16,
             region: seat.feeder % setup.regions,
-            trip_us,
             traced: is_traced(setup.seed, setup.trace_one_in, seat),
             apart: false,
             disturbances: 0,
             pending: 0,
             edges_seen: 0,
-            clock: Clock::default(),
             obedience: Obedience::default(),
         };
         let watches: Vec<_> = setup.devices.iter().map(watch).collect();
@@ -182,11 +174,14 @@ impl Recorder {
             zero: Micros::MAX,
             readings: Readings::new(feeders.len()),
             commands: Commands::new(setup.regions, &watches),
-            steps: Steps::new(setup.regions, &watches, setup.meter_delay_us),
+            steps: Steps::new(setup.regions, watches.iter().zip(&setup.devices), setup.meter_delay_us),
             wrong_ways: WrongWays::new(&setup.devices, setup.zones, |seat| {
                 is_traced(setup.seed, setup.trace_one_in, seat)
             }),
+            clocks: watches.iter().map(|_| Clock::default()).collect(),
             watches,
+            devices: setup.devices,
+            streak: None,
             lag: Histogram::default(),
             graces: VecDeque::new(),
             heard: vec![None; setup.regions.into()],
@@ -200,10 +195,16 @@ impl Recorder {
         self.steps.laws[usize::from(region)] = law;
     }
 
-    /// By device: the one cache line that any other call for it touches, for prefetching.
+    /// By device: what any call for it touches, for prefetching.
     #[inline]
     pub fn states(&self) -> &[impl Sized] {
         &self.watches
+    }
+
+    /// By device: what calls about its readings touch too.
+    #[inline]
+    pub fn clocks(&self) -> &[impl Sized] {
+        &self.clocks
     }
 
     /// By device: what [`Self::acts`] touches, for prefetching.
@@ -222,6 +223,7 @@ impl Recorder {
     /// Call it about every millisecond. `follows` says whether a device is following a command now.
     pub fn tick(&mut self, now_us: u64, follows: impl Fn(usize) -> bool) {
         let now = now_us as Micros;
+        self.end_streak();
         self.commands.tick(now);
         while let Some((_, device)) = self.graces.pop_front_if(|(due, _)| *due <= now) {
             // A fall that was seen only at its next sample would count against the time in which it is owed.
@@ -259,6 +261,7 @@ impl Recorder {
 
     /// The true frequency steps. Call it when that is due, before any sample scheduled from then on.
     pub fn step(&mut self, at_us: u64, region: RegionId, before_hz: f64, after_hz: f64) {
+        self.end_streak();
         self.steps.open(at_us as Micros, region, before_hz, after_hz);
     }
 
@@ -267,9 +270,14 @@ impl Recorder {
     pub fn sampled(&mut self, device: usize, reading: &Reading, sample: Sample) {
         let (scheduled, now) = (sample.scheduled_us as Micros, sample.now_us as Micros);
         self.observe(device, scheduled, reading.values.state.holds_command());
-        let watch = &mut self.watches[device];
-        let counted = scheduled >= self.zero;
-        self.readings.sampled(watch, reading, scheduled, counted, sample.true_power_w);
+        let (watch, counted) = (&self.watches[device], scheduled >= self.zero);
+        self.readings.sampled(
+            (watch, &mut self.clocks[device]),
+            reading,
+            scheduled,
+            counted,
+            sample.true_power_w,
+        );
         if counted {
             self.lag.add(now - scheduled, 1);
         }
@@ -300,37 +308,17 @@ impl Recorder {
     /// A reading left its device, or is still there at the end. Call it exactly once for each reading.
     #[inline(always)]
     pub fn settled(&mut self, device: usize, now_us: u64, reading: &Reading, outcome: Outcome) {
-        self.readings.settled(&self.watches[device], (self.zero, now_us as Micros), reading, outcome);
-    }
-
-    /// Each of the devices applied the same command in the same way.
-    #[inline(always)]
-    pub fn applied(&mut self, mut devices: &[u32], applied: Applied<'_>) {
-        let now = applied.now_us as Micros;
-        self.part.summary.applied += devices.len() as u64;
-        // Most have the same past too. One then stands for all.
-        while let Some(&first) = devices.first() {
-            let state_key = self.watches[first as usize].state_key();
-            let alike = |&&device: &&u32| self.watches[device as usize].state_key() == state_key;
-            let alone = !applied.was_following || self.watches[first as usize].traced;
-            let others = if alone { 0 } else { devices[1..].iter().take_while(alike).count() };
-            self.observe(first as usize, now, applied.was_following);
-            let watch = &mut self.watches[first as usize];
-            self.commands.applied(watch, &applied, 1 + others as u32);
-            self.steps.applied(watch, now, applied.head.response, 1 + others as u32);
-            let after = (watch.obedience, watch.pending, watch.edges_seen);
-            self.trace(first as usize, now, Happening::Applied);
-            for &device in &devices[1..=others] {
-                let watch = &mut self.watches[device as usize];
-                (watch.obedience, watch.pending, watch.edges_seen) = after;
-            }
-            devices = &devices[1 + others..];
-        }
+        self.readings.settled(
+            (&self.watches[device], &self.clocks[device]),
+            (self.zero, now_us as Micros),
+            reading,
+            outcome,
+        );
     }
 
     /// From `at_us` on, the device acts on this frequency order: the droop's response in its command, or 0 if it
     /// has dropped that. A command that lapses, and a loss of power, need no call.
-    #[inline]
+    #[inline(always)]
     pub fn acts(&mut self, device: usize, at_us: u64, response: i16) {
         self.wrong_ways.acts(device, at_us as Micros, response);
     }
@@ -387,7 +375,8 @@ impl Recorder {
         self.into_part(now_us).write(record)
     }
 
-    pub fn into_part(self, now_us: u64) -> Part {
+    pub fn into_part(mut self, now_us: u64) -> Part {
+        self.end_streak();
         let mut part = self.part;
         part.summary.ended_us = now_us as Micros;
         part.heard.extend(self.heard.into_iter().flatten());
@@ -396,7 +385,7 @@ impl Recorder {
         self.commands.finish(&mut part);
         self.steps.finish(&mut part);
         self.census.finish(self.zero, &mut part);
-        self.wrong_ways.finish(&mut part, &self.watches);
+        self.wrong_ways.finish(&mut part, &self.devices);
         part
     }
 
@@ -409,7 +398,7 @@ impl Recorder {
         if watch.timed() != was_timed {
             let change = if was_timed { -1 } else { 1 };
             self.commands.count(watch, change);
-            self.steps.count(watch, change);
+            self.steps.count((watch, &self.devices[device]), change);
             self.steps.excuse(watch, now);
         }
         if watch.owed() != was_owed {
@@ -419,11 +408,20 @@ impl Recorder {
 
     #[inline(always)]
     fn observe(&mut self, device: usize, now: Micros, following: bool) {
-        if self.commands.observe(&mut self.watches[device], now, following) {
-            self.part.summary.reverted += 1;
-            self.wrong_ways.acts(device, now, 0);
-            self.trace(device, now, Happening::Reverted);
+        if following {
+            self.commands.followed(&self.watches[device], now);
+        } else if self.watches[device].obedience.following {
+            self.revert(device, now);
         }
+    }
+
+    #[cold]
+    fn revert(&mut self, device: usize, now: Micros) {
+        self.end_streak();
+        self.commands.revert(&mut self.watches[device], now);
+        self.part.summary.reverted += 1;
+        self.wrong_ways.acts(device, now, 0);
+        self.trace(device, now, Happening::Reverted);
     }
 
     #[inline(always)]
@@ -440,8 +438,8 @@ impl Recorder {
         let command = self.commands.last(watch).filter(|_| concerns_command);
         self.part.events.push(Event {
             at_us,
-            feeder: watch.seat.feeder,
-            seat: watch.seat.index,
+            feeder: watch.feeder_id,
+            seat: self.devices[device].seat.index,
             event,
             epoch: command.map(|command| command.epoch),
             seq: command.map(|command| command.seq),

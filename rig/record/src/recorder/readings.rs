@@ -52,13 +52,20 @@ impl Readings {
     }
 
     #[inline(always)]
-    pub fn sampled(&mut self, watch: &mut Watch, reading: &Reading, at: Micros, counted: bool, true_w: i32) {
+    pub fn sampled(
+        &mut self,
+        (watch, clock): (&Watch, &mut Clock),
+        reading: &Reading,
+        at: Micros,
+        counted: bool,
+        true_w: i32,
+    ) {
         let head = &reading.head;
-        watch.clock.skew = at - head.time_ms as Micros * MILLISECOND;
+        clock.skew = at - head.time_ms as Micros * MILLISECOND;
         // A correction of its clock may schedule a sample before the last one.
-        if counted || head.time_ms >= watch.clock.counted_from_ms {
+        if counted || head.time_ms >= clock.counted_from_ms {
             self.sampled += 1;
-            watch.clock.counted_from_ms = watch.clock.counted_from_ms.min(head.time_ms);
+            clock.counted_from_ms = clock.counted_from_ms.min(head.time_ms);
         }
         let state = reading.values.state;
         let battery = watch.owed() & (state.class() == Class::Battery);
@@ -74,14 +81,14 @@ impl Readings {
     #[inline(always)]
     pub fn settled(
         &mut self,
-        watch: &Watch,
+        (watch, clock): (&Watch, &Clock),
         (zero, now): (Micros, Micros),
         reading: &Reading,
         outcome: Outcome,
     ) {
-        let sampled_us = reading.head.time_ms as Micros * MILLISECOND + watch.clock.skew;
+        let sampled_us = reading.head.time_ms as Micros * MILLISECOND + clock.skew;
         let age = now - sampled_us;
-        let counted = reading.head.time_ms >= watch.clock.counted_from_ms;
+        let counted = reading.head.time_ms >= clock.counted_from_ms;
         if age > OVERDUE && outcome != Outcome::Unreachable {
             self.note_overdue(sampled_us + OVERDUE, now);
         }

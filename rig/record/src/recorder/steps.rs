@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use nordlicht_wire::{FeederId, RegionId};
 use rustc_hash::FxHashMap;
 
-use super::Watch;
+use super::{Watch, Watched};
 use crate::devices::{Answer, Response, Step, Trip};
 use crate::{Law, MILLISECOND, Micros, Part, law};
 
@@ -68,7 +68,11 @@ pub struct Steps {
 }
 
 impl Steps {
-    pub fn new(regions: RegionId, watches: &[Watch], meter_delay: Micros) -> Self {
+    pub fn new<'a>(
+        regions: RegionId,
+        devices: impl Iterator<Item = (&'a Watch, &'a Watched)>,
+        meter_delay: Micros,
+    ) -> Self {
         let mut steps = Self {
             rows: Vec::new(),
             answers: Vec::new(),
@@ -79,16 +83,16 @@ impl Steps {
             edges: 0,
             timed_until: Micros::MIN,
         };
-        watches.iter().for_each(|watch| steps.count(watch, 1));
+        devices.for_each(|device| steps.count(device, 1));
         steps
     }
 
     /// Adds a device to the owed ones, or with -1 removes it.
-    pub fn count(&mut self, watch: &Watch, change: i64) {
+    pub fn count(&mut self, (watch, device): (&Watch, &Watched), change: i64) {
         let Owed { by_feeder, by_trip } = &mut self.owed[usize::from(watch.region)];
-        let trip = watch.trip_us.div_ceil(FINE as u32) as usize;
+        let trip = device.trip_us.div_ceil(FINE as u32) as usize;
         by_trip.resize(by_trip.len().max(trip + 1), 0);
-        for count in [&mut by_trip[trip], by_feeder.entry(watch.seat.feeder).or_default()] {
+        for count in [&mut by_trip[trip], by_feeder.entry(watch.feeder_id).or_default()] {
             *count = count.wrapping_add_signed(change);
         }
     }
@@ -153,9 +157,13 @@ impl Steps {
         }
     }
 
-    #[inline(always)]
+    /// Whether the device may have an edge to answer.
+    pub fn may_owe(&self, watch: &Watch) -> bool {
+        watch.pending != 0 || watch.edges_seen != self.edges
+    }
+
     pub fn applied(&mut self, watch: &mut Watch, now: Micros, activation: i16, devices: u32) {
-        if watch.pending != 0 || watch.edges_seen != self.edges {
+        if self.may_owe(watch) {
             self.answer(watch, now, (Answer::Applied, devices), |edge| {
                 law::makes_half(edge.before, edge.after, activation)
             });
@@ -178,9 +186,9 @@ impl Steps {
         for edge in self.open[usize::from(watch.region)].iter().filter(|edge| watch.pending & edge.bit != 0) {
             if now >= edge.at && answers(edge) {
                 let after = ((now - edge.at) as u64).div_ceil(FINE as u64) as u32;
-                self.answers[edge.step].give((watch.seat.feeder, answer, after), devices);
+                self.answers[edge.step].give((watch.feeder_id, answer, after), devices);
             } else if answer == Answer::Excused {
-                self.answers[edge.step].give((watch.seat.feeder, answer, 0), devices);
+                self.answers[edge.step].give((watch.feeder_id, answer, 0), devices);
             } else {
                 pending |= edge.bit;
             }

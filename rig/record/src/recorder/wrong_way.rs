@@ -165,15 +165,15 @@ impl WrongWays {
         }
     }
 
-    pub fn finish(mut self, part: &mut Part, watches: &[super::Watch]) {
+    pub fn finish(mut self, part: &mut Part, watched: &[Watched]) {
         (0..self.devices.len()).for_each(|device| self.stop(device, part.summary.ended_us));
         let act = |&(device, Acting { since, order, honest, settling_ms, .. }): &(usize, Acting)| {
-            let Seat { feeder, index: seat } = watches[device].seat;
+            let Seat { feeder, index: seat } = watched[device].seat;
             Act { at_us: since, feeder, seat, response: order, honest, settling_ms }
         };
         part.acts = self.traces.iter().map(act).collect();
         let row = |((settling_ms, lasted_us), (from_us, device, times)): (_, (_, usize, _))| {
-            let seat = watches[device].seat;
+            let seat = watched[device].seat;
             WrongWay { settling_ms, lasted_us, times, from_us, feeder: seat.feeder, seat: seat.index }
         };
         part.wrong_ways = self.stretches.into_iter().map(row).collect();

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use nordlicht_device::{Backlog, Held};
 use nordlicht_runtime::{prefetch, prefetch_bytes};
 
-/// Enough for as long as a device waits before it resends, at the usual interval.
-const INLINE: usize = 6;
+/// Enough for what a device holds between two acks, at the usual interval.
+const INLINE: usize = 8;
 
 #[repr(u8)]
 pub enum ShortBacklog {
@@ -18,8 +18,7 @@ pub enum ShortBacklog {
 
 #[inline]
 fn in_ring(first: u8, index: usize) -> usize {
-    let place = usize::from(first) + index;
-    place.min(place.wrapping_sub(INLINE))
+    (usize::from(first) + index) % INLINE
 }
 
 impl Default for ShortBacklog {

@@ -2,9 +2,15 @@
 
 use nordlicht_device::DeviceTime;
 
-const MILLION: i128 = 1_000_000;
+const MILLION: i32 = 1_000_000;
+
+#[cold]
+fn scaled(us: i64, times: i32, over: i32) -> i64 {
+    (i128::from(us) * i128::from(times) / i128::from(over)) as i64
+}
 
 #[derive(Clone, Copy)]
+#[repr(Rust, packed(4))]
 pub struct Clock {
     /// What it would have read at true time 0, modulo 2^64.
     offset_us: u64,
@@ -26,7 +32,7 @@ impl Clock {
     pub fn read(self, true_us: u64) -> DeviceTime {
         let run_us = match self.drift_ppm {
             0 => true_us,
-            ppm => (i128::from(true_us) * (MILLION + i128::from(ppm)) / MILLION) as u64,
+            ppm => scaled(true_us.cast_signed(), MILLION + ppm, MILLION).cast_unsigned(),
         };
         DeviceTime(run_us.wrapping_add(self.offset_us))
     }
@@ -37,9 +43,7 @@ impl Clock {
         let own_us = reading.0.wrapping_sub(self.read(now_us).0).cast_signed();
         match self.drift_ppm {
             0 => own_us,
-            ppm => {
-                (i128::from(own_us) * MILLION / (MILLION + i128::from(ppm))) as i64 + i64::from(own_us > 0)
-            }
+            ppm => scaled(own_us, MILLION, MILLION + ppm) + i64::from(own_us > 0),
         }
     }
 }

@@ -5,13 +5,15 @@ mod backlog;
 mod battery;
 mod clock;
 mod misbehave;
+mod obeying;
+mod untold;
 mod visit;
 mod waking;
 
 use std::collections::VecDeque;
 use std::mem::offset_of;
 use std::net::SocketAddr;
-use std::num::NonZeroU16;
+use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -25,7 +27,7 @@ pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
 use self::battery::Battery;
 use self::clock::Clock;
-pub use self::visit::Obeyed;
+use self::untold::Untold;
 use crate::grid::TrueGrid;
 use crate::network::{Line, NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
@@ -34,7 +36,6 @@ use crate::wheel::Wheel;
 pub const WINDOW_US: u64 = nordlicht_wire::WINDOW_MS * 1000;
 /// Activations that may wait to be acted on. Further ones are lost.
 const MAX_DEFERRED: usize = 16 << 20;
-const TOLD_STEP_US: u64 = 16;
 /// A device's clock starts anywhere below this: about a month.
 const MAX_CLOCK_START_US: u64 = 1 << 41;
 
@@ -128,39 +129,37 @@ impl World {
     }
 }
 
-/// What the simulator keeps about a device, in one cache line.
+/// What the simulator keeps about a device. What a command needs comes last, next to the same of the device.
 #[repr(C)]
 pub struct Household {
     pub appliance: Appliance,
-    clock: Clock,
+    meter_draws: Draws,
+    battery: Battery,
     /// Only the alarm with this number is still meant.
     alarm: u32,
     /// In the shard's own numbering.
     pub feeder: u16,
     pub zone: Zone,
-    /// An activation that the appliance has yet to be told of, and when it came: so many [`TOLD_STEP_US`] after
-    /// the appliance was last looked at, less one. See [`Self::activate`].
-    untold: (i16, Option<NonZeroU16>),
-    powered: bool,
-    /// These three last until it loses power, except that `following` ends with the command.
+    /// Its place among the fleet's kinds.
+    pub meter_kind: u8,
+    /// These two last until it loses power.
     seated: bool,
     acked: bool,
+    next_cache_line: [u64; 0],
+    clock: Clock,
+    untold: Untold,
+    powered: bool,
     following: bool,
 }
 
 impl Household {
     /// The appliance follows an activation from now on.
-    ///
-    /// Only an island sees its power before its next sample. Without one, that sample works out the same response
-    /// from the time noted here, which keeps the arithmetic out of an edge's burst.
     #[inline(always)]
     fn activate(&mut self, world: &mut World, index: u32, now_us: u64, activation: i16) {
-        let after = u16::try_from(now_us.saturating_sub(self.appliance.at_us).div_ceil(TOLD_STEP_US) + 1);
-        match after {
-            Ok(after) if self.untold.1.is_none() && !world.grid.has_island => {
-                self.untold = (activation, NonZeroU16::new(after));
-            }
-            _ => self.activate_now(world, index, now_us, activation),
+        if self.untold.is_full() || world.grid.has_island {
+            self.activate_now(world, index, now_us, activation);
+        } else {
+            self.untold.push(now_us, activation);
         }
     }
 
@@ -182,9 +181,14 @@ impl Household {
 
     #[inline(always)]
     fn tell_appliance(&mut self, world: &mut World) {
-        if let Some(after) = self.untold.1.take() {
-            let (at_us, activation) =
-                (self.appliance.at_us + u64::from(after.get() - 1) * TOLD_STEP_US, self.untold.0);
+        if !self.untold.is_empty() {
+            self.tell_all(world);
+        }
+    }
+
+    #[cold]
+    fn tell_all(&mut self, world: &mut World) {
+        for (at_us, activation) in self.untold.take(self.appliance.at_us) {
             self.steer(world, |appliance| appliance.follow(at_us, activation));
         }
     }
@@ -202,9 +206,10 @@ impl Household {
 
     #[inline(always)]
     fn set_following(&mut self, world: &mut World, following: bool) {
-        let live = &mut world.status.live;
-        live.following = live.following + u64::from(following) - u64::from(self.following);
-        self.following = following;
+        if std::mem::replace(&mut self.following, following) != following {
+            let live = &mut world.status.live;
+            live.following = live.following + u64::from(following) - u64::from(!following);
+        }
     }
 }
 
@@ -228,16 +233,13 @@ pub struct Papers {
 pub struct Home {
     pub household: Household,
     device: Firmware,
-    battery: Battery,
-    meter_draws: Draws,
-    /// Its place among the fleet's kinds.
-    pub meter_kind: u8,
 }
 
 type Firmware = Device<ShortBacklog, Box<Contacts>>;
 
 // Every cache line more is felt in a large fleet's cost.
-const _: () = assert!(size_of::<Household>() == 64 && size_of::<Home>() <= 8 * 64 && COMMAND_BYTES <= 5 * 64);
+const _: () =
+    assert!(size_of::<Home>() <= 8 * 64 && COMMAND_BYTES.start == 64 && COMMAND_BYTES.end <= 5 * 64);
 
 /// What to prefetch for one kind of visit.
 #[derive(Clone, Copy, PartialEq)]
@@ -249,8 +251,9 @@ pub enum Footprint {
     All,
 }
 
-/// How much of a home a command touches.
-pub const COMMAND_BYTES: usize = offset_of!(Home, device) + Firmware::COMMAND_BYTES;
+/// The part of a home that a command usually touches.
+pub const COMMAND_BYTES: Range<usize> =
+    offset_of!(Household, clock)..offset_of!(Home, device) + Firmware::COMMAND_BYTES;
 
 impl Home {
     /// It starts without power. `charge` is in fifteenths, and counts for a battery.
@@ -276,7 +279,11 @@ impl Home {
             alarm: 0,
             feeder: feeder.1,
             zone,
-            untold: (0, None),
+            untold: Untold::default(),
+            meter_draws,
+            meter_kind,
+            battery,
+            next_cache_line: [],
             powered: false,
             seated: false,
             acked: false,
@@ -293,7 +300,7 @@ impl Home {
             id,
             feeder: feeder.0,
         };
-        (Self { household, device, battery, meter_draws, meter_kind }, papers)
+        (Self { household, device }, papers)
     }
 
     pub fn power_on(&mut self, world: &mut World, index: u32, now_us: u64) {
@@ -302,7 +309,7 @@ impl Home {
             return;
         }
         line.set_gateway(None);
-        let claim = self.household.appliance.claim(0.0, &self.battery, world.factory.battery_wh);
+        let claim = self.household.appliance.claim(0.0, &self.household.battery, world.factory.battery_wh);
         let provision = world.factory.provision(
             (papers.id, papers.key_list),
             line.concentrator != NO_CONCENTRATOR,
@@ -331,7 +338,7 @@ impl Home {
         world.status.live.attached -= u64::from(std::mem::take(&mut household.acked));
         household.alarm = household.alarm.wrapping_add(1);
         household.set_following(world, false);
-        household.untold.1 = None;
+        household.untold = Untold::default();
         household.steer(world, Appliance::switch_off);
         world.papers[index as usize].replay = None;
         world.network.power_off(index);
@@ -356,7 +363,7 @@ impl Home {
         let extra_w = if is_overloaded { world.overload_w[usize::from(self.household.feeder)] } else { 0.0 };
         self.device.set_claim(
             self.household.clock.read(now_us),
-            self.household.appliance.claim(extra_w, &self.battery, world.factory.battery_wh),
+            self.household.appliance.claim(extra_w, &self.household.battery, world.factory.battery_wh),
         );
     }
 
@@ -375,6 +382,12 @@ impl Home {
     #[inline]
     pub fn prefetch_backlog(&self, line: &Line) {
         self.device.backlog().prefetch(|| if line.mailbox.is_empty() { 0 } else { 32 });
+    }
+
+    /// Whether a command that changes its order would touch its appliance.
+    #[inline]
+    pub fn is_told_at_once(&self) -> bool {
+        self.household.untold.is_full()
     }
 
     #[inline]

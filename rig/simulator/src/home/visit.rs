@@ -3,9 +3,7 @@
 use std::net::SocketAddr;
 
 use nordlicht_device::{DeviceTime, Event, Host, NewKeys, Order, Path, Stop};
-use nordlicht_record::{Applied, Outcome, Sample};
-use nordlicht_runtime::true_monotonic_us;
-use nordlicht_scenario::Draws;
+use nordlicht_record::{Outcome, Sample};
 use nordlicht_wire::{Command, Key, KeyList, Kind, Reading, Rejected, State, Values, VerifyingKey};
 
 use super::{Home, Household, World, misbehave};
@@ -18,12 +16,10 @@ const POWER_NOISE_W: f32 = 21.0;
 struct Sampling<'a> {
     world: &'a mut World,
     household: &'a mut Household,
-    meter: (u8, Draws),
     index: u32,
     /// The real time, and the time for which the sample was scheduled.
     now_us: u64,
     due_us: u64,
-    charge: u8,
     true_power_w: i32,
     /// The reading that it has just taken, until that is recorded.
     fresh: Option<Reading>,
@@ -63,7 +59,8 @@ impl Host for Sampling<'_> {
         if *due_us >= world.sample_until_us {
             return None;
         }
-        let (hz, mut mhz) = world.grid.measure(household.zone, *due_us, self.meter);
+        let (hz, mut mhz) =
+            world.grid.measure(household.zone, *due_us, (household.meter_kind, household.meter_draws));
         let random = world.rng.u64(..);
         household.tell_appliance(world);
         if !household.following {
@@ -86,7 +83,7 @@ impl Host for Sampling<'_> {
         Some(Values {
             power_w: (power_w + POWER_NOISE_W * world.gaussian.draw(random >> 24)) as i32,
             frequency_mhz: mhz,
-            state: State::new(household.appliance.class, false, self.charge),
+            state: State::new(household.appliance.class, false, household.battery.fifteenths()),
         })
     }
 
@@ -155,20 +152,20 @@ impl Host for Sampling<'_> {
 }
 
 /// A device while it receives.
-struct Hearing<'a> {
+pub(super) struct Hearing<'a> {
     world: &'a mut World,
     index: u32,
     /// The real time, and the device's.
     now_us: u64,
     now: DeviceTime,
     command: Option<&'a Parsed<'a>>,
-    applied: Option<Order>,
+    pub applied: Option<Order>,
     acked: Option<Reading>,
 }
 
 impl<'a> Hearing<'a> {
     #[inline]
-    fn new(
+    pub fn new(
         world: &'a mut World,
         index: u32,
         (now_us, now): (u64, DeviceTime),
@@ -237,55 +234,10 @@ impl Host for Hearing<'_> {
     }
 }
 
-/// What a home and the record need of an order.
-#[derive(Clone, Copy)]
-struct Acting {
-    activation: i16,
-    response: i16,
-    acted_on: i16,
-}
-
-impl Acting {
-    #[inline(always)]
-    fn of(order: &Order) -> Self {
-        Self { activation: order.activation(), response: order.response, acted_on: order.response_acted_on() }
-    }
-}
-
-/// How a device came to apply a command.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct Obeyed {
-    /// The activation after boost and feeder limits.
-    order: i16,
-    /// What the law asked in the command that it was following until then.
-    pub asked_before: Option<i16>,
-}
-
 impl World {
-    /// Notes that the `homes` have applied a command.
-    #[inline(always)]
-    pub fn obeyed(
-        &mut self,
-        homes: &[u32],
-        now_us: u64,
-        parsed: &Parsed,
-        Obeyed { order, asked_before }: Obeyed,
-    ) {
-        let (received_us, head) = (parsed.received.at_us, &parsed.command.head);
-        if let Some(edge) = &mut self.status.edge {
-            edge.shift(now_us, head.region, asked_before.unwrap_or(0), head.response, homes.len());
-        }
-        if let Some(recorder) = &mut self.recorder {
-            recorder.applied(
-                homes,
-                Applied { now_us, received_us, head, order, was_following: asked_before.is_some() },
-            );
-        }
-    }
-
     /// Notes the frequency order that a home acts on from now on.
-    #[inline]
-    fn acts(&mut self, home: u32, at_us: u64, response: i16) {
+    #[inline(always)]
+    pub(super) fn acts(&mut self, home: u32, at_us: u64, response: i16) {
         if let Some(recorder) = &mut self.recorder {
             recorder.acts(home as usize, at_us, response);
         }
@@ -302,20 +254,27 @@ impl World {
 }
 
 impl Home {
-    /// Wakes the device at `due` on its own clock. It is `now_us` by then.
+    /// Wakes the device at `due_us`, which is `due` on its own clock. It is `now_us` by then.
     #[inline(always)]
-    pub(super) fn sample(&mut self, world: &mut World, index: u32, now_us: u64, due: DeviceTime) {
-        let Self { household, device, battery, .. } = self;
-        let meter = (self.meter_kind, self.meter_draws);
+    pub(super) fn sample(
+        &mut self,
+        world: &mut World,
+        index: u32,
+        now_us: u64,
+        (due_us, due): (u64, DeviceTime),
+    ) {
+        let Self { household, device } = self;
         let (clock, interval) = (household.clock, world.network.lines[index as usize].interval);
         household.set_following(world, device.order(clock.read(now_us)).is_some());
         device.set_interval(interval);
-        let (due_us, charge) = (now_us.saturating_add_signed(clock.until(now_us, due)), battery.fifteenths());
-        let mut sampling =
-            Sampling { world, household, meter, index, now_us, due_us, charge, true_power_w: 0, fresh: None };
+        let mut sampling = Sampling { world, household, index, now_us, due_us, true_power_w: 0, fresh: None };
         device.wake(due, &mut sampling);
         sampling.finish();
-        if battery.take_in(household.appliance.charging_w(), interval.ms(), world.factory.battery_wh) {
+        if household.battery.take_in(
+            household.appliance.charging_w(),
+            interval.ms(),
+            world.factory.battery_wh,
+        ) {
             self.move_level(world, index, due_us);
         }
     }
@@ -323,7 +282,7 @@ impl Home {
     #[cold]
     fn move_level(&mut self, world: &mut World, index: u32, now_us: u64) {
         let before = self.household.appliance.spent;
-        self.household.appliance.spent = self.battery.move_level(world.factory.battery_wh, before);
+        self.household.appliance.spent = self.household.battery.move_level(world.factory.battery_wh, before);
         self.update_claim(world, index, now_us);
         if self.household.appliance.spent != before
             && let Some(order) = self.device.order(self.household.clock.read(now_us))
@@ -378,68 +337,5 @@ impl Home {
                 Sample { scheduled_us: at_us, now_us: at_us, honest: false, arrives_us: None, true_power_w };
             world.sampled(index, &reading, sample);
         }
-    }
-
-    /// Takes a command that was expected to change nothing. If it does change what the law asks of the device, it
-    /// counts as applied at the real time, like any other.
-    #[inline(never)]
-    pub(super) fn hear_renewal(&mut self, world: &mut World, index: u32, arrived_us: u64, parsed: &Parsed) {
-        let order = self.device.order(self.household.clock.read(arrived_us));
-        let renews = order.is_some_and(|order| order.response == parsed.command.head.response);
-        let at_us = if renews { arrived_us } else { true_monotonic_us() };
-        if let Some(obeyed) = self.hear_command(world, index, at_us, parsed) {
-            world.obeyed(&[index], at_us, parsed, obeyed);
-        }
-    }
-
-    /// Returns what the device did, if it applied the command. The caller must tell [`World::obeyed`].
-    #[inline(always)]
-    pub fn hear_command(
-        &mut self,
-        world: &mut World,
-        index: u32,
-        now_us: u64,
-        parsed: &Parsed,
-    ) -> Option<Obeyed> {
-        if !self.household.powered {
-            return None;
-        }
-        let obeyed = self.obey(world, index, now_us, parsed);
-        if obeyed.is_none() {
-            world.network.lines[index as usize].is_current = false;
-        }
-        if obeyed.is_none() || self.device.turns_to_relays(self.household.clock.read(now_us)) {
-            self.reconsider_nap(world, index, now_us);
-        }
-        obeyed
-    }
-
-    #[inline(always)]
-    fn obey(&mut self, world: &mut World, index: u32, now_us: u64, parsed: &Parsed) -> Option<Obeyed> {
-        let Self { household, device, .. } = self;
-        let now = household.clock.read(now_us);
-        let before = device.order(now).map(Acting::of);
-        let mut hearing = Hearing::new(world, index, (now_us, now), Some(parsed));
-        device.receive_command(&parsed.command, &mut hearing);
-        let Some(order) = hearing.applied else {
-            if before.is_some() && device.order(now).is_none() {
-                // It was not counted. The appliance falls back at its next sample, as when a hold ends.
-                household.set_following(world, false);
-                world.acts(index, now_us, 0);
-            }
-            return None;
-        };
-        let after = Acting::of(&order);
-        // A renewal changes nothing in the home.
-        if before.is_none_or(|before| before.activation != after.activation) {
-            if before.is_none() {
-                household.set_following(world, true);
-            }
-            household.activate(world, index, now_us, after.activation);
-        }
-        if before.is_none_or(|before| before.acted_on != after.acted_on) {
-            world.acts(index, now_us, after.acted_on);
-        }
-        Some(Obeyed { order: after.activation, asked_before: before.map(|before| before.response) })
     }
 }

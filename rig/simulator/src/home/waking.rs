@@ -89,13 +89,15 @@ impl Home {
             return;
         }
         let warming_up = now_us < world.grid.zero_us;
-        let early_us = clock.until(now_us, due);
+        let mut early_us = clock.until(now_us, due);
         if early_us <= if warming_up { -(WINDOW_US as i64) } else { -MAX_CATCH_UP_US } {
+            std::hint::cold_path();
             world.late(Work::Samples, late_us, 1);
             due.0 = due.0.wrapping_add(early_us.unsigned_abs() / WINDOW_US * WINDOW_US);
+            early_us = clock.until(now_us, due).min(0);
         }
         if early_us <= 0 {
-            self.sample(world, index, now_us, due);
+            self.sample(world, index, now_us, (now_us.wrapping_add_signed(early_us), due));
         }
         self.plan_wake(world, index, now_us);
     }
@@ -131,11 +133,12 @@ impl Home {
     #[inline(always)]
     fn plan_wake(&mut self, world: &mut World, index: u32, now_us: u64) {
         self.household.alarm = self.household.alarm.wrapping_add(1);
-        let wait_us = self.household.clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
+        let clock = self.household.clock;
+        let wait_us = clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
         let due_us = now_us.saturating_add_signed(wait_us);
         // An island sees at once what a sample makes a battery do.
-        let may_nap = !world.grid.has_island
-            && self.device.is_quiet_until(self.household.clock.read(due_us + QUIET_US));
+        let may_nap =
+            !world.grid.has_island && self.device.is_quiet(clock.read(now_us), clock.read(due_us + QUIET_US));
         if !(may_nap && world.network.nap(index, due_us)) {
             world.network.naps.end(index);
             world.alarms.push(tick_after(due_us), (index, self.household.alarm));

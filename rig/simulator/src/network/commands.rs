@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU16;
 use std::sync::{Mutex, MutexGuard};
 
+use nordlicht_device::Terms;
 use nordlicht_wire::{Command, CommandHead, FeederId, Fence, VerifyingKey};
 
 /// Commands kept at most. A held or replayed command that has been pushed out is lost.
@@ -22,7 +23,8 @@ pub struct Received {
 }
 
 pub struct Parsed<'a> {
-    pub command: Command<'a>,
+    pub id: CommandId,
+    pub terms: Terms<'a>,
     pub received: &'a Received,
 }
 
@@ -50,22 +52,26 @@ impl Gist {
 /// Parses a command once for a run of devices.
 pub struct Reader<'a> {
     all: &'a Commands,
-    last: Option<(CommandId, Parsed<'a>)>,
+    /// The last two, since so many renewals can wait on a line.
+    last: [Option<Parsed<'a>>; 2],
+    older: usize,
 }
 
 impl<'a> Reader<'a> {
     /// As [`Commands::recent`].
     #[inline(always)]
     pub fn get_recent(&mut self, low_bits: NonZeroU16) -> Option<&Parsed<'a>> {
-        if self.last.as_ref().is_none_or(|(id, _)| *id as u16 != low_bits.get()) {
-            self.parse(self.all.recent(low_bits));
-        }
-        self.last.as_ref().map(|(_, parsed)| parsed)
+        let is_it =
+            |last: &Option<Parsed>| last.as_ref().is_some_and(|last| last.id as u16 == low_bits.get());
+        let place = self.last.iter().position(is_it).unwrap_or_else(|| self.parse(low_bits));
+        self.last[place].as_ref()
     }
 
-    #[inline(never)]
-    fn parse(&mut self, id: CommandId) {
-        self.last = self.all.get(id).map(|parsed| (id, parsed));
+    #[cold]
+    fn parse(&mut self, low_bits: NonZeroU16) -> usize {
+        let place = self.older;
+        (self.last[place], self.older) = (self.all.get(self.all.recent(low_bits)), 1 - place);
+        place
     }
 }
 
@@ -88,7 +94,7 @@ impl Verifier {
             recent.iter().find(|(known, _)| known == bytes).map(|&(_, signed)| signed)
         };
         self.recent.try_lock().ok().and_then(look_up).unwrap_or_else(|| {
-            let signed = parsed.command.verify(&self.key).is_ok();
+            let signed = parsed.terms.command.verify(&self.key).is_ok();
             if let Ok(mut recent) = self.recent.try_lock() {
                 recent.truncate(RECENT - 1);
                 recent.push_front((bytes.clone(), signed));
@@ -125,7 +131,7 @@ impl Commands {
     #[inline]
     pub fn get(&self, id: CommandId) -> Option<Parsed<'_>> {
         let received = self.kept.get(id.wrapping_sub(self.first) as usize)?;
-        Some(Parsed { command: Command::parse(&received.bytes).ok()?, received })
+        Some(Parsed { id, terms: Terms::of(Command::parse(&received.bytes).ok()?), received })
     }
 
     /// The newest id with these low bits.
@@ -135,7 +141,7 @@ impl Commands {
     }
 
     pub fn reader(&self) -> Reader<'_> {
-        Reader { all: self, last: None }
+        Reader { all: self, last: [None, None], older: 0 }
     }
 
     /// Oldest first.

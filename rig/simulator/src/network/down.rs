@@ -217,7 +217,8 @@ impl Network {
             let start_us = came_us.max(concentrator.busy_until_us);
             most = most.saturating_sub(lines.len());
             concentrator.busy_until_us = start_us + FAN_OUT_US * lines.len() as u64;
-            let gist = down.known.get(id).map(|it| Gist::of(&it.command, concentrator.directory.feeder));
+            let gist =
+                down.known.get(id).map(|it| Gist::of(&it.terms.command, concentrator.directory.feeder));
             // What a concentrator sends under a fault may reach nobody.
             let gist = gist.filter(|_| concentrator.faults.is_empty());
             let renews = std::mem::replace(&mut concentrator.gist, gist) == gist && gist.is_some();

@@ -9,8 +9,8 @@ use nordlicht_wire::{Interval, WINDOW_MS};
 
 use super::work::visit;
 use super::{Feeder, Shard};
-use crate::home::{Footprint, Home, Obeyed, World};
-use crate::network::{ADDRESSES, CommandId, Parsed, fault};
+use crate::home::{Footprint, World};
+use crate::network::{ADDRESSES, CommandId, fault};
 use crate::protocol::Fault;
 use crate::status::Work;
 use crate::wheel::tick_after;
@@ -57,24 +57,17 @@ pub struct Faults {
 }
 
 impl Faults {
-    /// A command has crossed a device's link, and reaches it unless a fault holds or loses it.
+    /// Whether a command that has crossed a device's link reaches it. A fault may hold or lose it.
     #[inline(always)]
-    pub fn deliver(
-        &mut self,
-        home: &mut Home,
-        world: &mut World,
-        command: &Parsed,
-        entry: (u32, CommandId),
-        now_us: u64,
-    ) -> Option<Obeyed> {
+    pub fn let_pass(&mut self, world: &mut World, entry: (u32, CommandId)) -> bool {
         let faults = if self.bar_commands { world.network.lines[entry.0 as usize].faults } else { 0 };
         match faults & (fault::HOLD | fault::OFFLINE_IN) {
-            0 => return home.hear_command(world, entry.0, now_us, command),
+            0 => return true,
             fault::HOLD if self.held.len() < MAX_HELD => self.held.push(entry),
             fault::HOLD => world.status.overflows += 1,
             _ => {}
         }
-        None
+        false
     }
 }
 
@@ -305,7 +298,10 @@ impl Shard {
             );
             if theirs.0 != Some(group) {
                 let addressed = |&id: &_| {
-                    self.down.known.get(id).is_some_and(|known| known.command.addresses(group.0, group.1))
+                    self.down
+                        .known
+                        .get(id)
+                        .is_some_and(|known| known.terms.command.addresses(group.0, group.1))
                 };
                 theirs = (Some(group), commands.iter().copied().filter(addressed).collect());
             }
@@ -323,8 +319,8 @@ impl Shard {
         let Self { homes, world, down, faults, .. } = self;
         let Some(parsed) = down.known.get(id) else { return };
         homes[home as usize].catch_up_on_orders(world, &mut down.known.reader(), home, now_us);
-        if let Some(obeyed) = faults.deliver(&mut homes[home as usize], world, &parsed, (home, id), now_us) {
-            world.obeyed(&[home], now_us, &parsed, obeyed);
+        if faults.let_pass(world, (home, id)) {
+            homes[home as usize].hear_rare_command(world, home, now_us, &parsed);
         }
     }
 

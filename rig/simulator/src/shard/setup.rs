@@ -107,7 +107,9 @@ impl Shard {
                 seat,
                 zone: homes[home as usize].household.zone,
                 trip_us: trip_us(line).unwrap_or(0) as u32,
-                settling_ms: fleet.meters[usize::from(homes[home as usize].meter_kind)].1.settling_ms(),
+                settling_ms: fleet.meters[usize::from(homes[home as usize].household.meter_kind)]
+                    .1
+                    .settling_ms(),
             };
             let mut recorder = Recorder::new(Setup {
                 name: name.clone(),
@@ -121,7 +123,6 @@ impl Shard {
                 devices: (0..).zip(seats.into_iter().zip(&lines)).map(watched).collect(),
             });
             (0..fleet.regions).for_each(|region| recorder.set_law(region, law(scenario, region)));
-            advise_huge_pages(recorder.states());
             recorder
         });
         let whole: Vec<_> = feeders.iter().map(|feeder| feeder.directory.clone()).collect();

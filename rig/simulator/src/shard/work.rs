@@ -4,8 +4,8 @@ use nordlicht_runtime::{prefetch_all, prefetch_at, prefetch_bytes, true_monotoni
 
 use super::Shard;
 use crate::grid::law;
-use crate::home::{COMMAND_BYTES, Footprint, Home, Obeyed, WINDOW_US, World};
-use crate::network::{Downlinks, Parsed, fault};
+use crate::home::{COMMAND_BYTES, Footprint, Home, WINDOW_US, World};
+use crate::network::{Downlinks, fault};
 use crate::status::{Edge, Work};
 use crate::wheel::TICK_US;
 
@@ -37,13 +37,15 @@ const PROMPT_SAMPLES_US: (u64, u64) = (5_000, 40_000);
 fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
     prefetch_bytes(
         &homes[index],
-        0..if footprint == Footprint::Command { COMMAND_BYTES } else { size_of::<Home>() },
+        if footprint == Footprint::Command { COMMAND_BYTES } else { 0..size_of::<Home>() },
     );
     prefetch_at(&world.network.lines, index);
     if let Some(recorder) = &world.recorder {
         prefetch_at(recorder.states(), index);
         if footprint == Footprint::Command {
             prefetch_at(recorder.orders(), index);
+        } else {
+            prefetch_at(recorder.clocks(), index);
         }
     }
 }
@@ -62,7 +64,9 @@ fn fetch_more(
         home.prefetch_backlog(line);
     } else if network.nap_over(index, now_us).is_some() {
         network.letters.prefetch(&line.mailbox);
-        prefetch_bytes(home, COMMAND_BYTES..size_of::<Home>());
+        prefetch_bytes(home, 0..size_of::<Home>());
+    } else if home.is_told_at_once() {
+        prefetch_bytes(home, 0..COMMAND_BYTES.start);
     }
     if footprint == Footprint::All || footprint == Footprint::Quiet && line.faults & fault::OVERLOAD != 0 {
         home.prefetch_contacts();
@@ -99,22 +103,6 @@ pub fn visit<T>(
         work(&mut homes[index(entry) as usize], world, entry, now_us);
         if place % BATCH == BATCH - 1 {
             now_us = true_monotonic_us();
-        }
-    }
-}
-
-/// Homes that have applied one command at the same time and in the same way. They are recorded together.
-struct Run {
-    homes: [u32; BATCH],
-    len: usize,
-    of: (u64, Obeyed),
-}
-
-impl Run {
-    #[inline(never)]
-    fn end(&mut self, world: &mut World, command: Option<&Parsed>) {
-        if let (len @ 1.., Some(command)) = (std::mem::take(&mut self.len), command) {
-            world.obeyed(&self.homes[..len], self.of.0, command, self.of.1);
         }
     }
 }
@@ -258,7 +246,6 @@ impl Shard {
         let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
         let (late_us, due) = commands.take(now_us, most)?;
         let (arrived_us, renewals) = (now_us - late_us, &mut known.reader());
-        let mut run = Run { homes: [0; BATCH], len: 0, of: Default::default() };
         let mut parsed = (due[0].1, known.get(due[0].1));
         visit(
             homes,
@@ -268,20 +255,15 @@ impl Shard {
             #[inline(always)]
             |home, world, &entry, now_us| {
                 if parsed.0 != entry.1 {
-                    run.end(world, parsed.1.as_ref());
                     parsed = (entry.1, known.get(entry.1));
                 }
                 let Some(command) = &parsed.1 else { return };
                 home.catch_up_on_orders(world, renewals, entry.0, arrived_us - TICK_US);
-                let Some(obeyed) = faults.deliver(home, world, command, entry, now_us) else { return };
-                if run.of != (now_us, obeyed) || run.len == BATCH {
-                    run.end(world, Some(command));
-                    run.of = (now_us, obeyed);
+                if faults.let_pass(world, entry) {
+                    home.hear_command(world, entry.0, now_us, command);
                 }
-                (run.homes[run.len], run.len) = (entry.0, run.len + 1);
             },
         );
-        run.end(world, parsed.1.as_ref());
         // Their ticks were rounded up by one, at most.
         Some(world.late(Work::Commands, late_us + TICK_US, due.len()))
     }

@@ -1,0 +1,94 @@
+//! Gives a device a command, and passes on what it does with it to its appliance and the record.
+
+use nordlicht_device::Order;
+use nordlicht_record::Applied;
+use nordlicht_runtime::true_monotonic_us;
+
+use super::visit::Hearing;
+use super::{Home, World};
+use crate::network::Parsed;
+
+/// What a home and the record need of an order.
+#[derive(Clone, Copy, PartialEq)]
+struct Acting {
+    activation: i16,
+    response: i16,
+    acted_on: i16,
+}
+
+impl Acting {
+    #[inline(always)]
+    fn of(order: &Order) -> Self {
+        Self { activation: order.activation(), response: order.response, acted_on: order.response_acted_on() }
+    }
+}
+
+impl Home {
+    /// Takes a command that was expected to change nothing. If it does change what the law asks of the device, it
+    /// counts as applied at the real time, like any other.
+    #[inline(never)]
+    pub(super) fn hear_renewal(&mut self, world: &mut World, index: u32, arrived_us: u64, parsed: &Parsed) {
+        let order = self.device.order(self.household.clock.read(arrived_us));
+        if order.is_some_and(|order| order.response == parsed.terms.command.head.response) {
+            self.hear_command(world, index, arrived_us, parsed);
+        } else {
+            self.hear_rare_command(world, index, true_monotonic_us(), parsed);
+        }
+    }
+
+    /// [`Self::hear_command`], without a copy of its code.
+    #[cold]
+    pub fn hear_rare_command(&mut self, world: &mut World, index: u32, now_us: u64, parsed: &Parsed) {
+        self.hear_command(world, index, now_us, parsed);
+    }
+
+    #[inline(always)]
+    pub fn hear_command(&mut self, world: &mut World, index: u32, now_us: u64, parsed: &Parsed) {
+        let Self { household, device } = self;
+        if !household.powered {
+            return;
+        }
+        let now = household.clock.read(now_us);
+        let before = device.order(now).map(Acting::of);
+        let mut hearing = Hearing::new(world, index, (now_us, now), Some(parsed));
+        device.receive_command(&parsed.terms, &mut hearing);
+        let Some(after) = hearing.applied.as_ref().map(Acting::of) else {
+            return self.miss_command(world, index, now_us, before.is_some());
+        };
+        let (head, speaks_up) = (&parsed.terms.command.head, device.turns_to_relays(now));
+        if before != Some(after) {
+            if before.is_none() {
+                household.set_following(world, true);
+            }
+            if before.is_none_or(|before| before.activation != after.activation) {
+                household.activate(world, index, now_us, after.activation);
+            }
+            if before.is_none_or(|before| before.acted_on != after.acted_on) {
+                world.acts(index, now_us, after.acted_on);
+            }
+            if let Some(edge) = &mut world.status.edge {
+                edge.shift(now_us, head.region, before.map_or(0, |before| before.response), head.response);
+            }
+        }
+        if let Some(recorder) = &mut world.recorder {
+            let (received_us, id, order) = (parsed.received.at_us, parsed.id, after.activation);
+            let applied = Applied { now_us, received_us, id, head, order, was_following: before.is_some() };
+            recorder.applied(index as usize, applied);
+        }
+        if speaks_up {
+            self.reconsider_nap(world, index, now_us);
+        }
+    }
+
+    /// The device has not applied a command.
+    #[cold]
+    fn miss_command(&mut self, world: &mut World, index: u32, now_us: u64, was_following: bool) {
+        if was_following && !self.follows(now_us) {
+            // It was not counted. The appliance falls back at its next sample, as when a hold ends.
+            self.household.set_following(world, false);
+            world.acts(index, now_us, 0);
+        }
+        world.network.lines[index as usize].is_current = false;
+        self.reconsider_nap(world, index, now_us);
+    }
+}
