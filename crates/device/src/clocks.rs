@@ -146,3 +146,37 @@ fn line_up(taught: &mut [Bound; TAUGHT], new: impl Iterator<Item = Bound>) {
         *bound = known.into_iter().find(|known| known.clock == new.clock).unwrap_or(new);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{CommandHead, MAX_DATAGRAM, SigningKey};
+
+    use super::*;
+
+    /// Dates a command of `issued_us` that names these clocks, all of which read the same, and learns from it.
+    fn age_us(clocks: &mut Clocks, named: [u64; 4], issued_us: u64, now_us: u64) -> Option<u64> {
+        let anchors = named.map(|clock| Anchor { clock, issued: Mono(issued_us), slack_us: 500 });
+        let (key, mut buffer) = (SigningKey::from_bytes(&[1; 32]), [0; MAX_DATAGRAM]);
+        let signed = Command::sign(&CommandHead::default(), &anchors, &[], &[], &key, &mut buffer);
+        let (command, now) = (Command::parse(signed).unwrap(), DeviceTime(now_us));
+        clocks.date(now, &command).age_us.inspect(|&age_us| clocks.learn(now, &command, age_us))
+    }
+
+    #[test]
+    fn the_places_of_a_commands_clocks_do_not_matter() {
+        let mut taught = Clocks::default();
+        taught.on_round_trip(1, (9, Mono(4000)), DeviceTime(0), DeviceTime(8000));
+        assert!(age_us(&mut taught, [1, 2, 3, 9], 10_000, 20_000).is_some());
+        let after = |second, third| {
+            let mut clocks = taught.clone();
+            [age_us(&mut clocks, second, 30_000, 40_000), age_us(&mut clocks, third, 50_000, 60_000)]
+        };
+        let usual = after([1, 2, 3, 9], [1, 6, 7, 8]);
+        assert!(usual[0] > Some(14_000) && usual[1] > usual[0]);
+        assert_eq!(after([3, 1, 2, 9], [6, 7, 8, 1]), usual);
+        assert_eq!(after([9, 3, 1, 2], [1, 6, 7, 8]), usual);
+        assert_eq!(after([9, 3, 2, 1], [1, 6, 7, 8])[1], None, "only the first three are learned");
+        assert_eq!(age_us(&mut taught, [1, 2, 3, 9], 99_000, 40_000), None, "it disproves every bound");
+        assert_eq!(age_us(&mut taught, [1, 2, 3, 9], 30_000, 40_000), None);
+    }
+}

@@ -13,6 +13,9 @@ use crate::wheel::{TICK_US, Tick, Wheel};
 
 const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
 
+/// Nine in ten of a fan-out's copies have crossed their links after this long.
+const MOST_ARRIVE_US: u64 = 20_000;
+
 pub(super) struct Links<'a> {
     pub lines: &'a mut [Line],
     pub letters: &'a mut Letters,
@@ -191,16 +194,26 @@ impl Network {
         })
     }
 
+    /// Lists the homes of one concentrator at which renewals have arrived and wait. False if there is no such concentrator.
+    pub fn list_renewed(&mut self, now_us: u64, homes: &mut Vec<u32>) -> bool {
+        let is_due = |it: &&mut Concentrator| it.renewed_us.is_some_and(|at_us| at_us <= now_us);
+        let Some(concentrator) = self.exchange.concentrators.iter_mut().find(is_due) else { return false };
+        homes.clear();
+        concentrator.renewed_us = None;
+        for home in concentrator.directory.homes.clone() {
+            match self.lines[home as usize].renewals.has_arrived(now_us / TICK_US) {
+                Some(true) => homes.push(home),
+                Some(false) => concentrator.renewed_us = Some(now_us + MOST_ARRIVE_US),
+                None => {}
+            }
+        }
+        true
+    }
+
     /// Starts the fan-outs that are due, to about `most` devices, and says whether more are waiting.
     ///
     /// Each is worked out at once, with the time at which its turn would come for each device.
-    pub fn fan_out(
-        &mut self,
-        now_us: u64,
-        mut most: usize,
-        renewals_wait: bool,
-        down: &mut Downlinks,
-    ) -> bool {
+    pub fn fan_out(&mut self, now_us: u64, mut most: usize, down: &mut Downlinks) -> bool {
         for concentrator in &mut self.exchange.concentrators {
             if concentrator.queued.is_empty()
                 || concentrator.busy_until_us > now_us
@@ -222,8 +235,11 @@ impl Network {
             // What a concentrator sends under a fault may reach nobody.
             let gist = gist.filter(|_| concentrator.faults.is_empty());
             let renews = std::mem::replace(&mut concentrator.gist, gist) == gist && gist.is_some();
-            let renewal = NonZeroU16::new(id as u16).filter(|_| renews && renewals_wait);
+            let renewal = NonZeroU16::new(id as u16).filter(|_| renews);
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
+            if renewal.is_some() {
+                concentrator.renewed_us.get_or_insert(sent_us + MOST_ARRIVE_US);
+            }
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
             down.places.resize(lines.len(), 0);
             (1..)

@@ -55,11 +55,16 @@ impl Renewals {
         }
     }
 
+    /// Whether the first has, if there is one.
+    #[inline(always)]
+    pub fn has_arrived(&self, now: Tick) -> Option<bool> {
+        self.first.map(|(_, arrives)| arrives.passed(now).is_some())
+    }
+
     /// The first with the tick of its arrival, if that has come.
     #[inline(always)]
     pub fn take(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
-        self.first?.1.passed(now)?;
-        self.pop(now)
+        if self.has_arrived(now)? { self.pop(now) } else { None }
     }
 
     /// The same, whether or not it has arrived.

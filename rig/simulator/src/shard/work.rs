@@ -28,10 +28,10 @@ const MAX_UNSEATED: u32 = 2000;
 /// catch up. None boots for as long again.
 const MAX_WARM_UP_LAG_US: u64 = 25_000;
 const REST_US: u64 = 100_000;
-/// An edge's burst of commands takes every core, and a device must catch up before it gets one. So nothing is left
-/// waiting for so long before and after a step: no renewal, and no sample.
-const PROMPT_RENEWALS_US: (u64, u64) = (250_000, 30_000);
-const PROMPT_SAMPLES_US: (u64, u64) = (5_000, 40_000);
+/// An edge's burst of commands takes every core, and a device must catch up before it gets one. So from this long before
+/// a step until this long after, idle time goes to the renewals that wait, and to the samples.
+const EARLY_RENEWALS_US: (u64, u64) = (150_000, 25_000);
+const EARLY_SAMPLES_US: (u64, u64) = (20_000, 40_000);
 
 #[inline(always)]
 fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
@@ -146,8 +146,7 @@ impl Shard {
         let now_us = true_monotonic_us();
         self.take_steps(now_us);
         self.world.network.release(now_us, &mut self.down);
-        let renewals_wait = !self.world.grid.steps_within(now_us, PROMPT_RENEWALS_US);
-        busy |= self.world.network.fan_out(now_us, FAN_OUT, renewals_wait, &mut self.down);
+        busy |= self.world.network.fan_out(now_us, FAN_OUT, &mut self.down);
         let commanding = turn(COMMANDS, |now_us, most| {
             self.release_held(now_us, most).or_else(|| self.deliver_commands(now_us, most))
         });
@@ -168,15 +167,12 @@ impl Shard {
         self.world.network.flush();
         busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
-        if new_tick && !busy && self.world.grid.steps_within(now_us, PROMPT_SAMPLES_US) {
-            self.end_naps(now_us);
-        }
         // Until time 0, devices boot only as fast as the shard can attach them.
         let rested = now_us >= self.rests_until_us + REST_US;
         if !busy && rested && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
             busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
         }
-        busy || self.replay_commands() | self.flood()
+        busy || self.replay_commands() | self.flood() || self.prepare_for_step()
     }
 
     /// Whether samples are skipped, now that some are this late.
@@ -232,13 +228,25 @@ impl Shard {
         Some(1 + napping.len().max(world.late(Work::FramesUp, late_us, frames) / 4))
     }
 
-    fn end_naps(&mut self, now_us: u64) {
-        let Self { homes, world, down, napping, .. } = self;
-        world.network.list_napping(now_us, napping);
+    /// Takes one turn at what waits for later visits, if a step is near. Says whether any may be left.
+    fn prepare_for_step(&mut self) -> bool {
+        let (Self { homes, world, down, napping, .. }, now_us) = (self, true_monotonic_us());
+        let (footprint, is_left) = if world.grid.steps_within(now_us, EARLY_RENEWALS_US)
+            && world.network.list_renewed(now_us, napping)
+        {
+            (Footprint::Command, true)
+        } else if world.grid.steps_within(now_us, EARLY_SAMPLES_US) {
+            world.network.list_napping(now_us, napping);
+            napping.truncate(SAMPLES);
+            (Footprint::Quiet, napping.len() == SAMPLES)
+        } else {
+            return false;
+        };
         let known = &mut down.known.reader();
-        visit(homes, world, napping, (|&home| home, Footprint::Quiet), |home, world, &index, _| {
-            home.end_nap(world, known, index, now_us, (now_us, 0));
+        visit(homes, world, napping, (|&home| home, footprint), |home, world, &index, _| {
+            home.catch_up_on_orders(world, known, index, now_us);
         });
+        is_left
     }
 
     #[inline(never)]
