@@ -138,9 +138,9 @@ pub struct RegionSettings {
     pub manual: Option<Manual>,
     #[serde(default)]
     pub dispatch: Option<Dispatch>,
-    /// Its devices may send their readings once a second, unless they have news. That saves gateways work and links
-    /// packets, but windows come 0.8 s later, so it is off by default. Turn it on where gateways or links are short, above
-    /// all for devices without a concentrator. See `journal/live-batches.md`.
+    /// Its devices may send their readings once a second, unless they have news. That halves their frames, and saves
+    /// a fifth of a gateway's time for direct devices. Windows come 0.8 s later, so it is off by default. Turn it on where
+    /// links are short, or the gateways of direct devices. See `journal/live-batches.md`.
     #[serde(default)]
     pub batches: bool,
 }
