@@ -29,7 +29,8 @@ Devices with slow meters don't batch, since controllers time their silence by th
 
 So it is 1.3 times 0.4 with batches or without. The other roles took over 200 ns, so three times would have left the gateways next to nothing.
 
-With 8,000 direct devices on four cores of a busy Xeon, a gateway took 3,070 and 3,170 ns with batches, and 3,930 and 4,040 without. None of those runs passed: three were void, and one had a step that took 125 ms. The earlier build was late in one of two runs there too.
+With 8,000 direct devices on four cores of a busy Xeon, a gateway took 2,970 to 3,170 ns with batches, and 3,930 to 4,310 without, in three runs each.
+All six had a late step. Four were void, and two with batches failed, at 104 and 125 ms. b798bb20 was void and late in two runs of three there, so the machine is the likely cause, but that was not shown.
 
 `drills/batches.toml` passed in its one run, with a loop p99 of 60 ms and feeders over their limits for 0.4 s. Through its failover the ack p99 was 2.0 s and the window age p99 2.5 s, against 1.4 and 1.9 s in a void run without batches.
 

@@ -39,7 +39,7 @@ Drills of 15 s had four cores of a busy Xeon. The earlier build is b798bb20, so 
 | | Before | After |
 |---|---|---|
 | Gateway, ns a reading, 240,000 bundled devices, one run | 247 | 236 |
-| Gateway, ns a reading, 8,000 direct devices, two runs each, three of the four void | 4,940 and 4,950 | 3,930 and 4,040 |
+| Gateway, ns a reading, 8,000 direct devices, three runs each, five of the six void | 4,940 to 5,340 | 3,930 to 4,310 |
 | Ack p99 in the first, ms | 522 | 901 |
 
 With 2 million devices on 32 cores, three runs passed, with an ack p99 of 897 to 901 ms and a window age p99 of 677 to 713 ms.
