@@ -120,19 +120,20 @@ class Command:
     accept: int
     switch: int
     stamp: int
+    estimate_mhz: int
 
     @staticmethod
     def parse(data: bytes) -> "Command | None":
-        if len(data) < 117 or number(data[1:3]) != 3 or data[41] > STOPPED:
+        if len(data) < 119 or number(data[1:3]) != 3 or data[41] > STOPPED:
             return None
-        limits_at = 53 + 20 * data[50]
+        limits_at = 55 + 20 * data[50]
         counts_at = limits_at + 6 * data[51]
         if len(data) != counts_at + 8 * data[52] + 64:
             return None
-        anchors = list(struct.iter_unpack("<QQI", data[53:limits_at]))
+        anchors = list(struct.iter_unpack("<QQI", data[55:limits_at]))
         limits = list(struct.iter_unpack("<Hhh", data[limits_at:counts_at]))
         counts = list(struct.iter_unpack("<II", data[counts_at:-64]))
-        return Command(anchors, limits, counts, *struct.unpack_from("<HHHQQHhhhBBHIBQ", data, 3))
+        return Command(anchors, limits, counts, *struct.unpack_from("<HHHQQHhhhBBHIBQ3xH", data, 3))
 
     def is_contradicted(self, frequency_mhz: int) -> bool:
         above = frequency_mhz - self.frequency_mhz
@@ -559,10 +560,14 @@ class Device:
             self.retry(now, seat)
         else:
             self.send_unsent(now, seat)
-        if self.has_read and self.rank < (self.command.quota if self.command else 16):
-            is_news, self.voted_mhz = abs(self.frequency_mhz - self.voted_mhz) >= 25, self.frequency_mhz
+        quota, estimate_mhz = (self.command.quota, self.command.estimate_mhz) if self.command else (16, 0)
+        rests, off_mhz = self.rank >= quota, abs(self.frequency_mhz - estimate_mhz)
+        is_called = not rests or self.window % 8 == seat.index // 2 % 8 or off_mhz > 20
+        if self.has_read and self.rank < max(quota, 16) and is_called:
+            is_news = abs(self.frequency_mhz - self.voted_mhz) >= 25 and off_mhz > 10
+            header, self.voted_mhz = self.counted(VOTE + is_news, seat) + bytes([rests]), self.frequency_mhz
             vote = self.window.to_bytes(5, "little") + self.frequency_mhz.to_bytes(2, "little")
-            self.send(seal(self.control_key, self.counted(VOTE + is_news, seat), vote), self.relays[seat.index % 2])
+            self.send(seal(self.control_key, header, vote), self.relays[seat.index % 2])
 
     def take_reading(self, now: int, seat: Seat) -> None:
         time_ms, power_w = self.window * 200 + seat.phase_ms(), self.battery.power_w(self.order or 0)

@@ -112,6 +112,9 @@ fn main() {
     step("one relay 3 ms away", -250, |world| World { far_relay_ms: 3, ..world });
     step("one relay's way held up", -250, |world| World { choked_ms: 20.0, ..world });
     step("one relay of three dead", -250, |world| World { relays: 3, dead_relays: (1450, 1), ..world });
+    step("40 relays", -250, |world| World { relays: 40, ..world });
+    step("40 relays, 10 mHz", -10, |world| World { relays: 40, ..world });
+    step("a controller of 0.5 s", -250, |world| World { restarts_ms: Some(1000), ..world });
     for (kind, meters) in &METERS[1..] {
         step(&format!("{kind} meters"), -250, |world| World { meters, ..world });
         for mhz in [40, 60, 100] {
@@ -168,6 +171,14 @@ fn main() {
     };
     row("step: the same, after an earlier event", after_event, median_and_worst);
     header("runs with a false activation");
+    for from_ms in [1000, 1300, 1800] {
+        let bad = bad(0.49, Who::Scattered, -300, false).map(|bad| Bad { from_ms, ..bad });
+        false_activations(&format!("0.49 from {from_ms} ms, to a controller from 1000"), |world| World {
+            bad,
+            restarts_ms: Some(1000),
+            ..world
+        });
+    }
     for stall_ms in [30, 60, 120, 250] {
         false_activations(&format!("0.49 frozen, after a stall of {stall_ms} ms"), |world| World {
             bad: bad(0.49, Who::FastFeeders, -300, true),

@@ -188,6 +188,7 @@ impl Region {
                 boost,
                 classes,
                 quota,
+                estimate_mhz: frequency_mhz,
                 hold_ms: MAX_HOLD_MS,
                 accept_us: drift::at_least(lease.until.since(now).as_micros() as u64)
                     .try_into()

@@ -116,7 +116,14 @@ fn meters_as_a_relay_dies(voters: [u32; 2], going_off: u32) -> Vec<Option<f32>> 
             let running = voters[usize::from(relay)] - going_off * u32::from(ms >= 3000);
             let seats = (0..running).map(|it| Seat { feeder: 0, index: 2 * it + u32::from(relay) });
             for seat in seats.filter(|seat| u64::from(phase_ms(*seat)) == ms % 200) {
-                let vote = Vote { seat, rank: 0, window: now.window(), frequency_mhz: 49_700, arrived: now };
+                let vote = Vote {
+                    seat,
+                    rank: 0,
+                    rests: false,
+                    window: now.window(),
+                    frequency_mhz: 49_700,
+                    arrived: now,
+                };
                 estimator.on_vote(now, &vote);
             }
             estimator.on_report(relay, now);

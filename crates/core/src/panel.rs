@@ -6,6 +6,8 @@ use crate::{ClusterTime, Roster};
 pub const MEMBERS: u32 = 5_000;
 /// The ranks below it are those members.
 pub const NOMINAL_QUOTA: u8 = nordlicht_wire::Vote::NOMINAL_QUOTA;
+/// With this quota, about 940 of them vote in every window, and the others rest.
+pub const RESTING_QUOTA: u8 = 3;
 /// An outage that leaves fewer members raises the quota.
 const FEWEST_MEMBERS: u32 = 600;
 /// Every meter has been on the panel once in this time.
@@ -44,6 +46,11 @@ impl Panel {
     /// How many of the enrolled meters have a rank below `quota`, on average.
     pub fn members(&self, quota: u8) -> u32 {
         (MEMBERS * u32::from(quota) / u32::from(NOMINAL_QUOTA)).min(self.enrolled)
+    }
+
+    /// Otherwise all meters are members, and none ever rests.
+    pub fn is_sample(&self) -> bool {
+        self.enrolled > MEMBERS
     }
 
     /// The share of all meters that they are.

@@ -1,8 +1,8 @@
 //! Which commands a device obeys, how far, and for how long. `docs/safety.md` has the argument.
 
 use nordlicht_wire::{
-    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Switch, Vote,
-    drift,
+    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Summons,
+    Switch, drift,
 };
 
 use crate::clocks::Clocks;
@@ -31,6 +31,7 @@ pub struct Order {
     /// The thousandths of its present headroom that are counted, up and down.
     shares: [u16; 2],
     activation: i16,
+    estimate_mhz: u16,
     quota: u8,
     /// False if the command leaves the device to its own schedule: its class is not named, or a stop holds it.
     pub acts: bool,
@@ -158,8 +159,9 @@ impl Orders {
     }
 
     #[inline]
-    pub fn quota(&self, now: DeviceTime) -> u8 {
-        if now < self.order.hold_until { self.order.quota } else { Vote::NOMINAL_QUOTA }
+    pub fn summons(&self, now: DeviceTime) -> Summons {
+        let Order { quota, estimate_mhz, hold_until, .. } = self.order;
+        if now < hold_until { Summons { quota, estimate_mhz } } else { Summons::NONE }
     }
 
     /// Epochs compare only within a region, so a device that changes region starts as after a boot. A claim is counted
@@ -284,6 +286,7 @@ impl Orders {
         (order.fence, order.hold_until, order.is_counted) = (head.fence, hold_until, is_counted);
         (order.response, order.frequency_mhz) = (head.response, head.frequency_mhz);
         (order.activations, order.quota) = (asked.activations, head.quota);
+        order.estimate_mhz = head.estimate_mhz;
         order.acts = head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0;
         // The last sample may be older than the event, so it can only keep up a verdict on an earlier command.
         order.is_overruled = order.is_overruled && order.is_contradicted();

@@ -191,7 +191,15 @@ mod tests {
         let mut device_clocks = DeviceClocks::new(ME, key.clone());
         let vote = |device_clocks: &mut DeviceClocks, index, time_ms, key: &MasterKey| {
             let (seat, window) = (Seat { feeder: 0, index }, Window::of_ms(time_ms));
-            let vote = Vote { seat, boot: 1, counter: 1, is_news: false, window, frequency_mhz: 50_000 };
+            let vote = Vote {
+                seat,
+                boot: 1,
+                counter: 1,
+                is_news: false,
+                rests: false,
+                window,
+                frequency_mhz: 50_000,
+            };
             device_clocks
                 .on_datagram(Mono(u64::from(phase_ms(seat)) * 1000), &vote.seal(&key.device_key(index)));
         };

@@ -13,6 +13,8 @@ const CALM_MS: u64 = 10;
 const NEWS_GAP: Duration = Duration::from_micros(250);
 /// A region has news while so many of its last 16 votes are. Noise makes some, and a step needs more anyway.
 const NEWS_OF_16: u32 = 5;
+/// A relay that hears few of the votes waits only for one from each such share of them.
+const NEWS_SHARE: f32 = 0.04;
 /// A vote so near the frequency of the last command tells the controller nothing, however far it has jumped.
 const KNOWN_MHZ: u16 = 10;
 /// A step is proven after a tenth of its votes. The rest are read this often.
@@ -35,11 +37,13 @@ struct Region {
     /// A bit for each of its latest votes: whether it was news.
     news: u16,
     estimate_mhz: u16,
+    /// By how many fewer are enough, since other relays hear most of its votes.
+    spared: u32,
 }
 
 impl Region {
     fn has_news(&self) -> bool {
-        self.news.count_ones() >= NEWS_OF_16
+        self.news.count_ones() + self.spared >= NEWS_OF_16
     }
 }
 
@@ -67,11 +71,14 @@ impl Digester {
         self.regions.resize_with(controllers.len(), Region::default);
     }
 
-    /// Takes, by region, whether this relay has any of its feeders. Controllers of the others get no empty digests.
-    pub fn serve(&mut self, serves: &[bool]) {
+    /// Takes, by region, the share of its votes that come to this relay. Controllers that it has none for get no empty digests.
+    pub fn serve(&mut self, shares: &[f32]) {
+        for (region, share) in self.regions.iter_mut().zip(shares) {
+            region.spared = NEWS_OF_16 - ((share / NEWS_SHARE) as u32).clamp(1, NEWS_OF_16);
+        }
         for recipient in &mut self.audience {
             recipient.is_waiting =
-                recipient.hears.iter().zip(serves).any(|(hears, serves)| *hears && *serves);
+                recipient.hears.iter().zip(shares).any(|(hears, share)| *hears && *share > 0.0);
         }
     }
 
@@ -153,12 +160,12 @@ mod tests {
     fn digests(votes_per_ms: u32, is_news: impl Fn(u64, u32) -> bool) -> Vec<(u64, usize)> {
         let (mut digester, mut sent) = (Digester::default(), Vec::new());
         digester.configure(&[vec![Role::Controller.node(0)], vec![Role::Controller.node(1)]]);
-        digester.serve(&[false, true]);
+        digester.serve(&[0.0, 0.5]);
         for ms in 1..=35 {
             let arrived = ClusterTime(ms * 1000);
             for index in 0..votes_per_ms {
                 let (seat, window) = (Seat { feeder: 0, index }, arrived.window());
-                let vote = Vote { seat, rank: 0, window, frequency_mhz: 50_000, arrived };
+                let vote = Vote { seat, rank: 0, rests: false, window, frequency_mhz: 50_000, arrived };
                 digester.vote(1, vote, is_news(ms, index));
             }
             digester.tick(arrived, |to, digest| {
@@ -181,8 +188,14 @@ mod tests {
         digester.configure(&[vec![Role::Controller.node(0)]]);
         let mut jump = |ms: u64, estimate_mhz, frequency_mhz| {
             let (arrived, mut sent) = (ClusterTime(ms * 1000), false);
-            let vote =
-                Vote { seat: Seat::default(), rank: 0, window: arrived.window(), frequency_mhz, arrived };
+            let vote = Vote {
+                seat: Seat::default(),
+                rank: 0,
+                rests: false,
+                window: arrived.window(),
+                frequency_mhz,
+                arrived,
+            };
             digester.on_estimate(0, estimate_mhz);
             (0..16).for_each(|_| digester.vote(0, vote, true));
             digester.tick(arrived, |_, _| sent = true);

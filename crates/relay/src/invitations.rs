@@ -11,7 +11,7 @@ use nordlicht_wire::Seat;
 use rustc_hash::FxHashSet;
 
 const PERIOD: Duration = Duration::from_secs(1);
-/// The votes of 40 members in that time. The region's other relays hear as many again.
+/// The votes of 40 members in that time. The region's other relays hear at least as many again.
 const AMPLE_VOTES: u32 = 200;
 /// A fleet that starts all at once has no votes yet either. So only so many are invited,
 const MOST_INVITED: usize = 1024;
@@ -24,16 +24,23 @@ pub struct Invitations {
     votes: (Mono, u32),
     ample_until: Mono,
     invited: (Mono, FxHashSet<Seat>),
+    /// Both numbers are halved so many times.
+    halvings: u32,
 }
 
 impl Invitations {
+    /// Takes the share of the region's votes that come to this relay. Under a quarter, it expects and invites fewer.
+    pub fn set_share(&mut self, share: f32) {
+        self.halvings = if share > 0.0 { ((0.25 / share).log2() as u32).min(AMPLE_VOTES.ilog2()) } else { 0 };
+    }
+
     #[inline]
     pub fn on_vote(&mut self, now: Mono, rank: u8) {
         if now.since(self.votes.0) >= PERIOD {
             self.votes = (now, 0);
         }
         self.votes.1 += u32::from(rank < NOMINAL_QUOTA);
-        if self.votes.1 == AMPLE_VOTES {
+        if self.votes.1 == AMPLE_VOTES >> self.halvings {
             self.ample_until = now + 2 * PERIOD;
         }
     }
@@ -46,7 +53,7 @@ impl Invitations {
         if now.since(self.invited.0) >= MEMORY {
             self.invited = (now, FxHashSet::default());
         }
-        if self.invited.1.len() < MOST_INVITED {
+        if self.invited.1.len() < MOST_INVITED >> self.halvings {
             self.invited.1.insert(seat);
         }
         if self.invited.1.contains(&seat) { rank / NOMINAL_QUOTA } else { rank }

@@ -163,9 +163,9 @@ impl Reception {
         self.census.configure(map, roster);
         let sizes = region_sizes(roster);
         let (homes, ids) = (Homes::of(map), (0..=RegionId::MAX).take(sizes.len()));
-        let mut serves = vec![false; sizes.len()];
+        let mut shares = vec![0.0; sizes.len()];
         self.regions.resize_with(sizes.len(), Region::default);
-        for (region, panel) in self.regions.iter_mut().zip(sizes.into_iter().map(Panel::of)) {
+        for (region, panel) in self.regions.iter_mut().zip(sizes.iter().copied().map(Panel::of)) {
             region.panel = panel;
             region.changed = true;
         }
@@ -173,10 +173,14 @@ impl Reception {
             feeder.follow(self.me, id, map);
         }
         for (placement, roll) in map.placements.iter().zip(roster.feeders()) {
-            serves[usize::from(roll.region)] |= placement.relays.contains(&self.me.index);
+            let (region, sides) =
+                (usize::from(roll.region), placement.relays.iter().filter(|it| **it == self.me.index));
+            shares[region] +=
+                sides.count() as f32 / 2.0 * roll.open().max(1) as f32 / sizes[region].max(1) as f32;
         }
+        self.regions.iter_mut().zip(&shares).for_each(|(region, share)| region.invitations.set_share(*share));
         self.digester.configure(&ids.map(|region| homes.controllers(region)).collect::<Vec<_>>());
-        self.digester.serve(&serves);
+        self.digester.serve(&shares);
     }
 
     /// Says whether more datagrams wait behind those that come next.
@@ -517,7 +521,7 @@ impl Reception {
                 return Ok(());
             }
         };
-        let Vote { window, frequency_mhz, is_news, .. } = voter.0.open(frame, &self.key)?;
+        let Vote { window, frequency_mhz, is_news, rests, .. } = voter.0.open(frame, &self.key)?;
         let Voter { region, lot, .. } = voter.0;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
@@ -531,7 +535,11 @@ impl Reception {
         if self.voters.note(voter, window) {
             self.counters.votes += 1;
             self.regions[usize::from(region)].invitations.on_vote(now, rank);
-            self.digester.vote(region, digest::Vote { seat, rank, window, frequency_mhz, arrived }, is_news);
+            self.digester.vote(
+                region,
+                digest::Vote { seat, rank, rests, window, frequency_mhz, arrived },
+                is_news,
+            );
         } else {
             self.counters.replayed += 1;
         }

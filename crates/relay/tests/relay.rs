@@ -261,8 +261,15 @@ fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
         assert!(rank == true_rank || rank == true_rank / Vote::NOMINAL_QUOTA);
         invited += usize::from(rank < true_rank);
         ranked.extend((true_rank < u8::MAX).then_some((seat, true_rank)));
-        let vote =
-            Vote { seat, boot: 1, counter: 1, is_news: true, window: TIME.window(), frequency_mhz: 49_000 };
+        let vote = Vote {
+            seat,
+            boot: 1,
+            counter: 1,
+            is_news: true,
+            rests: false,
+            window: TIME.window(),
+            frequency_mhz: 49_000,
+        };
         for signer in [seat.index + 1, seat.index, seat.index] {
             let frame = vote.seal(&KEY.device_key(signer));
             relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &frame), |_| {

@@ -9,10 +9,10 @@ use crate::{
 };
 
 pub const MAX_ANCHORS: usize = 16;
-pub const MAX_LIMITS: usize = 95;
+pub const MAX_LIMITS: usize = 94;
 pub const MAX_COUNTED: usize = 24;
 
-const HEAD: usize = 53;
+const HEAD: usize = 55;
 const ANCHOR: usize = 20;
 const LIMIT: usize = 6;
 const COUNTED: usize = 8;
@@ -77,8 +77,9 @@ pub struct CommandHead {
     pub boost: i16,
     /// The [`crate::Class::bit`]s of the classes that act. The others keep to their own schedule.
     pub classes: u8,
-    /// Devices of a lower rank vote.
+    /// These two are a [`crate::Summons`].
     pub quota: u8,
+    pub estimate_mhz: u16,
     /// For how long after it was signed the setpoint holds.
     pub hold_ms: u16,
     /// For how long after it was signed its issuer's lease lasts at least, on any clock.
@@ -165,6 +166,7 @@ impl<'a> Command<'a> {
         writer.uint::<2>(head.hold_ms).uint::<4>(head.accept_us);
         writer.uint::<1>(head.switch as u8).uint::<8>(head.switched);
         writer.bytes(&[anchors.len(), limits.len(), counted.len()].map(|count| count as u8));
+        writer.uint::<2>(head.estimate_mhz);
         for anchor in anchors {
             writer.uint::<8>(anchor.clock).uint::<8>(anchor.issued.0).uint::<4>(anchor.slack_us);
         }
@@ -203,6 +205,7 @@ impl<'a> Command<'a> {
                 .get(usize::from(reader.u8()))
                 .ok_or(Rejected::Malformed)?,
             switched: reader.uint::<8>(),
+            estimate_mhz: Reader(&head[HEAD - 2..]).u16(),
         };
         let [anchors, limits, counted] = [ANCHOR, LIMIT, COUNTED].map(|size| usize::from(reader.u8()) * size);
         if kind != (Kind::Command as u8, VERSION.into()) || lists.len() != anchors + limits + counted {

@@ -46,7 +46,7 @@ pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, pha
 pub use summary::{Stretch, Summary};
 pub use time::{ClusterTime, Mono};
 pub use uplink::{ENVELOPE, unwrap_envelope, wrap_envelope};
-pub use vote::Vote;
+pub use vote::{Summons, Vote};
 
 /// The version of the device protocol, which hellos and commands state.
 pub const VERSION: u8 = 3;

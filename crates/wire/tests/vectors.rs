@@ -28,6 +28,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         boot: 3,
         counter: 2,
         is_news: false,
+        rests: false,
         window: head.window(),
         frequency_mhz: 49_987,
     };
@@ -131,6 +132,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         boost: -50,
         classes: 1,
         quota: 16,
+        estimate_mhz: 50_112,
         hold_ms: 2000,
         accept_us: 200_000,
         switch: Switch::Armed,
@@ -196,7 +198,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("the command public key".into(), signing.verifying_key().to_bytes().into()),
         (
             "command: feeders 0 to 2399, epoch 7, sequence 100, 50110 mHz, response -500, offset 100, boost -50,\n\
-             # batteries, quota 16, hold 2000, accept 200000, armed at 1799000000000000,\n\
+             # batteries, quota 16, estimate 50112 mHz, hold 2000, accept 200000, armed at 1799000000000000,\n\
              # anchor (99, 5100000, 700), limit (17, -200, 1000), counted (77, 500);\n\
              # this device's order is -200, or 100 if it overrules"
                 .into(),

@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 
 use nordlicht_core::message::digest::Vote;
-use nordlicht_core::panel::MEMBERS;
+use nordlicht_core::panel::{MEMBERS, RESTING_QUOTA};
 use nordlicht_core::phase_table::{PhaseTable, Seated};
 use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{FeederId, Seat, phase_ms};
 
 use super::record::{FeederRecord, Record, Suspects};
+use super::rest::{ROUND_US, is_bound};
 use super::rule::{Direction, WHOLE_VOTE, weight};
-use super::{NOMINAL_MHZ, WINDOW_US};
+use super::{ALIVE_US, NOMINAL_MHZ, WINDOW_US};
 
 /// More than the highest quota admits. Votes of any more members are dropped and counted.
 const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
@@ -33,6 +34,8 @@ pub struct Member {
     pub sampled_us: u64,
     pub mhz: u16,
     pub earlier_mhz: u16,
+    /// The sample time of the last vote that it was bound to give, or 0.
+    bound_us: u64,
     /// The usual time from sample to relay, with its clock's error.
     pub delay_us: i32,
     late_votes: u8,
@@ -101,10 +104,14 @@ pub struct Members {
     /// Their pairs of relays, each once.
     pub pairs: BTreeSet<[u16; 2]>,
 
+    /// Whether some of them may be [resting](super::rest).
+    pub rest: bool,
     /// What votes are held against.
     pub estimate_mhz: u16,
     /// By how much the latest votes lead for a move down, and up. Each vote also takes a little off.
     leads: [i32; 2],
+    /// When a vote last came that was not bound to.
+    pub unbound_us: u64,
     pub dropped: u64,
 }
 
@@ -169,6 +176,11 @@ impl Members {
         (row.rank, row.sampled_us) = (vote.rank, sampled_us);
         (row.mhz, row.earlier_mhz) = (mhz, row.mhz);
         row.follow(delay_us);
+        if is_bound(vote.rank, vote.seat, vote.window) {
+            row.bound_us = sampled_us;
+        } else {
+            self.unbound_us = vote.arrived.0;
+        }
         if !row.abstains(feeder, self.estimate_mhz, Suspects::AndBehind) {
             for (lead, direction) in self.leads.iter_mut().zip([Direction::Down, Direction::Up]) {
                 let weight = weight(mhz, i32::from(self.estimate_mhz) + direction as i32, direction);
@@ -184,9 +196,19 @@ impl Members {
         self.leads[0].max(self.leads[1]) < CALM_LEAD
     }
 
-    /// Those whose latest sample is from `since_us` on.
+    /// A fair sample of those that have voted from `since_us` on.
     pub fn heard(&self, since_us: u64) -> impl Iterator<Item = &Member> + Clone {
-        self.rows.iter().filter(move |row| row.sampled_us >= since_us)
+        self.rows.iter().filter(move |row| since_us <= if self.rest { row.bound_us } else { row.sampled_us })
+    }
+
+    /// Whether it has voted of late. One that rests must have done so in one of its last so many `turns`.
+    #[inline]
+    pub fn is_alive(&self, row: &Member, now_us: u64, turns: u64) -> bool {
+        if self.rest && row.rank >= RESTING_QUOTA {
+            row.bound_us + turns * ROUND_US >= now_us
+        } else {
+            row.sampled_us + ALIVE_US >= now_us
+        }
     }
 
     fn admit(&mut self, vote: &Vote, delay_us: i32) -> Option<usize> {

@@ -6,6 +6,7 @@
 
 mod members;
 mod record;
+mod rest;
 mod rule;
 mod schedule;
 mod suspects;
@@ -14,13 +15,14 @@ use std::time::Duration;
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::digest::Vote;
-use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
+use nordlicht_core::panel::{NOMINAL_QUOTA, Panel, RESTING_QUOTA};
 use nordlicht_wire::{FeederId, WINDOW_MS};
 
 use self::members::{Member, Members};
 use self::record::Suspects;
+use self::rest::{ROUND_US, Rest};
 use self::rule::{Direction, Poll};
-use self::schedule::{Schedule, Voters};
+use self::schedule::{Among, Schedule, Voters};
 
 const NOMINAL_MHZ: u16 = 50_000;
 /// A vote further from the estimate disagrees with it.
@@ -46,6 +48,8 @@ const POLL_US: u64 = 1 << 12;
 const POLL_VOTES: usize = 2000;
 /// A region with fewer members is small.
 const MANY_MEMBERS: usize = 1000;
+/// Of the 940 or so that never rest. With fewer, the others don't either.
+const FEWEST_WATCHING: u32 = 700;
 /// With each census comes a poll of a whole window.
 const POLLS_TO_A_CENSUS: u64 = 8;
 /// The most votes that wait for the next update. A standby has about 1,500 for each.
@@ -68,13 +72,16 @@ struct Census {
     /// Too few votes to move the estimate are still enough to stop it from being acted on.
     is_doubted: bool,
     /// Many are heard and few are suspects, so that votes which are calm need no poll.
-    may_rest: bool,
+    is_clear: bool,
+    lets_rest: bool,
 }
 
 #[derive(Default)]
 pub struct Estimator {
     panel: Panel,
-    quota: Option<u8>,
+    /// The ranks below it are members.
+    ranks: Option<u8>,
+    rest: Rest,
     members: Members,
     schedule: Schedule,
     poll: Poll,
@@ -104,14 +111,14 @@ impl Estimator {
             return;
         }
         self.panel = Panel::of(self.members.feeders.iter().map(|feeder| feeder.enrolled).sum());
-        self.schedule.rebuild(&self.members, self.last_vote_us.saturating_sub(ALIVE_US));
+        self.schedule.rebuild(&self.members, self.last_vote_us);
     }
 
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
     #[inline]
     pub fn on_vote(&mut self, now: ClusterTime, vote: &Vote) {
         // Relays ask more meters to vote while they hear few. If only those vote, they are all that the region has.
-        let is_asked = vote.rank < self.quota();
+        let is_asked = vote.rank < self.ranks();
         if !Vote::is_fresh(vote.seat, vote.window, now)
             || !(is_asked || now.0.abs_diff(*self.unasked_us.get_or_insert(now.0)) > HEARD_US)
         {
@@ -119,10 +126,13 @@ impl Estimator {
         }
         if now.0.abs_diff(self.last_vote_us) > HEARD_US {
             (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
-            (self.census, self.quota) = Default::default();
+            (self.census, self.ranks) = Default::default();
         }
-        self.quota = if is_asked { self.quota } else { Some(u8::MAX) };
+        self.ranks = if is_asked { self.ranks } else { Some(u8::MAX) };
         (self.last_vote_us, self.unasked_us) = (now.0, None);
+        if vote.rests {
+            self.rest.on_resting_vote(now.0);
+        }
         self.waiting.push(*vote);
         if self.waiting.len() == BATCH {
             self.take_votes();
@@ -138,24 +148,25 @@ impl Estimator {
     pub fn update(&mut self, now: ClusterTime) {
         self.take_votes();
         let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
+        let rest = self.rest.is_seen(now_us) && self.panel.is_sample() && self.ranks() == NOMINAL_QUOTA;
+        if std::mem::replace(&mut self.members.rest, rest) != rest {
+            self.schedule.rebuild(&self.members, now_us);
+        }
         // Each region has its own point in each period, so that no command waits for the work of all.
         let shift_us = self.members.feeders.first().map_or(0, |feeder| u64::from(feeder.id) * 123_457);
         let is_due = |period_us: u64| (now_us + shift_us) / period_us != (before_us + shift_us) / period_us;
         let poll_us = POLL_US.min(self.members.rows.len().max(500).next_power_of_two() as u64);
         if std::mem::take(&mut self.has_news[0]) {
-            self.take_poll(Voters::Latest, now_us);
-            if self.poll.misses_many() {
-                self.take_poll(Voters::Remaining, now_us);
-            }
+            self.take_polls(Voters::Latest, now_us);
         }
         if is_due(poll_us) && std::mem::take(&mut self.has_news[1]) {
             self.members.judge_feeders(now_us);
-            self.take_poll(Voters::All(POLL_VOTES), now_us);
+            self.take_polls(Voters::All(POLL_VOTES), now_us);
         }
         if is_due(POLLS_TO_A_CENSUS * poll_us) {
-            let polls = std::mem::take(&mut self.has_news[2]) || !self.census.may_rest;
+            let polls = std::mem::take(&mut self.has_news[2]) || !self.census.is_clear;
             if polls {
-                self.take_poll(Voters::All(usize::MAX), now_us);
+                self.take_polls(Voters::All(usize::MAX), now_us);
             }
             if polls || self.census.known_us.is_none_or(|known_us| now_us.abs_diff(known_us) > HEARD_US / 2) {
                 self.take_census(now_us, polls);
@@ -177,7 +188,8 @@ impl Estimator {
 
     /// How many meters are alive, members or not, while there is an estimate.
     pub fn meters(&self, now: ClusterTime) -> Option<f32> {
-        self.frequency_mhz(now).map(|_| self.census.running)
+        let knows_all = !self.members.rest || now.0 >= self.returned_us + ROUND_US + HEARD_US;
+        self.frequency_mhz(now).filter(|_| knows_all).map(|_| self.census.running)
     }
 
     /// The least and the most of those that are on one feeder. They differ where only a sample votes.
@@ -185,15 +197,19 @@ impl Estimator {
         let Ok(index) = self.members.feeders.binary_search_by_key(&feeder, |it| it.id) else {
             return [0.0, f32::MAX];
         };
-        let (voters, share) = (self.members.feeders[index].running as f32, self.panel.share(self.quota()));
+        let (voters, share) = (self.members.feeders[index].running as f32, self.panel.share(self.ranks()));
         // The root of such a count has a standard error of a half, whatever its size.
         let error = SURE_ERRORS / 2.0 * (1.0 - share).sqrt();
         [-error, error].map(|error| (voters.sqrt() + error).max(0.0).powi(2) / share)
     }
 
-    /// Devices whose rank is below it are to vote.
+    /// Devices whose rank is below it are to vote in every window.
     pub fn quota(&self) -> u8 {
-        self.quota.unwrap_or(NOMINAL_QUOTA)
+        if self.census.lets_rest { RESTING_QUOTA } else { self.ranks() }
+    }
+
+    fn ranks(&self) -> u8 {
+        self.ranks.unwrap_or(NOMINAL_QUOTA)
     }
 
     /// The share of members that look frozen, or keep disagreeing with the rest.
@@ -220,21 +236,33 @@ impl Estimator {
         for vote in self.waiting.drain(..) {
             if self.members.take(&vote) {
                 self.schedule.on_vote(vote.arrived.0);
-                if !(self.census.may_rest && self.members.are_calm()) {
+                if !(self.census.is_clear && self.members.are_calm()) {
                     self.has_news = [true; 3];
                 }
             }
         }
     }
 
-    fn take_poll(&mut self, voters: Voters, now_us: u64) {
+    fn take_polls(&mut self, voters: Voters, now_us: u64) {
+        if !self.members.rest || now_us < self.members.unbound_us + 2 * STALL_US {
+            self.take_poll(voters, Among::Everyone, now_us);
+            if voters == Voters::Latest && self.poll.misses_many() {
+                self.take_poll(Voters::Remaining, Among::Everyone, now_us);
+            }
+        }
+        if self.members.rest {
+            self.take_poll(voters, Among::Bound, now_us);
+        }
+    }
+
+    fn take_poll(&mut self, voters: Voters, among: Among, now_us: u64) {
         for &suspects in self.census.suspects {
             let may_jump = suspects != Suspects::AndBehind || self.census.heard as usize >= MANY_MEMBERS;
             self.poll.start(self.census.meters);
             if suspects != Suspects::Dissenters {
                 self.poll.allow_gaps();
             }
-            self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
+            self.schedule.poll((voters, among), suspects, &self.members, &mut self.poll);
             for direction in [Direction::Down, Direction::Up] {
                 let oldest_us =
                     self.opposed_us(direction) + if voters != Voters::Latest { STALL_US } else { 0 };
@@ -249,48 +277,68 @@ impl Estimator {
     }
 
     fn take_census(&mut self, now_us: u64, polls: bool) {
-        let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
+        let heard_us = now_us.saturating_sub(HEARD_US);
         let (suspected, suspects) = self.members.judge(heard_us);
-        let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
-        let mut voters = vec![[0; 2]; self.members.feeders.len()];
-        for row in self.members.heard(alive_us) {
+        let (mut heard, mut abstained, mut alive, mut newest_us) = (0, 0, 0, 0);
+        for row in self.members.heard(heard_us) {
+            heard += 1;
+            abstained += u32::from(self.members.abstains(row, suspects[0]));
+        }
+        let (mut nominal, mut watching, mut voters) = (0, 0, vec![[0; 2]; self.members.feeders.len()]);
+        for row in self.members.rows.iter().filter(|row| self.members.is_alive(row, now_us, 1)) {
             voters[usize::from(row.feeder)][row.seat.index as usize & 1] +=
-                u32::from(row.rank < self.quota());
+                u32::from(row.rank < self.ranks());
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
-            heard += u32::from(row.sampled_us >= heard_us);
-            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects[0]));
+            watching += u32::from(row.rank < RESTING_QUOTA && row.sampled_us >= heard_us);
         }
         let (mut running, least) = (0, voters.iter().flatten().sum::<u32>());
         for (feeder, voters) in self.members.feeders.iter_mut().zip(voters) {
             running += feeder.count(voters, self.schedule.reporting(feeder, heard_us));
         }
-        let asked = self.panel.members(self.quota());
+        let asked = self.panel.members(self.ranks());
         let served = self.schedule.served(&self.members, heard_us);
-        let wait_us = if 2.0 * heard as f32 > served * asked as f32 { WINDOW_US } else { ALIVE_US };
+        let by_sample =
+            u32::from(self.members.rest) * watching * u32::from(NOMINAL_QUOTA) / u32::from(RESTING_QUOTA);
+        let wait_us =
+            if 2.0 * heard.max(by_sample) as f32 > served * asked as f32 { WINDOW_US } else { ALIVE_US };
         let is_back = now_us >= self.returned_us + wait_us;
         if !is_back || served <= self.served.0 || now_us >= self.served.1 {
             self.served = (served, now_us + REPLACEMENT_US);
         }
         let quorum = ((QUORUM.min(asked.div_ceil(2)) as f32 * self.served.0) as u32).max(1);
         let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
-        let quota = if is_back { self.panel.quota(nominal) } else { self.quota() };
-        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota().min(quota));
+        let quota = if is_back { self.panel.quota(nominal) } else { self.ranks() };
+        let meters = if is_back { alive.max(by_sample) } else { asked } as f32
+            / self.panel.share(self.ranks().min(quota));
         let known_us = is_enough.then_some(newest_us.min(now_us));
-        let may_rest = is_enough && heard as usize >= MANY_MEMBERS && 4 * suspected < heard;
-        let running = running.max(least.into()) as f32 / self.panel.share(self.quota());
-        self.census =
-            Census { heard, suspects, abstained, meters, running, known_us, is_doubted: false, may_rest };
+        let is_clear = is_enough && heard as usize >= MANY_MEMBERS && 4 * suspected < heard;
+        let is_troubled = !is_clear || watching < FEWEST_WATCHING || suspects.len() > 1 || served < 1.0;
+        let lets_rest = self.panel.is_sample()
+            && now_us >= self.returned_us + ROUND_US
+            && self.rest.is_due(now_us, is_troubled);
+        let running = running.max(least.into()) as f32 / self.panel.share(self.ranks());
+        self.census = Census {
+            heard,
+            suspects,
+            abstained,
+            meters,
+            running,
+            known_us,
+            is_doubted: false,
+            is_clear,
+            lets_rest,
+        };
         if is_back && polls {
             self.count_all(now_us);
         }
-        self.quota = Some(quota);
+        self.ranks = Some(quota);
         let listed = self.schedule.members();
         if now_us.abs_diff(self.scheduled_us) > RESCHEDULE_US || listed.abs_diff(alive as usize) > listed / 16
         {
             self.scheduled_us = now_us;
-            self.members.prune(now_us, self.quota());
-            self.schedule.rebuild(&self.members, alive_us);
+            self.members.prune(now_us, self.ranks());
+            self.schedule.rebuild(&self.members, now_us);
         }
     }
 
@@ -300,7 +348,7 @@ impl Estimator {
         let heard_us = now_us.saturating_sub(HEARD_US);
         for direction in [Direction::Down, Direction::Up] {
             // Its last two votes must agree, since the minority of a moment ago may not be today's.
-            self.poll_everyone(direction, heard_us, 0, |row| {
+            self.poll_everyone(direction, heard_us, 1, |row| {
                 if direction == Direction::Up {
                     row.mhz.min(row.earlier_mhz)
                 } else {
@@ -330,7 +378,8 @@ impl Estimator {
         let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
         let rows = self.members.heard(listed_us);
         let listed = rows.clone().count();
-        self.poll.start(listed as f32 / self.panel.share(self.quota()));
+        let unlisted = if self.members.rest { self.census.meters } else { 0.0 };
+        self.poll.start((listed as f32 / self.panel.share(self.ranks())).max(unlisted));
         rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then(|| vote(row))));
         self.poll.end_span(0, listed, listed as f32);
     }

@@ -32,6 +32,9 @@ pub struct Poll {
     votes: Vec<u16>,
     missing: u32,
     pending: u32,
+    /// Resting members that are silent, and the share of them that are taken to run.
+    silent: u32,
+    running: f32,
     spans: Vec<VoteSpan>,
 }
 
@@ -39,7 +42,7 @@ impl Poll {
     pub fn start(&mut self, meters: f32) {
         self.votes.clear();
         self.spans.clear();
-        self.gap = 1.0;
+        (self.gap, self.silent, self.running) = (1.0, 0, 1.0);
         (self.meters, self.missing, self.pending) = (meters.max(1.0), 0, 0);
     }
 
@@ -60,6 +63,16 @@ impl Poll {
         self.pending += 1;
     }
 
+    /// A resting member that has not voted, in a poll that leaves out those which have stopped.
+    pub fn add_silent(&mut self) {
+        self.silent += 1;
+    }
+
+    /// For the spans to come: the share of the silent ones that still run, and so count against.
+    pub fn set_running(&mut self, share: f32) {
+        self.running = share;
+    }
+
     /// Whether a fifth are missing. Liars that withhold so many votes have too few left to be most of the quick ones.
     pub fn misses_many(&self) -> bool {
         4 * self.missing as usize > self.votes.len()
@@ -69,7 +82,8 @@ impl Poll {
     /// should hold `usual`. The difference counts against any move, so liars gain nothing by timing their votes.
     pub fn end_span(&mut self, since_us: u64, listed: usize, usual: f32) {
         let (listed, slack) = (listed.max(1) as f32, usual.sqrt() / 2.0 + 1.0);
-        let due = self.votes.len() as f32 + self.missing as f32;
+        let missing = self.missing as f32 + self.running * self.silent as f32;
+        let due = self.votes.len() as f32 + missing;
         let fair = due * listed.clamp(usual - self.gap * slack, usual + slack) / listed;
         // A small region would wait too long for so many votes, and takes worse odds.
         let unanimous = (2.0 * self.meters.log2() + 3.0).min(UNANIMOUS);
@@ -80,7 +94,7 @@ impl Poll {
         let stalled = self.pending as f32 * (4.0 * self.missing as f32 / due.max(1.0)).powi(2).min(1.0);
         self.spans.push(VoteSpan {
             votes: self.votes.len(),
-            bar: margin + self.missing as f32 + stalled + (due - fair).abs(),
+            bar: margin + missing + stalled + (due - fair).abs(),
             since_us,
         });
     }

@@ -2,12 +2,14 @@
 
 use std::hash::BuildHasher;
 
+use nordlicht_core::panel::RESTING_QUOTA;
+use nordlicht_wire::Vote;
 use rustc_hash::FxBuildHasher;
 
 use super::members::{Feeder, Members};
 use super::record::Suspects;
 use super::rule::Poll;
-use super::{HEARD_US, STALL_US, WINDOW_US};
+use super::{HEARD_US, NEAR_MHZ, STALL_US, WINDOW_US};
 
 /// A vote is missing once it is this much later than usual.
 const LATE_US: u64 = 1000;
@@ -33,13 +35,39 @@ pub enum Voters {
     Remaining,
 }
 
+/// Whose silence counts, while members rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Among {
+    /// A change that breaks their silence is proven as soon as if none rested.
+    Everyone,
+    /// Those that were bound to vote show the smaller ones.
+    Bound,
+}
+
 #[derive(Clone, Copy)]
 struct Slot {
     /// Into each window.
     due_us: u32,
     delay_us: i32,
     row: u32,
-    feeder_members: u32,
+    /// The votes of its feeder in a calm window.
+    feeder_members: u16,
+    /// `None` if it votes in every window.
+    turn: Option<u8>,
+}
+
+impl Slot {
+    #[inline]
+    fn is_bound(&self, due_us: u64) -> bool {
+        let window = || due_us.saturating_add_signed(-i64::from(self.delay_us)) / WINDOW_US;
+        self.turn.is_none_or(|turn| window() % Vote::TURNS == u64::from(turn))
+    }
+}
+
+/// How many of them vote in a calm window.
+fn bound(slots: &[Slot]) -> f32 {
+    let resting = slots.iter().filter(|slot| slot.turn.is_some()).count();
+    (slots.len() - resting) as f32 + resting as f32 / Vote::TURNS as f32
 }
 
 #[derive(Default)]
@@ -47,6 +75,7 @@ pub struct Schedule {
     /// Each in the order in which they are due.
     quick: Vec<Slot>,
     all: Vec<Slot>,
+    bound: f32,
     pub median_delay_us: i32,
     /// When the latest vote arrived, and the first after a silence.
     arrived_us: u64,
@@ -63,7 +92,7 @@ impl Schedule {
     #[inline]
     pub fn on_vote(&mut self, arrived_us: u64) {
         let silent_us = arrived_us.saturating_sub(self.arrived_us);
-        if silent_us > STALL_US / 4 && silent_us > 10 * WINDOW_US / self.all.len().max(1) as u64 {
+        if silent_us > STALL_US / 4 && silent_us > 10 * WINDOW_US / (self.bound as u64).max(1) {
             self.resumed_us = arrived_us;
         }
         advance(&mut self.arrived_us, arrived_us);
@@ -74,16 +103,17 @@ impl Schedule {
         advance(&mut self.reported_us[usize::from(relay)], until_us);
     }
 
-    /// Lists the members that were heard from `since_us` on. It must follow any move of the rows.
-    pub fn rebuild(&mut self, members: &Members, since_us: u64) {
+    /// Lists the members that are alive. It must follow any move of the rows.
+    pub fn rebuild(&mut self, members: &Members, now_us: u64) {
         let Self { quick, all, .. } = self;
-        let heard = (0..).zip(members.rows.iter()).filter(|(_, member)| member.sampled_us >= since_us);
+        let heard = (0..).zip(members.rows.iter()).filter(|(_, member)| members.is_alive(member, now_us, 2));
         all.clear();
         all.extend(heard.map(|(row, member)| Slot {
             due_us: member.due_us(),
             delay_us: member.delay_us,
             row,
             feeder_members: 1,
+            turn: (members.rest && member.rank >= RESTING_QUOTA).then(|| Vote::turn(member.seat)),
         }));
         if let Some(middle) = all.len().checked_sub(1).map(|last| last / 2) {
             self.median_delay_us = all.select_nth_unstable_by_key(middle, |slot| slot.delay_us).1.delay_us;
@@ -97,17 +127,24 @@ impl Schedule {
         quick.clear();
         let mut listed = 0;
         for slots in all.chunk_by_mut(|a, b| member(a).feeder == member(b).feeder) {
-            let count = slots.len();
-            slots.iter_mut().for_each(|slot| slot.feeder_members = count as u32);
-            listed += count;
+            let voting = (bound(slots) as u16).max(1);
+            slots.iter_mut().for_each(|slot| slot.feeder_members = voting);
+            listed += slots.len();
             quick.extend(&slots[..listed / 2 - quick.len()]);
         }
         quick.sort_unstable_by_key(|slot| slot.due_us);
         all.sort_unstable_by_key(|slot| slot.due_us);
+        self.bound = bound(all);
     }
 
     /// Adds the votes that were due, from the newest back, for at most one window.
-    pub fn poll(&self, voters: Voters, suspects: Suspects, members: &Members, poll: &mut Poll) {
+    pub fn poll(
+        &self,
+        (voters, among): (Voters, Among),
+        suspects: Suspects,
+        members: &Members,
+        poll: &mut Poll,
+    ) {
         let slots = if voters == Voters::Remaining { &self.quick } else { &self.all };
         let depth = match (voters, suspects) {
             (Voters::All(depth), Suspects::Dissenters) => depth,
@@ -121,9 +158,16 @@ impl Schedule {
         let phase_us = ((newest_us + EARLY_US) % WINDOW_US) as u32;
         let (earlier, later) = slots.split_at(slots.partition_point(|slot| slot.due_us <= phase_us));
         let (mut listed, mut span_ends) = (0, if is_thin(slots, earlier.len()) { STRETCH } else { 1 });
+        let each_window = if among == Among::Bound { self.bound } else { slots.len() as f32 };
+        // Of those that were bound to vote and would else have been silent: how many did, and how many are missing.
+        let (mut agreeing, mut lacking) = (1.0, 0.0);
         for (left, slot) in (0..slots.len()).rev().zip(earlier.iter().rev().chain(later.iter().rev())) {
             let age_us = phase_us + if slot.due_us > phase_us { WINDOW_US as u32 } else { 0 } - slot.due_us;
             let due_us = (newest_us + EARLY_US).saturating_sub(age_us.into());
+            let is_bound = slot.is_bound(due_us);
+            if among == Among::Bound && !is_bound {
+                continue;
+            }
             let member = &members.rows[slot.row as usize];
             let behind_us =
                 due_us.saturating_sub(member.sampled_us.saturating_add_signed(slot.delay_us.into()));
@@ -141,10 +185,21 @@ impl Schedule {
                 let is_awaited = || {
                     let patience_us = STALL_US + 6 * WINDOW_US / u64::from(slot.feeder_members);
                     let is_gone = voters == Voters::Remaining || newest_us >= feeder.heard_us + patience_us;
-                    is_resuming || (behind_us <= WINDOW_US && !(is_gone && self.all.len() > SHORT_VOTES))
+                    let is_recent = slot.turn.is_some() || behind_us <= WINDOW_US;
+                    is_resuming || (is_recent && !(is_gone && self.all.len() > SHORT_VOTES))
                 };
-                if is_reported && (has_voted || is_awaited()) && !members.abstains(member, suspects) {
-                    poll.add(has_voted.then_some(member.mhz));
+                let abstains = members.abstains(member, suspects)
+                    || !(is_bound || has_voted) && member.rests_frozen(feeder, suspects);
+                if is_reported && !abstains {
+                    if has_voted || is_awaited() {
+                        poll.add(has_voted.then_some(member.mhz));
+                        agreeing +=
+                            f32::from(is_bound && member.mhz.abs_diff(members.estimate_mhz) <= NEAR_MHZ);
+                    } else if is_bound {
+                        lacking += 1.0;
+                    } else {
+                        poll.add_silent();
+                    }
                 }
             } else if due_us <= newest_us {
                 poll.add_pending();
@@ -152,7 +207,8 @@ impl Schedule {
             // In a shorter span, too few of the missing votes would show yet.
             let length_us = newest_us.saturating_sub(due_us);
             if (listed >= span_ends && length_us >= 2 * LATE_US) || (left == 0 && listed > 0) {
-                poll.end_span(due_us, listed, slots.len() as f32 * length_us as f32 / WINDOW_US as f32);
+                poll.set_running(agreeing / (agreeing + lacking));
+                poll.end_span(due_us, listed, each_window * length_us as f32 / WINDOW_US as f32);
                 span_ends = listed + 1 + listed / 32;
                 if listed >= depth {
                     return;

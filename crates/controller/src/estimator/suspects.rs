@@ -24,6 +24,11 @@ impl Member {
             || (suspects != Suspects::Dissenters && is_frozen())
             || (suspects == Suspects::AndBehind && own.is_behind)
     }
+
+    /// Whether it would have repeated its feeder's frozen value, had it not been resting.
+    pub fn rests_frozen(&self, feeder: &Feeder, suspects: Suspects) -> bool {
+        suspects != Suspects::Dissenters && feeder.record.repeats >= FEEDER_VOTES && self.record.is_noisy()
+    }
 }
 
 impl Members {

@@ -68,7 +68,14 @@ impl Bench {
             let sampled = ClusterTime(time.0 - 5000);
             for &seat in &self.by_phase[(sampled.ms() % 200) as usize] {
                 if let Some(frequency_mhz) = deviation_mhz.map(|mhz| 50_000_u16.wrapping_add_signed(mhz)) {
-                    let vote = Vote { seat, rank: 0, window: sampled.window(), frequency_mhz, arrived: time };
+                    let vote = Vote {
+                        seat,
+                        rank: 0,
+                        rests: false,
+                        window: sampled.window(),
+                        frequency_mhz,
+                        arrived: time,
+                    };
                     self.region.estimator.on_vote(time, &vote);
                 }
             }

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use nordlicht_controller::estimator::Estimator;
 use nordlicht_controller::pace::{Content, Pace};
 use nordlicht_core::message::digest::{Digest, Vote};
-use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
+use nordlicht_core::panel::{MEMBERS, Panel};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Mono, Role};
 use nordlicht_lease::{Lease, TERM};
 use nordlicht_relay::digester::Digester;
 use nordlicht_scenario::{Meter, MeterKind};
-use nordlicht_wire::{Epoch, Seat, Window, phase_ms};
+use nordlicht_wire::{Epoch, Seat, Summons, Window, phase_ms};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -20,6 +20,8 @@ const START_MS: u64 = 1_800_000_000_000;
 const TICKS_PER_MS: u64 = 4;
 /// Fast clocks sample early, so votes are drawn this long ahead of their time.
 const AHEAD_MS: u64 = 50;
+/// From a new estimate until its command is on a meter's link.
+const COMMAND_MS: f64 = 15.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Who {
@@ -93,6 +95,10 @@ pub struct World {
     pub stall: (u64, u64),
     /// The controller hears nothing before.
     pub starts_ms: u64,
+    /// Another takes its place then, which knows nothing.
+    pub restarts_ms: Option<u64>,
+    /// All has been well for this long before time 0. After 2 s, the members of a large region rest.
+    pub prelude_ms: u64,
 }
 
 impl World {
@@ -119,31 +125,68 @@ impl World {
             reorder: 0.0,
             stall: (0, 0),
             starts_ms: 0,
+            restarts_ms: None,
+            prelude_ms: if devices > MEMBERS { 2400 } else { 0 },
         }
     }
 
     /// The estimate at each millisecond, in mHz above 50 Hz, for a true frequency given in the same way.
     pub fn run(&self, duration_ms: u64, truth: impl Fn(f64) -> f64) -> Vec<Option<i32>> {
+        let later = |ms: u64| if ms == 0 { 0 } else { ms.saturating_add(self.prelude_ms) };
+        let whole = Self {
+            bad: self.bad.map(|bad| Bad { from_ms: later(bad.from_ms), ..bad }),
+            off: (later(self.off.0), self.off.1),
+            dead_relays: (later(self.dead_relays.0), self.dead_relays.1),
+            deaf_relay_ms: later(self.deaf_relay_ms),
+            stall: (later(self.stall.0), self.stall.1),
+            starts_ms: later(self.starts_ms),
+            ..*self
+        };
+        let truth =
+            |ms: f64| truth(if self.prelude_ms == 0 { ms } else { (ms - self.prelude_ms as f64).max(0.0) });
+        whole.play(self.prelude_ms + duration_ms, truth).0.split_off(self.prelude_ms as usize)
+    }
+
+    /// The same without a prelude, and the votes that were sent in each millisecond.
+    pub fn play(&self, duration_ms: u64, truth: impl Fn(f64) -> f64) -> (Vec<Option<i32>>, Vec<u32>) {
         let mut rng = SmallRng::seed_from_u64(self.seed);
         let (mut devices, mut servers) = (self.devices(&mut rng), Servers::new(self));
         let mut sizes = BTreeMap::new();
         devices.iter().flatten().for_each(|device| *sizes.entry(device.seat.feeder).or_default() += 1);
         sizes.values_mut().take(1).for_each(|size| *size += self.dark_on_first);
         sizes.extend((0..self.dark_feeders).map(|dark| (5000 + dark, self.devices / self.feeders)));
-        servers
-            .estimator
-            .configure(&Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id)))));
-        let mut quota = NOMINAL_QUOTA;
+        let feeders = Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id))));
+        servers.estimator.configure(&feeders);
+        // What was last commanded, in each millisecond.
+        let mut summonses = vec![Summons::NONE];
         let each_ms = |ms| {
-            for device in devices[((ms + AHEAD_MS) % 200) as usize]
-                .iter_mut()
-                .take_while(|it| it.rank < if self.invites { u8::MAX } else { quota })
-            {
-                self.sample(device, ms + AHEAD_MS, &truth, &mut rng, &mut servers);
+            if Some(ms) == self.restarts_ms.map(|it| it + self.prelude_ms) {
+                servers.estimator = Estimator::default();
+                servers.estimator.configure(&feeders);
             }
-            let estimate = servers.run(ms);
-            quota = if estimate.is_some() { servers.estimator.quota() } else { quota };
-            estimate
+            let last = summonses[ms as usize];
+            let phase = &mut devices[((ms + AHEAD_MS) % 200) as usize];
+            let is_member = |it: &&mut Device| last.is_member(it.rank) || self.invites && it.rank < u8::MAX;
+            for (place, device) in phase.iter_mut().take_while(is_member).enumerate() {
+                self.sample((place, device), ms + AHEAD_MS, &truth, &mut rng, &mut servers);
+            }
+            let mut votes = 0;
+            // Only now is it known which command each meter held at its sample.
+            let estimate = servers.run(ms, |Drawn { vote, place, summoned_ms, .. }| {
+                let summons = summonses[summoned_ms.min(ms) as usize];
+                let summons = if self.invites { Summons { quota: u8::MAX, ..summons } } else { summons };
+                summons.calls_for(vote.rank, vote.seat, vote.window, vote.frequency_mhz).then(|| {
+                    let last_mhz = &mut devices[usize::from(phase_ms(vote.seat))][place].last_mhz;
+                    let is_news =
+                        summons.is_news(std::mem::replace(last_mhz, vote.frequency_mhz), vote.frequency_mhz);
+                    votes += 1;
+                    (Vote { rests: summons.rests(vote.rank), ..vote }, is_news)
+                })
+            });
+            let quota = servers.estimator.quota();
+            summonses
+                .push(estimate.map_or(last, |mhz| Summons { quota, estimate_mhz: (50_000 + mhz) as u16 }));
+            (estimate, votes)
         };
         (0..duration_ms).map(each_ms).collect()
     }
@@ -213,7 +256,7 @@ impl World {
 
     fn sample(
         &self,
-        device: &mut Device,
+        (place, device): (usize, &mut Device),
         stamp_ms: u64,
         truth: impl Fn(f64) -> f64,
         rng: &mut SmallRng,
@@ -235,7 +278,6 @@ impl World {
             Some(bad) => read(&|_| bad.deviation_mhz.into()),
             None => read(&truth),
         };
-        let is_news = std::mem::replace(&mut device.last_mhz, frequency_mhz).abs_diff(frequency_mhz) >= 25;
         let stall = self.stall.0 as f64..(self.stall.0 + self.stall.1) as f64;
         let sent = if stall.contains(&at) { stall.end } else { at };
         let mut arrives = sent + device.delay_ms + device.jitter_ms * rng.random::<f64>();
@@ -257,12 +299,14 @@ impl World {
         if !((device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss)) {
             let arrived = ClusterTime(START_MS * 1000 + (arrives.max(0.0) * 1000.0) as u64);
             let window = Window::of_ms(START_MS + stamp_ms);
-            let vote = Vote { seat: device.seat, rank: device.rank, window, frequency_mhz, arrived };
-            servers
-                .votes
-                .entry((arrives * TICKS_PER_MS as f64) as u64 + 1)
-                .or_default()
-                .push((relay, vote, is_news));
+            let vote =
+                Vote { seat: device.seat, rank: device.rank, rests: false, window, frequency_mhz, arrived };
+            servers.votes.entry((arrives * TICKS_PER_MS as f64) as u64 + 1).or_default().push(Drawn {
+                relay,
+                vote,
+                place,
+                summoned_ms: (at - COMMAND_MS - device.delay_ms) as u64,
+            });
         }
     }
 
@@ -337,10 +381,20 @@ struct Device {
     goes_off: bool,
 }
 
+/// A vote that its meter may or may not have sent.
+struct Drawn {
+    relay: u16,
+    vote: Vote,
+    /// Of the meter, among those of its phase.
+    place: usize,
+    /// When the command was signed that it held.
+    summoned_ms: u64,
+}
+
 struct Servers {
     world: World,
     /// What is under way, by the tick of its arrival, each with its relay.
-    votes: BTreeMap<u64, Vec<(u16, Vote, bool)>>,
+    votes: BTreeMap<u64, Vec<Drawn>>,
     digests: BTreeMap<u64, Vec<(u16, Digest)>>,
     relays: Vec<Digester>,
     estimator: Estimator,
@@ -350,6 +404,7 @@ impl Servers {
     fn new(&world: &World) -> Self {
         let mut relays: Vec<_> = (0..world.relays).map(|_| Digester::default()).collect();
         relays.iter_mut().for_each(|relay| relay.configure(&[vec![Role::Controller.node(0)]]));
+        relays.iter_mut().for_each(|relay| relay.serve(&[1.0 / f32::from(world.relays)]));
         Self {
             world,
             votes: BTreeMap::new(),
@@ -360,13 +415,15 @@ impl Servers {
     }
 
     /// Runs the millisecond up to `ms`, and returns the estimate then.
-    fn run(&mut self, ms: u64) -> Option<i32> {
+    fn run(&mut self, ms: u64, mut as_sent: impl FnMut(Drawn) -> Option<(Vote, bool)>) -> Option<i32> {
         let (dead_ms, dead) = self.world.dead_relays;
         for tick in (ms * TICKS_PER_MS).saturating_sub(TICKS_PER_MS - 1)..=ms * TICKS_PER_MS {
             let time = ClusterTime(START_MS * 1000 + tick * 1000 / TICKS_PER_MS);
             while let Some(due) = self.votes.first_entry().filter(|entry| *entry.key() <= tick) {
-                for (relay, vote, is_news) in due.remove() {
-                    if relay > 0 || ms < self.world.deaf_relay_ms {
+                for drawn @ Drawn { relay, .. } in due.remove() {
+                    if let Some((vote, is_news)) = as_sent(drawn)
+                        && (relay > 0 || ms < self.world.deaf_relay_ms)
+                    {
                         self.relays[usize::from(relay)].vote(0, vote, is_news);
                     }
                 }

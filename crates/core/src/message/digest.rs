@@ -11,8 +11,9 @@ use crate::ClusterTime;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vote {
     pub seat: Seat,
-    /// It counts while this is below its region's quota.
+    /// It counts while that makes it a member.
     pub rank: u8,
+    pub rests: bool,
     pub window: Window,
     pub frequency_mhz: u16,
     /// When it reached the relay.
@@ -72,7 +73,7 @@ impl Digest {
                 i2,
                 i3,
                 vote.rank,
-                last_window.0.wrapping_sub(vote.window.0) as u8,
+                last_window.0.wrapping_sub(vote.window.0) as u8 & 0x7F | u8::from(vote.rests) << 7,
                 m0,
                 m1,
                 w0,
@@ -87,7 +88,8 @@ impl Digest {
         votes.iter().map(|&[f0, f1, i0, i1, i2, i3, rank, age, m0, m1, w0, w1]| Vote {
             seat: Seat { feeder: u16::from_le_bytes([f0, f1]), index: u32::from_le_bytes([i0, i1, i2, i3]) },
             rank,
-            window: Self::last_window(self.time).minus(age.into()),
+            rests: age >> 7 != 0,
+            window: Self::last_window(self.time).minus((age & 0x7F).into()),
             frequency_mhz: u16::from_le_bytes([m0, m1]),
             arrived: ClusterTime(
                 self.time.0.saturating_sub(u64::from(u16::from_le_bytes([w0, w1])) * Self::TICK_US),
@@ -111,6 +113,7 @@ mod tests {
         let vote = |index: u64| Vote {
             seat: Seat { feeder: u16::MAX - index as u16, index: u32::MAX - index as u32 },
             rank: index as u8,
+            rests: index.is_multiple_of(2),
             window: time.window().plus(1).minus(index % 3),
             frequency_mhz: 49_000 + index as u16,
             arrived: ClusterTime(time.0 - index * 1600),

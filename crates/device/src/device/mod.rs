@@ -338,7 +338,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     #[inline]
     fn votes(&self, now: DeviceTime) -> bool {
-        self.rank < self.orders.quota(now)
+        self.orders.summons(now).is_member(self.rank)
     }
 
     /// Whether it needs its own relays, and not only a concentrator that its neighbours keep subscribed.

@@ -23,7 +23,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let is_unused = self.schedule.is_unused(slot);
         self.schedule.has_read |= is_unused;
         if slot.leads && self.schedule.has_read && self.votes(now) && host.may_vote() {
-            self.vote(Window::of_ms(slot.time_ms), values.frequency_mhz, host);
+            self.vote(now, Window::of_ms(slot.time_ms), values.frequency_mhz, host);
         }
         if !is_unused {
             return;
@@ -47,11 +47,15 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
 
     /// Half of the voters use each relay, so the loss of one leaves the other half.
     #[inline(never)]
-    fn vote(&mut self, window: Window, frequency_mhz: u16, host: &mut impl Host) {
+    fn vote(&mut self, now: DeviceTime, window: Window, frequency_mhz: u16, host: &mut impl Host) {
+        let summons = self.orders.summons(now);
+        if !summons.calls_for(self.rank, self.seat, window, frequency_mhz) {
+            return;
+        }
         let last_mhz = core::mem::replace(&mut self.contacts_mut().last_vote_mhz, frequency_mhz);
-        let is_news = last_mhz.abs_diff(frequency_mhz) >= Vote::NEWS_MHZ;
+        let (is_news, rests) = (summons.is_news(last_mhz, frequency_mhz), summons.rests(self.rank));
         let counter = self.next_counter();
-        let vote = Vote { seat: self.seat, boot: self.boot, counter, is_news, window, frequency_mhz };
+        let vote = Vote { seat: self.seat, boot: self.boot, counter, is_news, rests, window, frequency_mhz };
         let Contacts { relays, control_key, greeter, .. } = self.contacts();
         let bundled = self.bundled && !greeter.has_concentrator_failed();
         host.send(Path { server: &relays[(self.seat.index & 1) as usize], bundled }, &vote.seal(control_key));

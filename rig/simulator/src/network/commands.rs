@@ -45,7 +45,10 @@ impl Gist {
         let orders = command.orders_for(feeder);
         // No meter can contradict a response of 0, whatever frequency it answers.
         let frequency_mhz = if command.head.response == 0 { 0 } else { command.head.frequency_mhz };
-        Self(CommandHead { fence, frequency_mhz, accept_us: 0, boost: 0, ..command.head }, orders)
+        Self(
+            CommandHead { fence, frequency_mhz, estimate_mhz: 0, accept_us: 0, boost: 0, ..command.head },
+            orders,
+        )
     }
 }
 
