@@ -10,6 +10,7 @@ mod loads;
 mod logbook;
 pub mod pace;
 mod products;
+mod ranges;
 mod region;
 mod relays;
 pub mod steering;

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose, Standing};
 use nordlicht_core::message::power::{Activations, PowerMessage, Told};
 use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
-use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
 use nordlicht_lease::{Contact, Lease};
 use nordlicht_wire::{
-    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS,
-    MAX_LIMITS, RegionId, SigningKey, drift,
+    Class, Command, CommandHead, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM, MAX_HOLD_MS,
+    RegionId, SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
@@ -20,6 +20,7 @@ use crate::line::Line;
 use crate::logbook::Logbook;
 use crate::pace::{self, Content, Pace, Reason};
 use crate::products::Call;
+use crate::ranges::{Carriers, Range};
 use crate::relays::Relays;
 use crate::steering::{Asked, Steering};
 
@@ -68,8 +69,7 @@ pub struct Region {
     activations_told: ClusterTime,
     /// With the time until which it counts.
     capacity: (Mono, Capacity),
-    /// Each with the time until which it gets commands.
-    relays: BTreeMap<u16, Mono>,
+    relays: Carriers,
     /// The devices behind each pair of relays.
     pub pairs: BTreeMap<[u16; 2], u32>,
     pub line: Line,
@@ -112,14 +112,13 @@ impl Region {
         self.pairs.clear();
         feeders.iter().for_each(|(_, enrolled, pair)| *self.pairs.entry(*pair).or_default() += enrolled);
         self.pace.configure(self.steering.feeders().map(|(_, enrolled)| enrolled).sum());
-        self.relays.retain(|_, until| now < *until);
-        self.relays.values_mut().for_each(|until| *until = (now + RELAY_PARTING).min(*until));
-        self.relays.extend(self.pairs.keys().flatten().map(|relay| (*relay, Mono(u64::MAX))));
+        let pairs = self.steering.feeders().map(|(feeder, _)| (feeder, map.placement(feeder).map(|it| it.relays)));
+        self.relays.configure(now, pairs);
     }
 
     /// Those of its feeders, and those that devices may not know to have left.
     pub fn relays(&self, now: Mono) -> impl Iterator<Item = u16> {
-        self.relays.iter().filter(move |(_, until)| now < **until).map(|(relay, _)| *relay)
+        self.relays.all(now)
     }
 
     /// Takes the order of the controller that holds the lease.
@@ -170,10 +169,13 @@ impl Region {
         let purpose =
             if changed { Purpose::Change } else { Purpose::Renewal { turn: self.renewals % 2 == 1 } };
         let standing = wanted.map(|_| self.standing(now, &call)).unwrap_or_default();
-        let anchors = context.clocks.anchors(now, self.relays(now));
+        let most_relays = MAX_ANCHORS - context.clocks.anchors(now, std::iter::empty()).len();
+        let census = self.steering.census();
+        let ranges = self.relays.split(now, most_relays, limits, (census.counted(), |it| census.rolls_of(it)));
         assert!(now < lease.until, "a command is signed only within its lease");
 
-        for (first_feeder, last_feeder, limits) in split(limits) {
+        for Range { first: first_feeder, last: last_feeder, relays, limits, counted } in ranges {
+let anchors = context.clocks.anchors(now, relays.iter().copied());
             self.seq += 1;
             let (region, fence) = (self.id, Fence { epoch: lease.epoch, seq: self.seq });
             let classes = wanted.map_or(0, |_| Class::ALL.map(Class::bit).iter().sum());
@@ -201,11 +203,11 @@ impl Region {
                 &head,
                 &anchors,
                 limits,
-                self.steering.counted(),
+                &counted,
                 context.key,
                 &mut buffer,
             ));
-            for relay in self.relays(now) {
+            for relay in relays {
                 let partners = self.pairs.keys().filter(|pair| pair.contains(&relay)).flatten().copied();
                 let is_absent =
                     |other: &u16| *other != relay && context.relays.contact(now, *other) != Contact::Prompt;
@@ -289,19 +291,6 @@ impl Region {
         let shortfall_w = standing.shortfall_w + if call.is_streamed { 0 } else { call.withheld_w };
         Standing { shortfall_w, products: call.by_product(), recharge_w: call.recharge_w, ..standing }
     }
-}
-
-/// Ranges of feeders, each with as many of these sorted limits as one command holds. Together they have all feeders.
-fn split(limits: &[Limit]) -> impl Iterator<Item = (FeederId, FeederId, &[Limit])> {
-    (0..limits.len().max(1)).step_by(MAX_LIMITS).map(|start| {
-        let (first, next) =
-            (if start == 0 { 0 } else { limits[start].feeder }, limits.get(start + MAX_LIMITS));
-        (
-            first,
-            next.map_or(FeederId::MAX, |next| next.feeder - 1),
-            &limits[start..limits.len().min(start + MAX_LIMITS)],
-        )
-    })
 }
 
 #[cfg(test)]

@@ -25,7 +25,7 @@ use crate::message::census::{Claims, Cover, Covers, Return};
 const SILENCE: Duration = Duration::from_millis(350);
 /// A relay that lacks tickets which are one to two of these old doesn't hear the relay that gave them.
 const COPYING: Duration = Duration::from_secs(1);
-/// While feeders change their relays, there can be more rolls than a command can name. It then names so many of the
+/// While feeders change their relays, one feeder can have more rolls than a command can name. It then names so many of the
 /// newest, and of the rest those with the most tickets. A device with a ticket of a brief roll has an earlier one too.
 const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
 
@@ -67,6 +67,7 @@ struct Feeder {
     /// As of the last settling: the fullest return, and the sum if there had to be one.
     fullest: Claims,
     sum: Option<Box<Claims>>,
+    covers: Covers,
 }
 
 fn marked(mark: &Mark, roll: u32) -> u32 {
@@ -85,8 +86,14 @@ impl Census {
         self.feeder(feeder).map_or_else(Claims::default, |it| it.fullest)
     }
 
+    /// Those that are needed most come first.
     pub fn counted(&self) -> &[Counted] {
         &self.counted
+    }
+
+    /// The rolls from which its devices may have tickets.
+    pub fn rolls_of(&self, feeder: FeederId) -> impl Iterator<Item = u32> + use<'_> {
+        self.feeder(feeder).into_iter().flat_map(|it| &it.covers).map(|it| it.roll)
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
@@ -123,7 +130,8 @@ impl Census {
         // For each roll: the least that a feeder covers of it, and how many do.
         let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
         for feeder in &mut self.feeders {
-            for cover in feeder.unite(now, &self.rolls) {
+            feeder.covers = feeder.unite(now, &self.rolls);
+            for &cover in &feeder.covers {
                 let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
                 (least.up_to, *feeders) = (least.up_to.min(cover.up_to), *feeders + 1);
             }
@@ -136,8 +144,7 @@ impl Census {
         if let Some(older) = whole.get_mut(NEWEST_ROLLS..) {
             older.sort_by_key(|(cover, _)| Reverse(cover.up_to));
         }
-        let named = whole.into_iter().take(MAX_COUNTED);
-        self.counted = named.map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
+        self.counted = whole.into_iter().map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
     }
 
     fn feeder(&self, id: FeederId) -> Option<&Feeder> {

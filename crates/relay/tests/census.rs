@@ -169,7 +169,7 @@ impl World {
         let mut watts = Vec::from_iter(feeders.map(|feeder| (0, self.controller.of(feeder).total().up_w)));
         for device in &self.devices {
             let counts = |it: &Ticket| {
-                self.controller.counted().iter().any(|by| by.roll == it.roll && by.up_to >= it.number)
+                self.controller.counted().iter().take(MAX_COUNTED).any(|by| by.roll == it.roll && by.up_to >= it.number)
             };
             let good = device.tickets.iter().filter(|(it, until, _)| self.now < *until && counts(it));
             watts[usize::from(device.seat.feeder)].0 += good.map(|it| i64::from(it.2)).max().unwrap_or(0);
@@ -383,7 +383,7 @@ fn many_feeders_stay_counted_while_they_change_relays_one_by_one() {
         (2 * feeder..2 * feeder + 6).for_each(|index| world.greet(index));
         assert!((0..10).all(|_| world.step() == [(2000, 2000); 120]), "at {:?}", world.now);
     }
-    assert_eq!(world.controller.counted().len(), MAX_COUNTED);
+    assert!(world.controller.counted().len() > MAX_COUNTED);
     assert!((0..3500).all(|_| world.step() == [(2000, 2000); 120]), "at {:?}", world.now);
 }
 

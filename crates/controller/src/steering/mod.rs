@@ -19,7 +19,7 @@ use nordlicht_core::message::control::{Load, Standing};
 use nordlicht_core::message::power::{Learned, Told};
 use nordlicht_core::products::Energy;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
-use nordlicht_wire::{Counted, FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
 
 use self::dispatch::{Delivery, Dispatcher};
 use self::feeder::{Feeder, UNBOUNDED};
@@ -59,7 +59,7 @@ impl Asked {
 /// One region's, on its holder and its standbys alike.
 ///
 /// Pass it the messages as they come, and call [`Self::follow`] every 20 ms or so. For a command, get the
-/// [`Self::offset`], then the [`Self::order`], and sign that with [`Self::counted`].
+/// [`Self::offset`], then the [`Self::order`], and sign that with [`Self::census`].
 ///
 /// **Invariant:** if every counted device gives all that it has claimed, no order takes a feeder from within its limit
 /// to beyond it, at the demand that is known.
@@ -71,8 +71,6 @@ pub struct Steering {
     /// Their ids, apart, so that a search touches few cache lines.
     ids: Vec<FeederId>,
     census: Census,
-    /// The census as the feeders' bounds have it.
-    counted: Vec<Counted>,
     /// No feeder's bounds are narrower, so most orders need no look at any.
     narrowest: [i16; 2],
     /// The headroom that is counted, and the part of it that obeys.
@@ -179,7 +177,6 @@ impl Steering {
         for feeder in &mut self.feeders {
             feeder.on_claims(now, self.census.once(feeder.id), self.census.of(feeder.id).total().into());
         }
-        self.counted = self.census.counted().to_vec();
         if let Some(voting) = running {
             let heard: u32 = self.feeders.iter().map(|it| it.load(now).devices).sum();
             let unheard: u32 = self.feeders.iter().map(|it| it.turnout.unheard(it.load(now))).sum();
@@ -228,9 +225,9 @@ impl Steering {
         told
     }
 
-    /// The tickets for which the limits are sized.
-    pub fn counted(&self) -> &[Counted] {
-        &self.counted
+    /// It names the tickets for which the limits are sized.
+    pub fn census(&self) -> &Census {
+        &self.census
     }
 
     /// How an armed region stands with a dispatch of these watts. Its reserve is what the devices that obey would give

@@ -162,7 +162,7 @@ impl World<'_> {
             let steering = &mut self.controllers[holder];
             let told = steering.order(now, time, asked[holder]);
             let (learned, counted) =
-                (steering.share(now, &told), steering.counted().first().map_or(0, |it| it.up_to));
+                (steering.share(now, &told), steering.census().counted().first().map_or(0, |it| it.up_to));
             self.standing = steering.standing(now, dispatch_w.unwrap_or(0));
             self.send(1, Mail::Told(1 - holder, told.clone(), learned));
             let way = self.rng.random_range(2..7);

@@ -1,0 +1,127 @@
+//! A region's relays, and the ranges of feeders into which its commands are split.
+//!
+//! A command has room for only so many clocks, limits and counts. Each range gets those of its own feeders, and goes only
+//! to their relays, so a region may have any number of each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use nordlicht_core::{Mono, RELAY_PARTING};
+use nordlicht_wire::{Counted, FeederId, Limit, MAX_COUNTED, MAX_LIMITS};
+
+const STAYS: Mono = Mono(u64::MAX);
+
+/// What one command is for.
+#[derive(Debug, Default)]
+pub struct Range<'a> {
+    pub first: FeederId,
+    pub last: FeederId,
+    pub relays: Vec<u16>,
+    pub limits: &'a [Limit],
+    pub counted: Vec<Counted>,
+}
+
+/// Each relay has the time until which it gets commands: for a while after it has left, since devices may not know.
+#[derive(Default)]
+pub struct Carriers {
+    by_feeder: BTreeMap<FeederId, BTreeMap<u16, Mono>>,
+    all: BTreeMap<u16, Mono>,
+}
+
+fn present(relays: &BTreeMap<u16, Mono>, now: Mono) -> impl Iterator<Item = u16> + Clone {
+    relays.iter().filter(move |(_, until)| now < **until).map(|(relay, _)| *relay)
+}
+
+impl Carriers {
+    /// Takes all of the region's feeders, with their relays if they have been placed.
+    pub fn configure(&mut self, now: Mono, feeders: impl Iterator<Item = (FeederId, Option<[u16; 2]>)>) {
+        let mut before = std::mem::take(self).by_feeder;
+        for (feeder, pair) in feeders {
+            let mut relays = before.remove(&feeder).unwrap_or_default();
+            relays.retain(|_, until| now < *until);
+            relays.values_mut().for_each(|until| *until = (now + RELAY_PARTING).min(*until));
+            relays.extend(pair.into_iter().flatten().map(|relay| (relay, STAYS)));
+            for (&relay, &until) in &relays {
+                self.all.entry(relay).and_modify(|it| *it = until.max(*it)).or_insert(until);
+            }
+            self.by_feeder.insert(feeder, relays);
+        }
+    }
+
+    pub fn all(&self, now: Mono) -> impl Iterator<Item = u16> {
+        present(&self.all, now)
+    }
+
+    /// The fewest ranges that each fit a command with room for `most_relays`. Together they have all feeders.
+    ///
+    /// `limits` are in the order of their feeders. If one feeder has too many rolls, it gets those that are first in `counted`.
+    pub fn split<'a, R: Iterator<Item = u32>>(
+        &self,
+        now: Mono,
+        most_relays: usize,
+        mut limits: &'a [Limit],
+        (counted, rolls_of): (&[Counted], impl Fn(FeederId) -> R),
+    ) -> Vec<Range<'a>> {
+        let fits = |relays, limits, rolls| relays <= most_relays && limits <= MAX_LIMITS && rolls <= MAX_COUNTED;
+        if fits(self.all(now).count(), limits.len(), counted.len()) {
+            let (relays, counted) = (self.all(now).collect(), counted.to_vec());
+            return vec![Range { first: 0, last: FeederId::MAX, relays, limits, counted }];
+        }
+        let mut ranges = Vec::<Range>::new();
+        let mut close = |last, relays: BTreeSet<u16>, limits, rolls: BTreeSet<u32>| {
+            let counted = counted.iter().filter(|it| rolls.contains(&it.roll)).take(MAX_COUNTED).copied().collect();
+            let first = ranges.last().map_or(0, |before| before.last + 1);
+            ranges.push(Range { first, last, relays: Vec::from_iter(relays), limits, counted });
+        };
+        let (mut relays, mut rolls) = (BTreeSet::new(), BTreeSet::new());
+        for (&feeder, own) in &self.by_feeder {
+            let new_relays = present(own, now).filter(|it| !relays.contains(it)).count();
+            let new_rolls = rolls_of(feeder).filter(|it| !rolls.contains(it)).count();
+            let limited = limits.partition_point(|it| it.feeder <= feeder);
+            let is_first = self.by_feeder.keys().next() == Some(&feeder);
+            if !is_first && !fits(relays.len() + new_relays, limited, rolls.len() + new_rolls) {
+                let (earlier, rest) = limits.split_at(limits.partition_point(|it| it.feeder < feeder));
+                close(feeder - 1, std::mem::take(&mut relays), earlier, std::mem::take(&mut rolls));
+                limits = rest;
+            }
+            relays.extend(present(own, now));
+            rolls.extend(rolls_of(feeder));
+        }
+        close(FeederId::MAX, relays, limits, rolls);
+        ranges
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn each_feeder_is_in_one_range_that_fits_and_has_its_relays_its_limit_and_its_rolls() {
+        for seed in 0..200 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let (mut carriers, count, share) = (Carriers::default(), rng.random_range(1..100), rng.random());
+            let maps = [(); 2].map(|()| Vec::from_iter((0..300).map(|_| [(); 2].map(|()| rng.random_range(0..count)))));
+            let ids = || (5..).step_by(3).take(300);
+            maps.iter().for_each(|map| carriers.configure(Mono(0), ids().zip(map.iter().copied().map(Some))));
+            let limited = ids().filter(|_| rng.random_bool(share));
+            let limits = Vec::from_iter(limited.map(|feeder| Limit { feeder, low: 0, high: 0 }));
+            let counted = Vec::from_iter((0..u32::from(count)).map(|roll| Counted { roll, up_to: 1 }));
+            let relays_of = |id| BTreeSet::from_iter(maps.iter().flat_map(|map| map[usize::from(id - 5) / 3]));
+            let rolls_of = |id: u16| relays_of(id).into_iter().map(u32::from);
+            let ranges = carriers.split(Mono(1), 13, &limits, (&counted, rolls_of));
+
+            assert_eq!((ranges[0].first, ranges.last().unwrap().last), (0, FeederId::MAX));
+            assert!(ranges.windows(2).all(|pair| pair[0].last + 1 == pair[1].first));
+            assert_eq!(ranges.iter().map(|it| it.limits).collect::<Vec<_>>().concat(), limits);
+            for Range { first, last, relays, limits, counted } in ranges {
+                assert!(relays.len() <= 13 && limits.len() <= MAX_LIMITS);
+                assert!(limits.iter().all(|it| (first..=last).contains(&it.feeder)));
+                let own = BTreeSet::from_iter(ids().filter(|id| (first..=last).contains(id)).flat_map(relays_of));
+                assert!(relays.iter().eq(&own) && counted.iter().map(|it| it.roll as u16).eq(own));
+            }
+        }
+    }
+}
