@@ -96,6 +96,7 @@ fn main() {
     };
     header("ms to see a step, median / worst");
     step("healthy", -250, |world| world);
+    step("healthy, if none rests", -250, |world| World { lets_rest: false, ..world });
     step("30 mHz", -30, |world| world);
     step("10 mHz", -10, |world| world);
     step("5 mHz", -5, |world| world);
@@ -221,11 +222,22 @@ fn main() {
         (0.3, Who::Early),
         (0.4, Who::Early),
         (0.49, Who::Early),
+        (0.3, Who::EarlyAndShy),
+        (0.45, Who::EarlyAndShy),
     ] {
         for (kind, is_frozen) in [("frozen", true), ("scattering", false)] {
             let bad = bad(share, who, -300, is_frozen);
             false_activations(&format!("{share} {kind}, {who:?}"), |world| World { bad, ..world });
         }
+    }
+    for who in [Who::Early, Who::Crowding, Who::Mixed, Who::FeedersWhileOthersStall] {
+        let bad = bad(0.45, who, 35, true);
+        false_activations(&format!("a small lie, {who:?}"), |world| World { bad, ..world });
+        false_activations(&format!("a small lie, {who:?}, if none rests"), |world| World {
+            bad,
+            lets_rest: false,
+            ..world
+        });
     }
     header("ms behind a moving frequency, median / p99");
     for (kind, meters) in METERS {

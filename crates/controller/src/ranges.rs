@@ -61,14 +61,16 @@ impl Carriers {
         mut limits: &'a [Limit],
         (counted, rolls_of): (&[Counted], impl Fn(FeederId) -> R),
     ) -> Vec<Range<'a>> {
-        let fits = |relays, limits, rolls| relays <= most_relays && limits <= MAX_LIMITS && rolls <= MAX_COUNTED;
+        let fits =
+            |relays, limits, rolls| relays <= most_relays && limits <= MAX_LIMITS && rolls <= MAX_COUNTED;
         if fits(self.all(now).count(), limits.len(), counted.len()) {
             let (relays, counted) = (self.all(now).collect(), counted.to_vec());
             return vec![Range { first: 0, last: FeederId::MAX, relays, limits, counted }];
         }
         let mut ranges = Vec::<Range>::new();
         let mut close = |last, relays: BTreeSet<u16>, limits, rolls: BTreeSet<u32>| {
-            let counted = counted.iter().filter(|it| rolls.contains(&it.roll)).take(MAX_COUNTED).copied().collect();
+            let counted =
+                counted.iter().filter(|it| rolls.contains(&it.roll)).take(MAX_COUNTED).copied().collect();
             let first = ranges.last().map_or(0, |before| before.last + 1);
             ranges.push(Range { first, last, relays: Vec::from_iter(relays), limits, counted });
         };
@@ -103,13 +105,15 @@ mod tests {
         for seed in 0..200 {
             let rng = &mut SmallRng::seed_from_u64(seed);
             let (mut carriers, count, share) = (Carriers::default(), rng.random_range(1..100), rng.random());
-            let maps = [(); 2].map(|()| Vec::from_iter((0..300).map(|_| [(); 2].map(|()| rng.random_range(0..count)))));
+            let maps = [(); 2]
+                .map(|()| Vec::from_iter((0..300).map(|_| [(); 2].map(|()| rng.random_range(0..count)))));
             let ids = || (5..).step_by(3).take(300);
             maps.iter().for_each(|map| carriers.configure(Mono(0), ids().zip(map.iter().copied().map(Some))));
             let limited = ids().filter(|_| rng.random_bool(share));
             let limits = Vec::from_iter(limited.map(|feeder| Limit { feeder, low: 0, high: 0 }));
             let counted = Vec::from_iter((0..u32::from(count)).map(|roll| Counted { roll, up_to: 1 }));
-            let relays_of = |id| BTreeSet::from_iter(maps.iter().flat_map(|map| map[usize::from(id - 5) / 3]));
+            let relays_of =
+                |id| BTreeSet::from_iter(maps.iter().flat_map(|map| map[usize::from(id - 5) / 3]));
             let rolls_of = |id: u16| relays_of(id).into_iter().map(u32::from);
             let ranges = carriers.split(Mono(1), 13, &limits, (&counted, rolls_of));
 
@@ -119,7 +123,8 @@ mod tests {
             for Range { first, last, relays, limits, counted } in ranges {
                 assert!(relays.len() <= 13 && limits.len() <= MAX_LIMITS);
                 assert!(limits.iter().all(|it| (first..=last).contains(&it.feeder)));
-                let own = BTreeSet::from_iter(ids().filter(|id| (first..=last).contains(id)).flat_map(relays_of));
+                let own =
+                    BTreeSet::from_iter(ids().filter(|id| (first..=last).contains(id)).flat_map(relays_of));
                 assert!(relays.iter().eq(&own) && counted.iter().map(|it| it.roll as u16).eq(own));
             }
         }

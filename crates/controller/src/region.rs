@@ -10,8 +10,8 @@ use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
 use nordlicht_lease::{Contact, Lease};
 use nordlicht_wire::{
-    Class, Command, CommandHead, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM, MAX_HOLD_MS,
-    RegionId, SigningKey, drift,
+    Class, Command, CommandHead, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM, MAX_HOLD_MS, RegionId,
+    SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
@@ -112,7 +112,8 @@ impl Region {
         self.pairs.clear();
         feeders.iter().for_each(|(_, enrolled, pair)| *self.pairs.entry(*pair).or_default() += enrolled);
         self.pace.configure(self.steering.feeders().map(|(_, enrolled)| enrolled).sum());
-        let pairs = self.steering.feeders().map(|(feeder, _)| (feeder, map.placement(feeder).map(|it| it.relays)));
+        let pairs =
+            self.steering.feeders().map(|(feeder, _)| (feeder, map.placement(feeder).map(|it| it.relays)));
         self.relays.configure(now, pairs);
     }
 
@@ -171,11 +172,12 @@ impl Region {
         let standing = wanted.map(|_| self.standing(now, &call)).unwrap_or_default();
         let most_relays = MAX_ANCHORS - context.clocks.anchors(now, std::iter::empty()).len();
         let census = self.steering.census();
-        let ranges = self.relays.split(now, most_relays, limits, (census.counted(), |it| census.rolls_of(it)));
+        let ranges =
+            self.relays.split(now, most_relays, limits, (census.counted(), |it| census.rolls_of(it)));
         assert!(now < lease.until, "a command is signed only within its lease");
 
         for Range { first: first_feeder, last: last_feeder, relays, limits, counted } in ranges {
-let anchors = context.clocks.anchors(now, relays.iter().copied());
+            let anchors = context.clocks.anchors(now, relays.iter().copied());
             self.seq += 1;
             let (region, fence) = (self.id, Fence { epoch: lease.epoch, seq: self.seq });
             let classes = wanted.map_or(0, |_| Class::ALL.map(Class::bit).iter().sum());

@@ -52,9 +52,9 @@ fn a_step_is_seen_in_time_with_much_of_the_region_lost() {
         World::new(4, 300),
         World { bad: stuck(0.33, Who::Scattered, 400), ..World::new(4, 300) },
     ];
-    for (index, world) in worlds.iter().enumerate() {
+    for (world, more_ms) in worlds.iter().flat_map(|it| it.resting_and_not(3)) {
         let ms = world.step_ms(-250);
-        assert!(ms.is_some_and(|ms| ms <= 55), "world {index}: {ms:?}");
+        assert!(ms.is_some_and(|ms| ms <= 55 + more_ms), "{ms:?} in {world:?}");
     }
 }
 
@@ -369,10 +369,12 @@ fn a_region_that_is_hardly_heard_draws_its_members_from_the_living() {
 
 #[test]
 fn clocks_that_drift_neither_hold_a_step_back_nor_take_it_back() {
-    for drift_ms in [-40.0, 25.0, 40.0] {
+    let worlds =
+        [-40.0, 25.0, 40.0].map(|drift_ms| World { drift_ms, ..World::new(1, 60_000) }.resting_and_not(10));
+    for (world @ World { drift_ms, .. }, more_ms) in worlds.concat() {
         let truth = |ms| if (1500.0..1800.0).contains(&ms) { -250.0 } else { 0.0 };
-        let estimates = World { drift_ms, ..World::new(1, 60_000) }.run(2100, truth);
-        for ms in (1522..1800).chain(1822..2100) {
+        let estimates = world.run(2100, truth);
+        for ms in (1522 + more_ms as usize..1800).chain(1822 + more_ms as usize..2100) {
             let is_right = estimates[ms].is_some_and(|mhz| (f64::from(mhz) - truth(ms as f64)).abs() <= 10.0);
             assert!(is_right, "{:?} at {ms}, with clocks that gain {drift_ms} ms", estimates[ms]);
         }
@@ -486,8 +488,11 @@ fn meters_that_were_frozen_from_the_start_show_in_the_first_ramp_or_event() {
     let bad = |share| stuck(share, Who::Scattered, 0).map(|bad| Bad { from_ms: 0, ..bad });
     for (seed, meters) in (0..).zip(REAL_METERS) {
         let world = World { meters, bad: bad(0.33), ..World::new(seed, 12_000) };
-        let lags_ms = world.lags_ms(|ms| -0.05 * (ms - 2000.0).max(0.0));
-        assert!(lags_ms[lags_ms.len() * 99 / 100] <= 65, "{world:?}");
+        for (world, more_ms) in world.resting_and_not(15) {
+            let lags_ms = world.lags_ms(|ms| -0.05 * (ms - 2000.0).max(0.0));
+            let lag_ms = lags_ms[lags_ms.len() * 99 / 100];
+            assert!(lag_ms <= 65 + more_ms, "{lag_ms} in {world:?}");
+        }
 
         let world = World { meters, bad: bad(0.39), step_at_ms: 3000, ..World::new(seed, 800) };
         let event = |ms| if (1500.0..2300.0).contains(&ms) { 300.0 } else { 0.0 };
@@ -500,7 +505,10 @@ fn coarse_meters_that_froze_a_second_ago_hold_no_step_back() {
     for seed in 0..4 {
         let bad = stuck(0.45, Who::Scattered, 0).map(|bad| Bad { from_ms: 6000, ..bad });
         let world = World { meters: REAL_METERS[0], bad, step_at_ms: 7000, ..World::new(seed, 25_000) };
-        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 33), "{world:?}");
+        for (world, more_ms) in world.resting_and_not(5) {
+            let ms = world.step_ms(-250);
+            assert!(ms.is_some_and(|ms| ms <= 33 + more_ms), "{ms:?} in {world:?}");
+        }
     }
 }
 
@@ -535,5 +543,31 @@ fn a_quarter_of_liars_moves_nothing_even_just_outside_the_deadband() {
             Bad { share: 0.25, who: Who::Scattered, deviation_mhz: 30, is_frozen: true, from_ms: 2500 };
         let world = World { meters: &[(1.0, COARSE)], bad: Some(liars), ..World::new(seed, devices) };
         assert!(world.commands(3200, |_| 10.0).iter().all(|activation| *activation == 0), "{world:?}");
+    }
+}
+
+#[test]
+fn a_healthy_region_sends_under_a_third_of_the_votes_and_a_troubled_one_all() {
+    let a_second = |world: World| world.play(6000, |_| -103.0).1[5000..].iter().sum::<u32>();
+    let world = World::new(1, 60_000);
+    let calm =
+        REAL_METERS.into_iter().chain([world.meters]).map(|meters| a_second(World { meters, ..world }));
+    let calm = Vec::from_iter(calm);
+    assert!(calm.iter().all(|votes| *votes < 8300), "{calm:?}");
+    assert!(
+        a_second(World { bad: stuck(0.2, Who::Scattered, 0).map(|it| Bad { from_ms: 3000, ..it }), ..world })
+            > 24_000
+    );
+    assert!(a_second(World { off: (3000, 0.4), ..world }) > 14_000);
+}
+
+#[test]
+fn liars_gain_nothing_from_the_others_rest() {
+    for seed in 0..12 {
+        let world = World::new(seed, 6000 + 4000 * seed as u32);
+        assert_unmoved(World { bad: lying(0.45, Who::EarlyAndShy, -300), ..world });
+        assert_unmoved(World { bad: stuck(0.45, Who::Crowding, 35), ..world });
+        // A new controller hears every liar at once, and most of the others only in their turns.
+        assert_unmoved(World { bad: lying(0.49, Who::Scattered, -300), restarts_ms: Some(1000), ..world });
     }
 }

@@ -144,7 +144,8 @@ impl Census {
         if let Some(older) = whole.get_mut(NEWEST_ROLLS..) {
             older.sort_by_key(|(cover, _)| Reverse(cover.up_to));
         }
-        self.counted = whole.into_iter().map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
+        self.counted =
+            whole.into_iter().map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
     }
 
     fn feeder(&self, id: FeederId) -> Option<&Feeder> {

@@ -169,7 +169,11 @@ impl World {
         let mut watts = Vec::from_iter(feeders.map(|feeder| (0, self.controller.of(feeder).total().up_w)));
         for device in &self.devices {
             let counts = |it: &Ticket| {
-                self.controller.counted().iter().take(MAX_COUNTED).any(|by| by.roll == it.roll && by.up_to >= it.number)
+                self.controller
+                    .counted()
+                    .iter()
+                    .take(MAX_COUNTED)
+                    .any(|by| by.roll == it.roll && by.up_to >= it.number)
             };
             let good = device.tickets.iter().filter(|(it, until, _)| self.now < *until && counts(it));
             watts[usize::from(device.seat.feeder)].0 += good.map(|it| i64::from(it.2)).max().unwrap_or(0);

@@ -55,12 +55,12 @@ impl Member {
     }
 
     /// The delay follows the median in small steps. It follows a clock that was set too, but not a passing stall.
-    fn follow(&mut self, delay_us: i32) {
+    fn follow(&mut self, delay_us: i32, windows: u64) {
+        let step_us = DELAY_STEP_US * windows as i32;
         let error_us = delay_us - self.delay_us;
-        self.late_votes = if error_us > DELAY_STEP_US { self.late_votes.saturating_add(1) } else { 0 };
+        self.late_votes = if error_us > step_us { self.late_votes.saturating_add(1) } else { 0 };
         let has_shifted = self.late_votes > LATE_VOTES || error_us < -10 * DELAY_STEP_US;
-        self.delay_us +=
-            if has_shifted { error_us * 3 / 4 } else { error_us.clamp(-DELAY_STEP_US, DELAY_STEP_US) };
+        self.delay_us += if has_shifted { error_us * 3 / 4 } else { error_us.clamp(-step_us, step_us) };
     }
 }
 
@@ -106,6 +106,8 @@ pub struct Members {
 
     /// Whether some of them may be [resting](super::rest).
     pub rest: bool,
+    /// The share of those that never do which seem to have frozen near the estimate.
+    pub frozen: f32,
     /// What votes are held against.
     pub estimate_mhz: u16,
     /// By how much the latest votes lead for a move down, and up. Each vote also takes a little off.
@@ -173,9 +175,10 @@ impl Members {
         row.record.note(mhz, row.mhz, self.estimate_mhz);
         feeder.record.note(vote.arrived.0, mhz, &row.record);
         feeder.heard_us = vote.arrived.0;
+        let most_windows = if vote.rests { nordlicht_wire::Vote::TURNS } else { 1 };
+        row.follow(delay_us, (sampled_us.abs_diff(row.sampled_us) / WINDOW_US).min(most_windows));
         (row.rank, row.sampled_us) = (vote.rank, sampled_us);
         (row.mhz, row.earlier_mhz) = (mhz, row.mhz);
-        row.follow(delay_us);
         if is_bound(vote.rank, vote.seat, vote.window) {
             row.bound_us = sampled_us;
         } else {
@@ -199,6 +202,14 @@ impl Members {
     /// A fair sample of those that have voted from `since_us` on.
     pub fn heard(&self, since_us: u64) -> impl Iterator<Item = &Member> + Clone {
         self.rows.iter().filter(move |row| since_us <= if self.rest { row.bound_us } else { row.sampled_us })
+    }
+
+    /// Whether more of those heard are 2 mHz to one side of the estimate than not. That proves nothing yet.
+    pub fn lean(&self, since_us: u64) -> bool {
+        let lead = |row: &Member, way| weight(row.mhz, i32::from(self.estimate_mhz) + 2 * way as i32, way);
+        let add = |(down, up), row| (down + lead(row, Direction::Down), up + lead(row, Direction::Up));
+        let (down, up) = self.heard(since_us).fold((0, 0), add);
+        down.max(up) > 0
     }
 
     /// Whether it has voted of late. One that rests must have done so in one of its last so many `turns`.

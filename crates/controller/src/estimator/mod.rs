@@ -27,6 +27,8 @@ use self::schedule::{Among, Schedule, Voters};
 const NOMINAL_MHZ: u16 = 50_000;
 /// A vote further from the estimate disagrees with it.
 const NEAR_MHZ: u16 = 20;
+/// A larger change breaks the silence of most resting members, so the worse odds of a smaller sample are not taken for it.
+const LOUD_MHZ: u16 = 30;
 const WINDOW_US: u64 = WINDOW_MS * 1000;
 /// A member is heard while its latest sample is no older. No command rests on an older one.
 const HEARD_US: u64 = 270_000;
@@ -126,7 +128,7 @@ impl Estimator {
         }
         if now.0.abs_diff(self.last_vote_us) > HEARD_US {
             (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
-            (self.census, self.ranks) = Default::default();
+            (self.census, self.ranks, self.rest) = Default::default();
         }
         self.ranks = if is_asked { self.ranks } else { Some(u8::MAX) };
         (self.last_vote_us, self.unasked_us) = (now.0, None);
@@ -156,6 +158,13 @@ impl Estimator {
         let shift_us = self.members.feeders.first().map_or(0, |feeder| u64::from(feeder.id) * 123_457);
         let is_due = |period_us: u64| (now_us + shift_us) / period_us != (before_us + shift_us) / period_us;
         let poll_us = POLL_US.min(self.members.rows.len().max(500).next_power_of_two() as u64);
+        // Meters may have frozen since the last one, and the first votes of a step leave time to look.
+        if self.has_news[0]
+            && self.census.known_us.is_some_and(|it| now_us > it + 2 * STALL_US)
+            && self.census.is_clear
+        {
+            self.take_census(now_us, false);
+        }
         if std::mem::take(&mut self.has_news[0]) {
             self.take_polls(Voters::Latest, now_us);
         }
@@ -245,8 +254,8 @@ impl Estimator {
 
     fn take_polls(&mut self, voters: Voters, now_us: u64) {
         if !self.members.rest || now_us < self.members.unbound_us + 2 * STALL_US {
-            self.take_poll(voters, Among::Everyone, now_us);
-            if voters == Voters::Latest && self.poll.misses_many() {
+            let misses_many = self.take_poll(voters, Among::Everyone, now_us);
+            if voters == Voters::Latest && misses_many {
                 self.take_poll(Voters::Remaining, Among::Everyone, now_us);
             }
         }
@@ -255,25 +264,29 @@ impl Estimator {
         }
     }
 
-    fn take_poll(&mut self, voters: Voters, among: Among, now_us: u64) {
+    /// Returns whether many votes are missing.
+    fn take_poll(&mut self, voters: Voters, among: Among, now_us: u64) -> bool {
+        let mut misses_many = false;
         for &suspects in self.census.suspects {
             let may_jump = suspects != Suspects::AndBehind || self.census.heard as usize >= MANY_MEMBERS;
             self.poll.start(self.census.meters);
             if suspects != Suspects::Dissenters {
                 self.poll.allow_gaps();
             }
-            self.schedule.poll((voters, among), suspects, &self.members, &mut self.poll);
+            misses_many = self.schedule.poll((voters, among), suspects, &self.members, &mut self.poll);
             for direction in [Direction::Down, Direction::Up] {
                 let oldest_us =
                     self.opposed_us(direction) + if voters != Voters::Latest { STALL_US } else { 0 };
                 if let Some((mhz, since_us)) =
                     self.poll.verdict(self.members.estimate_mhz, direction, oldest_us)
+                    && (among == Among::Everyone || mhz.abs_diff(self.members.estimate_mhz) <= LOUD_MHZ)
                     && (may_jump || mhz.abs_diff(self.members.estimate_mhz) <= NEAR_MHZ)
                 {
                     self.move_to(mhz, direction, since_us, now_us);
                 }
             }
         }
+        misses_many
     }
 
     fn take_census(&mut self, now_us: u64, polls: bool) {
@@ -284,14 +297,20 @@ impl Estimator {
             heard += 1;
             abstained += u32::from(self.members.abstains(row, suspects[0]));
         }
-        let (mut nominal, mut watching, mut voters) = (0, 0, vec![[0; 2]; self.members.feeders.len()]);
+        let (mut nominal, mut watching, mut frozen, mut voters) =
+            (0, 0, 0, vec![[0; 2]; self.members.feeders.len()]);
         for row in self.members.rows.iter().filter(|row| self.members.is_alive(row, now_us, 1)) {
             voters[usize::from(row.feeder)][row.seat.index as usize & 1] +=
                 u32::from(row.rank < self.ranks());
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
-            watching += u32::from(row.rank < RESTING_QUOTA && row.sampled_us >= heard_us);
+            if row.rank < RESTING_QUOTA && row.sampled_us >= heard_us {
+                watching += 1;
+                frozen +=
+                    u32::from(row.record.far_votes == 0 && self.members.abstains(row, Suspects::AndBehind));
+            }
         }
+        self.members.frozen = frozen as f32 / watching.max(1) as f32;
         let (mut running, least) = (0, voters.iter().flatten().sum::<u32>());
         for (feeder, voters) in self.members.feeders.iter_mut().zip(voters) {
             running += feeder.count(voters, self.schedule.reporting(feeder, heard_us));
@@ -316,7 +335,7 @@ impl Estimator {
         let is_troubled = !is_clear || watching < FEWEST_WATCHING || suspects.len() > 1 || served < 1.0;
         let lets_rest = self.panel.is_sample()
             && now_us >= self.returned_us + ROUND_US
-            && self.rest.is_due(now_us, is_troubled);
+            && self.rest.is_due(now_us, is_troubled, self.members.lean(heard_us));
         let running = running.max(least.into()) as f32 / self.panel.share(self.ranks());
         self.census = Census {
             heard,
@@ -381,7 +400,7 @@ impl Estimator {
         let unlisted = if self.members.rest { self.census.meters } else { 0.0 };
         self.poll.start((listed as f32 / self.panel.share(self.ranks())).max(unlisted));
         rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then(|| vote(row))));
-        self.poll.end_span(0, listed, listed as f32);
+        self.poll.end_span(0, listed, listed as f32, 0.0);
     }
 
     /// The start of the span that last moved the estimate the other way.
@@ -391,6 +410,7 @@ impl Estimator {
 
     fn move_to(&mut self, mhz: u16, direction: Direction, since_us: u64, now_us: u64) {
         if mhz.abs_diff(self.members.estimate_mhz) > NEAR_MHZ {
+            self.rest.on_jump(now_us);
             self.decision = Some(
                 Duration::from_micros(now_us.saturating_sub(since_us)) + self.delay().unwrap_or_default(),
             );

@@ -7,6 +7,8 @@ use super::{NEAR_MHZ, NOMINAL_MHZ};
 pub const WHOLE_VOTE: i32 = 10;
 /// The square of the 5, and so the number of unanimous votes that prove a move.
 const UNANIMOUS: f32 = 25.0;
+/// Each vote too many in a span counts so much against. At 1, a crowd would fill any gap that chance leaves among the others.
+const CROWDING: f32 = 1.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
@@ -32,9 +34,6 @@ pub struct Poll {
     votes: Vec<u16>,
     missing: u32,
     pending: u32,
-    /// Resting members that are silent, and the share of them that are taken to run.
-    silent: u32,
-    running: f32,
     spans: Vec<VoteSpan>,
 }
 
@@ -42,7 +41,7 @@ impl Poll {
     pub fn start(&mut self, meters: f32) {
         self.votes.clear();
         self.spans.clear();
-        (self.gap, self.silent, self.running) = (1.0, 0, 1.0);
+        self.gap = 1.0;
         (self.meters, self.missing, self.pending) = (meters.max(1.0), 0, 0);
     }
 
@@ -63,16 +62,6 @@ impl Poll {
         self.pending += 1;
     }
 
-    /// A resting member that has not voted, in a poll that leaves out those which have stopped.
-    pub fn add_silent(&mut self) {
-        self.silent += 1;
-    }
-
-    /// For the spans to come: the share of the silent ones that still run, and so count against.
-    pub fn set_running(&mut self, share: f32) {
-        self.running = share;
-    }
-
     /// Whether a fifth are missing. Liars that withhold so many votes have too few left to be most of the quick ones.
     pub fn misses_many(&self) -> bool {
         4 * self.missing as usize > self.votes.len()
@@ -80,21 +69,26 @@ impl Poll {
 
     /// Makes a span of all votes so far. `listed` members were due in it, with or without a say, where its length
     /// should hold `usual`. The difference counts against any move, so liars gain nothing by timing their votes.
-    pub fn end_span(&mut self, since_us: u64, listed: usize, usual: f32) {
+    /// So do `presumed` members, who are known only by a sample. That is negative for some that should have had no say.
+    pub fn end_span(&mut self, since_us: u64, listed: usize, usual: f32, presumed: f32) {
         let (listed, slack) = (listed.max(1) as f32, usual.sqrt() / 2.0 + 1.0);
-        let missing = self.missing as f32 + self.running * self.silent as f32;
-        let due = self.votes.len() as f32 + missing;
+        let due = self.votes.len() as f32 + self.missing as f32 + presumed;
         let fair = due * listed.clamp(usual - self.gap * slack, usual + slack) / listed;
         // A small region would wait too long for so many votes, and takes worse odds.
         let unanimous = (2.0 * self.meters.log2() + 3.0).min(UNANIMOUS);
         // The more of all meters have voted, the less is left to chance.
         // A span that lacks members is held against its length, and how many it happens to have is chance too.
-        let chance = fair + 3.0 * (fair - due).max(0.0);
+        let chance = fair + 3.0 * (fair - due).max(0.0) + presumed.abs();
         let margin = (unanimous * chance * (1.0 - fair / self.meters).max(0.0)).sqrt();
-        let stalled = self.pending as f32 * (4.0 * self.missing as f32 / due.max(1.0)).powi(2).min(1.0);
+        let stalled =
+            self.pending as f32 * (4.0 * self.missing as f32 / due.min(fair).max(1.0)).powi(2).min(1.0);
         self.spans.push(VoteSpan {
             votes: self.votes.len(),
-            bar: margin + missing + stalled + (due - fair).abs(),
+            bar: margin
+                + self.missing as f32
+                + presumed
+                + stalled
+                + (CROWDING * (due - fair)).max(fair - due),
             since_us,
         });
     }
@@ -159,7 +153,7 @@ mod tests {
         poll.start(meters as f32);
         votes.iter().for_each(|&(count, vote)| (0..count).for_each(|_| poll.add(vote)));
         let listed = votes.iter().map(|(count, _)| count).sum();
-        poll.end_span(0, listed, usual.unwrap_or(listed as f32));
+        poll.end_span(0, listed, usual.unwrap_or(listed as f32), 0.0);
         poll.verdict(50_000, Direction::Down, 0).map(|(mhz, _)| mhz)
     }
 

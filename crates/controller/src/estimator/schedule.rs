@@ -8,6 +8,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::members::{Feeder, Members};
 use super::record::Suspects;
+use super::rest::Sample;
 use super::rule::Poll;
 use super::{HEARD_US, NEAR_MHZ, STALL_US, WINDOW_US};
 
@@ -137,14 +138,14 @@ impl Schedule {
         self.bound = bound(all);
     }
 
-    /// Adds the votes that were due, from the newest back, for at most one window.
+    /// Adds the votes that were due, from the newest back, for at most one window. Returns whether many are missing.
     pub fn poll(
         &self,
         (voters, among): (Voters, Among),
         suspects: Suspects,
         members: &Members,
         poll: &mut Poll,
-    ) {
+    ) -> bool {
         let slots = if voters == Voters::Remaining { &self.quick } else { &self.all };
         let depth = match (voters, suspects) {
             (Voters::All(depth), Suspects::Dissenters) => depth,
@@ -159,8 +160,7 @@ impl Schedule {
         let (earlier, later) = slots.split_at(slots.partition_point(|slot| slot.due_us <= phase_us));
         let (mut listed, mut span_ends) = (0, if is_thin(slots, earlier.len()) { STRETCH } else { 1 });
         let each_window = if among == Among::Bound { self.bound } else { slots.len() as f32 };
-        // Of those that were bound to vote and would else have been silent: how many did, and how many are missing.
-        let (mut agreeing, mut lacking) = (1.0, 0.0);
+        let mut sample = Sample::default();
         for (left, slot) in (0..slots.len()).rev().zip(earlier.iter().rev().chain(later.iter().rev())) {
             let age_us = phase_us + if slot.due_us > phase_us { WINDOW_US as u32 } else { 0 } - slot.due_us;
             let due_us = (newest_us + EARLY_US).saturating_sub(age_us.into());
@@ -173,7 +173,8 @@ impl Schedule {
                 due_us.saturating_sub(member.sampled_us.saturating_add_signed(slot.delay_us.into()));
             let has_voted = behind_us < WINDOW_US / 2;
             let feeder = &members.feeders[usize::from(member.feeder)];
-            if has_voted || due_us + if is_resuming { 0 } else { LATE_US } <= newest_us {
+            // A resting member's silence counts as soon as its vote for the estimate would have.
+            if has_voted || due_us + if is_resuming || !is_bound { 0 } else { LATE_US } <= newest_us {
                 listed += 1;
                 // Where a relay lags, each feeder has only the half of its members that use its other one.
                 let is_reported = due_us.min(newest_us) <= both_us || {
@@ -188,17 +189,17 @@ impl Schedule {
                     let is_recent = slot.turn.is_some() || behind_us <= WINDOW_US;
                     is_resuming || (is_recent && !(is_gone && self.all.len() > SHORT_VOTES))
                 };
-                let abstains = members.abstains(member, suspects)
-                    || !(is_bound || has_voted) && member.rests_frozen(feeder, suspects);
-                if is_reported && !abstains {
+                let is_silent = !(is_bound || has_voted);
+                if is_reported
+                    && (members.abstains(member, suspects)
+                        || is_silent && member.rests_frozen(feeder, suspects))
+                {
+                    sample.add_abstaining(is_bound);
+                } else if is_reported {
+                    let vote = has_voted.then_some(member.mhz);
+                    sample.add(is_bound, vote.map(|mhz| mhz.abs_diff(members.estimate_mhz) <= NEAR_MHZ));
                     if has_voted || is_awaited() {
-                        poll.add(has_voted.then_some(member.mhz));
-                        agreeing +=
-                            f32::from(is_bound && member.mhz.abs_diff(members.estimate_mhz) <= NEAR_MHZ);
-                    } else if is_bound {
-                        lacking += 1.0;
-                    } else {
-                        poll.add_silent();
+                        poll.add(vote);
                     }
                 }
             } else if due_us <= newest_us {
@@ -207,14 +208,18 @@ impl Schedule {
             // In a shorter span, too few of the missing votes would show yet.
             let length_us = newest_us.saturating_sub(due_us);
             if (listed >= span_ends && length_us >= 2 * LATE_US) || (left == 0 && listed > 0) {
-                poll.set_running(agreeing / (agreeing + lacking));
-                poll.end_span(due_us, listed, each_window * length_us as f32 / WINDOW_US as f32);
+                let running =
+                    if voters == Voters::Remaining && !is_resuming { sample.running() } else { 0.0 };
+                let is_spared = suspects != Suspects::Dissenters && voters != Voters::Remaining;
+                let presumed = running - if is_spared { sample.frozen(members.frozen) } else { 0.0 };
+                poll.end_span(due_us, listed, each_window * length_us as f32 / WINDOW_US as f32, presumed);
                 span_ends = listed + 1 + listed / 32;
                 if listed >= depth {
-                    return;
+                    break;
                 }
             }
         }
+        if members.rest { sample.lacks_many() } else { poll.misses_many() }
     }
 
     /// The share of the seats that can vote. A feeder with one silent relay has lost half of its own, and more are lost

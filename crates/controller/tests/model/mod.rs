@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use nordlicht_controller::estimator::Estimator;
 use nordlicht_controller::pace::{Content, Pace};
 use nordlicht_core::message::digest::{Digest, Vote};
-use nordlicht_core::panel::{MEMBERS, Panel};
+use nordlicht_core::panel::{MEMBERS, Panel, RESTING_QUOTA};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Mono, Role};
 use nordlicht_lease::{Lease, TERM};
@@ -40,6 +40,8 @@ pub enum Who {
     Crowding,
     /// Scattered, and all sending early, so as to seem the quickest.
     Early,
+    /// The same, and they withhold the votes that would show them to run while they rest.
+    EarlyAndShy,
     /// Whole feeders. Every 700 ms they mend, and as many other feeders start to lie.
     FeedersByTurns,
     /// Scattered. After 1.5 s they mend, and as many are drawn afresh.
@@ -99,6 +101,7 @@ pub struct World {
     pub restarts_ms: Option<u64>,
     /// All has been well for this long before time 0. After 2 s, the members of a large region rest.
     pub prelude_ms: u64,
+    pub lets_rest: bool,
 }
 
 impl World {
@@ -126,8 +129,17 @@ impl World {
             stall: (0, 0),
             starts_ms: 0,
             restarts_ms: None,
+            lets_rest: true,
             prelude_ms: if devices > MEMBERS { 2400 } else { 0 },
         }
+    }
+
+    /// As it is, with so many more milliseconds allowed, and as in the first seconds after any trouble.
+    pub fn resting_and_not(self, more_ms: u64) -> [(Self, u64); 2] {
+        [
+            (self, more_ms * u64::from(self.devices > MEMBERS)),
+            (Self { lets_rest: false, prelude_ms: 0, ..self }, 0),
+        ]
     }
 
     /// The estimate at each millisecond, in mHz above 50 Hz, for a true frequency given in the same way.
@@ -183,7 +195,7 @@ impl World {
                     (Vote { rests: summons.rests(vote.rank), ..vote }, is_news)
                 })
             });
-            let quota = servers.estimator.quota();
+            let quota = servers.estimator.quota().max(if self.lets_rest { 0 } else { Summons::NONE.quota });
             summonses
                 .push(estimate.map_or(last, |mhz| Summons { quota, estimate_mhz: (50_000 + mhz) as u16 }));
             (estimate, votes)
@@ -289,16 +301,18 @@ impl World {
                 arrives += (40.0 - (arrives - from_ms).rem_euclid(190.0)).max(0.0);
             }
             Some((Who::Crowding, true, _)) => arrives = (stamp_ms / 50 * 50 + 25) as f64,
-            Some((Who::Early, true, _)) => arrives = stamp_ms as f64,
+            Some((Who::Early | Who::EarlyAndShy, true, _)) => arrives = stamp_ms as f64,
             _ => {}
         }
         let relay = self.relays_of(device.seat.feeder)[device.seat.index as usize % 2];
         if relay == 1 {
             arrives += (self.choked_ms - arrives.rem_euclid(37.0)).max(0.0);
         }
-        if !((device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss)) {
+        let window = Window::of_ms(START_MS + stamp_ms);
+        let is_bound = device.rank < RESTING_QUOTA || nordlicht_wire::Vote::is_turn(device.seat, window);
+        let withholds = is_bound && self.bad.filter(is_lying).is_some_and(|bad| bad.who == Who::EarlyAndShy);
+        if !(withholds || (device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss)) {
             let arrived = ClusterTime(START_MS * 1000 + (arrives.max(0.0) * 1000.0) as u64);
-            let window = Window::of_ms(START_MS + stamp_ms);
             let vote =
                 Vote { seat: device.seat, rank: device.rank, rests: false, window, frequency_mhz, arrived };
             servers.votes.entry((arrives * TICKS_PER_MS as f64) as u64 + 1).or_default().push(Drawn {
@@ -317,7 +331,7 @@ impl World {
             self.bad.map_or((None, 0), |bad| (Some(bad.who), (bad.share * f64::from(self.devices)) as u32));
         // The first devices are bad as whole feeders, and the other bad ones are drawn from the rest.
         let in_feeders = match who {
-            Some(Who::Scattered | Who::Redrawn | Who::Crowding | Who::Early) => 0,
+            Some(Who::Scattered | Who::Redrawn | Who::Crowding | Who::Early | Who::EarlyAndShy) => 0,
             Some(Who::Mixed) => bad * 4 / 5,
             _ => bad,
         };
