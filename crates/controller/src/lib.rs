@@ -43,6 +43,8 @@ use crate::estimator::Estimator;
 const SURVEY: Duration = Duration::from_millis(10);
 /// A region that it doesn't command is estimated in one of this many surveys.
 const STANDBY_SURVEYS: u64 = 6;
+/// In this time it has heard every member and every return, and keeps no more room for devices that have yet to greet.
+const LEARNING: Duration = Duration::from_secs(4);
 
 pub struct Controller {
     me: NodeId,
@@ -65,6 +67,8 @@ pub struct Controller {
     clocks: Clocks,
     logbook: Logbook,
 
+    /// When it first had the time and a roster.
+    learning_since: Option<Mono>,
     survey_due: Mono,
     surveys: u64,
 }
@@ -87,6 +91,7 @@ impl Controller {
             clocks: Clocks::default(),
             logbook: Logbook::default(),
 
+            learning_since: None,
             survey_due: Mono(0),
             surveys: 0,
         }
@@ -174,6 +179,7 @@ impl Controller {
         // A tentative time lags, so resent readings would pass for fresh ones.
         let Some(time) = self.member.sure_time(now) else { return };
         let Some(map) = self.member.map().cloned() else { return };
+        self.learning_since = self.learning_since.or(self.configured.map(|_| now));
         self.logbook.advance(time.window());
         let survey = now >= self.survey_due || self.holder.contact(now) != self.fitness.coordinators;
         let context =
@@ -221,7 +227,8 @@ impl Controller {
     }
 
     pub fn report(&self, now: Mono) -> Report {
-        let mut report = Report::default();
+        let is_starting = self.learning_since.is_none_or(|since| now < since + LEARNING);
+        let mut report = Report { is_starting, ..Report::default() };
         let sum = |count: fn(&Region) -> u64| self.regions.values().map(count).sum::<u64>();
         report.counters.extend([
             ("commands_changed".into(), self.commanded[0] + sum(|region| region.changes)),

@@ -505,7 +505,7 @@ fn coarse_meters_that_froze_a_second_ago_hold_no_step_back() {
     for seed in 0..4 {
         let bad = stuck(0.45, Who::Scattered, 0).map(|bad| Bad { from_ms: 6000, ..bad });
         let world = World { meters: REAL_METERS[0], bad, step_at_ms: 7000, ..World::new(seed, 25_000) };
-        for (world, more_ms) in world.resting_and_not(5) {
+        for (world, more_ms) in world.resting_and_not(10) {
             let ms = world.step_ms(-250);
             assert!(ms.is_some_and(|ms| ms <= 33 + more_ms), "{ms:?} in {world:?}");
         }

@@ -62,7 +62,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         detours: Mutex::default(),
         census: Mutex::default(),
         estimates: Mutex::default(),
-        reception_counters: Mutex::default(),
+        reception_counters: Mutex::new(Report { is_starting: true, ..Report::default() }),
     };
     let mut reception = Reception::new(node.id, node.boot, key);
     reception.key_list = config.secrets.key_list()?;
@@ -123,6 +123,7 @@ impl Shared {
             if member.report_due(now) {
                 let mut report = lock(&self.reception_counters).clone();
                 self.senders.dispatch().add_counters(now, &mut report);
+                report.is_starting |= relay.handover.is_waiting();
                 self.socket.add_counters(&mut report);
                 node.add_counters(&mut report);
                 member.report(now, report, &mut out);

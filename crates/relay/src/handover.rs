@@ -44,6 +44,10 @@ impl Handover {
         }
     }
 
+    pub fn is_waiting(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
     pub fn on_answer(&mut self, from: NodeId) {
         self.wanted.remove(&from.index);
     }

@@ -363,6 +363,7 @@ impl Reception {
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
         report.gauges.insert("relay_listeners".into(), listeners as f64);
         report.gauges.insert("relay_tickets".into(), self.census.seats() as f64);
+        report.is_starting = self.census.is_copying();
         *report.reached = self.census.reached();
         report.reached.held = self.held.report(now);
         report.reached.frames = hellos + shed_hellos + votes;

@@ -56,6 +56,26 @@ fn steps_are_on_time_while_a_site_is_lost_or_cut_off() {
     assert!(edges.iter().all(|ms| (30..=100).contains(ms)), "{edges:?}");
 }
 
+#[test]
+fn so_they_are_with_more_relays_to_a_region_than_a_command_can_name() {
+    let mut plan = Plan { feeders: vec![20; 96], bundled: vec![0], ..plan(0, false, 400) };
+    for relay in (6..48).map(|index| Role::Relay.node(index)) {
+        plan.nodes.push(relay);
+        plan.faults.extend(
+            (relay.index % 3 == 0).then_some((STRUCK..HEALED, Fault::PowerCut(relay, Damage::Intact))),
+        );
+    }
+    let tally = play(plan, 1).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!((30_000..=100_000).contains(&tally.edge_us), "{}", tally.edge_us);
+}
+
+#[test]
+#[ignore]
+fn sweep() {
+    let cases = Vec::from_iter((0..32).map(|it| (2, false, it * 13)));
+    println!("DBG {:?}", cases.par_iter().map(edge_ms).collect::<Vec<_>>());
+}
+
 /// Which of these is late changes with any change of timing.
 #[test]
 #[ignore = "known issue"]

@@ -55,12 +55,12 @@ impl Member {
     }
 
     /// The delay follows the median in small steps. It follows a clock that was set too, but not a passing stall.
-    fn follow(&mut self, delay_us: i32, windows: u64) {
-        let step_us = DELAY_STEP_US * windows as i32;
+    fn follow(&mut self, delay_us: i32) {
         let error_us = delay_us - self.delay_us;
-        self.late_votes = if error_us > step_us { self.late_votes.saturating_add(1) } else { 0 };
+        self.late_votes = if error_us > DELAY_STEP_US { self.late_votes.saturating_add(1) } else { 0 };
         let has_shifted = self.late_votes > LATE_VOTES || error_us < -10 * DELAY_STEP_US;
-        self.delay_us += if has_shifted { error_us * 3 / 4 } else { error_us.clamp(-step_us, step_us) };
+        self.delay_us +=
+            if has_shifted { error_us * 3 / 4 } else { error_us.clamp(-DELAY_STEP_US, DELAY_STEP_US) };
     }
 }
 
@@ -175,8 +175,7 @@ impl Members {
         row.record.note(mhz, row.mhz, self.estimate_mhz);
         feeder.record.note(vote.arrived.0, mhz, &row.record);
         feeder.heard_us = vote.arrived.0;
-        let most_windows = if vote.rests { nordlicht_wire::Vote::TURNS } else { 1 };
-        row.follow(delay_us, (sampled_us.abs_diff(row.sampled_us) / WINDOW_US).min(most_windows));
+        row.follow(delay_us);
         (row.rank, row.sampled_us) = (vote.rank, sampled_us);
         (row.mhz, row.earlier_mhz) = (mhz, row.mhz);
         if is_bound(vote.rank, vote.seat, vote.window) {

@@ -133,7 +133,7 @@ pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster, format: Format) 
     let mut conditions = Conditions::nominal(map, roster);
     conditions.feeders.iter_mut().for_each(|feeder| feeder.two_copies = true);
     let order = conditions.heaviest_first(map.placements.len()..roster.feeders().len());
-    let mut relays = Relays::new(map, roster, &conditions);
+    let mut relays = Relays::new(map, roster, &conditions, format);
     let mut placements = map.placements.clone();
     placements
         .resize(roster.feeders().len(), Placement { epoch: map.version, owner: 0, copy: 0, relays: [0; 2] });
@@ -181,7 +181,8 @@ pub fn replan(
     by_choice: bool,
 ) -> Vec<(FeederId, Placement)> {
     let order = conditions.heaviest_first(0..map.placements.len());
-    let (mut holders, mut relays) = (Holders::new(map, conditions), Relays::new(map, roster, conditions));
+    let (mut holders, mut relays) =
+        (Holders::new(map, conditions), Relays::new(map, roster, conditions, Format::V4));
     let mut placements = map.placements.clone();
     holders.repair(&order, &mut placements);
     relays.repair(&order, &mut placements);

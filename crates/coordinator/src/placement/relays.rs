@@ -1,16 +1,17 @@
 //! Each feeder's two relays. Only one of them is replaced at a time, so devices always hear the other.
 //!
 //! One is in the region's home site, beside its lease holder, and the other beside its first standby. A region uses
-//! few relays, since its controllers wait for each, probe each and send each its commands.
+//! few relays, since its controllers wait for each, probe each and send each its commands. One that needs more is cut
+//! into *sections* of consecutive feeders, each with a few of its own, since each range of feeders gets its own command.
 
 use nordlicht_core::{ClusterMap, Homes, Placement, Role, Roster};
 use nordlicht_wire::RegionId;
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, Readiness, has_several_sites, moves_at_once, same_site, worth_moving};
+use super::{Conditions, Format, Readiness, has_several_sites, moves_at_once, same_site, worth_moving};
 
-/// A command carries an anchor for each relay of its region, and must leave room for those on their way out.
-const MAX_PER_REGION: usize = nordlicht_wire::MAX_ANCHORS / 2;
+/// A command carries an anchor for each relay of its feeders, and should have room for those on their way out.
+const MAX_PER_SECTION: usize = nordlicht_wire::MAX_ANCHORS / 2;
 /// The running devices of a feeder with no more may well all vote through one of its relays.
 const FEW_DEVICES: u32 = 3;
 
@@ -23,19 +24,39 @@ pub struct Relays<'a> {
     most_for_a_home: u64,
     /// The seats that each relay serves.
     loads: FxHashMap<u16, u64>,
-    /// For each region, the relays that it uses and for how many feeders.
-    regions: FxHashMap<RegionId, FxHashMap<u16, i64>>,
+    /// By feeder.
+    sections: Vec<Section>,
+    /// The relays that each uses, and for how many feeders.
+    used: FxHashMap<Section, FxHashMap<u16, i64>>,
+}
+
+type Section = (RegionId, u64);
+
+/// Each has about the load of half as many relays as it may use.
+fn sections(roster: &Roster, relays: u64) -> Vec<Section> {
+    let feeders = || roster.feeders().iter().map(|roll| (roll.region, u64::from(roll.seats().max(1))));
+    let mut regions = FxHashMap::<RegionId, (u64, u64)>::default();
+    feeders().for_each(|(region, seats)| regions.entry(region).or_default().0 += seats);
+    let all: u64 = feeders().map(|(_, seats)| seats).sum();
+    let section = |(region, seats)| {
+        let (size, before) = regions.entry(region).or_default();
+        let count = (4 * *size * relays).div_ceil(all * MAX_PER_SECTION as u64);
+        (region, std::mem::replace(before, *before + seats) * count / *size)
+    };
+    feeders().map(section).collect()
 }
 
 impl<'a> Relays<'a> {
-    pub fn new(map: &'a ClusterMap, roster: &'a Roster, conditions: &'a Conditions) -> Self {
+    pub fn new(map: &'a ClusterMap, roster: &'a Roster, conditions: &'a Conditions, format: Format) -> Self {
         let seats: u64 = roster.feeders().iter().map(|roll| u64::from(roll.seats().max(1))).sum();
         let running =
             conditions.relays.values().filter(|readiness| **readiness != Readiness::Gone).count().max(1);
         // A quarter over the mean, since each seat has two relays.
         let (homes, most_for_a_home) = (Homes::of(map), 5 * seats / (2 * running as u64));
-        let (loads, regions) = Default::default();
-        let mut relays = Self { map, roster, conditions, homes, most_for_a_home, loads, regions };
+        let to_share =
+            Some(conditions.relays.len()).filter(|it| *it > MAX_PER_SECTION && format >= Format::V4);
+        let (sections, (loads, used)) = (sections(roster, to_share.unwrap_or(0) as u64), Default::default());
+        let mut relays = Self { map, roster, conditions, homes, most_for_a_home, loads, sections, used };
         for (feeder, placement) in map.placements.iter().enumerate() {
             placement.relays.into_iter().for_each(|relay| relays.count(feeder, relay, 1));
         }
@@ -79,10 +100,10 @@ impl<'a> Relays<'a> {
             (pair.iter().any(burdens) || several_sites && one + other != 1).then_some(())?;
             (0..2).find_map(|side| Some((side, relays.better(feeder, pair[side], pair[1 - side])?)))
         };
-        // If the lightest of a region's feeders on one pair has no better place, none has. That spares a cluster at
+        // If the lightest of a section's feeders on one pair has no better place, none has. That spares a cluster at
         // rest the search through every relay for every feeder.
-        let roster = self.roster;
-        let group = |feeder: usize, pair| (roster.feeders()[feeder].region, pair);
+        let (roster, sections) = (self.roster, self.sections.clone());
+        let group = |feeder: usize, pair| (sections[feeder], pair);
         let mut movable: FxHashMap<_, _> =
             rested().map(|feeder| (group(feeder, placements[feeder].relays), feeder)).collect();
         movable.retain(|(_, pair), lightest| change(self, *lightest, *pair).is_some());
@@ -156,10 +177,10 @@ impl<'a> Relays<'a> {
     }
 
     fn best(&self, feeder: usize, partner: Option<u16>, worst: Readiness) -> Option<u16> {
-        let used = self.regions.get(&self.roster.feeders()[feeder].region);
+        let used = self.used.get(&self.sections[feeder]);
         let staying =
             used.into_iter().flatten().filter(|(relay, _)| self.readiness(**relay) < Readiness::Draining);
-        let full = staying.count() >= MAX_PER_REGION;
+        let full = staying.count() >= MAX_PER_SECTION;
         let able = self.conditions.relays.iter().filter(|&(&relay, &readiness)| {
             Some(relay) != partner
                 && readiness <= worst
@@ -202,9 +223,9 @@ impl<'a> Relays<'a> {
         self.loads.get(&relay).copied().unwrap_or(0)
     }
 
-    /// A relay that would be new to the feeder's region counts as this much busier.
+    /// A relay that would be new to the feeder's section counts as this much busier.
     fn load_for(&self, feeder: usize, relay: u16) -> u64 {
-        let used = self.regions.get(&self.roster.feeders()[feeder].region);
+        let used = self.used.get(&self.sections[feeder]);
         let is_new = used.is_some_and(|used| !used.contains_key(&relay));
         self.load(relay) + if is_new { self.most_for_a_home / 10 } else { 0 }
     }
@@ -222,7 +243,7 @@ impl<'a> Relays<'a> {
     fn count(&mut self, feeder: usize, relay: u16, sign: i64) {
         let load = self.load(relay).wrapping_add_signed(sign * self.seats(feeder).cast_signed());
         self.loads.insert(relay, load);
-        let used = self.regions.entry(self.roster.feeders()[feeder].region).or_default();
+        let used = self.used.entry(self.sections[feeder]).or_default();
         *used.entry(relay).or_default() += sign;
         used.retain(|_, feeders| *feeders > 0);
     }

@@ -286,6 +286,45 @@ fn a_region_uses_few_relays_however_many_there_are() {
 }
 
 #[test]
+fn hundreds_of_relays_share_a_few_regions_evenly_and_neighbours_share_theirs() {
+    for (relays, feeders, regions) in [(18, 96, 1), (60, 600, 1), (402, 2400, 12)] {
+        let founding = founding(6, relays, feeders, regions);
+        let (mut map, roster) = (unplaced(&founding), &founding.roster);
+        map.nodes.extend((0..3).map(|index| (Role::Controller.node(index), info(900 + index, index))));
+        place_new_feeders(&mut map, roster, Format::V4);
+        for running in [usize::from(relays), usize::from(relays) * 2 / 3] {
+            let (mut loads, mut ranges) =
+                (BTreeMap::<u16, u32>::new(), vec![vec![BTreeSet::new()]; regions.into()]);
+            for (Placement { relays, .. }, roll) in map.placements.iter().zip(roster.feeders()) {
+                relays.iter().for_each(|relay| *loads.entry(*relay).or_default() += roll.seats());
+                let ranges = &mut ranges[usize::from(roll.region)];
+                if ranges.last().unwrap().union(&(*relays).into()).count() > 13 {
+                    ranges.push(BTreeSet::new());
+                }
+                ranges.last_mut().unwrap().extend(*relays);
+            }
+            let busiest = f64::from(*loads.values().max().unwrap()) * running as f64
+                / f64::from(loads.values().sum::<u32>());
+            let commands = ranges.concat().len();
+            assert!(
+                busiest <= 1.3 && commands <= running / 3,
+                "{busiest} and {commands} with {running} of {relays}"
+            );
+            println!(
+                "DBG {busiest} {commands} {running} {}",
+                ranges.concat().iter().map(|it| it.len()).sum::<usize>()
+            );
+            (0..relays)
+                .step_by(3)
+                .for_each(|it| map.nodes.get_mut(&Role::Relay.node(it)).unwrap().state = NodeState::Down);
+            for (feeder, placement) in replan(&map, roster, &Conditions::nominal(&map, roster), true) {
+                map.placements[usize::from(feeder)] = placement;
+            }
+        }
+    }
+}
+
+#[test]
 fn a_new_node_takes_over_from_one_that_is_drained_and_removed() {
     for role in [Role::Gateway, Role::Relay] {
         let mut world = World::start(founding(2, 2, 60, 3));

@@ -295,6 +295,11 @@ impl Census {
         Reached { feeders: known().count() as u32, unreached, slow, ..Reached::default() }
     }
 
+    /// Whether it has yet to copy a register, so that the other relay can't be spared.
+    pub fn is_copying(&self) -> bool {
+        self.feeders.all.iter().any(|it| it.partner.is_some() && !it.register.is_copied)
+    }
+
     /// The seats that hold a ticket.
     pub fn seats(&self) -> u64 {
         self.feeders.all.iter().map(|it| u64::from(it.register.sums().seats)).sum()

@@ -56,6 +56,8 @@ pub struct Register {
     log_start: u64,
     /// How far it has copied the other relay's.
     copied: Place,
+    /// Whether it has had all of those once.
+    pub is_copied: bool,
     /// Until then no ticket runs out.
     next_sweep: Mono,
     /// At most so many devices miss this relay's answers.
@@ -130,6 +132,7 @@ impl Register {
             missing: 0,
             next_sweep: Mono(0),
             is_unreached: false,
+            is_copied: false,
         }
     }
 
@@ -252,6 +255,7 @@ impl Register {
                 }
                 self.merge(now, entry, changes.until.register);
             }
+            self.is_copied |= changes.covers.is_some();
             for cover in changes.covers.into_iter().flatten() {
                 self.cover(cover, now + Duration::from_millis(cover.life_ms.into()));
             }
