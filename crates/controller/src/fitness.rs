@@ -41,8 +41,8 @@ pub struct Fitness {
     /// Each rival's reach, with the [`points`] of all devices of each region.
     rivals: BTreeMap<NodeId, (Mono, Reach)>,
     told: (Mono, Reach),
-    /// Since when a rival in a better site has been as fit for each region that this controller holds.
-    homesick: BTreeMap<RegionId, Mono>,
+    /// From when it should hand each of its regions over, to a rival that is fitter or in a better site.
+    leaving: BTreeMap<RegionId, Mono>,
 }
 
 impl Fitness {
@@ -56,11 +56,7 @@ impl Fitness {
 
     /// The regions that it should hand over when that costs no command.
     pub fn yields(&self, now: Mono) -> BTreeSet<RegionId> {
-        self.homesick
-            .iter()
-            .filter(|(_, since)| now.since(**since) >= HOMECOMING)
-            .map(|(region, _)| *region)
-            .collect()
+        self.leaving.iter().filter(|(_, from)| now >= **from).map(|(region, _)| *region).collect()
     }
 
     pub fn rivals_heard(&self) -> BTreeSet<NodeId> {
@@ -88,7 +84,7 @@ impl Fitness {
         let Context { now, time, relays, .. } = *context;
         self.rivals.retain(|_, (heard, _)| now.since(*heard) < NEWS_LIFE);
         self.able.retain(|id, _| regions.contains_key(id));
-        self.homesick.retain(|id, _| holder.held(*id, now).is_some());
+        self.leaving.retain(|id, _| holder.held(*id, now).is_some());
         self.coordinators = holder.contact(now);
         let mut mine = Reach { round_trip: holder.round_trip(), ..Reach::default() };
         for (&id, region) in regions {
@@ -105,7 +101,15 @@ impl Fitness {
                 _ => 0,
             };
             let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&reach));
-            let (able, is_holder) = (sighted && reached && !outdone, holder.held(id, now).is_some());
+            let is_holder = holder.held(id, now).is_some();
+            // One that still serves every device on time hands over as by choice, so no step falls into the gap.
+            let is_served =
+                |pair: &[u16; 2]| pair.iter().any(|it| relays.contact(now, *it) == Contact::Prompt);
+            let gives_way = outdone
+                && is_holder
+                && self.coordinators == Contact::Prompt
+                && region.pairs.keys().all(is_served);
+            let able = sighted && reached && (!outdone || gives_way);
             if self.able.insert(id, able) != Some(able) && is_holder {
                 let change = if able { "renewing its lease" } else { "letting its lease run out" };
                 let coordinators = self.coordinators;
@@ -115,10 +119,12 @@ impl Fitness {
             let is_as_fit = |(_, theirs): &(Mono, Reach)| {
                 theirs.points.get(&id) >= Some(&reach) && theirs.round_trip <= mine.round_trip + MOST_FURTHER
             };
-            if is_holder && reach > 0 && nearer_home.any(is_as_fit) {
-                self.homesick.entry(id).or_insert(now);
+            if able && gives_way {
+                self.leaving.insert(id, now);
+            } else if is_holder && reach > 0 && nearer_home.any(is_as_fit) {
+                self.leaving.entry(id).or_insert(now + HOMECOMING);
             } else {
-                self.homesick.remove(&id);
+                self.leaving.remove(&id);
             }
             mine.points.insert(id, reach);
             mine.uninformed.extend((now >= region.informed_until).then_some(id));

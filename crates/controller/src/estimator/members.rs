@@ -11,12 +11,14 @@ use nordlicht_wire::{FeederId, Seat, phase_ms};
 use super::record::{FeederRecord, Record, Suspects};
 use super::rest::{ROUND_US, is_bound};
 use super::rule::{Direction, WHOLE_VOTE, weight};
-use super::{ALIVE_US, NOMINAL_MHZ, WINDOW_US};
+use super::{ALIVE_US, MANY_MEMBERS, NOMINAL_MHZ, WINDOW_US};
 
 /// More than the highest quota admits. Votes of any more members are dropped and counted.
 const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
 /// A silent member's row is kept for this long.
 const MEMORY_US: u64 = 60_000_000;
+/// The voters of a relay that was silent have found it again, or its successor, within this time.
+const RETURNING_US: u64 = 4_000_000;
 /// The step by which a member's usual delay follows its votes. It keeps up with any clock's drift.
 const DELAY_STEP_US: i32 = 400;
 /// More late votes in a row than this are no stall.
@@ -74,6 +76,8 @@ pub struct Feeder {
     pub running: u32,
     /// Those that voted through each relay when both last reported.
     pub split: [u32; 2],
+    /// The last of its two relays to be silent, and until when its voters may be coming back.
+    returning: (usize, u64),
     pub record: FeederRecord,
 }
 
@@ -81,7 +85,7 @@ impl Feeder {
     /// Counts its members that run, from the `voters` of each relay and whether that reports. Those of a silent one are
     /// taken to come and go as the other's do. Returns its part of the region's count, which can be below zero: a small
     /// feeder's voters also stand for those of other feeders.
-    pub fn count(&mut self, voters: [u32; 2], reports: [bool; 2]) -> i64 {
+    pub fn count(&mut self, now_us: u64, voters: [u32; 2], reports: [bool; 2]) -> i64 {
         if reports == [true; 2] {
             self.split = voters;
         }
@@ -89,6 +93,9 @@ impl Feeder {
             self.running = 0;
             return 0;
         };
+        if !reports[1 - side] {
+            self.returning = (1 - side, now_us + RETURNING_US);
+        }
         let [now, then, other] = [voters[side], self.split[side], self.split[1 - side]].map(i64::from);
         let running = now + other + (now - then);
         self.running = running.max(now) as u32;
@@ -124,14 +131,15 @@ impl Members {
             return false;
         }
         let old = std::mem::take(&mut self.feeders);
-        let split = |id| old.binary_search_by_key(&id, |it| it.id).map_or([0; 2], |place| old[place].split);
+        let before = |id| old.binary_search_by_key(&id, |it| it.id).ok().map(|place| &old[place]);
         let feeder = |(id, enrolled, relays)| Feeder {
             id,
             enrolled,
             relays,
             heard_us: 0,
             running: 0,
-            split: split(id).map(|voters| voters.min(enrolled)),
+            split: before(id).map_or([0; 2], |it| it.split.map(|voters| voters.min(enrolled))),
+            returning: before(id).map_or((0, 0), |it| it.returning),
             record: FeederRecord::default(),
         };
         self.feeders = feeders.map(feeder).collect();
@@ -219,6 +227,16 @@ impl Members {
         } else {
             row.sampled_us + ALIVE_US >= now_us
         }
+    }
+
+    /// A relay's voters come back in groups by their phases, which would look like a crowd of liars. So polls keep to the
+    /// other relay's half until all are back, if that is enough.
+    #[inline]
+    pub fn is_polled(&self, row: &Member, now_us: u64) -> bool {
+        let (side, until_us) = self.feeders[usize::from(row.feeder)].returning;
+        let is_returning =
+            until_us.wrapping_sub(now_us) <= RETURNING_US && row.seat.index as usize & 1 == side;
+        self.is_alive(row, now_us, 2) && !(is_returning && self.rows.len() >= MANY_MEMBERS)
     }
 
     fn admit(&mut self, vote: &Vote, delay_us: i32) -> Option<usize> {

@@ -103,7 +103,8 @@ pub struct Estimator {
     /// Votes that were not calm have come since the last poll of the latest, the last poll of all, and the last census.
     has_news: [bool; 3],
     updated_us: u64,
-    scheduled_us: u64,
+    /// When the schedule was last made, and how many were alive.
+    scheduled: (u64, u32),
 }
 
 impl Estimator {
@@ -313,7 +314,7 @@ impl Estimator {
         self.members.frozen = frozen as f32 / watching.max(1) as f32;
         let (mut running, least) = (0, voters.iter().flatten().sum::<u32>());
         for (feeder, voters) in self.members.feeders.iter_mut().zip(voters) {
-            running += feeder.count(voters, self.schedule.reporting(feeder, heard_us));
+            running += feeder.count(now_us, voters, self.schedule.reporting(feeder, heard_us));
         }
         let asked = self.panel.members(self.ranks());
         let served = self.schedule.served(&self.members, heard_us);
@@ -352,10 +353,9 @@ impl Estimator {
             self.count_all(now_us);
         }
         self.ranks = Some(quota);
-        let listed = self.schedule.members();
-        if now_us.abs_diff(self.scheduled_us) > RESCHEDULE_US || listed.abs_diff(alive as usize) > listed / 16
-        {
-            self.scheduled_us = now_us;
+        let (scheduled_us, listed) = self.scheduled;
+        if now_us.abs_diff(scheduled_us) > RESCHEDULE_US || listed.abs_diff(alive) > listed / 16 {
+            self.scheduled = (now_us, alive);
             self.members.prune(now_us, self.ranks());
             self.schedule.rebuild(&self.members, now_us);
         }

@@ -86,10 +86,6 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn members(&self) -> usize {
-        self.all.len()
-    }
-
     #[inline]
     pub fn on_vote(&mut self, arrived_us: u64) {
         let silent_us = arrived_us.saturating_sub(self.arrived_us);
@@ -107,7 +103,7 @@ impl Schedule {
     /// Lists the members that are alive. It must follow any move of the rows.
     pub fn rebuild(&mut self, members: &Members, now_us: u64) {
         let Self { quick, all, .. } = self;
-        let heard = (0..).zip(members.rows.iter()).filter(|(_, member)| members.is_alive(member, now_us, 2));
+        let heard = (0..).zip(members.rows.iter()).filter(|(_, member)| members.is_polled(member, now_us));
         all.clear();
         all.extend(heard.map(|(row, member)| Slot {
             due_us: member.due_us(),
