@@ -93,7 +93,7 @@ impl Feeder {
             self.running = 0;
             return 0;
         };
-        if !reports[1 - side] {
+        if !reports[1 - side] && self.split[1 - side] > 0 {
             self.returning = (1 - side, now_us + RETURNING_US);
         }
         let [now, then, other] = [voters[side], self.split[side], self.split[1 - side]].map(i64::from);

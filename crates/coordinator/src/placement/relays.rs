@@ -1,8 +1,10 @@
 //! Each feeder's two relays. Only one of them is replaced at a time, so devices always hear the other.
 //!
 //! One is in the region's home site, beside its lease holder, and the other beside its first standby. A region uses
-//! few relays, since its controllers wait for each, probe each and send each its commands. One that needs more is cut
-//! into *sections* of consecutive feeders, each with a few of its own, since each range of feeders gets its own command.
+//! few relays, since its controllers wait for each, probe each and send each its commands.
+//!
+//! Where a region needs many, as for direct devices, the busiest relay sets the time of a step. Relays then form *teams*
+//! across the sites, and each team shares a stretch of consecutive feeders evenly, so that few commands cover a region.
 
 use nordlicht_core::{ClusterMap, Homes, Placement, Role, Roster};
 use nordlicht_wire::RegionId;
@@ -10,8 +12,10 @@ use rustc_hash::FxHashMap;
 
 use super::{Conditions, Format, Readiness, has_several_sites, moves_at_once, same_site, worth_moving};
 
-/// A command carries an anchor for each relay of its feeders, and should have room for those on their way out.
-const MAX_PER_SECTION: usize = nordlicht_wire::MAX_ANCHORS / 2;
+/// One command names all relays of such a region, and has room for those on their way out.
+const MAX_PER_REGION: usize = nordlicht_wire::MAX_ANCHORS / 2;
+/// Two in each of three sites. A command has room for two teams.
+const TEAM: usize = 6;
 /// The running devices of a feeder with no more may well all vote through one of its relays.
 const FEW_DEVICES: u32 = 3;
 
@@ -24,26 +28,52 @@ pub struct Relays<'a> {
     most_for_a_home: u64,
     /// The seats that each relay serves.
     loads: FxHashMap<u16, u64>,
-    /// By feeder.
-    sections: Vec<Section>,
-    /// The relays that each uses, and for how many feeders.
-    used: FxHashMap<Section, FxHashMap<u16, i64>>,
+    /// For each region, the relays that it uses and for how many feeders.
+    regions: FxHashMap<RegionId, FxHashMap<u16, i64>>,
+    teams: Option<Teams>,
 }
 
-type Section = (RegionId, u64);
+struct Teams {
+    of_relay: FxHashMap<u16, usize>,
+    of_feeder: Vec<usize>,
+}
 
-/// Each has about the load of half as many relays as it may use.
-fn sections(roster: &Roster, relays: u64) -> Vec<Section> {
-    let feeders = || roster.feeders().iter().map(|roll| (roll.region, u64::from(roll.seats().max(1))));
-    let mut regions = FxHashMap::<RegionId, (u64, u64)>::default();
-    feeders().for_each(|(region, seats)| regions.entry(region).or_default().0 += seats);
-    let all: u64 = feeders().map(|(_, seats)| seats).sum();
-    let section = |(region, seats)| {
-        let (size, before) = regions.entry(region).or_default();
-        let count = (4 * *size * relays).div_ceil(all * MAX_PER_SECTION as u64);
-        (region, std::mem::replace(before, *before + seats) * count / *size)
-    };
-    feeders().map(section).collect()
+impl Teams {
+    /// `None` unless some region has the load of over half as many relays as it could otherwise use.
+    fn new(map: &ClusterMap, roster: &Roster) -> Option<Self> {
+        let seats = |feeder: &usize| roster.feeders()[*feeder].seats().max(1) as usize;
+        let region = |feeder: &usize| roster.feeders()[*feeder].region;
+        let (mut feeders, mut relays) =
+            (Vec::from_iter(0..roster.feeders().len()), Vec::from_iter(map.with_role(Role::Relay)));
+        feeders.sort_by_key(region);
+        let largest: usize =
+            feeders.chunk_by(|a, b| region(a) == region(b)).map(|it| it.iter().map(seats).sum()).max()?;
+        let (all, count) = (feeders.iter().map(seats).sum::<usize>(), relays.len());
+        (count > MAX_PER_REGION && 2 * largest * count > all * MAX_PER_REGION).then_some(())?;
+
+        relays.sort_by_key(|(_, info)| &info.site);
+        let mut by_turns = Vec::new();
+        for site in relays.chunk_by(|a, b| a.1.site == b.1.site) {
+            by_turns.extend(
+                site.iter().enumerate().map(|(rank, (node, _))| (rank * count / site.len(), node.index)),
+            );
+        }
+        by_turns.sort_unstable();
+        let team = |place: usize| (place / TEAM).min(count / TEAM - 1);
+        let (mut of_feeder, mut before) = (vec![0; feeders.len()], 0);
+        for feeder in feeders {
+            of_feeder[feeder] = team((before + seats(&feeder) / 2) * count / all);
+            before += seats(&feeder);
+        }
+        Some(Self {
+            of_relay: by_turns.iter().enumerate().map(|(place, it)| (it.1, team(place))).collect(),
+            of_feeder,
+        })
+    }
+
+    fn is_foreign(&self, feeder: usize, relay: u16) -> bool {
+        self.of_relay.get(&relay) != Some(&self.of_feeder[feeder])
+    }
 }
 
 impl<'a> Relays<'a> {
@@ -53,10 +83,9 @@ impl<'a> Relays<'a> {
             conditions.relays.values().filter(|readiness| **readiness != Readiness::Gone).count().max(1);
         // A quarter over the mean, since each seat has two relays.
         let (homes, most_for_a_home) = (Homes::of(map), 5 * seats / (2 * running as u64));
-        let to_share =
-            Some(conditions.relays.len()).filter(|it| *it > MAX_PER_SECTION && format >= Format::V4);
-        let (sections, (loads, used)) = (sections(roster, to_share.unwrap_or(0) as u64), Default::default());
-        let mut relays = Self { map, roster, conditions, homes, most_for_a_home, loads, sections, used };
+        let teams = Teams::new(map, roster).filter(|_| format >= Format::V4);
+        let (loads, regions) = Default::default();
+        let mut relays = Self { map, roster, conditions, homes, most_for_a_home, loads, regions, teams };
         for (feeder, placement) in map.placements.iter().enumerate() {
             placement.relays.into_iter().for_each(|relay| relays.count(feeder, relay, 1));
         }
@@ -97,13 +126,15 @@ impl<'a> Relays<'a> {
                     || worth_moving(relays.load(relay), lightest, relays.seats(feeder))
             };
             let [one, other] = pair.map(|relay| relays.site_rank(feeder, relay));
-            (pair.iter().any(burdens) || several_sites && one + other != 1).then_some(())?;
+            let is_astray =
+                if relays.teams.is_some() { one + other > 0 } else { several_sites && one + other != 1 };
+            (pair.iter().any(burdens) || is_astray).then_some(())?;
             (0..2).find_map(|side| Some((side, relays.better(feeder, pair[side], pair[1 - side])?)))
         };
-        // If the lightest of a section's feeders on one pair has no better place, none has. That spares a cluster at
+        // If the lightest of a region's feeders on one pair has no better place, none has. That spares a cluster at
         // rest the search through every relay for every feeder.
-        let (roster, sections) = (self.roster, self.sections.clone());
-        let group = |feeder: usize, pair| (sections[feeder], pair);
+        let roster = self.roster;
+        let group = |feeder: usize, pair| (roster.feeders()[feeder].region, pair);
         let mut movable: FxHashMap<_, _> =
             rested().map(|feeder| (group(feeder, placements[feeder].relays), feeder)).collect();
         movable.retain(|(_, pair), lightest| change(self, *lightest, *pair).is_some());
@@ -177,10 +208,10 @@ impl<'a> Relays<'a> {
     }
 
     fn best(&self, feeder: usize, partner: Option<u16>, worst: Readiness) -> Option<u16> {
-        let used = self.used.get(&self.sections[feeder]);
+        let used = self.regions.get(&self.roster.feeders()[feeder].region);
         let staying =
             used.into_iter().flatten().filter(|(relay, _)| self.readiness(**relay) < Readiness::Draining);
-        let full = staying.count() >= MAX_PER_SECTION;
+        let full = self.teams.is_none() && staying.count() >= MAX_PER_REGION;
         let able = self.conditions.relays.iter().filter(|&(&relay, &readiness)| {
             Some(relay) != partner
                 && readiness <= worst
@@ -192,7 +223,7 @@ impl<'a> Relays<'a> {
         able.map(rank).min().map(|rank| rank.3)
     }
 
-    /// Lower is better: apart from its partner, then not overloaded, then near the region's home.
+    /// Lower is better: apart from its partner, then not overloaded, then in the feeder's team or near the region's home.
     fn site_cost(
         &self,
         feeder: usize,
@@ -211,6 +242,9 @@ impl<'a> Relays<'a> {
     }
 
     fn site_rank(&self, feeder: usize, relay: u16) -> usize {
+        if let Some(teams) = &self.teams {
+            return teams.is_foreign(feeder, relay).into();
+        }
         let site = self.map.nodes.get(&Role::Relay.node(relay)).map_or("", |info| &info.site);
         self.homes.site_rank(self.roster.feeders()[feeder].region, site)
     }
@@ -223,10 +257,10 @@ impl<'a> Relays<'a> {
         self.loads.get(&relay).copied().unwrap_or(0)
     }
 
-    /// A relay that would be new to the feeder's section counts as this much busier.
+    /// A relay that would be new to the feeder's region counts as this much busier.
     fn load_for(&self, feeder: usize, relay: u16) -> u64 {
-        let used = self.used.get(&self.sections[feeder]);
-        let is_new = used.is_some_and(|used| !used.contains_key(&relay));
+        let used = self.regions.get(&self.roster.feeders()[feeder].region);
+        let is_new = self.teams.is_none() && used.is_some_and(|used| !used.contains_key(&relay));
         self.load(relay) + if is_new { self.most_for_a_home / 10 } else { 0 }
     }
 
@@ -243,7 +277,7 @@ impl<'a> Relays<'a> {
     fn count(&mut self, feeder: usize, relay: u16, sign: i64) {
         let load = self.load(relay).wrapping_add_signed(sign * self.seats(feeder).cast_signed());
         self.loads.insert(relay, load);
-        let used = self.used.entry(self.sections[feeder]).or_default();
+        let used = self.regions.entry(self.roster.feeders()[feeder].region).or_default();
         *used.entry(relay).or_default() += sign;
         used.retain(|_, feeders| *feeders > 0);
     }

@@ -307,7 +307,7 @@ fn hundreds_of_relays_share_a_few_regions_evenly_and_neighbours_share_theirs() {
                 / f64::from(loads.values().sum::<u32>());
             let commands = ranges.concat().len();
             assert!(
-                busiest <= 1.3 && commands <= running / 3,
+                busiest <= 1.2 && commands <= running / 8,
                 "{busiest} and {commands} with {running} of {relays}"
             );
             println!(
