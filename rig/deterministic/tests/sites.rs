@@ -69,13 +69,6 @@ fn so_they_are_with_more_relays_to_a_region_than_a_command_can_name() {
     assert!((30_000..=100_000).contains(&tally.edge_us), "{}", tally.edge_us);
 }
 
-#[test]
-#[ignore]
-fn sweep() {
-    let cases = Vec::from_iter((0..32).map(|it| (2, false, it * 13)));
-    println!("DBG {:?}", cases.par_iter().map(edge_ms).collect::<Vec<_>>());
-}
-
 /// Which of these is late changes with any change of timing.
 #[test]
 #[ignore = "known issue"]
