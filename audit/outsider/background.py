@@ -6,6 +6,7 @@ import time
 import tomllib
 from typing import Any
 
+from . import wire
 from .cluster import Cluster
 from .network import IP, NODES, PUBLIC_PORT, ROLES
 from .world import FEEDERS, MY_FEEDERS, REGIONS, SECOND
@@ -16,9 +17,21 @@ class Background:
         self.c = cluster
         self.simulator: subprocess.Popen[bytes] | None = None
 
+    def keys(self) -> dict[str, Any]:
+        flash = json.loads(self.c.cli("device-keys", "0"))
+        homes = (self.c.home(next(n for n in self.c.members if n.startswith(role))) for role in ("gateway", "relay"))
+        gateway, relay = (tomllib.loads((home / "secrets.toml").read_text()) for home in homes)
+        masters = [(gateway["telemetry_key"], relay["control_key"])]
+        if "next_master_key" in gateway:
+            masters.append((gateway["next_master_key"], relay["next_master_key"]))
+        return {
+            "masters": [[list(bytes.fromhex(key)) for key in pair] for pair in masters],
+            "command": list(bytes.fromhex(flash["command_public_key"])),
+            "root": list(bytes.fromhex(flash["root_public_key"])),
+            "key_list": wire.number(bytes.fromhex(flash["key_list"])[:2]),
+        }
+
     def start(self) -> None:
-        keys = tomllib.loads((self.c.dir / "admin" / "keys.toml").read_text())
-        keys["command"] = json.loads(self.c.cli("device-keys", "0"))["command_public_key"]
         feeders = [
             {"first_device": sum(self.c.sizes[:n]), "devices": size, "direct": 0, "links": "home"}
             for n, size in enumerate(self.c.sizes)
@@ -50,7 +63,7 @@ class Background:
         plan = {"scenario": scenario, "endless": True, "index": 0, "host": "local", "max_threads": 1, "record": None}
         plan |= {"feeders": [f for f in range(FEEDERS) if f not in MY_FEEDERS], "flash": str(self.c.folder / "flash")}
         plan |= {"relays": [f"{IP[node]}:{PUBLIC_PORT}" for node in NODES if node.startswith("relay")]}
-        plan |= {"keys": {name: list(bytes.fromhex(keys[name])) for name in ("telemetry", "control", "command")}}
+        plan |= {"keys": self.keys()}
         (self.c.folder / "simulator.json").write_text(json.dumps(plan))
         with (self.c.folder / "simulator.log").open("a") as log:
             command = [str(self.c.binary), "simulate", "--plan", str(self.c.folder / "simulator.json")]

@@ -154,6 +154,17 @@ class Cluster:
             self.mended("paused", nodes)
         self.note(f"{number.name} {' '.join(nodes)}")
 
+    def stop(self, node: str) -> None:
+        """As systemd would."""
+        self.changes += 1
+        self.trouble("dead", [node])
+        self.signal(signal.SIGTERM, node)
+        process = self.running[node]
+        self.wait(f"{node} has exited", lambda: process.poll() is not None)
+        del self.running[node]
+        self.fact("alive", process.returncode in (0, -signal.SIGTERM), f"{node} stopped with {process.returncode}")
+        self.changes += 1
+
     def kill(self, *nodes: str, power: bool = False) -> None:
         """With `power`, each file also loses what was appended after its last fsync."""
         self.changes += 1

@@ -13,7 +13,7 @@ from .disks import Disks, Snapshot
 from .world import FEEDERS, MINE, MY_FEEDERS, NEVER, REGIONS, SECOND, STOP, now
 
 TABLES = "measured faults failovers outages orders statuses claims twice leaps roster units troubles steps"
-TABLES += " dispatches limits upsets"
+TABLES += " dispatches limits upsets batching"
 NEWCOMERS, TWINS = range(100_000, 100_030), 8
 
 

@@ -42,6 +42,7 @@ from .faults.power import (
     limits_with_newcomers,
 )
 from .faults.restores import replace_coordinator, restore
+from .faults.upkeep import batching, replace_keys, roll
 from .network import ROLES
 from .operating import Operator
 from .world import OFFLINE, ON, SECOND, Setup, now
@@ -222,6 +223,27 @@ def archive(o: Operator) -> None:
     o.play(given(replace_disks, role="gateway"), given(replace_disks, role="aggregator"))
 
 
+def rolling(o: Operator) -> None:
+    o.play(calm, roll, roll)
+
+
+def keys(o: Operator) -> None:
+    o.play(calm, replace_keys)
+
+
+def batches(o: Operator) -> None:
+    o.play(calm)
+    with batching(o):
+        o.play(calm, storm, given(pause, role="gateway"), given(kill, role="gateway", disk="empty"), isolate_pair)
+        o.play(*(given(kill, role=role) for role in ("aggregator", "controller", "relay")), reboot_devices)
+        o.play(given(move, how="twice at once"), given(twin, how="live"), blackout)
+
+
+def batched_limits(o: Operator) -> None:
+    with batching(o):
+        o.play(calm, limits_through_faults, dispatch_against_limits)
+
+
 def mixed(o: Operator) -> None:
     o.play(calm)
     with o.meanwhile(churn(o), 8), o.meanwhile(o.set_limit, 3):
@@ -272,6 +294,10 @@ PLANS = {
         newcomers,
         retention,
         archive,
+        rolling,
+        keys,
+        batches,
+        batched_limits,
         mixed,
         long,
     )
@@ -283,5 +309,7 @@ SETUPS = {
     "blips": Setup(appliances=True),
     "newcomers": Setup(appliances=True),
     "retention": Setup(retention="".join(f"{what}_age_s = 3600\n" for what in AGES)),
+    "batches": Setup(steady=True),
+    "batched-limits": Setup(appliances=True),
     "archive": Setup(archive=True),
 }

@@ -33,7 +33,7 @@ def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> Non
     ids = sorted({device for device, _ in operator.units})
     flashed = {keys["id"]: keys for keys in map(json.loads, cluster.cli("device-keys", *map(str, ids)).splitlines())}
     for device, flash in flashed.items():
-        flash |= {"appliance": setup.appliances, "region": operator.feeder.get(device, 0) % REGIONS}
+        flash |= {"setup": setup, "region": operator.feeder.get(device, 0) % REGIONS}
     keys = [(n, flashed[device] | {"boot": 100 * (kind == "twin")}) for n, (device, kind) in enumerate(operator.units)]
     parts = -(-len(keys) // UNITS_A_PROCESS)
     drivers = [

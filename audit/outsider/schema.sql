@@ -52,6 +52,7 @@ load orders {name: text, region: int, activation: int, asked: bigint, done: bigi
 load dispatches {region: int, watts: bigint, asked: bigint, done: bigint, lift_asked: bigint, lifted: bigint};
 load limits {feeder: int, watts: bigint, asked: bigint, done: bigint, lift_asked: bigint, lifted: bigint};
 load upsets {t0: bigint, t1: bigint};
+load batching {t0: bigint, t1: bigint};
 load twice {t: bigint, feeder: int, span: bigint, readings: bigint};
 load facts {t: bigint, name: text, holds: bool, text: text};
 

@@ -7,17 +7,20 @@ credit and floods the gateway with replays.
 
 import collections
 import contextlib
+import itertools
 import random
 import socket
 import struct
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from . import wire
 from .appliance import BASELINE_W, CHARGER, HEADROOM_W, Appliance
+from .keyring import Keyring
 from .wire import Address, fast
-from .world import CALM, DRAIN, MS, MUTE, OFF, OFFLINE, ON, REGIONS, SECOND, STORM, UNHEARD, Grid, Shared, now
+from .world import CALM, DRAIN, MS, MUTE, NEVER, OFF, OFFLINE, ON, REGIONS, SECOND, STORM, UNHEARD, Grid, Shared, now
 
 MISPRINTED = 7  # In place of a verdict, for an ack whose fingerprint is not that of this unit's readings.
 MISSUMMED = 6  # The same for a summary, at its first slot.
@@ -26,8 +29,8 @@ MISSUMMED = 6  # The same for a summary, at its first slot.
 @dataclass(slots=True)
 class Reading:
     values: wire.Values
-    frame: bytes
-    sent: int
+    first_sent: int = NEVER
+    sent: int = NEVER
     moved: bool = False
 
 
@@ -52,16 +55,15 @@ class Unit:
         self, unit: int, keys: dict[str, Any], ip: str, seed: int, grid: Grid, shared: Shared, logs: Logs
     ) -> None:
         self.unit, self.id, self.grid, self.shared, self.logs = unit, keys["id"], grid, shared, logs
-        self.telemetry, self.control, self.public = (
-            bytes.fromhex(keys[name]) for name in ("telemetry_key", "control_key", "command_public_key")
-        )
+        self.keys = Keyring(keys)
         self.flashed: list[Address] = [(a.split(":")[0], int(a.split(":")[1])) for a in keys["relays"]]
         self.rng, self.loss = random.Random(f"{seed} {unit}"), random.Random(f"{seed} {unit} loss")
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self.socket.bind((ip, 0))
         self.code = self.rng.choice((1, 2, 3)) if unit % 64 == 5 else 0
         self.boot, self.switch, self.leap_s = keys.get("boot", 0), OFF, 0
-        self.physical: bool = keys["appliance"]
+        self.physical: bool = keys["setup"].appliances
+        self.is_steady: bool = keys["setup"].steady
         self.home_region: int = keys["region"]
         self.appliance: Appliance | None = None
         self.stop = 0, 0, 0  # In flash: the stamps of a stop and of a disarming, and the latter's region.
@@ -78,9 +80,9 @@ class Unit:
         self.relays = self.rng.sample(self.flashed, 2)
         self.gateways: list[Address] = []
         # Greetings.
-        self.hellos = self.counter = self.greeted = self.tries = self.retry_at = 0
+        self.hellos = self.counter = self.greeted = self.tries = 0
+        self.spare, self.was_starved, self.too_old_at = 6, False, -NEVER
         self.asked: dict[int, tuple[int, Address, int]] = {}
-        self.unanswered: set[Address] = set()
         self.missed: set[Address] = set()
         self.disowned: set[Address] = set()
         self.tickets: list[Ticket] = []
@@ -90,21 +92,26 @@ class Unit:
         # Readings.
         self.known: collections.Counter[int] = collections.Counter()  # Each stretch's fingerprint so far.
         self.recent: collections.deque[bytes] = collections.deque(maxlen=22)
-        self.next_ms = self.silent_until = self.joined = self.retried = self.answered = 0
+        self.next_ms = self.silent_until = self.joined = self.answered = self.newest_answered = 0
+        self.waiting: list[Reading] = []  # For a live batch.
+        self.last_sent: wire.Values = (0, 0, 0, 0, 0)
+        self.batches_until = 0
         self.last_ack, self.credit, self.refused, self.voted = t, 256, False, 50_000
-        self.applied, self.appliance = t, None
+        self.counted_at, self.appliance = t, None
         self.reported_to: Address | None = None
         self.has_reported = False
-        self.forget_commands()
-
-    def forget_commands(self) -> None:
-        self.pair, self.quota, self.last_command = (0, 0), 16, b""
-        self.hold_until = self.acts_until = 0
+        # Commands.
+        self.quota, self.hold_until, self.acts_until = 16, 0, 0
         self.bounds: dict[int, int] = {}  # For each clock, `reading - fast(at) + 1`.
-        self.first: dict[int, int] = {}
+        self.bound_trips: dict[Address, int] = {}  # The round trip that gave each relay's best bound.
         self.boots: dict[Address, int] = {}
+        self.named: set[int] | None = None
+        self.start_over(t)
+
+    def start_over(self, t: int) -> None:
+        self.pair, self.last_command, self.started_over = (0, 0), b"", t
+        self.bounds = {clock: bound for clock, bound in self.bounds.items() if clock in self.boots.values()}
         self.taught: list[int] = []
-        self.named: set[int] = set()
 
     def drop(self, t: int, why: str, keys: list[int]) -> None:
         for key in keys:
@@ -126,31 +133,61 @@ class Unit:
     def kind(self) -> int:
         return CHARGER if self.is_slow() else int(self.id) % 4
 
-    def greet(self, t: int, not_within: int = 0) -> None:
-        if t - self.greeted >= not_within:
-            self.greeted, self.tries, self.retry_at, self.unanswered = t, 0, t, set(self.relays)
-            self.repeat_hellos(t)
+    def unheard_for(self, t: int) -> int:
+        """Since the sending of the oldest reading after which none has a verdict."""
+        return next((t - r.first_sent for key, r in self.pending.items() if key > self.newest_answered), 0)
 
-    def repeat_hellos(self, t: int) -> None:
-        if not self.unanswered or t < self.retry_at:
+    def greeting_row(self, t: int) -> tuple[int, int]:
+        """`period` and `early`, each 0 for none."""
+        starved, was_starved = t - self.counted_at >= 900 * MS, self.was_starved
+        self.was_starved = starved
+        if starved and not was_starved:
+            self.spare = 6
+        if self.disowned:
+            return 16, 0
+        if starved or any(relay in self.missed or self.bound_trips.get(relay, 0) > 120 * MS for relay in self.relays):
+            return 4, 1
+        # My devices' baselines never change, so the row about demand never holds.
+        lacks_a_clock = self.named is not None and not self.named >= {self.boots.get(relay) for relay in self.relays}
+        return 16 * (self.held_by != self.told_held_by or self.unheard_for(t) >= 4 * SECOND or lacks_a_clock), 0
+
+    def greet_if_due(self, t: int, turn: int) -> None:
+        period, early = self.greeting_row(t)
+        routine = max(1, self.tickets[-1].life_s * 5 // 3) if self.tickets else 100
+        if not early and turn % 8 == 0:
+            self.spare = min(6, self.spare + 1)
+        if turn % routine == 0 or period and turn % period == 0:
+            self.greet(t)
+        elif self.spare and early and turn % early == 0:
+            self.spare -= 1
+            self.greet(t)
+
+    def greet(self, t: int, not_within: int = 0) -> None:
+        if t - self.greeted < not_within:
             return
-        self.tries += 1
+        self.greeted, self.tries = t, self.tries + 1 if self.missed & set(self.relays) else 0
         flags = self.kind() | sum(4 << r for r, relay in enumerate(self.relays) if relay in self.missed and self.seat)
-        flags |= 16 * bool(self.pending and t - self.last_ack > SECOND)
+        flags |= 16 * (self.unheard_for(t) >= SECOND)
         flags |= 32 * (self.is_uncounted and t < self.hold_until)
         watts = BASELINE_W * self.physical, HEADROOM_W * (not self.held_by), HEADROOM_W * (not self.held_by)
         claim = wire.claim(watts, (0xFFFFFF, 0xFFFFFF), 2200 if self.is_slow() else 55)
         if self.held_by:
             self.tickets, self.renounced = [], t
         trip_ms, self.told_held_by = min(max(self.round_trip // MS, bool(self.seat)), 255), self.held_by
-        for relay in self.unanswered | set(self.flashed if self.tries % 5 == 0 else ()):
+        relays = list(self.relays)
+        if self.tries and self.tries % 5 == 0:
+            relays.append(self.flashed[self.tries // 5 % len(self.flashed)])
+            if self.seat:
+                self.send_counted(self.keys.telemetry, 0x31, self.gateways[0])
+        if not self.seat:  # The counter tells the uptime, which leaves room for two hellos in a window.
+            self.hellos, relays = max(self.hellos, 2 * ((t - self.booted) // (200 * MS)) + 1), relays[-2:]
+        for relay in relays:
             self.hellos += 1
             self.asked.pop(self.hellos - 32, None)
             self.asked[self.hellos] = now(), relay, watts[1]
             self.missed.add(relay)
-            head = self.id, self.boot, self.hellos, trip_ms, 0
-            self.send(wire.hello(self.control, head, flags, claim, self.held_by), relay)
-        self.retry_at = t + (190 if self.tries <= 3 else 390 if self.tries <= 6 else 790) * MS
+            head = self.id, self.boot, self.hellos, trip_ms, self.keys.number
+            self.send(wire.hello(self.keys.control, head, flags, claim, self.held_by), relay)
 
     def tick(self, t: int, mode: int) -> int:
         """Does the work of one slot, and returns when the next is due."""
@@ -162,8 +199,7 @@ class Unit:
         if was == OFF:
             self.start(t)
         if not self.seat:
-            self.greet(t, 3 * SECOND if self.disowned else SECOND)
-            self.repeat_hellos(t)
+            self.greet_if_due(t, (t - self.booted) // (200 * MS))
             return t + 200 * MS
         self.offset, self.next_ms = self.offset + leap * SECOND, self.next_ms + leap * 1000
         ms, interval = self.next_ms, 200 >> self.code
@@ -185,10 +221,12 @@ class Unit:
         sampling = mode < DRAIN and self.switch != MUTE and ms >= self.silent_until
         if sampling:
             self.sample(t, ms, main_slot)
+        if self.waiting and not (sampling and self.may_wait(t, ms // 200)):
+            self.send_waiting(t)
         if main_slot:
             self.keep_in_touch(t, ms // 200, sampling)
             if mode == STORM and self.unit % 2:  # The others show whether acked readings survive unaided.
-                self.send(b"".join(self.recent), self.gateways[0])
+                self.send(b"".join(self.recent)[:1200], self.gateways[0])
         return min(self.next_ms * MS - self.offset, t + 200 * MS)
 
     def frequency(self, t: int) -> int:
@@ -202,66 +240,89 @@ class Unit:
         if rng.random() < 0.001:
             watts = rng.choice((-1_000_001, -1_000_000, 1_000_000, 1_000_001))
         state = rng.getrandbits(8) & ~7 | self.kind() | (t < self.acts_until) << 2
+        if self.is_steady and rng.random() < 0.9:
+            watts, state = self.last_sent[4] + rng.randint(-20, 20), self.last_sent[3] & ~7 | state & 7
         if self.appliance:
             watts, state = round(self.appliance.watts) + rng.randint(-20, 20), self.appliance.state(t)
         values, slot = (self.code + 4 * wire.EDITION * self.has_reported, ms, mhz, state, watts), ms % 200 // interval
-        frame = wire.reading(self.telemetry, self.seat, self.boot, *values)
         self.logs.sent(f"{t},{self.unit},{ms // 200},{slot},{ms},{interval},{mhz},{state},{watts}\n")
-        if not self.pending:
-            self.last_ack = max(self.last_ack, t - 400 * MS)  # Silence counts only while an ack is owed.
-        self.pending[ms // 200 * 8 + slot] = Reading(values, frame, t)
+        self.pending[ms // 200 * 8 + slot] = reading = Reading(values)
         self.prints[ms // 200 * 8 + slot] = wire.fingerprint(*values)
-        if self.loss.random() > 0.01:
-            self.send(frame, self.gateways[0])
-        if self.recent and self.loss.random() < 0.01:
-            self.send(self.recent[0], self.gateways[0])
-        self.recent.append(frame)
+        self.waiting.append(reading)
         if main_slot and self.rank < (self.quota if t < self.hold_until else 16):
             news, self.voted = abs(mhz - self.voted) >= 25, mhz
             vote = wire.le(ms // 200, 5) + wire.le(mhz, 2)
-            self.send_counted(self.control, 0xC0 + news, self.relays[self.index % 2], vote)
+            self.send_counted(self.keys.control, 0xC0 + news, self.relays[self.index % 2], vote)
+
+    def may_wait(self, t: int, window: int) -> bool:
+        if t >= self.batches_until or (window + self.index + self.feeder) % 5 == 0:
+            return False
+        (code, _, _, state, watts), (old_code, _, _, old_state, old_watts) = self.waiting[-1].values, self.last_sent
+        return (code, state) == (old_code, old_state) and abs(watts - old_watts) <= max(50, abs(old_watts) / 20)
+
+    def sealed(self, reading: Reading) -> bytes:
+        return wire.reading(self.keys.telemetry, self.seat, self.boot, *reading.values)
+
+    def send_waiting(self, t: int) -> None:
+        waiting, self.waiting = self.waiting, []
+        if len(self.pending) <= len(waiting):  # Silence counts only while an ack is owed.
+            self.last_ack = max(self.last_ack, t if len(waiting) > 1 else t - 200 * MS)
+        for r in waiting:
+            r.first_sent, r.sent, self.last_sent = t, t, r.values
+        code, ms = waiting[0].values[:2]
+        if 2 <= len(waiting) <= 5 and all(r.values[:2] == (code, ms + 200 * n) for n, r in enumerate(waiting)):
+            frames = [wire.live_batch(self.keys.telemetry, self.seat, self.boot, [r.values for r in waiting])]
+            self.shared.batched[self.unit] += len(waiting)
+        else:
+            frames = [self.sealed(r) for r in waiting]
+        for frame in frames:
+            if self.loss.random() > 0.01:
+                self.send(frame, self.gateways[0])
+            if self.recent and self.loss.random() < 0.01:
+                self.send(self.recent[0], self.gateways[0])
+            self.recent.append(frame)
 
     def keep_in_touch(self, t: int, window: int, sampling: bool) -> None:
-        no_ack, no_command = t - self.last_ack if self.pending else 0, t - self.applied
-        turn = window + self.feeder * 61 + self.phase // 20 * 110
-        if turn % (max(1, self.tickets[-1].life_s * 5 // 3) if self.tickets else 100) == 0:
-            self.greet(t)
+        no_ack = t - self.last_ack if len(self.pending) > len(self.waiting) else 0
+        turn = window + self.feeder * 61 + self.index // 2000 * 7 + self.phase // 20 * 110
+        self.greet_if_due(t, turn)
         if no_ack > SECOND:
             self.reported_to = None
         if turn % 100 == 0 or no_ack <= SECOND and self.reported_to != self.gateways[0]:
             self.reported_to, self.has_reported = self.gateways[0], True
             report = struct.pack("<hHH", BASELINE_W * self.physical, HEADROOM_W, HEADROOM_W)
-            self.send_counted(self.telemetry, 0xB0, self.gateways[0], report)
-        if no_command > 900 * MS:
-            self.greet(t, 3 * SECOND if self.disowned else min(no_command // 4, 800 * MS))
-        lacks_a_clock = not self.named >= {self.boots.get(relay) for relay in self.relays}
-        if no_ack > 3 * SECOND or lacks_a_clock or self.is_uncounted or self.held_by != self.told_held_by:
-            self.greet(t, 3200 * MS)
-        self.repeat_hellos(t)
+            self.send_counted(self.keys.telemetry, 0xB0, self.gateways[0], report)
         if no_ack > SECOND and t - self.joined > 390 * MS:
             self.joined = t
-            self.send_counted(self.telemetry, 0x30, self.gateways[1])
+            self.send_counted(self.keys.telemetry, 0x30, self.gateways[1])
         if self.pending and next(iter(self.pending)) // 8 < window - 3000:
             self.drop(t, "expired", [key for key in self.pending if key // 8 < window - 3000])
-        credit, share = self.credit << self.code, (window + self.index) % 256
-        budget = min(120, (share + 1) * credit // 256 - share * credit // 256)
-        if no_ack > SECOND:
-            budget = int(no_ack < 2 * SECOND or not sampling or t - self.retried > SECOND)
-        lost: list[Reading] = []
-        for r in self.pending.values():
-            if len(lost) == budget or lost and not 0 < r.values[1] - lost[0].values[1] < 2**16:
-                break
-            if not r.moved and t - r.sent > 1200 * MS and (r.sent < self.answered or no_ack > SECOND or not sampling):
-                self.retried = r.sent = t
-                lost.append(r)
+        self.retry(t, window + self.index + self.feeder, no_ack, sampling)
+        if self.pending and next(iter(self.pending.values())).moved:
+            self.greet(t, 400 * MS)
+
+    def lost(self, t: int, sampling: bool) -> Iterator[Reading]:
+        for key, r in self.pending.items():
+            if sampling and key > self.newest_answered:
+                return
+            if r.moved or r.sent <= (self.answered if sampling else t - 1200 * MS):
+                yield r
+
+    def retry(self, t: int, turn: int, no_ack: int, sampling: bool) -> None:
+        lost = list(itertools.islice(self.lost(t, sampling), 120))
+        credit, n = self.credit << self.code if no_ack <= SECOND else 0, min(max(len(lost), 1), 16)
+        most = n * ((turn + 1) * credit // (256 * n) - turn * credit // (256 * n)) + (not sampling)
+        lost = [r for r in lost[:most] if r.values[1] - lost[0].values[1] < 2**16]
+        if sampling and no_ack >= 5 * SECOND and turn % 5 == 0:
+            lost = list(itertools.islice(self.pending.values(), 1))
+        for r in lost:
+            r.sent = t
         if len(lost) > 1:
             self.counter += 1
             readings = [r.values for r in lost]
-            self.send(wire.batch(self.telemetry, self.seat, self.boot, self.counter, readings), self.gateways[0])
+            self.send(wire.batch(self.keys.telemetry, self.seat, self.boot, self.counter, readings), self.gateways[0])
         elif lost:
-            self.send(lost[0].frame, self.gateways[0])
-        if self.pending and next(iter(self.pending.values())).moved:
-            self.greet(t, 400 * MS)
+            self.send(self.sealed(lost[0]), self.gateways[0])
 
     def receive(self) -> None:
         data, t = self.socket.recv(2048), now()
@@ -273,15 +334,40 @@ class Unit:
             return
         while data and len(data) >= wire.LENGTH.get(kind := data[0] >> 4, 9999):
             frame, data = data[: wire.LENGTH[kind]], data[wire.LENGTH[kind] :]
-            plain = wire.unseal(self.control if kind == wire.WELCOME else self.telemetry, frame)
+            if kind == wire.KEY_LIST:
+                if not self.shared.keeps_keys[self.unit]:
+                    self.on_key_list(t, frame[5:])
+                continue
+            plain = wire.unseal(self.keys.control if kind == wire.WELCOME else self.keys.telemetry, frame)
             if plain is None:
                 continue
+            self.shared.answered[self.unit] = t
             if kind == wire.WELCOME:
                 self.on_welcome(t, frame, plain)
             elif kind == wire.ACK and frame[1:6] == self.seat:
                 self.on_ack(t, frame, plain)
             elif frame[0] == 0x40 and frame[1:6] == self.seat and wire.number(plain[:8]) >= self.route_version:
                 self.route_version, self.gateways = wire.number(plain[:8]), wire.addresses(plain[8:])
+            elif frame[0] == 0x41 and frame[1:6] == self.seat and wire.number(plain[:8]) >= self.version:
+                before, self.relays = self.relays, wire.addresses(plain[8:])
+                if set(before) != set(self.relays):
+                    self.greet(t)
+
+    def on_key_list(self, t: int, key_list: bytes) -> None:
+        signers, control = self.keys.signers, self.keys.control
+        self.keys.offer(key_list)
+        self.shared.key_lists[self.unit] = self.keys.number
+        if signers - self.keys.signers:
+            self.start_over(t)
+            self.stop = 0, 0, 0
+        if control != self.keys.control:
+            self.version = self.route_version = -1
+            self.recent.clear()
+            self.greet(t)
+
+    def note_verdict(self, t: int, key: int, plain: bytes) -> None:
+        self.answered, self.newest_answered = max(self.answered, self.pending[key].sent), max(self.newest_answered, key)
+        self.last_ack, self.credit = t, wire.number(plain[8:10]) & 0x7FFF
 
     def on_ack(self, t: int, frame: bytes, plain: bytes) -> None:
         keys, stated = wire.acked_slots(frame, plain), wire.number(plain[4:8])
@@ -289,12 +375,10 @@ class Unit:
         # A repeat, or an ack that is "lost", is recorded all the same: it was promised.
         arrives = self.loss.random() > 0.01
         heard = arrives and bool(keys) and verdict != MISPRINTED and all(key in self.pending for key in keys)
-        if heard:
-            self.last_ack, self.credit = t, wire.number(plain[8:10]) & 0x7FFF
         for key in keys:
             self.logs.ack(f"{t},{self.unit},{self.feeder},{key // 8},{key % 8},{verdict}\n")
             if heard and (r := self.pending.get(key)):
-                self.answered = max(self.answered, r.sent)
+                self.note_verdict(t, key, plain)
                 self.refused = verdict == 4 or self.refused and verdict != 0
                 if verdict == 5:
                     r.moved = True
@@ -312,14 +396,18 @@ class Unit:
                 self.known[stretch] = stated
                 for key in covered:
                     self.logs.ack(f"{t},{self.unit},{self.feeder},{key // 8},{key % 8},0\n")
-                    self.answered = max(self.answered, self.pending.pop(key).sent)
-                    self.last_ack, self.credit, self.refused = t, wire.number(plain[8:10]) & 0x7FFF, False
-        self.change_seat()
+                    self.note_verdict(t, key, plain)
+                    self.refused = False
+                    del self.pending[key]
+        if self.last_ack == t:
+            self.batches_until = t + SECOND if plain[9] >> 7 and not any(self.lost(t, True)) else 0
+        self.change_seat(t)
 
-    def change_seat(self) -> None:
+    def change_seat(self, t: int) -> None:
         if self.welcomed == self.seat:
             return
-        if not self.seat or self.refused or self.pending and next(iter(self.pending.values())).moved:
+        oldest = next(iter(self.pending.values()), None)
+        if not self.seat or self.refused or oldest and (oldest.moved or t - self.last_ack > 10 * SECOND):
             self.seat, self.feeder, self.index = (
                 self.welcomed,
                 wire.number(self.welcomed[:2]),
@@ -329,14 +417,13 @@ class Unit:
             self.next_ms = -(-self.next_ms // 200) * 200 + self.phase % (200 >> self.code)
             self.recent.clear()
             for r in self.pending.values():
-                r.moved, r.frame = False, wire.reading(self.telemetry, self.seat, self.boot, *r.values)
+                r.moved = False
 
     def on_welcome(self, t: int, frame: bytes, plain: bytes) -> None:
         boot_count, counter, boot, clock, cluster = struct.unpack_from("<IIQQQ", plain)
         if boot_count != self.boot or counter not in self.asked:
             return
         asked, relay, worth_w = self.asked.pop(counter)
-        self.unanswered.discard(relay)
         self.missed.discard(relay)
         if frame[0] == 0x60:
             self.disowned.add(relay)
@@ -362,7 +449,7 @@ class Unit:
             self.route_version, self.gateways = version, wire.addresses(plain[49:85])
         if version >= self.version:
             if region != self.region:
-                self.forget_commands()
+                self.start_over(t)
             if (feeder := wire.number(plain[32:34]) ^ moved) != self.my_feeder:
                 self.my_feeder, self.tickets = feeder, []
                 self.stand_down(t)
@@ -372,15 +459,16 @@ class Unit:
                 plain[32:37],
                 wire.addresses(plain[85:121]),
             )
-            self.change_seat()
+            self.change_seat(t)
         if wire.number(plain[32:34]) ^ moved == self.my_feeder:
             self.take_ticket(asked, worth_w, *struct.unpack_from("<IIB", plain, 121))
         if relay in self.relays:
             if self.bounds.get(boot, clock) + fast(t) < clock:
                 self.bounds = {c: bound for c, bound in self.bounds.items() if c != boot and c not in self.taught}
             self.boots[relay] = boot
-            self.first.setdefault(boot, clock)
-            self.bounds[boot] = min(clock - fast(asked) + 1, self.bounds.get(boot, 2**63))
+            if (bound := clock - fast(asked) + 1) < self.bounds.get(boot, 2**63):
+                self.bounds[boot], self.bound_trips[relay] = bound, trip
+            self.bound_trips[relay] = min(trip, self.bound_trips.get(relay, trip))
         if set(self.relays) != before:
             self.greet(t)
 
@@ -411,7 +499,7 @@ class Unit:
             self.appliance.stand_down(t)
 
     def on_command(self, t: int, data: bytes) -> None:
-        c = wire.command(self.public, data)
+        c = wire.command(self.keys.signers, data)
         if c is None or c.region != self.region or not c.first <= self.my_feeder <= c.last:
             return
         age, at, bounds = 2**62, fast(t), self.bounds
@@ -420,13 +508,13 @@ class Unit:
                 continue
             if bound + at < issued:
                 del bounds[clock]
-            elif bound + at - issued < age and (self.pair != (0, 0) or issued >= self.first.get(clock, 2**64)):
-                age = bound + at - issued
+            else:
+                age = min(age, bound + at - issued)
         # The deadline: until when this device would take it, had it heard nothing newer. It was signed after `after`.
         deadline, after = (t + (c.accept - age) * 499 // 500, t - fast(age) - 1) if age < 2**62 else (0, 0)
         newer = c.signed and (c.epoch, c.seq) > self.pair
         applied = False
-        if valid := newer and age < c.accept:
+        if valid := newer and age < min(c.accept, (t - self.started_over) * 498 // 499):
             hold = max(0, min(c.hold_ms, 2000) * MS - age)
             relieves = any(it == self.my_feeder and (low > 0 or high < 0) for it, low, high in c.limits)
             if is_back := relieves and t >= self.hold_until:
@@ -441,8 +529,8 @@ class Unit:
                     bounds[clock] = min(issued + slack + later, bounds.get(clock, 2**63))
             is_idle = self.is_held(c) or not c.classes >> self.kind() & 1
             if applied := is_idle or self.is_counted(c, self.hold_until):
-                self.shared.applied[c.region] = t
-            self.applied, self.is_uncounted = t, not applied
+                self.shared.applied[c.region] = self.counted_at = t
+            self.is_uncounted = not applied
             if is_back:
                 self.greet(t)
             if is_idle or not applied:
@@ -461,4 +549,4 @@ class Unit:
         if newer:
             self.named = {anchor[0] for anchor in c.anchors}
             if not valid:
-                self.greet(t, 400 * MS)
+                self.spare, self.too_old_at = 6 if t - self.too_old_at > 900 * MS else self.spare, t

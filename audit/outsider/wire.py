@@ -110,6 +110,13 @@ def batch(key: bytes, seat: bytes, boot: int, counter: int, readings: list[Value
     return seal(key, struct.pack("<B5sIIBB", 0xE0 + code % 4, seat, boot, counter, len(readings), 0), plain)
 
 
+def live_batch(key: bytes, seat: bytes, boot: int, readings: list[Values]) -> bytes:
+    """Two to five, which are 200 ms apart and have one edition."""
+    code, ms = readings[-1][:2]
+    header = bytes([0xF0 + len(readings) - 2 + code]) + seat + le(ms, 6) + le(boot, 4)
+    return seal(key, header, b"".join(plaintext(*it[2:]) for it in readings).ljust(30, b"\0"))
+
+
 def counted(key: bytes, first: int, seat: bytes, boot: int, counter: int, plain: bytes = b"") -> bytes:
     """A join (0x30), a headroom report (0xB0) or a vote (0xC0). My devices' reports never change their edition."""
     return seal(key, struct.pack("<B5sIIBB", first, seat, boot, counter, EDITION * (first == 0xB0), 0), plain)
@@ -131,15 +138,19 @@ def acked_slots(frame: bytes, plain: bytes) -> list[int]:
     return [8 * first + stride * bit for bit in range(slots.bit_length()) if slots >> bit & 1]
 
 
-@functools.lru_cache(maxsize=256)  # Many devices get the same bytes, so a process verifies them once.
-def command(public_key: bytes, data: bytes) -> Command | None:
-    if len(data) < 117 or number(data[1:3]) != 3 or len(data) != 117 + 20 * data[50] + 6 * data[51] + 8 * data[52]:
-        return None
+def is_signed(public_key: bytes, data: bytes) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(public_key).verify(data[-64:], data[:-64])
-        signed = True
     except InvalidSignature:
-        signed = False
+        return False
+    return True
+
+
+@functools.lru_cache(maxsize=256)  # Many devices get the same bytes, so a process verifies them once.
+def command(signers: frozenset[bytes], data: bytes) -> Command | None:
+    if len(data) < 117 or number(data[1:3]) != 3 or len(data) != 117 + 20 * data[50] + 6 * data[51] + 8 * data[52]:
+        return None
+    signed = any(is_signed(key, data) for key in signers)
     limits_at = 53 + 20 * data[50]
     counts_at = limits_at + 6 * data[51]
     lists = ("<QQI", data[53:limits_at]), ("<Hhh", data[limits_at:counts_at]), ("<II", data[counts_at:-64])
@@ -158,11 +169,12 @@ def check_vectors() -> None:
     assert fingerprint(4, ms, 49987, 0x4C, -2500) == 2771383237
     two = [(4, ms, 49987, 0x4C, -2500), (4, ms + 200, 49987, 0x4C, 700)]
     assert batch(telemetry, seat, 3, 4, two).hex().endswith("13b8713b343a01f4a4381")
+    assert live_batch(telemetry, seat, 3, two).hex().endswith("1a0cfada7b89b3c8c6af")
     claimed = claim((-400, 3000, 4500), (6000, 4000), 20)
     assert (
         hello(control, (70000, 3, 3, 10, 2), 4 + 16 + 32 + 128, claimed[:-2] + le(900, 2), 1000 * (ms - 48))
         .hex()
-        .endswith("f676d875b232268051e2598d")
+        .endswith("776ab54c5dee254640d5")
     )
     ack = bytes.fromhex(
         "281100d20400ff197118020100000000d1f819cd3408dc8f6bcf7545a113cf0e4ac0713bec159fe99aa23e2139776a70"

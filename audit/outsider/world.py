@@ -24,6 +24,7 @@ class Setup(NamedTuple):
     """How a plan's world differs from the usual one."""
 
     appliances: bool = False  # Devices draw what they are told, and the frequency steps only every 7 s.
+    steady: bool = False  # Power and state change only now and then, so that readings can wait for a live batch.
     archive: bool = False
     retention: str = ""  # The keys of that table in the cluster file.
 
@@ -40,6 +41,10 @@ class Shared:
         self.mode = RawValue(ctypes.c_int, RUN)
         self.leap_s = RawValue(ctypes.c_int64, 0)  # How much longer the blackouts have seemed than they took.
         self.switches = RawArray(ctypes.c_int8, units)
+        self.batched = RawArray(ctypes.c_uint32, units)  # How many readings each has sent in live batches.
+        self.key_lists = RawArray(ctypes.c_uint16, units)  # The number of each one's key list, once it has got one.
+        self.keeps_keys = RawArray(ctypes.c_bool, units)  # Whether each one ignores key lists.
+        self.answered = RawArray(ctypes.c_int64, units)  # When each last opened a server's frame.
         self.stuck = RawArray(ctypes.c_bool, FEEDERS)  # Whether a feeder's meters show 50 Hz, whatever is true.
         self.epochs = RawArray(ctypes.c_uint64, REGIONS)  # The highest that a device has applied.
         self.applied = RawArray(ctypes.c_uint64, REGIONS)  # Rises with each applied command.

@@ -125,8 +125,9 @@ ANSWERS = [
     ),
     Promise(
         "timely",
-        "The current window is never over 1.5 s old, by cluster time",
-        f"select s.*, error_ms {TIMED} and behind_ms + error_ms > 1500",
+        "The current window is never over 1.5 s old by cluster time, or 2.3 s with live batches",
+        f"""select s.*, error_ms {TIMED}
+            and behind_ms + error_ms > if(exists (from batching b where s.t between b.t0 and b.t1), 2300, 1500)""",
         ["update statuses set behind_ms = behind_ms + 3000"],
         TIMED,
     ),

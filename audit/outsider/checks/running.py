@@ -15,6 +15,9 @@ RUNNING = [
     fact("archive", "Files leave the gateways only for an archive that `rebuild` takes, and it names what is missing"),
     fact("resumes", "A resume that doesn't say which stop it lifts, or that names an earlier one, is refused"),
     fact("calm", "Without a fault, no feeder moves, even in a flood"),
+    fact("rolls", "A rolling restart refuses no order"),
+    fact("keys", "`status` counts the devices with new keys truly, old keys end, and an absent device catches up"),
+    fact("batches", "Devices send live batches while their region allows that, and only then"),
     fact("tokens", "A revoked token works on no aggregator"),
     Promise(
         "time",
