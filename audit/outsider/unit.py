@@ -101,7 +101,7 @@ class Unit:
         self.reported_to: Address | None = None
         self.has_reported = False
         # Commands.
-        self.quota, self.hold_until, self.acts_until = 16, 0, 0
+        self.quota = self.estimate = self.hold_until = self.acts_until = 0
         self.bounds: dict[int, int] = {}  # For each clock, `reading - fast(at) + 1`.
         self.bound_trips: dict[Address, int] = {}  # The round trip that gave each relay's best bound.
         self.boots: dict[Address, int] = {}
@@ -123,9 +123,9 @@ class Unit:
             with contextlib.suppress(OSError):  # A cut is loss like any other.
                 self.socket.sendto(frame, to)
 
-    def send_counted(self, key: bytes, first: int, to: Address, plain: bytes = b"") -> None:
+    def send_counted(self, key: bytes, first: int, to: Address, plain: bytes = b"", mark: int = 0) -> None:
         self.counter += 1
-        self.send(wire.counted(key, first, self.seat, self.boot, self.counter, plain), to)
+        self.send(wire.counted(key, first, self.seat, self.boot, self.counter, plain, mark), to)
 
     def is_slow(self) -> bool:
         return self.physical and self.home_region == CALM
@@ -249,10 +249,16 @@ class Unit:
         self.pending[ms // 200 * 8 + slot] = reading = Reading(values)
         self.prints[ms // 200 * 8 + slot] = wire.fingerprint(*values)
         self.waiting.append(reading)
-        if main_slot and self.rank < (self.quota if t < self.hold_until else 16):
-            news, self.voted = abs(mhz - self.voted) >= 25, mhz
-            vote = wire.le(ms // 200, 5) + wire.le(mhz, 2)
-            self.send_counted(self.keys.control, 0xC0 + news, self.relays[self.index % 2], vote)
+        if main_slot:
+            self.vote(t, ms // 200, mhz)
+
+    def vote(self, t: int, window: int, mhz: int) -> None:
+        quota, estimate = (self.quota, self.estimate) if t < self.hold_until else (16, 0)
+        rests, off = self.rank >= quota, abs(mhz - estimate)
+        if self.rank < max(16, quota) and (not rests or off > 20 or window % 8 == self.index // 2 % 8):
+            news, self.voted = abs(mhz - self.voted) >= 25 and off > 10, mhz
+            vote = wire.le(window, 5) + wire.le(mhz, 2)
+            self.send_counted(self.keys.control, 0xC0 + news, self.relays[self.index % 2], vote, rests)
 
     def may_wait(self, t: int, window: int) -> bool:
         if t >= self.batches_until or (window + self.index + self.feeder) % 5 == 0:
@@ -291,7 +297,7 @@ class Unit:
         if turn % 100 == 0 or no_ack <= SECOND and self.reported_to != self.gateways[0]:
             self.reported_to, self.has_reported = self.gateways[0], True
             report = struct.pack("<hHH", BASELINE_W * self.physical, HEADROOM_W, HEADROOM_W)
-            self.send_counted(self.keys.telemetry, 0xB0, self.gateways[0], report)
+            self.send_counted(self.keys.telemetry, 0xB0, self.gateways[0], report, wire.EDITION)
         if no_ack > SECOND and t - self.joined > 390 * MS:
             self.joined = t
             self.send_counted(self.keys.telemetry, 0x30, self.gateways[1])
@@ -520,7 +526,7 @@ class Unit:
             if is_back := relieves and t >= self.hold_until:
                 self.tickets, self.renounced = [], t
             self.pair, self.hold_until = (c.epoch, c.seq), t + hold - hold // 499
-            self.quota, self.last_command, later = c.quota, data, fast(age) + 2 - at
+            self.quota, self.estimate, self.last_command, later = c.quota, c.estimate, data, fast(age) + 2 - at
             self.taught = [anchor[0] for anchor in c.anchors[:3]]
             kept = self.taught + [self.boots[relay] for relay in self.relays if relay in self.boots]
             self.bounds = bounds = {clock: bounds[clock] for clock in kept if clock in bounds}

@@ -34,6 +34,7 @@ class Command(NamedTuple):
     accept: int
     switch: int
     stamp: int
+    estimate: int
     anchors: list[tuple[int, int, int]]  # clock, issued, slack
     limits: list[tuple[int, int, int]]  # feeder, low, high
     counts: list[tuple[int, int]]  # roll, up_to
@@ -117,9 +118,9 @@ def live_batch(key: bytes, seat: bytes, boot: int, readings: list[Values]) -> by
     return seal(key, header, b"".join(plaintext(*it[2:]) for it in readings).ljust(30, b"\0"))
 
 
-def counted(key: bytes, first: int, seat: bytes, boot: int, counter: int, plain: bytes = b"") -> bytes:
-    """A join (0x30), a headroom report (0xB0) or a vote (0xC0). My devices' reports never change their edition."""
-    return seal(key, struct.pack("<B5sIIBB", first, seat, boot, counter, EDITION * (first == 0xB0), 0), plain)
+def counted(key: bytes, first: int, seat: bytes, boot: int, counter: int, plain: bytes = b"", mark: int = 0) -> bytes:
+    """A join (0x30), a headroom report (0xB0), whose `mark` is its edition, or a vote (0xC0), where it is `rests`."""
+    return seal(key, struct.pack("<B5sIIBB", first, seat, boot, counter, mark, 0), plain)
 
 
 def claim(watts: tuple[int, int, int], wh: tuple[int, int], delay_ms: int) -> bytes:
@@ -148,13 +149,13 @@ def is_signed(public_key: bytes, data: bytes) -> bool:
 
 @functools.lru_cache(maxsize=256)  # Many devices get the same bytes, so a process verifies them once.
 def command(signers: frozenset[bytes], data: bytes) -> Command | None:
-    if len(data) < 117 or number(data[1:3]) != 3 or len(data) != 117 + 20 * data[50] + 6 * data[51] + 8 * data[52]:
+    if len(data) < 119 or number(data[1:3]) != 3 or len(data) != 119 + 20 * data[50] + 6 * data[51] + 8 * data[52]:
         return None
     signed = any(is_signed(key, data) for key in signers)
-    limits_at = 53 + 20 * data[50]
+    limits_at = 55 + 20 * data[50]
     counts_at = limits_at + 6 * data[51]
-    lists = ("<QQI", data[53:limits_at]), ("<Hhh", data[limits_at:counts_at]), ("<II", data[counts_at:-64])
-    head = struct.unpack_from("<HHHQQHhhhBBHIBQ", data, 3)
+    lists = ("<QQI", data[55:limits_at]), ("<Hhh", data[limits_at:counts_at]), ("<II", data[counts_at:-64])
+    head = struct.unpack_from("<HHHQQHhhhBBHIBQ3xH", data, 3)
     return Command._make((*head, *(list(struct.iter_unpack(*it)) for it in lists), zlib.crc32(data), signed))
 
 
@@ -165,7 +166,9 @@ def check_vectors() -> None:
     assert reading(telemetry, seat, 3, 4, ms, 49987, 0x4C, -2500).hex().endswith("01b8a72593a0de0e6cb760ec")
     assert counted(control, 0xC0, seat, 3, 2, le(ms // 200, 5) + le(49987, 2)).hex().endswith("76bbce5d23a2fed589")
     assert counted(telemetry, 0x30, seat, 3, 1).hex().endswith("ece1151b4b5bca755ccd9d1f69346229")
-    assert counted(telemetry, 0xB0, seat, 3, 3, struct.pack("<hHH", -400, 3000, 4500)).hex().endswith("6a9e2edd29cdee")
+    assert (
+        counted(telemetry, 0xB0, seat, 3, 3, struct.pack("<hHH", -400, 3000, 4500), 1).hex().endswith("6a9e2edd29cdee")
+    )
     assert fingerprint(4, ms, 49987, 0x4C, -2500) == 2771383237
     two = [(4, ms, 49987, 0x4C, -2500), (4, ms + 200, 49987, 0x4C, 700)]
     assert batch(telemetry, seat, 3, 4, two).hex().endswith("13b8713b343a01f4a4381")
