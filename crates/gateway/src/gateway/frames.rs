@@ -141,7 +141,7 @@ impl Gateway {
                     ledger,
                     worker,
                 };
-                runs.iter().for_each(|run| owned.intake.take(run, context));
+                owned.intake.take_all(runs, context);
             }
         });
         for worker in &mut self.workers[..workers] {

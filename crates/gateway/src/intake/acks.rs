@@ -209,7 +209,11 @@ impl Intake {
 
 #[inline(always)]
 fn summaries([older, newer]: &mut [Table<'_>; 2], note: &Note) -> [Summary; 2] {
-    [older.summary(note.seat, note.first), newer.summary(note.seat, note.first)]
+    // The newer follows the older, and this checks that it is near enough.
+    let place = Summary::default().placed(newer.stretch, note.first).place;
+    let placed =
+        |summary: Option<Summary>, place| summary.map_or_else(Summary::default, |it| Summary { place, ..it });
+    [placed(older.summary(note.seat), place.strict_sub(1)), placed(newer.summary(note.seat), place)]
 }
 
 /// The bit of a slot so many windows after an ack's first, or 0 if that is too far.

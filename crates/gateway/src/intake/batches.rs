@@ -2,7 +2,6 @@
 
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::query::Cause;
-use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{LiveBatch, Reading};
 
 use super::{Context, Intake, LOOK_AHEAD};
@@ -40,14 +39,10 @@ impl Intake {
         unbatched: &mut Unbatched,
     ) {
         let counters = &mut worker.counters;
-        let warm = |intake: &Self, frame| {
-            let seat = LiveBatch::newest_of(frame).seat.index as usize;
-            prefetch_at(&intake.seat_states, seat);
-            intake.headrooms.warm(seat);
-        };
-        frames.iter().take(LOOK_AHEAD).for_each(|frame| warm(self, frame));
         for (index, frame) in frames.iter().enumerate() {
-            frames.get(index + LOOK_AHEAD).into_iter().for_each(|later| warm(self, later));
+            frames
+                .get(index + LOOK_AHEAD)
+                .inspect(|later| self.warm_seat(LiveBatch::newest_of(later).seat.index as usize));
             let (newest, count) = (LiveBatch::newest_of(frame), LiveBatch::count_of(frame) as u64);
             let seat = newest.seat.index as usize;
             let Some(seat_state) = self.seat_states.get_mut(seat) else {

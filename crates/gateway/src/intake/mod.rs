@@ -96,6 +96,17 @@ pub enum Frames<'a> {
 }
 
 impl Frames<'_> {
+    /// That of the first frame, by its clear header.
+    #[inline]
+    fn seat(self) -> usize {
+        let frame = match self {
+            Self::Single(frames) => frames.as_flattened(),
+            Self::Live(frames) => frames.as_flattened(),
+            Self::Batch(frame) => frame,
+        };
+        nordlicht_wire::Kind::Reading.seat(frame).map_or(0, |seat| seat.index as usize)
+    }
+
     /// About how many readings they hold.
     pub fn count(self) -> usize {
         match self {

@@ -9,8 +9,8 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Batch, HEADER, Interval, Key, Kind, MAX_AHEAD_MS, Reading, ReadingHead, Refusal, Rejected, Values,
-    Verdict,
+    Batch, HEADER, Interval, Key, Kind, LiveBatch, MAX_AHEAD_MS, Reading, ReadingHead, Refusal, Rejected,
+    Values, Verdict, WINDOW_MS,
 };
 
 use super::acks::{LiveBit, note};
@@ -81,21 +81,34 @@ impl Intake {
     /// Each step follows pointers that the one before has loaded, so other work should come between them.
     #[inline]
     pub fn warm(&self, step: usize, run: &Run<'_>, ledger: &Ledger) {
-        let Frames::Single(frames) = run.frames else { return };
-        // Links differ in their delay, so neighbouring frames may be in neighbouring slots.
-        let head = Reading::head_of(&frames[0]);
-        let heads = [head.time_ms.saturating_sub(SPREAD_MS), head.time_ms + SPREAD_MS]
-            .map(|time_ms| ReadingHead { time_ms, ..head });
+        let (head, [before_ms, after_ms]) = match run.frames {
+            // Links differ in their delay, so neighbouring frames may be in neighbouring slots.
+            Frames::Single(frames) => (frames[0].head(), [SPREAD_MS; 2]),
+            Frames::Live(frames) => (LiveBatch::newest_of(&frames[0]), [LiveBatch::WAIT_MS, 0]),
+            Frames::Batch(_) => return,
+        };
+        let times_ms = (head.time_ms.saturating_sub(before_ms)..head.time_ms).step_by(WINDOW_MS as usize);
+        let heads = times_ms.chain([head.time_ms + after_ms]).map(|time_ms| ReadingHead { time_ms, ..head });
         match step {
             0 => {
                 ledger.warm_spans();
-                heads.iter().for_each(|head| self.headrooms.warm_window(head.window()));
+                heads.for_each(|head| self.headrooms.warm_window(head.window()));
                 self.sources.last().into_iter().for_each(prefetch);
             }
-            1 => heads.iter().for_each(|head| ledger.warm_entry(head.window())),
+            1 => heads.for_each(|head| ledger.warm_entry(head.window())),
             _ => {
-                heads.iter().for_each(|head| ledger.warm_bits(head.window(), head.slot()));
-                frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_seat(&Reading::head_of(frame)));
+                heads.for_each(|head| ledger.warm_bits(head.window(), head.slot()));
+                match run.frames {
+                    Frames::Single(all) => all
+                        .iter()
+                        .take(LOOK_AHEAD)
+                        .for_each(|it| self.warm_seat(it.head().seat.index as usize)),
+                    Frames::Live(all) => all
+                        .iter()
+                        .take(LOOK_AHEAD)
+                        .for_each(|it| self.warm_seat(LiveBatch::newest_of(it).seat.index as usize)),
+                    Frames::Batch(_) => {}
+                }
                 (0..LOOK_AHEAD)
                     .step_by(4)
                     .for_each(|ahead| prefetch_at(&self.cells, self.cells.len() + ahead));
@@ -104,9 +117,22 @@ impl Intake {
     }
 
     #[inline(always)]
-    fn warm_seat(&self, head: &ReadingHead) {
-        prefetch_at(&self.seat_states, head.seat.index as usize);
-        self.headrooms.warm(head.seat.index as usize);
+    pub(super) fn warm_seat(&self, seat: usize) {
+        prefetch_at(&self.seat_states, seat);
+        self.headrooms.warm(seat);
+    }
+
+    /// Without a concentrator each frame is a run of its own, so this looks ahead as [`Self::take_slot`] does in one.
+    pub fn take_all(&mut self, runs: &[Run<'_>], context: &mut Context<'_>) {
+        for (index, run) in runs.iter().enumerate() {
+            runs.get(index + LOOK_AHEAD).inspect(|later| self.warm_seat(later.frames.seat()));
+            if let Some(seat_state) =
+                runs.get(index + 3).and_then(|it| self.seat_states.get(it.frames.seat()))
+            {
+                prefetch_at(&self.sources, seat_state.source as usize);
+            }
+            self.take(run, context);
+        }
     }
 
     /// Sorts, opens and accepts a run's frames.
@@ -120,10 +146,12 @@ impl Intake {
             Admission::new(context.time, context.time_is_sure, wanted, context.table, context.vouched);
         let taken_before = Ration::taken(&context.worker.counters);
         let (cells_before, sources_before) = (self.cells.len(), self.sources.len());
+        let waiting = self.seat_states.get(run.frames.seat()).filter(|it| it.slots != 0).map(|it| it.source);
+        let known = waiting.filter(|source| self.sources[*source as usize] == run.from);
         let taking = &mut Taking {
             usual_ms: admission.usual_ms(self.all_enrolled_from),
             admission,
-            source: self.source(run.from, run.frames.count() > 1),
+            source: known.unwrap_or_else(|| self.source(run.from, run.frames.count() > 1)),
             sender: Sender::of(run.from),
             is_answered: false,
         };

@@ -328,16 +328,16 @@ pub struct Table<'a> {
 }
 
 impl Table<'_> {
-    /// For an ack whose first window is `first`.
+    /// It has yet to be placed.
     #[inline(always)]
-    pub fn summary(&mut self, seat: SeatId, first: Window) -> Summary {
-        let Some(&fingerprint) = self.sums.get(seat as usize) else { return Summary::default() };
+    pub fn summary(&mut self, seat: SeatId) -> Option<Summary> {
+        let fingerprint = *self.sums.get(seat as usize)?;
         let (group, lane) = (seat as usize / 64 / LANES, seat as usize / 64 % LANES);
         if std::mem::replace(&mut self.group, group) != group {
             load(self.entries, group * LANES, &mut self.bits);
         }
         let bits = self.bits[seat as usize % 32][lane] >> (seat & 32);
-        Summary::from_bits(bits as u32, fingerprint).placed(self.stretch, first)
+        Some(Summary::from_bits(bits as u32, fingerprint))
     }
 }
 
@@ -421,7 +421,7 @@ mod tests {
                     expected.last_slot = row.slot();
                     expected.fingerprint = expected.fingerprint.wrapping_add(print(row));
                 }
-                assert_eq!(table.summary(seat, STRETCH.windows().start), expected);
+                assert_eq!(table.summary(seat).unwrap().placed(STRETCH, STRETCH.windows().start), expected);
             }
         }
     }

@@ -177,23 +177,29 @@ impl AckQueue {
 
     /// False if there was nothing to send.
     pub fn send_some(&mut self, replies: &mut impl Replies, counters: &mut Counters) -> bool {
-        let Some(receipts) = self.queue.front_mut() else { return false };
-        let mut left = if receipts.are_bundled() { Self::BUNDLED_BURST } else { Self::DIRECT_BURST };
-        let Acks { drafts, keys, runs } = &mut receipts.acks;
-        while let Some((source, run)) = runs.get_mut(self.sent).filter(|_| left > 0) {
-            let count = run.len().min(left);
-            let frames = &mut drafts[run.start..][..count];
-            frames.iter_mut().zip(&keys[run.start..]).for_each(|(frame, key)| Ack::seal_draft(frame, key));
-            replies.acknowledge(receipts.sources[*source as usize], frames);
-            (run.start, left) = (run.start + count, left - count);
-            self.sent += usize::from(run.start == run.end);
+        // A burst goes on with the next feeder's acks, since most commits ack only a few seats.
+        let (mut left, has_any) = (Self::BUNDLED_BURST, !self.queue.is_empty());
+        while let Some(receipts) = self.queue.front_mut().filter(|_| left > 0) {
+            let weight = if receipts.are_bundled() { 1 } else { Self::BUNDLED_BURST / Self::DIRECT_BURST };
+            let Acks { drafts, keys, runs } = &mut receipts.acks;
+            while let Some((source, run)) = runs.get_mut(self.sent).filter(|_| left > 0) {
+                let count = run.len().min(Self::BUNDLED_BURST / weight);
+                let frames = &mut drafts[run.start..][..count];
+                frames
+                    .iter_mut()
+                    .zip(&keys[run.start..])
+                    .for_each(|(frame, key)| Ack::seal_draft(frame, key));
+                replies.acknowledge(receipts.sources[*source as usize], frames);
+                (run.start, left) = (run.start + count, left.saturating_sub(count * weight));
+                self.sent += usize::from(run.start == run.end);
+            }
+            if self.sent == runs.len() {
+                counters.readings_acked += receipts.named;
+                self.queue.pop_front();
+                self.sent = 0;
+            }
         }
-        if self.sent == runs.len() {
-            counters.readings_acked += receipts.named;
-            self.queue.pop_front();
-            self.sent = 0;
-        }
-        true
+        has_any
     }
 }
 
