@@ -86,12 +86,14 @@ struct Region {
     changes: (Mono, f32),
     /// As of the last command.
     first_copies: usize,
+    absent: usize,
 }
 
 impl Region {
-    /// A change is a step if it is over half of those just before it together.
-    fn weigh(&mut self, now: Mono, head: &CommandHead, purpose: Purpose) -> News {
-        let last = self.last;
+    /// A change is a step if it is over half of those just before it together. So is the first without some partner, whose
+    /// listeners have missed the last few.
+    fn weigh(&mut self, now: Mono, head: &CommandHead, purpose: Purpose, absent: usize) -> News {
+        let (last, has_lost_partner) = (self.last, absent > std::mem::replace(&mut self.absent, absent));
         if purpose != Purpose::Change {
             return News::Renewal;
         }
@@ -104,7 +106,7 @@ impl Region {
         let recent =
             self.changes.1 * RECENT.saturating_sub(now.since(self.changes.0)).div_duration_f32(RECENT);
         self.changes = (now, recent + size);
-        if 2.0 * size > recent { News::Step } else { News::Correction }
+        if 2.0 * size > recent || has_lost_partner { News::Step } else { News::Correction }
     }
 }
 
@@ -165,7 +167,7 @@ impl Dispatch {
         let region = &mut self.regions[usize::from(job.head.region)];
         // The parts of a split command say the same.
         if job.head.first_feeder == 0 || job.head.fence.seq != region.last.fence.seq + 1 {
-            region.news = region.weigh(now, &job.head, purpose);
+            region.news = region.weigh(now, &job.head, purpose, absent.len());
         }
         (region.last, region.first_copies) = (job.head, 0);
         let news = region.news;

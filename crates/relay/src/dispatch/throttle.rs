@@ -49,9 +49,14 @@ impl Throttle {
         self.copies.spend(now, self.gap(news) * copies as u32);
     }
 
-    /// All but steps go at half the pace, so that they build no queue further on for a step to wait in.
+    /// All but steps go at half the pace, so that they build no queue further on for a step to wait in. A small relay
+    /// doesn't slow down for a ramp, so it has time for the second copies.
     fn gap(&self, news: News) -> Duration {
-        let gap = (FIRST_COPIES / self.first_copies.max(1) as u32).min(LONGEST_GAP);
-        if news == News::Step { gap } else { 2 * gap }
+        let needed = FIRST_COPIES / self.first_copies.max(1) as u32;
+        match news {
+            News::Step => needed.min(LONGEST_GAP),
+            News::Correction => (2 * needed).min(LONGEST_GAP),
+            News::Renewal => 2 * needed.min(LONGEST_GAP),
+        }
     }
 }

@@ -7,6 +7,7 @@ use nordlicht_relay::Group;
 use super::*;
 
 const PARTNER: u16 = 1;
+const NEVER: u64 = u64::MAX;
 
 /// A tenth are mobile, 35% on cable and the rest on fibre.
 fn way_down_ms(port: u16) -> u64 {
@@ -22,7 +23,7 @@ type Change = (u64, u16, i16);
 
 /// Sends to so many listeners in each region, as fast as the dispatch allows. Returns for each port when its copies left,
 /// in µs, and their activations.
-fn play(regions: u16, each: u16, absent: &[u16], changes: &[Change]) -> Vec<Vec<(u64, i16)>> {
+fn play(regions: u16, each: u16, alone_from_ms: u64, changes: &[Change]) -> Vec<Vec<(u64, i16)>> {
     let mut dispatch = Dispatch::new(BOOT);
     for region in 0..regions {
         let shared = |port| Listener {
@@ -39,7 +40,12 @@ fn play(regions: u16, each: u16, absent: &[u16], changes: &[Change]) -> Vec<Vec<
         let now = at(0) + Duration::from_micros(us);
         for (seq, &(_, region, activation)) in (1..).zip(changes).filter(|(_, it)| it.0 * 1000 == us) {
             let signed = activating(activation, region, Fence { epoch: Epoch(1), seq }, now);
-            dispatch.push(now, signed, Purpose::Change, absent);
+            dispatch.push(
+                now,
+                signed,
+                Purpose::Change,
+                (us / 1000 >= alone_from_ms).then_some(PARTNER).as_slice(),
+            );
         }
         while let Some(batch) = dispatch.next_batch(now) {
             let activation = Command::parse(&batch.signed).unwrap().head.activation();
@@ -67,13 +73,13 @@ fn ramp(regions: u16) -> Vec<Change> {
 
 #[test]
 fn a_step_is_spread_over_its_deadline_and_overruns_no_interface_that_could_meet_it() {
-    assert!(play(1, 700, &[], &[(0, 0, 500)]).iter().all(|copies| copies[..] == [(0, 500)]));
-    let alone = (12_000, &[PARTNER][..], 2000, 24);
-    for (listeners, absent, interface_ns, all_ms) in
-        [(5000, &[][..], 4000, 48), (20_000, &[], 2400, 48), (60_000, &[], 800, 48), alone]
+    assert!(play(1, 700, NEVER, &[(0, 0, 500)]).iter().all(|copies| copies[..] == [(0, 500)]));
+    let alone = (12_000, 0, 2000, 24);
+    for (listeners, alone_from_ms, interface_ns, all_ms) in
+        [(5000, NEVER, 4000, 48), (20_000, NEVER, 2400, 48), (60_000, NEVER, 800, 48), alone]
     {
         let mut left_us =
-            Vec::from_iter(play(1, listeners, absent, &[(0, 0, 500)]).concat().iter().map(|it| it.0));
+            Vec::from_iter(play(1, listeners, alone_from_ms, &[(0, 0, 500)]).concat().iter().map(|it| it.0));
         left_us.sort_unstable();
         assert_eq!(left_us.len(), usize::from(listeners));
         assert!(left_us[left_us.len() / 2] <= 24_000 && left_us[left_us.len() - 1] <= all_ms * 1000);
@@ -87,30 +93,45 @@ fn a_step_is_spread_over_its_deadline_and_overruns_no_interface_that_could_meet_
 
 #[test]
 fn a_steps_copies_go_to_slow_links_first_and_no_correction_starves_the_second_ones() {
-    let [first, second] = reached_ms(&play(1, 40_000, &[], &[(0, 0, -533)]), |_| true);
+    let [first, second] = reached_ms(&play(1, 40_000, NEVER, &[(0, 0, -533)]), |_| true);
     assert!(first <= 35 && second <= 53, "{first}, {second}");
-    let corrected = play(1, 40_000, &[], &[(0, 0, -533), (20, 0, -561), (40, 0, -500), (80, 0, -500)]);
+    let corrected = play(1, 40_000, NEVER, &[(0, 0, -533), (20, 0, -561), (40, 0, -500), (80, 0, -500)]);
     let [first, second] = reached_ms(&corrected, |_| true);
     assert!(first <= 35 && second <= 56, "{first}, {second}");
     assert!(corrected.iter().all(|copies| copies.last().unwrap().1 == -500));
 }
 
+/// How old a ramp's command gets at a device before the next arrives, of those that leave from then on.
+fn oldest_ms(port: u16, copies: &[(u64, i16)], from_ms: u64) -> u64 {
+    let pairs = copies.windows(2).map(|pair| (pair[1].0 / 1000, 2 * pair[0].1 as u64));
+    let ages = pairs.filter(|(ms, _)| (from_ms..2000).contains(ms)).map(|(ms, signed_ms)| ms - signed_ms);
+    ages.max().unwrap() + way_down_ms(port)
+}
+
 #[test]
-fn direct_devices_keep_up_with_a_swing() {
-    for each in [4000, 20_000] {
-        for (port, copies) in (0..).zip(play(3, each, &[], &ramp(3))) {
-            // How old its command is when the next one arrives.
-            let ages = copies.windows(2).map(|pair| (pair[1].0 / 1000, 2 * pair[0].1 as u64));
-            let ages = ages.filter(|(ms, _)| (200..2000).contains(ms)).map(|(ms, signed_ms)| ms - signed_ms);
-            let oldest_ms = ages.max().unwrap() + way_down_ms(port);
-            assert!(oldest_ms <= if is_first(port) { 85 } else { 1100 }, "{each}, {port}: {oldest_ms} ms");
+fn direct_devices_keep_up_with_a_swing_and_at_a_small_relay_do_so_without_their_first_one() {
+    for (each, second_ms) in [(2000, 85), (4000, 1100), (20_000, 1100)] {
+        for (port, copies) in (0..).zip(play(3, each, NEVER, &ramp(3))) {
+            let oldest_ms = oldest_ms(port, &copies, 200);
+            assert!(
+                oldest_ms <= if is_first(port) { 85 } else { second_ms },
+                "{each}, {port}: {oldest_ms} ms"
+            );
         }
     }
 }
 
 #[test]
+fn the_listeners_of_a_partner_that_dies_in_a_swing_are_caught_up_like_a_step() {
+    let sent = play(1, 40_000, 1000, &ramp(1));
+    let reached_ms = reached_ms(&sent, |activation| activation >= 500);
+    assert!(reached_ms.iter().all(|ms| *ms <= 1040), "{reached_ms:?}");
+    assert!((0..).zip(&sent).all(|(port, copies)| oldest_ms(port, copies, 1040) <= 85));
+}
+
+#[test]
 fn a_step_in_a_swing_waits_only_for_those_that_would_be_later_still() {
-    let sent = play(1, 40_000, &[], &[ramp(1), vec![(1990, 0, -1000)]].concat());
+    let sent = play(1, 40_000, NEVER, &[ramp(1), vec![(1990, 0, -1000)]].concat());
     let [first, second] = reached_ms(&sent, |activation| activation < 0).map(|ms| ms - 1990);
     assert!(first <= 50 && second <= 60, "{first}, {second}");
 }
