@@ -165,8 +165,9 @@ impl Dispatch {
             }
         }
         let region = &mut self.regions[usize::from(job.head.region)];
-        // The parts of a split command say the same.
-        if job.head.first_feeder == 0 || job.head.fence.seq != region.last.fence.seq + 1 {
+        // The parts of a split command come in the order of their feeders, and say the same.
+        let (head, last) = (&job.head, &region.last);
+        if head.first_feeder <= last.last_feeder || head.activation() != last.activation() {
             region.news = region.weigh(now, &job.head, purpose, absent.len());
         }
         (region.last, region.first_copies) = (job.head, 0);

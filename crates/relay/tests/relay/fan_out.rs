@@ -136,6 +136,29 @@ fn a_step_in_a_swing_waits_only_for_those_that_would_be_later_still() {
     assert!(first <= 50 && second <= 60, "{first}, {second}");
 }
 
+#[test]
+fn every_part_of_a_split_step_goes_at_a_steps_pace() {
+    let mut dispatch = Dispatch::new(BOOT);
+    let all = (0..40_000).map(|port| Listener { feeder: 1 + port / 20_000 * 2, ..listener(port, 10) });
+    dispatch.set_deliveries(0, all.collect());
+    for feeder in [1, 3] {
+        let whole = Command::parse(&activating(500, 0, Fence { epoch: Epoch(1), seq: feeder.into() }, at(0)))
+            .unwrap()
+            .head;
+        let (head, key) = (
+            CommandHead { first_feeder: feeder, last_feeder: feeder, ..whole },
+            SigningKey::from_bytes(&[1; 32]),
+        );
+        let signed =
+            Bytes::copy_from_slice(Command::sign(&head, &[], &[], &[], &key, &mut [0; MAX_DATAGRAM]));
+        dispatch.push(at(0), signed, Purpose::Change, &[]);
+    }
+    for us in (0..=24_000).step_by(100) {
+        while dispatch.next_batch(at(0) + Duration::from_micros(us)).is_some() {}
+    }
+    assert_eq!(dispatch.backlog(), 0);
+}
+
 /// A relay, and 40 direct devices that have greeted it.
 struct Served {
     reception: Reception,
