@@ -44,6 +44,7 @@ class Background:
             "feeders": feeders,
             "mix": [0.25, 0.2, 0.2, 0.35],
             "battery_wh": 9000.0,
+            "batches": False,
         }
         fleet |= {"meters": [[1.0, meter]], "ids": "consecutive", "duplicate": 0.0, "reorder": 0.0}
         swing = {"at": 1.0, "until": 5.0, "zones": [REGIONS - 1], "shape": {"swing": {"hz": -0.2, "period_s": 4.0}}}
