@@ -34,4 +34,9 @@ before the new ones knew their ranks.
 
 ## What it can't do
 
-A thief who can reach a device can give it false relays, and answer its hellos from then on. It never hears the list until it restarts. The same has always held for the command key.
+A thief who can reach a device can give it false relays, and answer its hellos from then on. It never hears the list until it restarts, or for good if the thief is on its path. The same has always held for the command key.
+
+## What a second reader found
+
+The derivation held, and two mistakes of an operator did not. The spares' secret was at first drawn at random by the first `init` of 0.5. After a restore of 0.4's `admin/`, `init` drew another without a word, and the next
+rotation would have sent every device to keys that no server had. It now follows from the root key, which 0.4 has already, and there is nothing new to back up. And a 17th rotation went through, and shut the fleet out. It is now refused.

@@ -38,6 +38,11 @@ pub enum Command {
         keys: Rotated,
         #[arg(long)]
         dir: PathBuf,
+        // Gains more than 16 rotations of the devices' keys; nothing to measure. Off, since a device whose spares are
+        // used up would be shut out. Turn it on once all have been flashed again. See journal/spare-keys.md.
+        /// Every device has been flashed within the last 15 rotations of the devices' keys
+        #[arg(long)]
+        reflashed: bool,
     },
     /// Print what a factory flashes into devices, one line of JSON for each.
     DeviceKeys {
@@ -110,7 +115,15 @@ impl Command {
                     println!("{}: {}", file.display(), check(&file, devices)?);
                 }
             }
-            Self::Rotate { keys, dir } => println!("{}", rotate(keys, &dir)?),
+            Self::Rotate { keys, dir, reflashed } => {
+                anyhow::ensure!(
+                    reflashed
+                        || !matches!(keys, Rotated::Devices)
+                        || !ClusterDir::open(&dir)?.has_used_up_spares(),
+                    "a device has keys for 16 rotations; flash the oldest again, and give --reflashed"
+                );
+                println!("{}", rotate(keys, &dir)?)
+            }
             Self::DeviceKeys { dir, ids } => print_device_keys(&ClusterDir::open(&dir)?, &ids)?,
         }
         Ok(ExitCode::SUCCESS)

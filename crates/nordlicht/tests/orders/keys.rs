@@ -117,3 +117,14 @@ fn sighup_takes_up_link_keys_names_what_needs_a_restart_and_survives_a_bad_file(
     std::fs::write(cluster.path("admin/keys.toml"), keys).unwrap();
     assert!(cluster.refused("init cluster.toml").contains("would lock the devices out"));
 }
+
+#[test]
+fn a_rotation_beyond_the_flashed_keys_is_refused() {
+    let cluster = Cluster::new(&spec());
+    let flashed = cluster.run("device-keys 7");
+    (0..3 * 16).for_each(|_| _ = ClusterDir::rotate_devices(&cluster.dir.path).unwrap());
+    let now: serde_json::Value = serde_json::from_str(&cluster.run("device-keys 7")).unwrap();
+    assert!(now["generation"] == 16 && flashed.contains(now["control_key"].as_str().unwrap()));
+    assert!(cluster.refused("rotate devices").contains("keys for 16 rotations"));
+    assert!(cluster.run("rotate devices --reflashed").contains("Step 1 of 3"));
+}

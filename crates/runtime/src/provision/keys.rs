@@ -24,8 +24,6 @@ pub struct RootKeys {
     /// The master keys of generation 0.
     telemetry: Key32,
     control: Key32,
-    /// Gives those of all later generations. A folder made by 0.4 has none until it is next written.
-    spares: Option<Key32>,
     /// The last step of a rotation of the devices' keys, until that has ended.
     devices_step: Option<RotationStep>,
     pub command: Key32,
@@ -117,7 +115,6 @@ impl RootKeys {
             former_api_authorities: Vec::new(),
             telemetry: Key32::random(),
             control: Key32::random(),
-            spares: None,
             devices_step: None,
             command: Key32::random(),
             token: Key32::random(),
@@ -133,7 +130,6 @@ impl RootKeys {
     /// Notes the nodes that are new, and certifies the aggregators whose names are.
     pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
         self.list_keys();
-        self.spares.get_or_insert_with(Key32::random);
         if spec.archive.is_some() {
             let variables = ArchiveKey::VARIABLES;
             let key = ArchiveKey::in_environment(variables)?.or(self.archive.take());
@@ -202,7 +198,10 @@ impl RootKeys {
     }
 
     pub fn rotate_devices(&mut self) -> Result<RotationStep> {
-        ensure!(self.spares.is_some(), "no device has spare keys yet; run `nordlicht init`, and flash them");
+        ensure!(
+            self.spares().is_some(),
+            "no device has spare keys yet; run `nordlicht init`, and flash them"
+        );
         let next = self.generation().checked_add(1).context("the devices' keys can't be rotated again");
         let step = match self.devices_step {
             None => next.map(|_| RotationStep::Accept)?,
@@ -216,6 +215,19 @@ impl RootKeys {
         Ok(step)
     }
 
+    /// The secret of all later master keys. It follows from the root key that devices trust, so every backup that fits
+    /// the fleet gives the same.
+    fn spares(&self) -> Option<Key32> {
+        Some(Key32(blake3::derive_key("nordlicht spare keys", &self.key_list.as_ref()?.root.0)))
+    }
+
+    /// Whether a rotation is to begin for which the first devices have no keys.
+    pub fn has_used_up_spares(&self) -> bool {
+        self.devices_step.is_none()
+            && self.generation() >= SPARE_GENERATIONS
+            && !self.unfinished.contains_key("devices")
+    }
+
     /// The one that devices are told to use.
     pub fn generation(&self) -> u8 {
         self.key_list.as_ref().map_or(0, |list| KeyList::generation(list.number))
@@ -223,7 +235,7 @@ impl RootKeys {
 
     /// The telemetry and control master keys. Those of one generation tell nothing about another's.
     pub fn masters(&self, generation: u8) -> [Key32; 2] {
-        match self.spares.filter(|_| generation > 0) {
+        match self.spares().filter(|_| generation > 0) {
             Some(spares) => {
                 ["telemetry", "control"].map(|role| spares.derive(format_args!("{role} {generation}")))
             }
@@ -232,7 +244,7 @@ impl RootKeys {
     }
 
     pub fn factory_keys(&self) -> Option<FactoryKeys> {
-        let ((root, list), first) = (self.spares.and(self.signed_list())?, self.generation());
+        let ((root, list), first) = (self.spares().and(self.signed_list())?, self.generation());
         let generations = first..=first.saturating_add(SPARE_GENERATIONS);
         let masters = generations.map(|it| self.masters(it).map(|key| MasterKey(key.0))).collect();
         Some(FactoryKeys { root, list, masters })
@@ -256,7 +268,7 @@ impl RootKeys {
 
     /// The tunnels' authority in PEM, and their certificate.
     pub fn tunnel_tls(&self) -> Result<(String, ApiTls)> {
-        let root = self.spares.context("run `nordlicht init` again first")?.derive(format_args!("tunnels"));
+        let root = self.spares().context("run `nordlicht init` again first")?.derive(format_args!("tunnels"));
         let authority = LinkAuthority::named("Nordlicht tunnel authority", &root)?;
         Ok((authority.pem(), authority.certify_tunnel()?))
     }

@@ -232,6 +232,10 @@ impl ClusterDir {
         self.keys.command.signing_key().verifying_key()
     }
 
+    pub fn has_used_up_spares(&self) -> bool {
+        self.keys.has_used_up_spares()
+    }
+
     pub fn factory_keys(&self) -> Result<FactoryKeys> {
         let advice = "this cluster lacks keys that devices need; run `nordlicht init` again first";
         self.keys.factory_keys().context(advice)
