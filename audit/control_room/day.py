@@ -1,5 +1,6 @@
 """A control room's day, as docs/products.md walks through it. Each region has 20 batteries of 3 kW and 10 kWh."""
 
+import csv
 import http.client
 import signal
 import subprocess
@@ -89,6 +90,12 @@ class Day(Room):
         self.assertEqual(wait_for("the audit log", lambda: self.cluster.cli("audit")).count("stream"), 1)
         self.cluster.order("schedule", "clear", "0")
         self.expect_kw(60)
+
+        out = self.cluster.folder / "products.csv"
+        self.cluster.cli("export", "products", "--from", "-10m", "--to", "-1s", "--out", str(out), "--allow-missing")
+        rows = list(csv.DictReader(out.read_text().splitlines()))
+        self.assertEqual({float(row["committed_mw"]) for row in rows if row["product"] == "fcr_n"}, {0.01})
+        self.assertGreater(sum(float(row["asked_up_mwh"]) for row in rows if row["product"] == "ffr"), 0.012 * 5 / 3600)
 
     def test_setpoints_that_were_held_up_replace_no_newer_one(self) -> None:
         self.set_grid(50)

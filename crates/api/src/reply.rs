@@ -645,6 +645,9 @@ pub struct Command {
     pub limits: Vec<FeederOrder>,
     /// The part of `activation` that serves a dispatch.
     pub dispatch: f64,
+    /// What each product had committed, and was asked.
+    #[serde(default)]
+    pub products: Vec<ActiveProduct>,
 }
 
 /// The activation that a limited feeder's devices were given.

@@ -15,7 +15,7 @@ use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
 use crate::table::{self, Table};
-use crate::{commands, history, prequalify, readings, report};
+use crate::{commands, history, prequalify, products, readings, report};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -45,6 +45,8 @@ pub enum Export {
     },
     /// The commands that the controllers signed
     Commands(Options),
+    /// What each product had committed and was asked, by the quarter of an hour
+    Products(Options),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -91,6 +93,13 @@ impl Command {
                 options.export("windows", table, step, |client, selection, output, bar| {
                     history::windows(client, selection, (scope, step), output, bar)
                 })
+            }
+            Export::Products(options) => {
+                ensure!(
+                    options.feeder.is_empty(),
+                    "products are sold by regions; give --region, not --feeder"
+                );
+                options.export("quarters", products::COLUMNS, Step::Minute, products::export)
             }
             Export::Commands(options) => {
                 options.export("commands", table::COMMANDS, Step::Window, commands::export)

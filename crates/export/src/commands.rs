@@ -22,12 +22,24 @@ pub fn export(
     output: &Output<Command>,
     bar: &ProgressBar,
 ) -> Result<Vec<String>> {
+    let mut batch = output.batch();
+    let warnings = each_command(client, selection, bar, |command| batch.push(command))?;
+    batch.flush().map(|()| warnings)
+}
+
+/// In the order of time. Returns its warnings.
+pub fn each_command(
+    client: &Client,
+    selection: &Selection,
+    bar: &ProgressBar,
+    mut take: impl FnMut(Command) -> Result<()>,
+) -> Result<Vec<String>> {
     let addressed = |command: &Command| {
         let mut feeders =
             selection.feeders.iter().filter(|&&feeder| selection.region_of(feeder) == command.region);
         feeders.any(|feeder| (command.first_feeder..=command.last_feeder).contains(feeder))
     };
-    let (mut batch, mut gaps, regions) = (output.batch(), Vec::new(), selection.regions());
+    let (mut gaps, regions) = (Vec::new(), selection.regions());
     each_page(selection, bar, |from| {
         let page = retry(|_| {
             let page = client.command_pages_of(&regions, from..selection.windows.end).next();
@@ -38,7 +50,7 @@ pub fn export(
             Ok(page)
         })?;
         for command in page.commands.into_iter().filter(addressed) {
-            batch.push(command)?;
+            take(command)?;
         }
         gaps.extend(page.gaps.into_iter().map(|[start, end]| (start, end)));
         Ok(page.next)
@@ -52,7 +64,6 @@ pub fn export(
             span(start..end)
         );
     }
-    batch.flush()?;
     let warning = |&(start, end): &(u64, u64)| {
         let what = "commands may be missing where the cluster was off or a controller died";
         format!("warning: {what}. Gaps: {}, the last {}", gaps.len(), span(start..end))

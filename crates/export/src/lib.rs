@@ -12,6 +12,7 @@ mod output;
 mod parquet;
 mod partial;
 mod prequalify;
+mod products;
 mod readings;
 mod report;
 mod retry;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_api::reply::{Basis, Command, FeederOrder, Step, activation};
+use nordlicht_api::reply::{ActiveProduct, Basis, Command, FeederOrder, Step, activation};
 use nordlicht_core::message::control::Issued;
 use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_core::products::Activated;
@@ -89,6 +89,11 @@ impl Logged {
 
     pub fn to_reply(&self) -> Command {
         let order = |&(feeder, told): &(FeederId, i16)| FeederOrder { feeder, activation: activation(told) };
+        let active = |&Activated { product, committed_w, asked_w }| ActiveProduct {
+            product,
+            committed_w,
+            asked_w: Some(asked_w),
+        };
         Command {
             time: self.time_ms,
             region: self.region,
@@ -104,6 +109,7 @@ impl Logged {
             limited_feeders: self.limited_feeders,
             limits: self.limits.iter().map(order).collect(),
             dispatch: activation(self.dispatch),
+            products: self.products.iter().map(active).collect(),
         }
     }
 }
