@@ -15,6 +15,9 @@ impl<const STEP: Micros> Default for Histogram<STEP> {
 
 #[inline(always)]
 fn bar(wait: Micros) -> usize {
+    if let Ok(exact) = u8::try_from(wait) {
+        return exact.into();
+    }
     let wait = wait.clamp(0, u32::MAX.into()) as u32;
     let dropped = (wait | 1).ilog2().saturating_sub(PRECISION_BITS);
     ((dropped << PRECISION_BITS) + (wait >> dropped)) as usize

@@ -1,6 +1,6 @@
 //! One device's link: its delay and loss, and the faults that are on it.
 
-use std::num::{NonZeroU8, NonZeroU16};
+use std::num::NonZeroU16;
 
 use fastrand::Rng;
 use nordlicht_scenario::{Fleet, Link};
@@ -27,14 +27,16 @@ pub const NO_CONCENTRATOR: u16 = u16::MAX;
 const NO_SERVER: u16 = u16::MAX;
 
 const UNHEARD: u8 = u8::MAX;
+/// Enough for the time between two visits to a device.
+const TICK_BITS: u32 = 9;
 
 /// Commands that only renew the last, and wait like the acks in a mailbox. There is room for a refinement and its repeat.
 #[derive(Default)]
 pub struct Renewals {
     /// The low bits of its id, and its arrival.
     first: Option<(NonZeroU16, ShortTick)>,
-    /// The same, less those of the first.
-    second: Option<(NonZeroU8, u8)>,
+    /// The same, less those of the first. The arrival has the low [`TICK_BITS`].
+    second: Option<NonZeroU16>,
 }
 
 impl Renewals {
@@ -46,8 +48,10 @@ impl Renewals {
             return true;
         };
         let beyond = || {
-            let ids = u8::try_from(id.get().checked_sub(first_id.get())?).ok()?;
-            Some((NonZeroU8::new(ids)?, u8::try_from(arrives - first_arrives.passed(arrives)?).ok()?))
+            let ids = id.get().checked_sub(first_id.get())?.checked_mul(1 << TICK_BITS)?;
+            let ticks =
+                Some(arrives - first_arrives.passed(arrives)?).filter(|ticks| ticks >> TICK_BITS == 0)?;
+            Some(NonZeroU16::new(ids)? | ticks as u16)
         };
         self.second.is_none() && {
             self.second = beyond();
@@ -71,8 +75,9 @@ impl Renewals {
     #[inline(always)]
     pub fn pop(&mut self, now: Tick) -> Option<(Tick, NonZeroU16)> {
         let (id, arrives) = self.first.map(|(id, arrives)| (id, arrives.near(now)))?;
-        let whole = |(ids, ticks): (NonZeroU8, u8)| {
-            (id.saturating_add(ids.get().into()), ShortTick::of(arrives + Tick::from(ticks)))
+        let whole = |second: NonZeroU16| {
+            let (ids, ticks) = (second.get() >> TICK_BITS, second.get() % (1 << TICK_BITS));
+            (id.saturating_add(ids), ShortTick::of(arrives + Tick::from(ticks)))
         };
         self.first = self.second.take().map(whole);
         Some((arrives, id))
@@ -200,17 +205,16 @@ impl Trips {
         sent_us: u64,
         mut arrive: impl FnMut(Tick),
     ) -> Option<u64> {
-        let (first, second) = if self.duplicate | self.reorder == 0 {
-            (self.queue(link, last, sent_us)?, None)
-        } else {
-            self.queue_disorderly(link, last, sent_us)?
-        };
-        let (mut next, mut second) = (Some(first.0), second);
-        while let Some(tick) = next {
+        if self.duplicate | self.reorder == 0 {
+            let (tick, arrives_us) = self.queue(link, last, sent_us)?;
             arrive(tick);
-            next = second.take();
+            return Some(arrives_us);
         }
-        Some(first.1)
+        let ((first, arrives_us), second) = self.queue_disorderly(link, last, sent_us)?;
+        for tick in [Some(first), second].into_iter().flatten() {
+            arrive(tick);
+        }
+        Some(arrives_us)
     }
 
     #[inline(always)]
@@ -223,7 +227,7 @@ impl Trips {
     }
 
     /// As [`Self::queue`], with the tick of a second copy if there is one.
-    #[inline(never)]
+    #[cold]
     fn queue_disorderly(
         &mut self,
         link: Link,
@@ -268,12 +272,12 @@ mod tests {
     fn two_renewals_wait_in_their_order() {
         let (mut renewals, id, at) = (Renewals::default(), |id| NonZeroU16::new(id).unwrap(), (1 << 16) - 5);
         assert!(renewals.put(id(7), at));
-        for (unfit, arrives) in [(7, at + 1), (9, at - 1), (9, at + 256), (300, at)] {
+        for (unfit, arrives) in [(7, at + 1), (9, at - 1), (9, at + 512), (135, at)] {
             assert!(!renewals.put(id(unfit), arrives));
         }
-        assert!(renewals.put(id(9), at + 80) && !renewals.put(id(10), at + 90));
+        assert!(renewals.put(id(9), at + 380) && !renewals.put(id(10), at + 90));
         let taken = [at - 1, at, at + 79, at + 400, at + 400].map(|now| renewals.take(now));
-        assert_eq!(taken, [None, Some((at, id(7))), None, Some((at + 80, id(9))), None]);
+        assert_eq!(taken, [None, Some((at, id(7))), None, Some((at + 380, id(9))), None]);
     }
 
     #[test]

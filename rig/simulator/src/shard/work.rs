@@ -40,6 +40,9 @@ fn fetch(homes: &[Home], world: &World, index: usize, footprint: Footprint) {
         if footprint == Footprint::Command { COMMAND_BYTES } else { 0..size_of::<Home>() },
     );
     prefetch_at(&world.network.lines, index);
+    if footprint == Footprint::Command {
+        world.network.naps.prefetch(index);
+    }
     if let Some(recorder) = &world.recorder {
         prefetch_at(recorder.states(), index);
         if footprint == Footprint::Command {
