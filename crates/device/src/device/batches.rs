@@ -41,6 +41,13 @@ impl Gist {
 }
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
+    /// What it reads of its [`Contacts`] all the time while it batches, for a host of many devices to prefetch.
+    #[inline(always)]
+    pub fn batching_contacts(&self) -> Option<(&impl Sized, &impl Sized, &impl Sized)> {
+        let Contacts { last_batched, claim, owner, .. } = self.contacts();
+        self.batcher.is_on.then_some((last_batched, &claim.meter, owner))
+    }
+
     #[inline(always)]
     pub(super) fn set_batches(&mut self, is_allowed: bool) {
         // Controllers time a slower meter's silence by its last reading.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision, Stop};
 use nordlicht_record::{Outcome, Recorder};
-use nordlicht_runtime::prefetch_all;
+use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_scenario::{Draws, Gaussian, Zone};
 use nordlicht_wire::{Claim, Class, DeviceId, Key, Reading};
 
@@ -380,8 +380,13 @@ impl Home {
 
     /// A second step of prefetching, for when the home itself has been fetched.
     #[inline]
-    pub fn prefetch_backlog(&self, line: &Line) {
+    pub fn prefetch_outlying(&self, line: &Line) {
         self.device.backlog().prefetch(|| if line.mailbox.is_empty() { 0 } else { 32 });
+        if let Some((last, meter, gateway)) = self.device.batching_contacts() {
+            prefetch(last);
+            prefetch(meter);
+            prefetch(gateway);
+        }
     }
 
     /// Whether a command that changes its order would touch its appliance.

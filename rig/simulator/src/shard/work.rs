@@ -64,7 +64,7 @@ fn fetch_more(
     let (home, line) = (&homes[index as usize], &network.lines[index as usize]);
     if footprint != Footprint::Command {
         network.letters.prefetch(&line.mailbox);
-        home.prefetch_backlog(line);
+        home.prefetch_outlying(line);
     } else if network.nap_over(index, now_us).is_some() {
         network.letters.prefetch(&line.mailbox);
         prefetch_bytes(home, 0..size_of::<Home>());
