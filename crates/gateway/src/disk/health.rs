@@ -14,6 +14,8 @@ pub struct DiskHealth {
     beats: u32,
     is_looking: bool,
     has_failed: bool,
+    /// As the operator was last told.
+    pub trouble: Option<Trouble>,
 }
 
 impl DiskHealth {

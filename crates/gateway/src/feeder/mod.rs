@@ -50,7 +50,7 @@ pub struct Follower {
 /// old copy, while each reading also earns a route. Two owners at once are harmless, since both only add to a set.
 struct Handover {
     owned: Box<Owned>,
-    since_tick: u64,
+    since_beat: u64,
 }
 
 impl Role {
@@ -87,18 +87,18 @@ impl Role {
         }
     }
 
-    /// The tick on which its handover began.
+    /// The beat on which its handover began.
     #[inline]
     pub fn handing_over_since(&self) -> Option<u64> {
         let (Self::Copy(it) | Self::Former(it)) = self else { return None };
-        Some(it.handover.as_ref()?.since_tick)
+        Some(it.handover.as_ref()?.since_beat)
     }
 
     /// Takes the part that `placement` gives gateway `me`. An intake stays open, and `open` makes one if there is none.
-    fn place(&mut self, me: u16, placement: Placement, tick: u64, open: impl FnOnce() -> Owned) {
+    fn place(&mut self, me: u16, placement: Placement, beat: u64, open: impl FnOnce() -> Owned) {
         let handover = match std::mem::take(self) {
             Self::Unplaced => None,
-            Self::Owner(owned) => Some(Handover { owned, since_tick: tick }),
+            Self::Owner(owned) => Some(Handover { owned, since_beat: beat }),
             Self::Copy(it) | Self::Former(it) => it.handover,
         };
         *self = if placement.owner == me {
@@ -172,7 +172,7 @@ pub struct Feeders {
     all: Vec<Feeder>,
     /// Those that may not be blank, in order. So no regular work grows with the other gateways' feeders.
     listed: Vec<FeederId>,
-    /// Those whose role is [`Role::taking`], in order. They are a small share, and are visited several times a tick.
+    /// Those whose role is [`Role::taking`], in order. They are a small share, and are visited several times a beat.
     taking: Vec<FeederId>,
     floor: Window,
 }
@@ -281,8 +281,8 @@ impl Feeders {
     }
 
     /// See [`Role::place`].
-    pub(crate) fn place(&mut self, me: u16, feeder: FeederId, placement: Placement, now: Window, tick: u64) {
-        self.of(feeder).role.place(me, placement, tick, || Owned::new(feeder, placement, now, tick));
+    pub(crate) fn place(&mut self, me: u16, feeder: FeederId, placement: Placement, now: Window, beat: u64) {
+        self.of(feeder).role.place(me, placement, beat, || Owned::new(feeder, placement, now, beat));
         if let (Err(index), true) = (self.taking.binary_search(&feeder), placement.owner == me) {
             self.taking.insert(index, feeder);
         }
@@ -350,9 +350,9 @@ mod tests {
     #[test]
     fn an_intake_outlasts_its_ownership_until_the_handover_ends_and_is_taken_up_again() {
         let mut role = Role::default();
-        let mut place = |tick, owner, copy| {
-            let placement = Placement { epoch: tick, owner, copy, relays: [0; 2] };
-            role.place(0, placement, tick, || Owned::new(7, placement, Window(0), tick));
+        let mut place = |beat, owner, copy| {
+            let placement = Placement { epoch: beat, owner, copy, relays: [0; 2] };
+            role.place(0, placement, beat, || Owned::new(7, placement, Window(0), beat));
             let intake = role.taking().map(|owned| (owned.last_commit, owned.placement.copy));
             (role.partner().is_some_and(|it| it.1 == Scope::Shared), intake, role.handing_over_since())
         };

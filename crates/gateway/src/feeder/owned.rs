@@ -29,7 +29,7 @@ pub struct Owned {
     pub vouched: Vouched,
     /// How many feeders with the same copy come before it.
     pub rank: u64,
-    /// The tick of its last commit.
+    /// The beat of its last commit.
     pub last_commit: u64,
     pub agreement: Agreement,
     /// The blocks of the newest commits. A new copy gets them unasked, so that no ack or total waits for its repair.
@@ -40,7 +40,7 @@ pub struct Owned {
 }
 
 impl Owned {
-    pub fn new(feeder: FeederId, placement: Placement, now: Window, tick: u64) -> Self {
+    pub fn new(feeder: FeederId, placement: Placement, now: Window, beat: u64) -> Self {
         Self {
             feeder,
             placement,
@@ -49,7 +49,7 @@ impl Owned {
             ended: 0,
             vouched: Vouched::default(),
             rank: 0,
-            last_commit: tick,
+            last_commit: beat,
             agreement: Agreement::default(),
             recent: VecDeque::new(),
             copy_is_new: false,

@@ -17,8 +17,8 @@ impl Gateway {
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
         let (floor, credit, workers) =
             (self.feeders.floor(), self.budget.credit(), self.workers_for(feeders.len()));
-        self.commits += 1;
-        let (number, replication, me) = (self.commits, &self.replication, self.me.index);
+        self.rhythm.commits += 1;
+        let (number, replication, me) = (self.rhythm.commits, &self.replication, self.me.index);
         let is_at_ease = self.budget.affords() == Class::Upkeep;
         let map = self.view.as_ref().map(|(map, _)| map);
         let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
@@ -74,7 +74,8 @@ impl Gateway {
             let mut answer = sent.comparison.unwrap_or_default();
             let (boot, compared_from, mut differing) =
                 (answer.boot, answer.from, std::mem::take(&mut answer.differing));
-            let has_restarted = self.copy_boots.insert(sent.peer, boot).is_some_and(|known| known != boot);
+            let has_restarted =
+                self.replication.copy_boots.insert(sent.peer, boot).is_some_and(|known| known != boot);
             if has_restarted {
                 self.compare_again(|copy| copy == sent.peer);
             }

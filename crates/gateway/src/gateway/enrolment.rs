@@ -12,11 +12,11 @@ impl Gateway {
     pub(super) fn follow_enrolments(&mut self, now: Mono, out: &mut Outbox) {
         let Some((map, roster)) = &self.view else { return };
         let is_followed = self.member.roster().is_some_and(|newest| std::sync::Arc::ptr_eq(newest, roster));
-        if is_followed && self.member.has_its_tables() && self.to_enrol.is_empty() {
-            self.vouching.on_roster(roster.version);
+        if is_followed && self.member.has_its_tables() && self.seating.to_enrol.is_empty() {
+            self.seating.vouching.on_roster(roster.version);
         }
-        self.vouching.tick(now, self.me, map, out);
-        let Some(until) = self.vouching.news(map, roster.version) else { return };
+        self.seating.vouching.tick(now, self.me, map, out);
+        let Some(until) = self.seating.vouching.news(map, roster.version) else { return };
         for owned in self.feeders.all_taking() {
             if roster.roll(owned.feeder).is_some_and(|roll| owned.ended >= roll.ended()) {
                 owned.vouched.extend(until, Default::default());
@@ -29,8 +29,9 @@ impl Gateway {
         let (Some(time), Some(roster)) = (self.member.time(now), self.member.roster()) else {
             return Comparison::default();
         };
-        let doubted =
-            |it: &Batch| (it.feeder, self.vouching.doubted(it.feeder, roster.roll(it.feeder), it.ended));
+        let doubted = |it: &Batch| {
+            (it.feeder, self.seating.vouching.doubted(it.feeder, roster.roll(it.feeder), it.ended))
+        };
         let is_doubted = |(_, seats): &(_, Option<_>)| seats.as_ref() != Some(&Default::default());
         let mut doubted = Vec::from_iter(batches.iter().map(doubted).filter(is_doubted));
         doubted.sort_by_key(|(feeder, _)| *feeder);
@@ -42,7 +43,9 @@ impl Gateway {
         let (Some(owned), Some(roster)) = (self.feeders.taking(feeder), self.member.roster()) else {
             return;
         };
-        let Some(mut seats) = self.vouching.doubted(feeder, roster.roll(feeder), owned.ended) else { return };
+        let Some(mut seats) = self.seating.vouching.doubted(feeder, roster.roll(feeder), owned.ended) else {
+            return;
+        };
         if let Ok(index) = answer.doubted.binary_search_by_key(&feeder, |(feeder, _)| *feeder) {
             let Some(theirs) = &answer.doubted[index].1 else { return };
             seats.add_all(theirs);

@@ -66,7 +66,7 @@ impl Gateway {
         runs.retain(|run| self.is_for_a_intake(time, run, replies));
         self.take_runs(time, runs, replies);
         let misseated = self.workers.iter_mut().flat_map(|worker| worker.misseated.drain(..));
-        misseated.for_each(|it| self.misseated.add(now, it));
+        misseated.for_each(|it| self.seating.misseated.add(now, it));
     }
 
     fn malformed(&mut self, bytes: &[u8]) -> usize {
@@ -211,11 +211,11 @@ impl Gateway {
         if roll.table().is_none() {
             self.member.want_table(seat.feeder);
         }
-        let Some(table) = roll.table().or_else(|| self.borrowed.table(seat.feeder)) else {
+        let Some(table) = roll.table().or_else(|| self.seating.borrowed.table(seat.feeder)) else {
             self.counters.shed_strays += 1;
             return;
         };
-        if let Some(key) = self.strays.admit(
+        if let Some(key) = self.seating.strays.admit(
             (kind, frame),
             seat,
             table,

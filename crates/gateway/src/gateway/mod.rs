@@ -11,7 +11,6 @@ mod reseating;
 mod rhythm;
 mod sealed;
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::settled_before;
@@ -20,7 +19,7 @@ use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{FeederId, MasterKeys};
+use nordlicht_wire::MasterKeys;
 
 use self::rhythm::{BEATS_A_SECOND, Beat, ROUND, Rhythm};
 use crate::budget::Budget;
@@ -31,10 +30,7 @@ use crate::disk::sealed::{Files, Task};
 use crate::disk::{Done, FoundLog, Read, Write};
 use crate::feeder::Feeders;
 use crate::intake::pool::{MOST_WORKERS, Worker};
-use crate::intake::seats::borrowed::Borrowed;
-use crate::intake::seats::misseated::Misseated;
-use crate::intake::seats::strays::Strays;
-use crate::intake::seats::vouching::Vouching;
+use crate::intake::seats::Seating;
 use crate::live::LiveView;
 use crate::live::publisher::Publisher;
 use crate::replication::backlogs::Backlogs;
@@ -73,26 +69,16 @@ pub struct Gateway {
     publisher: Publisher,
     fetcher: Fetcher,
     offers: Offers,
-    /// The boot in which each copy last answered.
-    copy_boots: BTreeMap<u16, u64>,
     /// The last offers that were taken whole, of at most two boots of each gateway.
     gathered: Vec<Gathered>,
     files: Files,
-    misseated: Misseated,
-    vouching: Vouching,
-    strays: Strays,
-    borrowed: Borrowed,
+    seating: Seating,
     pub(crate) budget: Budget,
     counters: Counters,
-    /// Work that is done a feeder at a time, between datagrams.
-    to_enrol: VecDeque<FeederId>,
-    to_commit: VecDeque<FeederId>,
     doubt: Doubt,
     /// Counts up from a random number: nonces of routes.
     unique: u128,
-    commits: u64,
     rhythm: Rhythm,
-    trouble: Option<Trouble>,
     reported: Mono,
 }
 
@@ -112,7 +98,7 @@ impl Gateway {
             me,
             master: master.into(),
             member: Member::new(me, coordinators, boot).having_saved(saved_until, feeders.witnesses()),
-            live: LiveView::new(me),
+            live: LiveView::new(),
             view: None,
             feeders,
             workers: vec![Worker { unique: random as u64, ..Worker::default() }],
@@ -125,23 +111,15 @@ impl Gateway {
             backlogs: Backlogs::default(),
             publisher: Publisher::new(me, boot),
             fetcher: Fetcher::new(boot),
-            copy_boots: BTreeMap::new(),
             gathered: Vec::new(),
             files: Files::new(boot),
             offers: Offers::new(boot),
-            misseated: Misseated::default(),
-            vouching: Vouching::default(),
-            strays: Strays::default(),
-            borrowed: Borrowed::default(),
+            seating: Seating::default(),
             budget: Budget::new(),
             counters: Counters::default(),
-            to_enrol: VecDeque::new(),
-            to_commit: VecDeque::new(),
             doubt: Doubt::new(me, boot),
             unique: random,
-            commits: 0,
             rhythm: Rhythm::new(me.index),
-            trouble: None,
             reported: Mono(0),
         }
     }
@@ -167,7 +145,7 @@ impl Gateway {
                     answer: RosterAnswer::Histories(version, all), ..
                 }),
             ) => {
-                self.misseated.on_histories(version, all);
+                self.seating.misseated.on_histories(version, all);
             }
             (Role::Gateway, Message::Member(MemberMessage::AskRoster { version, question, .. })) => {
                 self.answer_about_seats(from, version, question, out)
@@ -179,7 +157,7 @@ impl Gateway {
                 self.live.repeat_power(from, region, windows, out);
             }
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
-            (_, Message::Enrolment(message)) => self.vouching.on_message(from, message),
+            (_, Message::Enrolment(message)) => self.seating.vouching.on_message(from, message),
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
             (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
                 self.on_query(now, from, message, out)
@@ -253,10 +231,10 @@ impl Gateway {
         self.reseat(now, time, replies, out);
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
         let enrolled = self.enrol_next();
-        if !self.to_commit.is_empty() {
+        if !self.rhythm.to_commit.is_empty() {
             let (mut left, mut feeders) =
                 (READINGS_IN_A_STEP[0] * self.workers_for(MOST_WORKERS), Vec::new());
-            while let Some(feeder) = self.to_commit.pop_front_if(|_| left > 0) {
+            while let Some(feeder) = self.rhythm.to_commit.pop_front_if(|_| left > 0) {
                 let readings = self.feeders.taking(feeder).map_or(0, |owned| owned.intake.cells.len());
                 left = left.saturating_sub(readings + READINGS_IN_A_STEP[1]);
                 feeders.push(feeder);
@@ -271,9 +249,9 @@ impl Gateway {
         true
     }
 
-    /// Whether a full commit has waited for two ticks.
+    /// Whether a full commit has waited for two beats.
     pub(crate) fn has_overdue_commits(&mut self) -> bool {
-        let oldest = self.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));
+        let oldest = self.rhythm.to_commit.front().and_then(|feeder| self.feeders.taking(*feeder));
         oldest.is_some_and(|owned| {
             self.rhythm.beats >= owned.last_commit + 2 && owned.intake.cells.len() >= 2 * owned.intake.seats()
         })
@@ -323,7 +301,7 @@ impl Gateway {
         self.recall();
 
         self.budget.beat(self.feeders.all_taking().map(|it| it.intake.seats()).sum());
-        self.strays.tick();
+        self.seating.strays.tick();
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
         }
@@ -350,7 +328,7 @@ impl Gateway {
         let unreadable = self.disk.is_unreadable() || self.log.state.unreadable;
         let trouble = Trouble::of(unreadable, self.log.is_ahead(time), self.member.time_is_sure());
         self.files.stamp.unreadable = trouble.is_some();
-        match (std::mem::replace(&mut self.trouble, trouble), trouble) {
+        match (std::mem::replace(&mut self.disk.trouble, trouble), trouble) {
             (old, Some(new)) if old != trouble => tracing::error!("{}", new.advice()),
             (Some(_), None) => tracing::info!("the disk is of use again"),
             _ => {}
@@ -371,9 +349,9 @@ impl Gateway {
                 self.rhythm.phase_of([self.me.index, owned.placement.copy], owned.rank) == phase
                     || waited >= longest
             };
-            if is_due && !self.to_commit.contains(&owned.feeder) {
+            if is_due && !self.rhythm.to_commit.contains(&owned.feeder) {
                 owned.last_commit = self.rhythm.beats;
-                self.to_commit.push_back(owned.feeder);
+                self.rhythm.to_commit.push_back(owned.feeder);
             }
         }
     }
@@ -430,11 +408,14 @@ mod tests {
             });
             gateway.ack_queue.push(receipts);
         }
-        gateway.to_commit.push_back(0);
+        gateway.rhythm.to_commit.push_back(0);
         let mut sent = Sent(0);
         while gateway.work(now, &mut sent, &mut out) {
-            assert!(gateway.counters.readings_acked <= sent.0 && (gateway.commits == 0 || sent.0 == 15_000));
+            assert!(
+                gateway.counters.readings_acked <= sent.0
+                    && (gateway.rhythm.commits == 0 || sent.0 == 15_000)
+            );
         }
-        assert_eq!((gateway.counters.readings_acked, gateway.commits), (15_000, 1));
+        assert_eq!((gateway.counters.readings_acked, gateway.rhythm.commits), (15_000, 1));
     }
 }

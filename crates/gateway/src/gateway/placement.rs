@@ -90,11 +90,11 @@ impl Gateway {
             }
         }
         self.assign_ranks();
-        self.vouching.on_intakes_changed();
+        self.seating.vouching.on_intakes_changed();
         let stale = self.feeders.all_taking().filter(|owned| {
             roster.table(owned.feeder).is_some_and(|table| owned.table_revision != Some(table.revision()))
         });
-        self.to_enrol = stale.map(|owned| owned.feeder).collect();
+        self.seating.to_enrol = stale.map(|owned| owned.feeder).collect();
     }
 
     fn place(&mut self, (now, time): (Mono, ClusterTime), id: FeederId, placement: Placement) {
@@ -123,7 +123,7 @@ impl Gateway {
 
     /// False if no feeder is due.
     pub(super) fn enrol_next(&mut self) -> bool {
-        self.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some()
+        self.seating.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some()
     }
 
     fn enrol(&mut self, feeder: FeederId) {
@@ -133,7 +133,7 @@ impl Gateway {
         if let Some(table) = roster.table(feeder) {
             owned.intake.enrol(table, &self.master);
             (owned.table_revision, owned.ended) = (Some(table.revision()), table.ended_count());
-            self.vouching.on_intakes_changed();
+            self.seating.vouching.on_intakes_changed();
         }
     }
 

@@ -70,7 +70,7 @@ impl Gateway {
         let is_behind =
             is_behind | (self.log.take_time_uniting(now).as_secs_f32() > seconds / BEHIND_ONE_IN as f32);
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
-        let joins = self.strays.take_joins();
+        let joins = self.seating.strays.take_joins();
         let (floor, mut parting, mut caught_up) = (self.feeders.floor(), Vec::new(), Vec::new());
         for (id, Feeder { role, ledger, cutoff, catching_up, .. }) in self.feeders.iter_mut() {
             parting.extend((role.handing_over_since().is_some() || cutoff.is_parting(now)).then_some(id));
@@ -82,7 +82,7 @@ impl Gateway {
             parting,
             with_new_keys: self.feeders.all_owned().map(|owned| owned.intake.next_keys.taken).sum(),
             stamp: self.files.stamp,
-            copy_boots: self.copy_boots.clone(),
+            copy_boots: self.replication.copy_boots.clone(),
             gathered: self.gathered.clone(),
             busy: self.budget.busy(),
             load: self.budget.load(),

@@ -18,7 +18,8 @@ impl Gateway {
         out: &mut Outbox,
     ) {
         let Some((map, roster)) = &self.view else { return };
-        let Some(Round { verdicts, detours }) = self.misseated.decide(now, time.window(), roster.version)
+        let Some(Round { verdicts, detours }) =
+            self.seating.misseated.decide(now, time.window(), roster.version)
         else {
             return;
         };
@@ -35,12 +36,12 @@ impl Gateway {
                 out.send(relay, Message::Enrolment(EnrolmentMessage::Detours(some.to_vec())));
             }
         }
-        let Some((devices, turn)) = self.misseated.question(now) else { return };
+        let Some((devices, turn)) = self.seating.misseated.question(now) else { return };
         let coordinators = Vec::from_iter(map.with_role(Role::Coordinator).map(|(node, _)| node));
         let coordinator = coordinators.get((turn + usize::from(self.me.index)) % coordinators.len().max(1));
         let mut asked = Vec::from_iter(coordinator.copied());
-        if self.misseated.asks_gateways(now) {
-            self.misseated.on_hints(roster.version, hints(roster, devices.clone()));
+        if self.seating.misseated.asks_gateways(now) {
+            self.seating.misseated.on_hints(roster.version, hints(roster, devices.clone()));
             asked.extend(map.with_role(Role::Gateway).map(|(node, _)| node).filter(|it| *it != self.me));
         }
         for to in asked {
@@ -54,7 +55,7 @@ impl Gateway {
 
     pub(super) fn borrow_tables(&mut self, out: &mut Outbox) {
         let Some((map, roster)) = &self.view else { return };
-        for (feeder, of_owner) in self.borrowed.age(|feeder| roster.table(feeder).is_none()) {
+        for (feeder, of_owner) in self.seating.borrowed.age(|feeder| roster.table(feeder).is_none()) {
             let holder = map.placement(feeder).map(|it| if of_owner { it.owner } else { it.copy });
             if let Some(holder) = holder.filter(|it| *it != self.me.index) {
                 let question = RosterQuestion::Tables(vec![feeder]);
@@ -87,9 +88,9 @@ impl Gateway {
     /// Such an answer.
     pub(super) fn on_seats(&mut self, answer: RosterAnswer) {
         match answer {
-            RosterAnswer::Histories(version, all) => self.misseated.on_hints(version, all),
+            RosterAnswer::Histories(version, all) => self.seating.misseated.on_hints(version, all),
             RosterAnswer::Tables(all) => {
-                all.into_iter().for_each(|(feeder, it)| self.borrowed.on_table(feeder, it))
+                all.into_iter().for_each(|(feeder, it)| self.seating.borrowed.on_table(feeder, it))
             }
             RosterAnswer::Seats(_) | RosterAnswer::History(_) => {}
         }

@@ -4,9 +4,11 @@
 //! gateways that copy each other's feeders commit them on the same beat of cluster time. One sync on each then saves
 //! both directions. `journal/gateway-rhythm.md` has the numbers.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_wire::FeederId;
 
 pub const BEAT: Duration = Duration::from_millis(50);
 pub const BEATS_A_SECOND: u64 = 20;
@@ -22,6 +24,7 @@ const EARLY_US: u64 = 5000;
 const BEAT_US: u64 = BEAT.as_micros() as u64;
 
 /// Call [`Self::beat`] once [`Self::due`] has come.
+#[derive(Default)]
 pub struct Rhythm {
     /// Gateways beat at different times, so that the fleet's acks don't all leave at once.
     offset_us: u64,
@@ -31,6 +34,10 @@ pub struct Rhythm {
     pub beats: u64,
     was_strong: bool,
     spreads: bool,
+    /// The feeders that are due. They commit a few at a time, between datagrams.
+    pub to_commit: VecDeque<FeederId>,
+    /// The number of the newest commit.
+    pub commits: u64,
     /// A beat has come since commits were last sent to their copies.
     pub batches_due: bool,
     /// The log's sync waits for the copy's commit, until the next beat at most.
@@ -45,9 +52,7 @@ pub struct Beat {
 
 impl Rhythm {
     pub fn new(gateway: u16) -> Self {
-        let (due, last, beats, was_strong, spreads, batches_due, sync_waits) = Default::default();
-        let offset_us = EARLY_US + u64::from(gateway) * 13_000 % 35_000;
-        Self { offset_us, due, last, beats, was_strong, spreads, batches_due, sync_waits }
+        Self { offset_us: EARLY_US + u64::from(gateway) * 13_000 % 35_000, ..Self::default() }
     }
 
     pub fn beat(&mut self, now: Mono, time: ClusterTime, load: f32) -> Beat {

@@ -31,7 +31,7 @@ pub struct LiveView {
 }
 
 impl LiveView {
-    pub fn new(_me: NodeId) -> Self {
+    pub fn new() -> Self {
         Self {
             regions: Vec::new(),
             aggregators: Receivers::new(),

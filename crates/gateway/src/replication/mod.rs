@@ -83,13 +83,25 @@ pub struct Replication {
     silent_since: BTreeMap<u16, Mono>,
     /// For each peer, the bulk marks of what is unsent or in flight.
     owed_marks: BTreeMap<u16, usize>,
+    /// The boot in which each copy last answered.
+    pub copy_boots: BTreeMap<u16, u64>,
 }
 
 impl Replication {
     pub fn new(boot: u64) -> Self {
-        let (unsent, in_flight, answers, silent_since, owed_marks) = Default::default();
+        let (unsent, in_flight, answers, silent_since, owed_marks, copy_boots) = Default::default();
         // Ids start at random, so that an answer to an earlier boot matches nothing.
-        Self { boot, next_id: boot, sent_at: Mono(0), unsent, in_flight, answers, silent_since, owed_marks }
+        Self {
+            boot,
+            next_id: boot,
+            sent_at: Mono(0),
+            unsent,
+            in_flight,
+            answers,
+            silent_since,
+            owed_marks,
+            copy_boots,
+        }
     }
 
     pub fn add(&mut self, peer: u16, batch: Batch, pending: PendingAcks) {

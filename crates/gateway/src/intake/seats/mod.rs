@@ -4,3 +4,18 @@ pub mod borrowed;
 pub mod misseated;
 pub mod strays;
 pub mod vouching;
+
+use std::collections::VecDeque;
+
+use nordlicht_wire::FeederId;
+
+/// What a gateway knows of seats beside the tables of its own feeders.
+#[derive(Default)]
+pub struct Seating {
+    /// The feeders whose intakes lack their newest table. Their keys are derived a feeder at a time, between datagrams.
+    pub to_enrol: VecDeque<FeederId>,
+    pub vouching: vouching::Vouching,
+    pub misseated: misseated::Misseated,
+    pub strays: strays::Strays,
+    pub borrowed: borrowed::Borrowed,
+}
