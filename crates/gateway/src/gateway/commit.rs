@@ -22,19 +22,19 @@ impl Gateway {
         let is_at_ease = self.budget.affords() == Class::Upkeep;
         let map = self.view.as_ref().map(|(map, _)| map);
         let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
-        let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, None)));
+        let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, (self.ack_queue.take_spare(), None))));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
-            for (owned, ledger, packed) in jobs {
+            for (owned, ledger, (spare, packed)) in jobs {
                 let blocks = worker.encoder.encode_cells(owned.feeder, &mut owned.intake.cells);
                 blocks.iter().for_each(|block| ledger.add_own(block));
                 let closing =
                     Closing { number, time, floor, credit, has_next: is_at_ease && is_mine(owned.feeder) };
-                let receipts = owned.intake.close(closing, ledger, &mut worker.unique);
+                let receipts = owned.intake.close(closing, ledger, &mut worker.unique, std::mem::take(spare));
                 let copy = replication.standing(owned.placement.copy);
                 *packed = Some((owned.pack(number, &blocks, ledger, floor, copy, receipts), blocks));
             }
         });
-        let committed = jobs.into_iter().filter_map(|(owned, _, packed)| {
+        let committed = jobs.into_iter().filter_map(|(owned, _, (_, packed))| {
             Some((packed?, owned.placement.copy, owned.intake.summaries.wants_recall()))
         });
         for (((batch, pending), blocks), copy, wants_recall) in Vec::from_iter(committed) {

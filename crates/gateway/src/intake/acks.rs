@@ -11,7 +11,7 @@ use nordlicht_wire::{
 use super::summaries::{Ask, Table, print};
 use super::{Intake, SeatState};
 use crate::feeder::Ledger;
-use crate::replication::receipts::{Receipt, Receipts};
+use crate::replication::receipts::{Acks, Receipt, Receipts};
 
 /// A seat is loaded from memory while the acks of this many before it are drafted.
 const SEATS_AHEAD: usize = 48;
@@ -109,12 +109,14 @@ impl Drafter {
 }
 
 impl Intake {
-    /// Drafts the acks for everything taken since the last commit, and starts the next. `ledger` must have counted the rows.
+    /// Drafts the acks for everything taken since the last commit, and starts the next. `ledger` must have counted the cells.
+    /// The drafts go into `spare`, which is empty.
     #[inline(never)]
-    pub fn close(&mut self, closing: Closing, ledger: &Ledger, unique: &mut u64) -> Receipts {
+    pub fn close(&mut self, closing: Closing, ledger: &Ledger, unique: &mut u64, spare: Acks) -> Receipts {
         let (Closing { number, time, floor, credit, has_next }, now) = (closing, closing.time.window());
         let mut receipts =
             self.pace.begin((number, time), has_next, self.seat_states.len(), self.cells.len() as u64);
+        receipts.acks = spare;
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
         // By seat, that of its new rows which no note covers.

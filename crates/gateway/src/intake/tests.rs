@@ -118,7 +118,7 @@ impl Bench {
         self.commits += 1;
         let (time, credit) = (ClusterTime(self.now_ms * 1000), Credit::whole(CREDIT));
         let closing = Closing { number: self.commits, time, floor: Window(0), credit, has_next: true };
-        self.intake.close(closing, &self.ledger, &mut 0)
+        self.intake.close(closing, &self.ledger, &mut 0, Default::default())
     }
 
     /// The acks of a commit that both gateways agree on, each with the port that it goes to.

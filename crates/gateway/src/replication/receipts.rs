@@ -164,12 +164,22 @@ pub struct AckQueue {
     queue: VecDeque<Receipts>,
     /// How many runs of the first have been sent.
     sent: usize,
+    /// Emptied ones, for later commits. The allocator would give such large blocks back to the kernel, which zeroes them.
+    spare: Vec<Acks>,
 }
 
 impl AckQueue {
     /// Whole datagrams, and as many as one segmented send takes.
     const BUNDLED_BURST: usize = 54 * (nordlicht_wire::MAX_DATAGRAM / Ack::LEN);
     const DIRECT_BURST: usize = 128;
+
+    const MOST_SPARE: usize = 64;
+    /// In acks.
+    const SPARE_SIZES: Range<usize> = 256..4096;
+
+    pub fn take_spare(&mut self) -> Acks {
+        self.spare.pop().unwrap_or_default()
+    }
 
     pub fn push(&mut self, receipts: Receipts) {
         self.queue.extend((receipts.count() > 0).then_some(receipts));
@@ -195,6 +205,12 @@ impl AckQueue {
             }
             if self.sent == runs.len() {
                 counters.readings_acked += receipts.named;
+                if self.spare.len() < Self::MOST_SPARE && Self::SPARE_SIZES.contains(&drafts.capacity()) {
+                    drafts.clear();
+                    keys.clear();
+                    runs.clear();
+                    self.spare.push(std::mem::take(&mut receipts.acks));
+                }
                 self.queue.pop_front();
                 self.sent = 0;
             }

@@ -446,7 +446,11 @@ fn encode(message: &Message) -> Vec<u8> {
     {
         return encoded.to_vec();
     }
-    postcard::to_io(message, Vec::with_capacity(256)).expect("every message has a postcard encoding")
+    // A commit is a few large blocks, so measuring it is cheaper than growing into it.
+    let size =
+        matches!(message, Message::Copy(_)).then(|| postcard::experimental::serialized_size(message).ok());
+    postcard::to_io(message, Vec::with_capacity(size.flatten().unwrap_or(256)))
+        .expect("every message has a postcard encoding")
 }
 
 /// A node's id in a datagram's header or a stream's greeting.
