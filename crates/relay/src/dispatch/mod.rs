@@ -17,7 +17,7 @@ use bytes::Bytes;
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::{Listener, Purpose};
 use nordlicht_core::message::member::Report;
-use nordlicht_wire::{Command, CommandHead, FULL_ACTIVATION, RegionId};
+use nordlicht_wire::{Command, CommandHead, FULL_ACTIVATION, MAX_HOLD_MS, RegionId};
 
 use self::audience::Audience;
 pub use self::queue::Group;
@@ -54,6 +54,14 @@ struct Job {
     expires: Mono,
     /// Each has somebody waiting.
     queues: Vec<Queue>,
+}
+
+impl Job {
+    fn succeed(&mut self, old: &Self) {
+        for queue in &mut self.queues {
+            old.queues.iter().find(|it| it.group == queue.group).inspect(|old| queue.succeed(old));
+        }
+    }
 }
 
 fn covers(head: &CommandHead, other: &CommandHead) -> bool {
@@ -116,6 +124,8 @@ pub struct Dispatch {
     boot: u64,
     regions: Vec<Region>,
     jobs: Vec<Job>,
+    /// Those that ran out of time, until the next command takes over whoever they did not reach.
+    expired: Vec<Job>,
     throttle: Throttle,
     finished: u64,
     replaced: u64,
@@ -157,16 +167,17 @@ impl Dispatch {
             self.dropped += 1;
             return;
         };
-        for old in self.jobs.extract_if(.., |old| covers(&job.head, &old.head)) {
+        let head = job.head;
+        self.expired.extract_if(.., |old| covers(&head, &old.head)).for_each(|old| job.succeed(&old));
+        for old in self.jobs.extract_if(.., |old| covers(&head, &old.head)) {
             self.replaced += 1;
             self.slowest_fan_out.note(now, now.since(old.arrived));
-            for queue in &mut job.queues {
-                old.queues.iter().find(|it| it.group == queue.group).inspect(|old| queue.succeed(old));
-            }
+            job.succeed(&old);
         }
+        self.expired.retain(|old| now.since(old.arrived) < Duration::from_millis(MAX_HOLD_MS.into()));
         let region = &mut self.regions[usize::from(job.head.region)];
         // The parts of a split command come in the order of their feeders, and say the same.
-        let (head, last) = (&job.head, &region.last);
+        let last = &region.last;
         if head.first_feeder <= last.last_feeder || head.activation() != last.activation() {
             region.news = region.weigh(now, &job.head, purpose, absent.len());
         }
@@ -198,6 +209,7 @@ impl Dispatch {
         for expired in self.jobs.extract_if(.., |job| now >= job.expires) {
             self.slowest_fan_out.note(now, now.since(expired.arrived));
             self.dropped += 1;
+            self.expired.push(expired);
         }
         let (Due { news, .. }, index, queue) = self.most_urgent()?;
         if !self.throttle.wait(now, news, BATCH).is_zero() {

@@ -159,6 +159,17 @@ fn every_part_of_a_split_step_goes_at_a_steps_pace() {
     assert_eq!(dispatch.backlog(), 0);
 }
 
+#[test]
+fn renewals_that_expire_unfinished_do_not_miss_the_same_listeners_each_time() {
+    let (mut dispatch, mut reached) = (dispatch(), BTreeSet::new());
+    for (seq, ms) in (1..=3).map(|seq| (seq, 450 * seq)) {
+        dispatch.push(at(ms), command(0, 1, seq, at(ms)), Purpose::Renewal { turn: seq % 2 == 0 }, &[]);
+        reached.extend((0..4).map(|_| next(&mut dispatch, ms).unwrap().1));
+        assert_eq!(next(&mut dispatch, ms + 400), None);
+    }
+    assert_eq!(reached.len(), 10);
+}
+
 /// A relay, and 40 direct devices that have greeted it.
 struct Served {
     reception: Reception,

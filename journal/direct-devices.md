@@ -1,0 +1,53 @@
+# Fewer datagrams for direct devices
+
+## The problem
+
+A direct device took 14 datagrams a second, of which 6.3 were renewals, and the kernel was nine tenths of a relay. With 12,000 of them a swing lagged by over 240 ms.
+"When to greet" had also become the hardest part of the protocol's page.
+
+## Renewals by turns
+
+A device behind a concentrator has always had one copy of each renewal on its own link, and five or six tries in a hold. So one copy is enough while both relays work. The trouble is the relay that fails unseen:
+two tries are then left, and a mobile link loses both once in 10,000 renewals. That is several reversions a second among 160,000 devices.
+
+| Option | Outcome |
+|---|---|
+| Renewals every 630 ms from both relays | Tried earlier. Bundled devices, which get one copy, reverted |
+| A bit in the hello for "send me everything" | Not built. It is one more rule in firmware, and comes only after a device has lost a try of its own |
+| Any hello out of turn means that | Not built. Changes of headroom and short tickets look the same |
+| **The relay decides from what hellos already say** | Firmware knows nothing of turns |
+
+The controller sees a dead relay. A mute one shows in the `missed` bits of routine hellos, so a large feeder is protected before most of its devices have noticed anything.
+Whoever has just greeted gets every renewal for a second, which covers a changed address without telling it from any other cause. That costs 5% more renewals.
+
+The price: while a relay is mute and no hello has said so, its turns are lost. A feeder's new limit travels in renewals, and then comes 150 ms later. Deterministic seed 20656 showed it, and that check was changed.
+
+## One order for all copies
+
+The dispatch had a rank of three parts, a rule for starving, and one for when a new command starts the list again. Each had mended one case. All three are now a deadline for each group of listeners, which a new command never puts off.
+
+12,000 devices in three regions on two relays, with a step and a swing. One run each on 12 cores:
+
+| | Swing's lag p99, ms | Worst edge, ms | Relay, ns a reading |
+|---|---|---|---|
+| Before (b798bb20) | 269 | 62.9 | 18,500 |
+| Deadlines and turns | 80 | 59.4 | 17,900 |
+| The same, with every ramp at half the pace | 87 | 60.4 | 14,400 |
+
+- **Wrong guess: all second copies can wait for spare time.** A step is followed by corrections and a repeat, whose first copies would starve its second ones. A relay that dies at the step would then make half of the devices late. So a step is told from the rest, by its size against the last 100 ms.
+- **One late deadline for a ramp's second copies** made them all due together, and first copies were then up to 104 ms old in the test. They now trickle.
+- **The third row was taken back** for small relays. When one died in a swing, the other had had no time for second copies, and the lag was 128 ms (`drills/field/mute-relay-direct.toml`). With the full pace, and the first command after a loss treated as a step, it is 75. A large relay has no such time, so there a death in a swing still shows.
+
+## Hellos
+
+A bound on a server's clock loosens by 2 ms a second, and a command is good for about 200 ms. A mobile device has used 120 of those after 20 s, so the period can't grow for all. Fibre and cable reach that after 40 s.
+The ticket's life already sets the period, so the relay gives those devices 120 s, and firmware has no new rule. By arithmetic that leaves 55% of a bundled fleet's hellos. **Its gain in CPU time was not measured by itself.**
+
+Voters, direct devices and small concentrators keep 20 s, so no timer for relays that come or go had to change. A direct device's hellos are 2% of its datagrams, and keep its NAT open.
+The price is that a device which is off keeps its room for up to 120 s on a feeder that had no limit, and that devices count twice for up to 60 s when both relays lose their memory.
+
+The greeting rule had two brakes: a back-off of five steps, and a debt of rests. Both are now one allowance of six early greetings, and the causes are a table. What only bundled devices need has moved to their section.
+The tests of storms, dead concentrators and flickering baselines passed unchanged. No cause could be dropped: each has a bug behind it.
+
+## The targets
+
