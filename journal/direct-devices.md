@@ -38,6 +38,11 @@ The dispatch had a rank of three parts, a rule for starving, and one for when a 
 - **One late deadline for a ramp's second copies** made them all due together, and first copies were then up to 104 ms old in the test. They now trickle.
 - **The third row was taken back** for small relays. When one died in a swing, the other had had no time for second copies, and the lag was 128 ms (`drills/field/mute-relay-direct.toml`). With the full pace, and the first command after a loss treated as a step, it is 75. A large relay has no such time, so there a death in a swing still shows.
 
+## Renewals had one thread
+
+60,000 devices on two relays reverted in calm, in two runs of three. Each renewal took 200 ms and expired, having reached two thirds of them. A sender called for help once 512 copies might leave at once, and a renewal's burst is 384, so it never did.
+That was so before, and was hidden by the advice of 10,000 devices a relay. The devices that a command had missed were also last in the next one. Both are mended.
+
 ## Hellos
 
 A bound on a server's clock loosens by 2 ms a second, and a command is good for about 200 ms. A mobile device has used 120 of those after 20 s, so the period can't grow for all. Fibre and cable reach that after 40 s.

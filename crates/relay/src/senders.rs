@@ -5,7 +5,6 @@
 
 use std::ops::DerefMut;
 use std::sync::{Condvar, Mutex, PoisonError};
-use std::time::Duration;
 use std::{io, thread};
 
 use nordlicht_core::lock;
@@ -63,9 +62,9 @@ impl Senders {
                 };
                 continue;
             };
-            let wants_help = index + 1 < dispatch.senders().min(self.count())
-                && dispatch.backlog() > COPIES_PER_SENDER
-                && dispatch.wait(now, 2 * COPIES_PER_SENDER) == Some(Duration::ZERO);
+            let wants_help = index + 1 < self.count()
+                && dispatch.needs_more_than(now, index + 1)
+                && dispatch.backlog() > COPIES_PER_SENDER;
             drop(dispatch);
             if wants_help {
                 self.each[index + 1].1.notify_one();

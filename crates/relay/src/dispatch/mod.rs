@@ -232,9 +232,9 @@ impl Dispatch {
         Some(self.throttle.wait(now, self.most_urgent()?.0.news, copies))
     }
 
-    /// How many threads should be sending at most.
-    pub fn senders(&self) -> usize {
-        self.most_urgent().map_or(0, |(due, ..)| self.throttle.senders(due.news))
+    /// Whether another thread should join so many. Ask it just after taking a batch.
+    pub fn needs_more_than(&self, now: Mono, senders: usize) -> bool {
+        self.most_urgent().is_some_and(|(due, ..)| self.throttle.needs_more_than(now, due.news, senders))
     }
 
     /// Copies still to be sent.

@@ -15,6 +15,8 @@ const LONGEST_GAP: Duration = Duration::from_micros(4);
 const BURST: u32 = 768;
 /// Renewals leave the rest of the burst to a change that may follow.
 const RENEWAL_BURST: u32 = 384;
+/// A thread that is behind the pace has no more copies ahead of it than two batches.
+const IN_HAND: u32 = 2 * super::BATCH as u32;
 
 /// What a command brings, the least urgent first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,9 +36,11 @@ pub struct Throttle {
 }
 
 impl Throttle {
-    /// The threads that this pace needs. If they fall behind, the cores are busy, and more would make it worse.
-    pub fn senders(&self, news: News) -> usize {
-        LONGEST_GAP.as_nanos().div_ceil(self.gap(news).as_nanos().max(1)) as usize
+    /// Whether so many threads are behind the pace, and too few for it. If twice as many as it should need are behind, the
+    /// cores are busy, and more would make it worse.
+    pub fn needs_more_than(&self, now: Mono, news: News, senders: usize) -> bool {
+        self.gap(news) * (senders as u32 + 1) < 2 * LONGEST_GAP
+            && self.copies.wait(now, self.gap(news) * IN_HAND * senders as u32).is_zero()
     }
 
     /// The time until so many copies may leave.

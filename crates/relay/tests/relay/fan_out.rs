@@ -170,6 +170,22 @@ fn renewals_that_expire_unfinished_do_not_miss_the_same_listeners_each_time() {
     assert_eq!(reached.len(), 10);
 }
 
+#[test]
+fn a_large_relay_calls_more_threads_while_it_is_behind_the_pace_of_a_step_or_a_renewal() {
+    for (listeners, purpose) in [12_000, 60_000]
+        .into_iter()
+        .flat_map(|it| [(it, Purpose::Change), (it, Purpose::Renewal { turn: true })])
+    {
+        let mut dispatch = Dispatch::new(BOOT);
+        dispatch.set_deliveries(0, (0..listeners / 2).map(|port| listener(port, 10)).collect());
+        dispatch.push(at(0), command(0, 1, 1, at(0)), purpose, &[]);
+        dispatch.next_batch(at(0)).unwrap();
+        assert_eq!(dispatch.needs_more_than(at(0), 1), listeners > 12_000);
+        while dispatch.next_batch(at(0)).is_some() {}
+        assert!(!dispatch.needs_more_than(at(0), 1));
+    }
+}
+
 /// A relay, and 40 direct devices that have greeted it.
 struct Served {
     reception: Reception,
