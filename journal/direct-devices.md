@@ -41,7 +41,9 @@ The dispatch had a rank of three parts, a rule for starving, and one for when a 
 ## Renewals had one thread
 
 60,000 devices on two relays reverted in calm, in two runs of three. Each renewal took 200 ms and expired, having reached two thirds of them. A sender called for help once 512 copies might leave at once, and a renewal's burst is 384, so it never did.
-That was so before, and was hidden by the advice of 10,000 devices a relay. The devices that a command had missed were also last in the next one. Both are mended.
+That was so before, and was hidden by the advice of 10,000 devices a relay. The devices that a command had missed were also last in the next one. Both are mended, and two runs then passed.
+
+Those runs also allowed twice the threads, since a copy costs 6 µs on this machine and not 4. `direct.toml` on 12 cores then had edges of 90 to 115 ms, against 86 to 104 before (one run each). That agrees with [the earlier finding](fan-out.md#fewer-threads), so the number is back at what the pace should need.
 
 ## Hellos
 

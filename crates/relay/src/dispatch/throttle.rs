@@ -36,10 +36,10 @@ pub struct Throttle {
 }
 
 impl Throttle {
-    /// Whether so many threads are behind the pace, and too few for it. If twice as many as it should need are behind, the
+    /// Whether so many threads are behind the pace, and too few for it. If as many as it should need are behind, the
     /// cores are busy, and more would make it worse.
     pub fn needs_more_than(&self, now: Mono, news: News, senders: usize) -> bool {
-        self.gap(news) * (senders as u32 + 1) < 2 * LONGEST_GAP
+        self.gap(news) * (senders as u32) < LONGEST_GAP
             && self.copies.wait(now, self.gap(news) * IN_HAND * senders as u32).is_zero()
     }
 
