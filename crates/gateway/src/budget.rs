@@ -2,7 +2,7 @@
 //!
 //! Acks, commits and live readings are always done. The time that they leave fills one bucket, from which the other
 //! classes pay, and each class leaves a part of the bucket to those above it. The thread's capacity is never configured:
-//! it is the work that was just done, over the share of the time that it took, as far as idle cores bear that out.
+//! it is the work that was just done, over the share of the time that it took.
 //!
 //! [`crate::turns`] tells it how the thread spends its time, and what the gateway has done. The gateway calls
 //! [`Budget::beat`] twenty times a second.
@@ -14,32 +14,11 @@ use nordlicht_core::Mono;
 use nordlicht_wire::{Credit, WINDOW_MS};
 
 use crate::Counters;
-use crate::replication::fetcher::READINGS_IN_A_PAGE;
 
 /// The share of the time that the thread may be given work for. The rest shows that it keeps up.
 const TARGET: f64 = 0.97;
-/// A thread that has had no rest for so long is behind, and can't tell by how much.
-const RESTLESS_AFTER: Duration = Duration::from_millis(120);
-/// The spare capacity follows its measurement within about so many seconds. A reading costs most when it is committed,
-/// up to a round after it was taken, so a quicker loop would swing.
-const FOLLOWS_S: f64 = 1.0;
-/// While the thread rests, another may have its core. So beyond this share of its time it claims only cores that are
-/// idle. Up to it, it competes for them, or a neighbour that never rests would leave it nothing.
-const COMPETES_UP_TO: f64 = 0.33;
-/// Likewise up to this share of a core. A thread that needs so little mostly waits for its turn, whatever its work.
-const MODEST: f64 = 0.05;
-/// And always for this many times the work that it can't refuse.
-const LEAST_CLAIM: f64 = 1.125;
-/// At most so many threads like it are taken to claim the same idle time.
-const RIVALS: f64 = 3.0;
-/// A thread is at ease if it could do so many times its work.
-const EASE: f64 = 1.15;
-/// Whatever else waits, repair gets these shares of the spare capacity, and of the work that can't be refused.
-const REPAIR_SHARES: [f64; 2] = [1.0 / 4.0, 1.0 / 64.0];
-/// Repair may overdraw its savings by one page of a fetch.
-const PAGE: f64 = Work::SAVED * READINGS_IN_A_PAGE as f64;
-/// Even a thread with no time and no readings pays for one in so many seconds.
-const PAGE_S: f64 = 4.0;
+/// Over this it has had no rest, so it can't tell by how much it is behind.
+const RESTLESS: f64 = 0.998;
 /// One round of commits. Their load comes in lumps, which a mean over exactly this many beats doesn't show.
 const BEATS: usize = 8;
 /// The bucket holds the spare capacity of so many seconds. Live readings may wait for that much other work.
@@ -64,9 +43,8 @@ const SHORT_OF_CORES: f64 = 0.1;
 
 /// Kinds of work, the most urgent first. Acks and commits come before all, since they finish what was taken.
 ///
-/// Repair fetches what a new copy lacks, and reads the log for a new owner. It comes in large pieces, so it saves up apart:
-/// what overflows the bucket, and a share of its own. Without that share it could starve, since no duplicate is acked
-/// until both gateways have it, and devices would go on resending.
+/// Fetching what a copy lacks pays from the bucket, but never waits for it. No duplicate is acked until both gateways have
+/// it, so devices would go on resending, and keep the bucket empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     Live,
@@ -87,15 +65,11 @@ pub struct Work {
     chosen: f64,
     /// The backlog that it was offered, taken or not.
     backlog: f64,
-    /// The part of the chosen work that fetches or reads saved readings.
-    repair: f64,
 }
 
 impl Work {
     /// An old reading mostly shares its frame and its ack with others.
     const OLD: f64 = 0.75;
-    /// A reading that is fetched, or read from the log.
-    const SAVED: f64 = 0.1;
 
     /// `count` gives one of the gateway's counters.
     pub fn of(count: impl Fn(fn(&Counters) -> u64) -> u64) -> Self {
@@ -103,13 +77,11 @@ impl Work {
         let (old, duplicates) = (count(|it| it.backlog_accepted), count(|it| it.duplicates_accepted));
         let (unwanted, put_off) =
             (count(|it| it.shed_duplicates + it.shed_joins + it.shed_strays), count(|it| it.shed_backlog));
-        let repair = Self::SAVED * count(|it| it.readings_fetched + it.readings_recalled);
-        let opened = count(|it| it.frames_opened + it.headroom_reports);
+        let upkeep = count(|it| it.routes_sent) + count(|it| it.readings_fetched) / 16.0;
         Self {
-            bound: opened - old - duplicates + unwanted / 10.0 + put_off / 32.0,
-            chosen: Self::OLD * old + duplicates / 2.0 + count(|it| it.routes_sent) + repair,
+            bound: count(|it| it.frames_opened) - old - duplicates + unwanted / 10.0 + put_off / 32.0,
+            chosen: Self::OLD * old + duplicates / 2.0 + upkeep,
             backlog: Self::OLD * (old + put_off),
-            repair,
         }
     }
 }
@@ -122,8 +94,6 @@ pub struct Account {
     pub idle: Duration,
     pub ran: Duration,
     pub work: Work,
-    /// This one is no total: see [`crate::turns::Host::idle_cores`].
-    pub idle_cores: Option<f64>,
 }
 
 pub struct Budget {
@@ -132,56 +102,30 @@ pub struct Budget {
     past: VecDeque<Account>,
     /// For how long the socket has not been found empty.
     queued_for: Duration,
-    rested_at: Mono,
     /// The shares of the time in which the thread had work, had work that it can't refuse, and had a core.
     busy: f64,
     load: f64,
     running: f64,
-    /// What flows into the bucket in a second, and what it holds.
+    /// What flows into the bucket in a second, and what it holds. Work that nobody may be denied can overdraw it.
     spare: f64,
     bucket: f64,
-    /// What repair has saved up.
-    for_repair: f64,
     /// The old readings that a device may send for each live one.
     credit: f64,
 }
 
 impl Budget {
     pub fn new() -> Self {
-        let (account, past, queued_for, rested_at) = Default::default();
-        let (busy, load, running, spare, bucket, for_repair) = Default::default();
-        Self {
-            account,
-            past,
-            queued_for,
-            rested_at,
-            busy,
-            load,
-            running,
-            spare,
-            bucket,
-            for_repair,
-            credit: 1.0,
-        }
+        let (account, past, queued_for, busy, load, running, spare, bucket) = Default::default();
+        Self { account, past, queued_for, busy, load, running, spare, bucket, credit: 1.0 }
     }
 
     /// Fills the bucket for the time that has passed, and pays for the work that was done.
     pub fn book(&mut self, account: Account, queued_for: Duration) {
         let before = std::mem::replace(&mut self.account, account);
-        let done = |of: fn(&Work) -> f64| of(&account.work) - of(&before.work);
-        let elapsed_s = account.at.since(before.at).as_secs_f64();
-        let (earned, depth) = (self.spare * elapsed_s, self.depth());
-        let share = REPAIR_SHARES[0] * earned + REPAIR_SHARES[1] * done(|it| it.bound).max(0.0);
-        let share = if self.for_repair < depth.max(1.0) { share } else { 0.0 };
-        let left = self.bucket + earned - share - done(|it| it.chosen - it.repair);
-        self.bucket = left.clamp(-depth, depth);
-        let saved = share + (left - depth).max(0.0) + PAGE * elapsed_s / PAGE_S;
-        self.for_repair =
-            (self.for_repair + saved - done(|it| it.repair)).clamp(-PAGE - depth, depth.max(1.0));
+        let earned = self.spare * account.at.since(before.at).as_secs_f64();
+        let (paid, depth) = (account.work.chosen - before.work.chosen, self.spare * DEPTH_S);
+        self.bucket = (self.bucket + earned - paid).clamp(-depth, depth);
         self.queued_for = queued_for;
-        if account.idle > before.idle {
-            self.rested_at = account.at;
-        }
     }
 
     /// `seats` are those of the feeders that it owns.
@@ -199,32 +143,21 @@ impl Budget {
         self.busy = (1.0 - rate(|it| it.idle.as_secs_f64())).max(0.0);
         self.running = rate(|it| it.ran.as_secs_f64());
         self.load = self.busy * bound / (bound + chosen);
-        let claimed = (self.growth() * (bound + chosen)).max(LEAST_CLAIM * bound);
-        let spare = (claimed.min(self.growth_until(TARGET) * (bound + chosen)) - bound).max(0.0);
-        let elapsed_s = now.at.since(last).as_secs_f64().min(0.1);
-        self.spare += (spare - self.spare) * elapsed_s / FOLLOWS_S;
+        let capacity = (bound + chosen) / self.busy.max(0.001);
+        self.spare = (TARGET * capacity - bound).max(0.0);
+        if self.busy > RESTLESS {
+            self.spare /= 2.0;
+        }
         let live = (seats as f64 * 1000.0 / WINDOW_MS as f64).max(bound);
-        self.steer_credit(rate(|it| it.work.backlog), live, elapsed_s);
-    }
-
-    /// How many times its present work there are cores for.
-    fn growth(&self) -> f64 {
-        let Some(idle) = self.account.idle_cores else { return f64::INFINITY };
-        let claiming = (1.0 - idle).min(RIVALS * self.running).max(0.001);
-        (TARGET * (1.0 + idle / claiming)).max(self.growth_until(COMPETES_UP_TO)).max(MODEST / self.running)
-    }
-
-    /// How many times its present work would make the thread so `busy`.
-    fn growth_until(&self, busy: f64) -> f64 {
-        busy / self.busy.max(0.001)
+        self.steer_credit(rate(|it| it.work.backlog), live, now.at.since(last));
     }
 
     /// Aims at an offer a little over the spare capacity. It can't know how many devices have a backlog, but it never
     /// needs to go below the credit that it could afford for all of them.
-    fn steer_credit(&mut self, offered: f64, live: f64, elapsed_s: f64) {
+    fn steer_credit(&mut self, offered: f64, live: f64, elapsed: Duration) {
         let for_all = (self.spare / (Work::OLD * live)).max(1.0 / f64::from(LIVE_FOR_EACH_OLD));
         let error = (1.05 * for_all * Work::OLD * live / offered).clamp(1.0 / 32.0, 8.0);
-        self.credit *= error.powf(GAIN * elapsed_s);
+        self.credit *= error.powf(GAIN * elapsed.as_secs_f64().min(0.1));
         // A thread that has had hardly any work underrates its capacity.
         let most = OVERBOOKING * for_all.max(1.0 / self.busy - 1.0);
         self.credit = self.credit.clamp(for_all, most.max(2.0)).min(MOST_CREDIT);
@@ -232,32 +165,13 @@ impl Budget {
 
     /// The last class that it can afford now.
     pub fn affords(&self) -> Class {
-        let depth = self.depth();
+        let depth = self.spare * DEPTH_S;
         match self.bucket {
-            left if left <= 0.0 || self.is_behind() => Class::Live,
+            left if left <= 0.0 || self.queued_for > HURRIED_AFTER => Class::Live,
             left if left < 0.5 * depth => Class::Backlog,
             left if left < 0.75 * depth => Class::Duplicates,
             _ => Class::Upkeep,
         }
-    }
-
-    /// How many saved readings it can afford to fetch or to read.
-    pub fn affords_repair(&self) -> u64 {
-        // A thread that has had hardly any work underrates its capacity.
-        if self.busy < MODEST { u64::MAX } else { (self.for_repair / Work::SAVED).ceil() as u64 }
-    }
-
-    /// Whether its work is likely to go on being done on time.
-    pub fn is_at_ease(&self) -> bool {
-        self.affords() == Class::Upkeep && self.growth().min(self.growth_until(TARGET)) > EASE
-    }
-
-    fn depth(&self) -> f64 {
-        self.spare * DEPTH_S
-    }
-
-    fn is_behind(&self) -> bool {
-        self.queued_for > HURRIED_AFTER || self.account.at.since(self.rested_at) > RESTLESS_AFTER
     }
 
     /// Whether it can't even read all that arrives.
@@ -352,46 +266,6 @@ mod tests {
         let (budget, shares) = play(0.5, 0.1, 0.75);
         assert!(shares.shed == 0.0 && shares.backlog + shares.duplicates > 0.45, "{shares:?}");
         assert!(shares.upkeep == 0.0 && (budget.load() - 0.5).abs() < 0.01, "{shares:?}");
-    }
-
-    /// The backlog and the repair that a thread affords beside each live reading, if it `has_backlog` and a copy to fetch.
-    /// It has `rivals` like it on its core, and live readings take 70% of that.
-    fn afforded(rivals: f64, has_backlog: bool) -> [f64; 2] {
-        let (mut budget, mut account, mut halfway) = (Budget::new(), Account::default(), Work::default());
-        for ms in 1..=40_000 {
-            let old = if has_backlog && budget.affords() >= Class::Backlog { 2.0 * LIVE } else { 0.0 };
-            let repair = if budget.affords_repair() > 0 { 2.0 * LIVE } else { 0.0 };
-            let Work { bound, chosen, repair: repaired, .. } = &mut account.work;
-            (*bound, *chosen, *repaired) = (*bound + LIVE, *chosen + old + repair, *repaired + repair);
-            account.at = Mono(1000 * ms);
-            account.ran = Duration::from_secs_f64(0.0007 * (*bound + *chosen) / LIVE / (1.0 + rivals));
-            account.idle = account.idle.max(Duration::from_millis(ms).saturating_sub(account.ran));
-            account.idle_cores = Some((1.0 - (1.0 + rivals) * budget.running).max(0.0));
-            budget.book(account, Duration::ZERO);
-            if ms % 50 == 0 {
-                budget.beat(200 * LIVE as usize);
-            }
-            halfway = if ms == 20_000 { account.work } else { halfway };
-        }
-        let (chosen, repair) = (account.work.chosen - halfway.chosen, account.work.repair - halfway.repair);
-        [chosen - repair, repair].map(|it| it / halfway.bound)
-    }
-
-    #[test]
-    fn threads_that_share_a_core_do_not_take_each_others_turns_for_time_to_spare() {
-        for rivals in [0.0, 1.0, 2.0] {
-            let used = 0.7 * (1.0 + afforded(rivals, true).iter().sum::<f64>());
-            assert!((0.93..1.0).contains(&used), "{used} with {rivals}");
-        }
-    }
-
-    #[test]
-    fn repair_gets_a_share_beside_a_backlog_and_all_spare_time_without_one() {
-        let ([backlog, repair], [_, alone]) = (afforded(0.0, true), afforded(0.0, false));
-        assert!(
-            (0.25..0.35).contains(&(repair / (backlog + repair))) && alone > 0.35,
-            "{backlog}, {repair}, {alone}"
-        );
     }
 
     #[test]

@@ -14,9 +14,7 @@ use nordlicht_core::disk::{Disk, WatchedDisk};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::ArchiveJob;
 use nordlicht_core::{Mono, Outbox, Role};
-use nordlicht_runtime::{
-    Cores, DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time,
-};
+use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
 use nordlicht_store::{Archive, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
@@ -127,7 +125,6 @@ fn serve(
         replies: SendBatch::default(),
         out: Outbox::default(),
         dropped_reads: 0,
-        cores: Cores::default(),
     };
     while !gateway.has_lost_its_log() {
         gateway.take_power_jobs().into_iter().for_each(|job| drop(power.try_send(job)));
@@ -166,7 +163,6 @@ struct Io<'a> {
     replies: SendBatch,
     out: Outbox,
     dropped_reads: u64,
-    cores: Cores,
 }
 
 impl Host for Io<'_> {
@@ -176,10 +172,6 @@ impl Host for Io<'_> {
 
     fn thread_time(&self) -> Duration {
         thread_time()
-    }
-
-    fn idle_cores(&mut self) -> Option<f64> {
-        self.cores.idle()
     }
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {

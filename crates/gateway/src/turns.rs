@@ -18,7 +18,8 @@ const LONGEST_UNREAD: Duration = Duration::from_millis(6);
 const SLICE: Duration = Duration::from_micros(500);
 /// The socket gets no more than this, so that a stall of the thread is not followed by one of its heartbeats.
 const LONGEST_SLICE: Duration = Duration::from_millis(20);
-const LONGEST_NAP: Duration = Duration::from_millis(75);
+/// A thread that sleeps for longer has been denied a core, and has not been idle.
+const LONGEST_REST: Duration = Duration::from_millis(75);
 /// Messages that have queued get at least this long before the next commit. A gateway that began new commits first
 /// would, once overloaded, save readings and never ack them.
 const MESSAGES_TURN: Duration = Duration::from_millis(10);
@@ -29,11 +30,6 @@ pub trait Host {
 
     /// The processor time that the thread has had so far.
     fn thread_time(&self) -> Duration;
-
-    /// How many of the cores that the thread may use have lately been idle, if that is known.
-    fn idle_cores(&mut self) -> Option<f64> {
-        None
-    }
 
     /// Gives the gateway one batch of the datagrams that wait.
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received;
@@ -85,17 +81,15 @@ pub struct Turns {
     nap: Duration,
     /// When the nap ends. A turn before that leaves the socket alone.
     reads_at: Mono,
-    /// When its rest began, and was to end. A thread that sleeps for longer has been denied a core.
-    rest: Option<[Mono; 2]>,
+    resting_since: Option<Mono>,
 }
 
 impl Turns {
     pub fn take(&mut self, gateway: &mut Gateway, host: &mut impl Host) -> Rest {
         let start = host.now();
-        self.account.idle +=
-            self.rest.take().map_or(Duration::ZERO, |[from, until]| start.min(until).since(from));
-        (self.account.ran, self.account.idle_cores) = (host.thread_time(), host.idle_cores());
-        self.book(gateway, start);
+        let rested = self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since));
+        self.account.idle += rested.min(LONGEST_REST);
+        self.account.ran = host.thread_time();
 
         let mut now = start;
         let is_queued = now >= self.reads_at
@@ -119,19 +113,17 @@ impl Turns {
         if has_more || is_queued || self.deferred_for > LONGEST_UNREAD {
             return Rest::None;
         }
-        let now = host.now();
+        let now = *self.resting_since.insert(host.now());
         let due = gateway.due(now);
         if start >= self.reads_at {
             if self.arrived == 0.0 {
-                self.rest = Some([now, due]);
                 return Rest::Wait(due.since(now));
             }
             let slack = 0.25 / std::mem::take(&mut self.arrived);
-            self.nap = self.nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_NAP);
+            self.nap = self.nap.mul_f64(slack.min(1.2)).clamp(SHORTEST_NAP, LONGEST_REST);
             let longest = LONGEST_UNREAD.div_f32(gateway.budget.busy().max(0.01));
             self.reads_at = due.min(now + self.nap.min(longest));
         }
-        self.rest = Some([now, self.reads_at]);
         Rest::Nap(self.reads_at.since(now))
     }
 

@@ -7,7 +7,6 @@ mod again;
 pub mod cli;
 mod clock;
 mod config;
-mod cores;
 mod counters;
 mod disk;
 mod drill;
@@ -32,7 +31,6 @@ pub use config::{
     ApiTls, ArchiveConfig, ArchiveKey, ClusterSpec, ConcentratorConfig, Counts, DrillConfig, Fleet, Initial,
     NodeConfig, NodeSpec, Retention, Secrets, TUNNEL_NAME, TunnelConfig, TunnelSpec, free_port,
 };
-pub use cores::Cores;
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
 pub use files::owner_file;

@@ -13,8 +13,6 @@ use super::{Conditions, GatewayCondition, Pace, Partners, Readiness, moves_at_on
 /// A move by choice may load a gateway up to the first of these, and up to the second if it comes from one with more.
 pub const FULL: f32 = 0.8;
 pub const SATURATED: f32 = 0.9;
-/// A gateway with more load gets no copy just to even out. One that is about full would get one at every dip.
-const ROOMY: f32 = 0.7;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -301,9 +299,8 @@ impl<'a> Holders<'a> {
         let free = self.partners.of_gateway(owner).iter().copied().filter(|it| is_free(*it));
         let best = free.min_by_key(|it| self.burden(owner, *it))?;
         let [from, to] = [copy, best].map(|it| self.burden(owner, it));
-        let evens_out =
-            worth_moving(from, to, burden(feeder.weight, feeder.weight)) && self.condition(best).load < ROOMY;
-        (evens_out || !self.partners.are(owner, copy)).then_some(best)
+        (!self.partners.are(owner, copy) || worth_moving(from, to, burden(feeder.weight, feeder.weight)))
+            .then_some(best)
     }
 
     fn best_owner(&self, worst: Readiness) -> Option<u16> {

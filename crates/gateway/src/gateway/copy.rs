@@ -242,7 +242,7 @@ impl Gateway {
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
         if self.log.has_room_for_repairs() {
-            self.fetcher.ask(now, self.budget.affords_repair(), out);
+            self.fetcher.ask(now, out);
         }
     }
 }

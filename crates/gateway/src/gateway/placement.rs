@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::{SPAN_WINDOWS, settled_before};
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Purpose;
 use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
@@ -90,10 +90,6 @@ impl Gateway {
             }
         }
         self.assign_ranks();
-        let is_held = |it: &Placement| [it.owner, it.copy].contains(&self.me.index);
-        self.fetcher.on_left(time.window().minus(SPAN_WINDOWS), |feeder| {
-            map.placement(feeder).is_some_and(|it| !is_held(it))
-        });
         self.seating.vouching.on_intakes_changed();
         let stale = self.feeders.all_taking().filter(|owned| {
             roster.table(owned.feeder).is_some_and(|table| owned.table_revision != Some(table.revision()))

@@ -1,4 +1,4 @@
-//! Has the log read for the feeders whose summaries want it. One recall runs at a time, for as many as the budget allows.
+//! Has the log read for the feeders whose summaries want it. One recall runs at a time, for all of them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -36,22 +36,14 @@ impl Recalls {
 impl Gateway {
     /// Call it once a tick.
     pub(super) fn recall(&mut self) {
-        if matches!(self.recalls.state, State::Idle)
-            && let most @ 1.. = self.budget.affords_repair()
-        {
-            let (mut all, mut compared, mut read) = (BTreeMap::new(), 0, 0);
+        if matches!(self.recalls.state, State::Idle) {
+            let (mut all, mut compared) = (BTreeMap::new(), 0);
             self.recalls.waiting.retain(|&feeder| {
-                if read > most {
-                    return true;
-                }
                 let Feeder { role, ledger, .. } = self.feeders.of(feeder);
                 let Some(summaries) = role.taking_mut().map(|it| &mut it.intake.summaries) else {
                     return false;
                 };
-                if let Some(recall) = summaries.start_recall(ledger, &mut compared) {
-                    read += recall.readings;
-                    all.insert(feeder, recall);
-                }
+                all.extend(summaries.start_recall(ledger, &mut compared).map(|recall| (feeder, recall)));
                 summaries.wants_recall()
             });
             if !all.is_empty() {

@@ -16,8 +16,6 @@ const MOST_WANTS: usize = 100_000;
 const MOST_ABSORBED: usize = 200_000;
 /// Pages awaited from one source at a time. Commits share their stream, so few may queue ahead of one.
 const PAGES_IN_FLIGHT: usize = 4;
-/// Roughly, in a full one.
-pub const READINGS_IN_A_PAGE: u64 = 80_000;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +46,6 @@ struct Fetch {
 
 pub struct Fetcher {
     next_id: u64,
-    last_asked: u16,
     wants: BTreeMap<Key, Want>,
     fetches: BTreeMap<u64, Fetch>,
     /// Offered spans that were fetched whole, with their sources. They may still differ from ours, which can hold more.
@@ -57,13 +54,7 @@ pub struct Fetcher {
 
 impl Fetcher {
     pub fn new(boot: u64) -> Self {
-        Self {
-            next_id: boot,
-            last_asked: 0,
-            wants: BTreeMap::new(),
-            fetches: BTreeMap::new(),
-            absorbed: BTreeSet::new(),
-        }
+        Self { next_id: boot, wants: BTreeMap::new(), fetches: BTreeMap::new(), absorbed: BTreeSet::new() }
     }
 
     pub fn want_window(&mut self, source: u16, feeder: FeederId, window: Window) {
@@ -119,50 +110,23 @@ impl Fetcher {
             || self.wants.range(Key::first(source)..).next().is_some_and(|(key, _)| key.source == source)
     }
 
-    /// A gateway that no longer holds a feeder wants only what was offered of it, and `recent` windows, whose totals
-    /// it may still have to publish.
-    pub fn on_left(&mut self, recent: Window, has_left: impl Fn(FeederId) -> bool) {
-        self.wants
-            .retain(|key, want| want.offered.is_some() || want.windows.end > recent || !has_left(key.feeder));
-    }
-
-    /// Asks the sources in turn for pages, while fewer than `most` readings are on their
-    /// way. A source that doesn't answer loses its wants.
-    pub fn ask(&mut self, now: Mono, most: u64, out: &mut Outbox) {
-        let is_lost = |fetch: &Fetch| fetch.next.is_none() && now.since(fetch.asked) > PAGE_TIMEOUT;
-        for (_, fetch) in self.fetches.extract_if(.., |_, fetch| is_lost(fetch)) {
+    /// Asks for as much as may be in flight. A source that doesn't answer loses its wants.
+    pub fn ask(&mut self, now: Mono, out: &mut Outbox) {
+        for (_, fetch) in Vec::from_iter(self.fetches.extract_if(.., |_, fetch| fetch.next.is_some())) {
+            self.request(Fetch { asked: now, ..fetch }, out);
+        }
+        for (_, fetch) in self.fetches.extract_if(.., |_, fetch| now.since(fetch.asked) > PAGE_TIMEOUT) {
             self.wants.retain(|key, _| key.source != fetch.source);
         }
-        let first_from = |source| self.wants.range(Key::first(source)..).next().map(|(key, _)| key.source);
-        let wanted = std::iter::successors(first_from(0), |source| first_from(source.checked_add(1)?));
-        let sources = BTreeSet::from_iter(wanted.chain(self.fetches.values().map(|it| it.source)));
-        let (last, next) = sources.into_iter().partition::<Vec<_>, _>(|it| *it <= self.last_asked);
-        for source in [next, last].concat().repeat(PAGES_IN_FLIGHT) {
-            // A source that has died must not hold up the others.
-            let coming = self
-                .fetches
-                .values()
-                .filter(|it| it.next.is_none() && now.since(it.asked) < PAGE_TIMEOUT / 8);
-            if coming.count() as u64 * READINGS_IN_A_PAGE < most
-                && let Some(fetch) = self.take_next(source, now)
-            {
-                self.last_asked = source;
-                self.request(Fetch { asked: now, ..fetch }, out);
+        let mut from = Some(0);
+        while let Some((&key, _)) = from.and_then(|source| self.wants.range(Key::first(source)..).next()) {
+            if self.fetches.values().filter(|fetch| fetch.source == key.source).count() >= PAGES_IN_FLIGHT {
+                from = key.source.checked_add(1);
+            } else {
+                let fetch = self.take_wants(key, now);
+                self.request(fetch, out);
             }
         }
-    }
-
-    fn take_next(&mut self, source: u16, now: Mono) -> Option<Fetch> {
-        let awaited = self.fetches.values().filter(|it| it.source == source && it.next.is_none());
-        if awaited.count() >= PAGES_IN_FLIGHT {
-            return None;
-        }
-        let goes_on = |it: &Fetch| it.source == source && it.next.is_some();
-        if let Some((_, fetch)) = self.fetches.extract_if(.., |_, it| goes_on(it)).next() {
-            return Some(fetch);
-        }
-        let (&key, _) = self.wants.range(Key::first(source)..).next()?;
-        (key.source == source).then(|| self.take_wants(key, now))
     }
 
     /// The want of `first`, and all others of its span that add no more than they need.
@@ -238,7 +202,7 @@ mod tests {
         let mark = SpanMark { feeder: 4, span: 9, readings: 30, fingerprint: 1 };
         for (id, readings) in [(1, 20), (2, 30)] {
             assert!(fetcher.want_span(3, mark));
-            fetcher.ask(Mono(0), u64::MAX, &mut out);
+            fetcher.ask(Mono(0), &mut out);
             fetcher.on_page((3, id), &[(4, readings), (5, 99)], None);
         }
         assert!(!fetcher.want_span(3, mark) && fetcher.want_span(2, mark));
@@ -250,27 +214,14 @@ mod tests {
     fn the_next_page_waits_until_there_is_room_for_it_and_does_not_time_out_meanwhile() {
         let (mut fetcher, mut out) = (Fetcher::new(0), Outbox::default());
         fetcher.want_window(3, 4, Window(9));
-        fetcher.ask(Mono(0), u64::MAX, &mut out);
+        fetcher.ask(Mono(0), &mut out);
         fetcher.on_page((3, 1), &[(4, 1)], Some(77));
         assert_eq!(fetcher.feeders(Window(0)), [(4, 3)].into());
-        fetcher.ask(Mono(0) + 2 * PAGE_TIMEOUT, u64::MAX, &mut out);
+        fetcher.ask(Mono(0) + 2 * PAGE_TIMEOUT, &mut out);
         assert!(matches!(
             out.0[..],
             [_, (_, Message::Query(QueryMessage::Blocks { id: 2, cursor: 77, .. }))]
         ));
-    }
-
-    #[test]
-    fn the_newest_page_comes_first_and_the_rest_once_it_is_afforded_if_its_feeder_has_not_left() {
-        let (mut fetcher, mut out) = (Fetcher::new(0), Outbox::default());
-        [(4, 9), (5, 9), (5, 500)]
-            .into_iter()
-            .for_each(|(feeder, window)| fetcher.want_window(3, feeder, Window(window)));
-        (0..2).for_each(|_| fetcher.ask(Mono(0), 1, &mut out));
-        fetcher.on_left(Window(450), |feeder| feeder == 5);
-        fetcher.ask(Mono(0), u64::MAX, &mut out);
-        let asked = fetcher.fetches.values().map(|it| (it.feeders.clone(), it.windows.start.0));
-        assert_eq!(Vec::from_iter(asked), [(vec![5], 500), (vec![4], 9)]);
     }
 
     #[test]
@@ -280,7 +231,7 @@ mod tests {
             fetcher.want_window(3, feeder, Window(window));
         }
         fetcher.want_window(3, 1000, Window(7));
-        fetcher.ask(Mono(0), u64::MAX, &mut out);
+        fetcher.ask(Mono(0), &mut out);
         let asked = out.0.iter().map(|(_, message)| match message {
             Message::Query(QueryMessage::Blocks { feeders, windows, .. }) => (feeders.len(), windows.clone()),
             other => panic!("{other:?}"),
