@@ -101,6 +101,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Live readings in batches](live-batches.md)
 - [Overload in the deterministic simulation](simulated-overload.md)
 - [One budget, and placement by live load](one-budget.md)
+- [Repair within the budget, and spare time that is real](paced-repair.md)
 - [Four fixed partners for each gateway](fixed-partners.md)
 - [Waiting for the dead, and for the log](dead-neighbours.md)
 

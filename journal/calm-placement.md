@@ -82,3 +82,9 @@ But the backlog took 19 s against 9, with the gateways saturated in spells about
 single plans moved all 60 owners, and the run ended with 447 windows stale. So faltering protects against a common silence, and not against gateways that stall one after another. That is open.
 
 [Runs of an optimised build](0.5-against-0.4.md) acked everything after the pause, and found that `storm` drains more slowly than in 0.4.
+
+## Deaf in a silent fleet
+
+A gateway counted as deaf if devices sent joins elsewhere and two of its reports in a row had no frames. But a device that takes no readings and misses an ack joins every 400 ms, and resends only every 1.2 s.
+So in a silent fleet a few devices moved all feeders of their gateway, and windows turned `stale`. Now the silence must outlast a retry, and more than two devices must join.
+Devices send their first join only after a second without an ack, so by arithmetic a real failover is at most one report later.

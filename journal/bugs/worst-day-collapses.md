@@ -59,3 +59,5 @@ lost gateway leaves the others at 85%, and a rolling restart at 70% does not rec
 
 **With [one budget](../one-budget.md)** a simulated pause at 70% drains in time, and live readings are acked within 3 s of a loss that leaves 85%. That loss still drains too slowly, and a
 rolling restart at 70% keeps live readings late for about 8 s. On real processes, every drill at those loads still misses its demands.
+
+**[Traces of real processes](../paced-repair.md)** show that new copies crowd out live readings, and that gateways on one core all claim its spare time. A design against both was not kept. `storm` collapsed once in three runs with it.
