@@ -162,12 +162,11 @@ impl Latest {
 }
 
 /// The sum over a feeder's seats. One that is silent counts only if it `is_taken`.
-#[multiversion(targets = "simd")]
 pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bool) -> Load {
     let (mut load, mut ages_ms, now_ms) = (Load { time, ..Load::default() }, 0, time.ms() as u32);
     for (first, seats) in (0..).step_by(SUMMED_AT_ONCE).zip(seats.chunks(SUMMED_AT_ONCE)) {
         prefetch_all(seats);
-        let heard = Heard::among(seats, now_ms);
+        let heard = heard_among(seats, now_ms);
         heard.add_to(&mut load);
         ages_ms += heard.ages_ms as u64;
         if heard.others == 0 {
@@ -247,37 +246,42 @@ struct Held {
     moved: [i32; 2],
 }
 
-impl Heard {
-    #[inline(always)]
-    fn among(seats: &[Latest], now_ms: u32) -> Self {
-        let mut sums = Self::default();
-        for seat in seats {
-            let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
-            // A reading is further ahead only after cluster time was set back.
-            let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
-            let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
-            add(&mut sums.devices, is_heard, 1);
-            add(&mut sums.others, seat.has_reading() & !is_heard, 1);
-            add(&mut sums.overruling, is_heard & seat.is_in(Mode::Overruling), 1);
-            add(&mut sums.unsure, holds & !is_current, 1);
-            add(&mut sums.power_w, is_heard, seat.power_w());
-            add(&mut sums.ages_ms, is_heard, age_ms.max(0));
-            add_both(&mut sums.idle, is_heard & seat.is_in(Mode::Scheduled), offered_w);
+/// Inlined into [`load`], it was vectorised only in builds with one codegen unit. It is five times slower if not.
+#[multiversion(targets = "simd")]
+fn heard_among(seats: &[Latest], now_ms: u32) -> Heard {
+    let mut sums = Heard::default();
+    for &seat in seats {
+        let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
+        // A reading is further ahead only after cluster time was set back.
+        let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
+        let (holds, is_current) = (is_heard & seat.holds_command(), seat.is_current());
+        add(&mut sums.devices, is_heard, 1);
+        add(&mut sums.others, seat.has_reading() & !is_heard, 1);
+        add(&mut sums.overruling, is_heard & seat.is_in(Mode::Overruling), 1);
+        add(&mut sums.unsure, holds & !is_current, 1);
+        add(&mut sums.power_w, is_heard, seat.power_w());
+        add(&mut sums.ages_ms, is_heard, age_ms.max(0));
+        add_both(&mut sums.idle, is_heard & seat.is_in(Mode::Scheduled), offered_w);
 
-            let delivered_w = only_if(is_current, seat.delivered_w());
-            let moved_w = only_if(Holding::is_moved(seat.baseline_w(), delivered_w), delivered_w);
-            for (held, is_its) in
-                [(&mut sums.quick, holds & !seat.is_slow()), (&mut sums.slow, holds & seat.is_slow())]
-            {
-                add_both(&mut held.headroom, is_its, offered_w);
-                add_both(&mut held.outdated, is_its & !is_current, offered_w);
-                add(&mut held.delivered_w, is_its, delivered_w);
-                add_both(&mut held.moved, is_its, [moved_w.max(0), moved_w.wrapping_neg().max(0)]);
-            }
-        }
-        sums
+        let delivered_w = only_if(is_current, seat.delivered_w());
+        let moved_w = only_if(Holding::is_moved(seat.baseline_w(), delivered_w), delivered_w);
+        sums.quick.add(holds & !seat.is_slow(), is_current, offered_w, [delivered_w, moved_w]);
+        sums.slow.add(holds & seat.is_slow(), is_current, offered_w, [delivered_w, moved_w]);
     }
+    sums
+}
 
+impl Held {
+    #[inline(always)]
+    fn add(&mut self, is_its: bool, is_current: bool, offered_w: [i32; 2], [delivered_w, moved_w]: [i32; 2]) {
+        add_both(&mut self.headroom, is_its, offered_w);
+        add_both(&mut self.outdated, is_its & !is_current, offered_w);
+        add(&mut self.delivered_w, is_its, delivered_w);
+        add_both(&mut self.moved, is_its, [moved_w.max(0), moved_w.wrapping_neg().max(0)]);
+    }
+}
+
+impl Heard {
     fn add_to(&self, load: &mut Load) {
         load.devices += self.devices.cast_unsigned();
         load.overruling += self.overruling.cast_unsigned();
