@@ -79,24 +79,24 @@ impl Block {
         Ok(all)
     }
 
-    fn columns(&self) -> Result<Columns, Damage> {
+    pub(super) fn read_columns(&self, columns: &mut Columns) -> Result<(), Damage> {
         let mut input = Input(&self.bytes[self.planes.end..]);
         let (all, first) = (self.readings as usize, input.varint()?);
         let later = all.checked_sub(first).ok_or(Damage::Malformed)?;
-        let mut columns = Columns::default();
         column::read(&mut input, all, &mut columns.timing)?;
         column::read(&mut input, all, &mut columns.frequency)?;
         column::read(&mut input, first, &mut columns.power)?;
         column::read(&mut input, first, &mut columns.state)?;
         column::read(&mut input, later, &mut columns.power_change)?;
         column::read(&mut input, later, &mut columns.state_change)?;
-        if input.0.is_empty() { Ok(columns) } else { Err(Damage::Malformed) }
+        if input.0.is_empty() { Ok(()) } else { Err(Damage::Malformed) }
     }
 
     /// Passes on each reading's place, seat, timing and values, in the order of the rows.
     #[inline]
     pub(super) fn visit(&self, mut visit: impl FnMut(u16, SeatId, u16, Values)) -> Result<(), Damage> {
-        let columns = self.columns()?;
+        let mut columns = Columns::default();
+        self.read_columns(&mut columns)?;
         let mut all = columns.timing.iter().zip(&columns.frequency);
         let mut first = columns.power.iter().zip(&columns.state);
         let mut later = columns.power_change.iter().zip(&columns.state_change);

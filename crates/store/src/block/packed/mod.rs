@@ -7,10 +7,10 @@
 
 mod pack;
 mod series;
+mod table;
 mod unpack;
 
 use nordlicht_core::Totals;
-use nordlicht_wire::Values;
 pub use pack::Packer;
 pub use unpack::{Head, Unpacker};
 
@@ -22,14 +22,4 @@ type WindowTotals = Vec<(u8, Totals)>;
 
 pub fn is_packed(bytes: &[u8]) -> bool {
     bytes.starts_with(&SMALL) || bytes.starts_with(&LARGE)
-}
-
-/// One reading of a known seat.
-#[derive(Clone, Copy, Default)]
-struct Sample {
-    values: Values,
-    /// As in the timing column.
-    timing: u16,
-    /// 8 times its window's position in the span, plus its slot.
-    place: u16,
 }

@@ -1,16 +1,14 @@
 //! From the blocks of one feeder and one span to a packed block.
 
-use std::ops::Range;
-
 use nordlicht_core::Totals;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Planes;
-use nordlicht_wire::{FeederId, Seat, SeatId};
 
-use super::series::{Coder, PLACES};
-use super::{LARGE, SMALL, Sample, WindowTotals};
-use crate::block::{CHECKSUM, decode, plane, varint};
-use crate::{Block, Damage, Encoder, Span};
+use super::series::{Coder, PLACES, Series};
+use super::table::Table;
+use super::{LARGE, SMALL, WindowTotals};
+use crate::block::{CHECKSUM, plane, varint};
+use crate::{Block, Encoder};
 
 /// With fewer, series are so short that an ordinary block is smaller, unless it has few readings.
 const FEWEST_PLANES: usize = 4;
@@ -24,34 +22,13 @@ pub struct Packed<'a> {
     pub fingerprint: u64,
 }
 
-/// The readings that one plane of one block has of 64 seats.
-#[derive(Clone, Copy)]
-struct Run {
-    word: u32,
-    place: u16,
-    /// Where they start among the samples.
-    start: u32,
-    seats: u64,
-}
-
-/// One plane of one block.
-struct Part {
-    place: u16,
-    samples: Range<usize>,
-    totals: Totals,
-}
-
 /// Keeps its buffers between blocks.
 #[derive(Default)]
 pub struct Packer {
-    samples: Vec<Sample>,
-    runs: Vec<Run>,
-    fingerprint: u64,
-    parts: Vec<Part>,
+    table: Table,
     /// By window: the readings beyond each device's first, and the devices whose readings have two intervals.
     crowded: Vec<(u32, u32)>,
-    /// The series of 64 seats, which fit the processor's nearest cache.
-    series: Vec<Sample>,
+    series: Box<Series>,
     coder: Coder,
     encoder: Encoder,
     out: Vec<u8>,
@@ -61,29 +38,37 @@ impl Packer {
     /// The bytes depend only on the set of readings.
     /// Blocks that don't decode are left out, and added to `undecodable`.
     pub fn pack(&mut self, blocks: &[Block], undecodable: &mut Vec<Block>) -> Option<Packed<'_>> {
-        let mut good = blocks.to_vec();
-        while let Some(bad) = self.take_all(&good).err() {
-            undecodable.push(good.remove(bad));
+        if self.take(blocks) {
+            return Some(self.write(&blocks[0]));
         }
-        let first = good.first().filter(|_| !self.samples.is_empty())?;
-        let mut slots_are_single = self.sort();
-        if !slots_are_single {
-            let united = self.ordinary(first.feeder(), first.span());
-            self.take_all(&[united]).expect("it has just been encoded");
-            slots_are_single = self.sort();
+        let mut rows = Vec::new();
+        undecodable.extend(blocks.iter().filter(|block| block.rows(&mut rows).is_err()).cloned());
+        let united = self.encoder.encode(blocks.first().filter(|_| !rows.is_empty())?.feeder(), &rows);
+        if self.take(std::slice::from_ref(&united)) {
+            return Some(self.write(&united));
         }
+        self.out = united.bytes().to_vec();
+        Some(Packed { bytes: &self.out, readings: united.readings(), fingerprint: united.fingerprint() })
+    }
 
-        let planes = Vec::from_iter(self.planes().map(|parts| (parts[0].place, mean_mhz(parts))));
-        if !slots_are_single || planes.len() < FEWEST_PLANES && self.samples.len() >= 64 {
-            self.out = self.ordinary(first.feeder(), first.span()).bytes().to_vec();
-            return Some(self.packed());
-        }
-        self.coder.start(planes.iter().copied());
+    /// Whether the blocks decode, and can be packed as they are.
+    fn take(&mut self, blocks: &[Block]) -> bool {
+        self.table.lay_out(blocks)
+            && (self.table.planes.len() >= FEWEST_PLANES || (1..64).contains(&self.table.readings()))
+            && blocks.iter().all(|block| self.table.fill(block).is_ok())
+    }
+
+    /// Packs the table, which is of this block's feeder and span.
+    fn write(&mut self, any: &Block) -> Packed<'_> {
+        let planes =
+            Vec::from_iter(self.table.planes.iter().map(|(place, totals)| (*place, mean_mhz(totals))));
+        let readings = self.table.readings();
+        let is_large = readings >= LARGE_PLANE * planes.len();
+        self.coder.start(&planes);
         self.out.clear();
-        let is_large = self.samples.len() >= LARGE_PLANE * planes.len();
         self.out.extend([if is_large { LARGE } else { SMALL }, [0; 4]].as_flattened());
-        varint::put(&mut self.out, first.feeder().into());
-        varint::put(&mut self.out, first.span().0);
+        varint::put(&mut self.out, any.feeder().into());
+        varint::put(&mut self.out, any.span().0);
         let totals_at = self.out.len();
         varint::put(&mut self.out, planes.len() as u64);
         let mut last = (0, 0);
@@ -92,140 +77,77 @@ impl Packer {
             varint::put_signed(&mut self.out, i64::from(mhz) - i64::from(last.1));
             last = (place, mhz);
         }
-        self.write_series(planes.len(), is_large);
+        write_series(self, is_large);
         if is_large {
             let (totals, mut len) =
-                (postcard::to_stdvec(&self.totals()).expect("plain data encodes"), Vec::new());
+                (postcard::to_stdvec(&totals(self)).expect("plain data encodes"), Vec::new());
             varint::put(&mut len, totals.len() as u64);
             self.out.splice(totals_at..totals_at, len.into_iter().chain(totals));
         }
         let checksum = crc32c::crc32c(&self.out[CHECKSUM.end..]);
         self.out[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
-        Some(self.packed())
+        Packed { bytes: &self.out, readings: readings as u32, fingerprint: self.table.fingerprint }
     }
+}
 
-    fn planes(&self) -> impl Iterator<Item = &[Part]> {
-        self.parts.chunk_by(|a, b| a.place == b.place)
-    }
-
-    /// Sums add up over a plane's parts. Medians don't, so they are found anew.
-    fn totals(&self) -> WindowTotals {
-        let mut mhz = Vec::new();
-        let of_window = |window: &[Part]| {
-            let mut planes = Planes::default();
-            for parts in window.chunk_by(|a, b| a.place == b.place) {
-                let mut totals = Totals::default();
-                mhz.clear();
-                for part in parts {
-                    totals += part.totals;
-                    mhz.extend(self.samples[part.samples.clone()].iter().map(|it| it.values.frequency_mhz));
-                }
-                totals.breakdown.spread = Spread::of(&mhz);
-                planes.add(parts[0].place as u8 % 8, totals);
+fn write_series(packer: &mut Packer, is_large: bool) {
+    let Packer { table, crowded, series, coder, out, .. } = packer;
+    crowded.clear();
+    crowded.resize(PLACES / 8, (0, 0));
+    let (has_later_slots, mut next_word) = (table.planes.iter().any(|(place, _)| place % 8 > 0), 0);
+    for (at, &word) in table.words.iter().enumerate() {
+        let (seats, whole) = table.seats(at);
+        varint::put(out, (word - next_word).into());
+        out.extend(seats.to_le_bytes());
+        next_word = word + 1;
+        let length = out.len()..out.len() + if is_large { 4 } else { 0 };
+        out.resize(length.end, 0);
+        for seat in plane::seats_of(0, seats) {
+            table.series(at, seat as usize, whole >> seat & 1 == 1, series);
+            coder.write(series, out);
+            if has_later_slots {
+                count_crowded(series, coder, crowded);
             }
-            let position = window[0].place / 8;
-            let (further, conflicts) = self.crowded[usize::from(position)];
-            (position as u8, Totals { conflicts, ..planes.totals(planes.sums().readings - further) })
-        };
-        self.parts.chunk_by(|a, b| a.place / 8 == b.place / 8).map(of_window).collect()
-    }
-
-    fn packed(&self) -> Packed<'_> {
-        Packed { bytes: &self.out, readings: self.samples.len() as u32, fingerprint: self.fingerprint }
-    }
-
-    fn ordinary(&mut self, feeder: FeederId, span: Span) -> Block {
-        let rows = self.runs.iter().flat_map(|run| {
-            let samples =
-                plane::seats_of(run.word as usize, run.seats).zip(&self.samples[run.start as usize..]);
-            samples
-                .map(|(index, it)| decode::row(span, it.place, Seat { feeder, index }, it.timing, it.values))
-        });
-        self.encoder.encode(feeder, &Vec::from_iter(rows))
-    }
-
-    /// Fails with the position of a block that doesn't decode.
-    fn take_all(&mut self, blocks: &[Block]) -> Result<(), usize> {
-        self.samples.clear();
-        self.runs.clear();
-        self.parts.clear();
-        self.fingerprint = 0;
-        blocks.iter().enumerate().try_for_each(|(position, block)| self.take(block).map_err(|_| position))
-    }
-
-    fn take(&mut self, block: &Block) -> Result<(), Damage> {
-        let mut start = self.samples.len() as u32;
-        for plane in block.planes() {
-            let (place, first) = (plane.place(), start as usize);
-            for (word, seats) in plane.words() {
-                self.runs.push(Run { word: word as u32, place, start, seats });
-                start += seats.count_ones();
-            }
-            self.parts.push(Part { place, samples: first..start as usize, totals: plane.totals });
-            self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
         }
-        self.samples.reserve(block.readings() as usize);
-        block.visit(|place, _, timing, values| self.samples.push(Sample { values, timing, place }))
-    }
-
-    /// False if a seat has two samples in one place, equal or not.
-    fn sort(&mut self) -> bool {
-        let key = |run: &Run| u64::from(run.word) << 16 | u64::from(run.place);
-        self.runs.sort_unstable_by_key(key);
-        self.parts.sort_by_key(|part| part.place);
-        self.runs.chunk_by(|a, b| key(a) == key(b)).all(|runs| {
-            runs.iter().try_fold(0, |seen, run| (seen & run.seats == 0).then_some(seen | run.seats)).is_some()
-        })
-    }
-
-    fn write_series(&mut self, planes: usize, is_large: bool) {
-        self.series.resize(self.series.len().max(64 * planes), Sample::default());
-        self.crowded.clear();
-        self.crowded.resize(PLACES / 8, (0, 0));
-        let has_later_slots = self.parts.iter().any(|part| part.place % 8 > 0);
-        let (series, mut next_word) = (&mut self.series[..], 0);
-        for runs in self.runs.chunk_by(|a, b| a.word == b.word) {
-            let (mut ends, mut seats) = (std::array::from_fn::<_, 64, _>(|seat| seat * planes), 0);
-            for run in runs {
-                seats |= run.seats;
-                for (seat, sample) in plane::seats_of(0, run.seats).zip(&self.samples[run.start as usize..]) {
-                    let end = &mut ends[seat as usize % 64];
-                    series[*end] = *sample;
-                    *end += 1;
-                }
-            }
-            varint::put(&mut self.out, (runs[0].word - next_word).into());
-            self.out.extend(seats.to_le_bytes());
-            next_word = runs[0].word + 1;
-            let length = self.out.len()..self.out.len() + if is_large { 4 } else { 0 };
-            self.out.resize(length.end, 0);
-            for seat in plane::seats_of(0, seats).map(|seat: SeatId| seat as usize) {
-                let samples = &series[seat * planes..ends[seat]];
-                self.coder.write(samples, &mut self.out);
-                if has_later_slots {
-                    count_crowded(samples, &mut self.crowded);
-                }
-            }
-            if is_large {
-                self.coder.forget_planes();
-                let bytes = (self.out.len() - length.end) as u32;
-                self.out[length].copy_from_slice(&bytes.to_le_bytes());
-            }
+        if is_large {
+            coder.forget_planes();
+            let bytes = (out.len() - length.end) as u32;
+            out[length].copy_from_slice(&bytes.to_le_bytes());
         }
     }
 }
 
-fn mean_mhz(parts: &[Part]) -> u16 {
-    let count: u64 = parts.iter().map(|part| u64::from(part.totals.readings)).sum();
-    let sum: u64 = parts.iter().map(|part| part.totals.frequency_sum_mhz).sum();
-    ((sum + count / 2) / count) as u16
+/// The sums are those of the log's planes. The medians are found anew.
+fn totals(packer: &Packer) -> WindowTotals {
+    let (mut all, mut mhz, mut position) = (WindowTotals::new(), Vec::new(), 0);
+    for window in packer.table.planes.chunk_by(|a, b| a.0 / 8 == b.0 / 8) {
+        let mut planes = Planes::default();
+        for &(place, mut totals) in window {
+            packer.table.frequencies(position, &mut mhz);
+            totals.breakdown.spread = Spread::of(&mhz);
+            planes.add(place as u8 % 8, totals);
+            position += 1;
+        }
+        let (further, conflicts) = packer.crowded[usize::from(window[0].0 / 8)];
+        let totals = Totals { conflicts, ..planes.totals(planes.sums().readings - further) };
+        all.push(((window[0].0 / 8) as u8, totals));
+    }
+    all
 }
 
-/// Takes one seat's series.
-fn count_crowded(samples: &[Sample], crowded: &mut [(u32, u32)]) {
-    for window in samples.chunk_by(|a, b| a.place / 8 == b.place / 8) {
-        let (further, conflicts) = &mut crowded[usize::from(window[0].place / 8)];
-        *further += window.len() as u32 - 1;
-        *conflicts += u32::from(window.iter().any(|it| (it.timing ^ window[0].timing) & 3 != 0));
+fn mean_mhz(totals: &Totals) -> u16 {
+    let count = u64::from(totals.readings);
+    ((totals.frequency_sum_mhz + count / 2) / count) as u16
+}
+
+fn count_crowded(series: &Series, coder: &Coder, crowded: &mut [(u32, u32)]) {
+    // The last reading's window, and a bit for each interval that the seat has had in it.
+    let (mut last, mut intervals) = (u16::MAX, 0u8);
+    for (place, timing, _) in series.readings(coder) {
+        let known = if std::mem::replace(&mut last, place / 8) == place / 8 { intervals } else { 0 };
+        intervals = known | 1 << (timing & 3);
+        let (further, conflicts) = &mut crowded[usize::from(last)];
+        *further += u32::from(known != 0);
+        *conflicts += u32::from(known.is_power_of_two() && intervals != known);
     }
 }

@@ -2,7 +2,6 @@
 
 use nordlicht_wire::{State, Values};
 
-use super::Sample;
 use crate::Span;
 use crate::block::varint::{self, Input};
 use crate::block::{Damage, column};
@@ -22,28 +21,86 @@ const COARSE: u8 = 64;
 /// The step of meters that follow SunSpec.
 const COARSE_MHZ: u16 = 10;
 
+/// One seat's readings, oldest first. Each column has `len` of them.
+pub struct Series {
+    pub len: usize,
+    /// Among the block's planes.
+    pub positions: [u16; PLACES],
+    /// Otherwise all `timings` are taken for 0.
+    pub is_timed: bool,
+    /// As in the timing column.
+    pub timings: [u16; PLACES],
+    pub states: [u8; PLACES],
+    pub power_w: [i32; PLACES],
+    pub mhz: [u16; PLACES],
+    /// It has every plane.
+    is_whole: bool,
+}
+
+impl Default for Series {
+    fn default() -> Self {
+        let (positions, timings, states, power_w, mhz) = ([0; _], [0; _], [0; _], [0; _], [0; _]);
+        Self { len: 0, positions, is_timed: false, timings, states, power_w, mhz, is_whole: true }
+    }
+}
+
+impl Series {
+    #[inline(always)]
+    pub fn choose_all(&mut self, planes: usize) {
+        if !self.is_whole || self.len != planes {
+            self.positions[..planes]
+                .iter_mut()
+                .zip(0..PLACES as u16)
+                .for_each(|(it, position)| *it = position);
+            (self.len, self.is_whole) = (planes, true);
+        }
+    }
+
+    /// Takes for each of the block's planes whether the seat has a reading in it.
+    #[inline(always)]
+    pub fn choose(&mut self, planes: impl Iterator<Item = bool>) {
+        self.is_whole = false;
+        self.len = planes.enumerate().fold(0, |len, (position, has)| {
+            self.positions[len] = position as u16;
+            len + usize::from(has)
+        });
+    }
+
+    /// Each reading's place, timing and values.
+    #[inline(always)]
+    pub fn readings(&self, coder: &Coder) -> impl Iterator<Item = (u16, u16, Values)> {
+        let timed = if self.is_timed { u16::MAX } else { 0 };
+        (0..self.len.min(PLACES)).map(move |at| {
+            let values = Values {
+                power_w: self.power_w[at],
+                frequency_mhz: self.mhz[at],
+                state: State(self.states[at]),
+            };
+            (coder.places[usize::from(self.positions[at])], self.timings[at] & timed, values)
+        })
+    }
+}
+
 /// What the series of one block share.
 #[derive(Default)]
 pub struct Coder {
     /// The places at which the block has readings, rising.
     places: Vec<u16>,
-    /// By place: its position in `places`, and its mean frequency in mHz and in coarse steps.
-    planes: Vec<(u16, [u16; 2])>,
+    /// The mean frequency at each, in mHz and in coarse steps.
+    means: [Vec<u16>; 2],
+    /// Some of those, for a series that lacks planes.
+    chosen_means: Vec<u16>,
     /// Over `places`.
     bitmap: Vec<u8>,
-    columns: [Vec<i32>; 2],
+    column: Vec<i32>,
 }
 
 impl Coder {
     /// Takes each plane's place and mean frequency, in order.
-    pub fn start(&mut self, planes: impl IntoIterator<Item = (u16, u16)>) {
-        self.places.clear();
-        self.planes.resize(PLACES, Default::default());
-        for (place, mhz) in planes {
-            let means = [mhz, mhz.saturating_add(COARSE_MHZ / 2) / COARSE_MHZ];
-            self.planes[usize::from(place)] = (self.places.len() as u16, means);
-            self.places.push(place);
-        }
+    pub fn start(&mut self, planes: &[(u16, u16)]) {
+        (self.places, self.means[0]) = planes.iter().copied().unzip();
+        self.means[1] =
+            self.means[0].iter().map(|mhz| mhz.saturating_add(COARSE_MHZ / 2) / COARSE_MHZ).collect();
         self.bitmap.clear();
         self.bitmap.resize(self.places.len().div_ceil(8), 0);
     }
@@ -53,66 +110,55 @@ impl Coder {
         self.bitmap.fill(0);
     }
 
-    /// `samples` are in the order of their places, and not none.
-    pub fn write(&mut self, samples: &[Sample], out: &mut Vec<u8>) {
-        let (start, first) = (out.len(), samples[0].values);
+    /// The series is not empty.
+    #[inline(always)]
+    pub fn write(&mut self, series: &Series, out: &mut Vec<u8>) {
+        let (start, len) = (out.len(), series.len);
+        let (states, power_w, mhz) = (&series.states[..len], &series.power_w[..len], &series.mhz[..len]);
         out.push(0);
-        let mut form = if samples.len() < self.places.len() { self.write_planes(samples, out) } else { 0 };
-        let (mut timing, mut states, mut frequencies) = (0, 0, 0);
-        for Sample { values, timing: code, .. } in samples {
-            timing |= code;
-            states |= values.state.0 ^ first.state.0;
-            frequencies |= values.frequency_mhz ^ first.frequency_mhz;
-        }
-        let [values, changes] = &mut self.columns;
-        if timing != 0 {
+        let mut form =
+            if len < self.places.len() { self.write_planes(&series.positions[..len], out) } else { 0 };
+        let Self { column: values, means, chosen_means, .. } = self;
+        if series.is_timed {
             form |= TIMING;
-            column::write(fill(values, samples, |sample| sample.timing.into()), out);
+            column::write(fill(values, series.timings[..len].iter().map(|it| i32::from(*it))), out);
         }
-        out.push(first.state.0);
-        if states != 0 {
+        out.push(states[0]);
+        if states.iter().fold(0, |others, state| others | (state ^ states[0])) != 0 {
             form |= STATES;
-            let pairs = samples.iter().zip(&samples[1..]);
-            changes.clear();
-            changes.extend(pairs.map(|(last, next)| i32::from(last.values.state.0 ^ next.values.state.0)));
-            column::write(changes, out);
+            column::write(fill(values, states.iter().zip(&states[1..]).map(|(a, b)| i32::from(a ^ b))), out);
         }
 
-        let power = fill(values, samples, |sample| sample.values.power_w);
-        changes.clear();
-        changes.extend(power.iter().zip(&power[1..]).map(|(last, next)| next.wrapping_sub(*last)));
-        let [(power, power_bytes), (changes, changes_bytes)] =
-            [power, changes].map(|it| (it, column::estimate(it)));
-        if changes_bytes + 2 < power_bytes {
+        let changes =
+            fill(values, power_w.iter().zip(&power_w[1..]).map(|(last, next)| next.wrapping_sub(*last)));
+        if column::estimate(changes) + 2 < column::estimate(power_w) {
             form |= POWER_CHANGES;
-            varint::put_signed(out, first.power_w.into());
+            varint::put_signed(out, power_w[0].into());
             column::write(changes, out);
         } else {
-            column::write(power, out);
+            column::write(power_w, out);
         }
 
-        let mean = |sample: &Sample, unit: usize| i32::from(self.planes[usize::from(sample.place)].1[unit]);
-        if frequencies == 0 {
+        if mhz.iter().all(|it| *it == mhz[0]) {
             form |= ONE_FREQUENCY;
-            out.extend(first.frequency_mhz.to_le_bytes());
-        } else if samples.iter().all(|sample| sample.values.frequency_mhz % COARSE_MHZ == 0) {
+            out.extend(mhz[0].to_le_bytes());
+        } else if mhz.iter().fold(0, |rests, it| rests | (it % COARSE_MHZ)) == 0 {
             form |= COARSE;
+            let pairs = mhz.iter().zip(of_series(&means[1], series, chosen_means));
             column::write(
-                fill(values, samples, |it| i32::from(it.values.frequency_mhz / COARSE_MHZ) - mean(it, 1)),
+                fill(values, pairs.map(|(it, mean)| i32::from(it / COARSE_MHZ) - i32::from(*mean))),
                 out,
             );
         } else {
-            column::write(fill(values, samples, |it| i32::from(it.values.frequency_mhz) - mean(it, 0)), out);
+            let pairs = mhz.iter().zip(of_series(&means[0], series, chosen_means));
+            column::write(fill(values, pairs.map(|(it, mean)| i32::from(*it) - i32::from(*mean))), out);
         }
         out[start] = form;
     }
 
-    fn write_planes(&mut self, samples: &[Sample], out: &mut Vec<u8>) -> u8 {
+    fn write_planes(&mut self, positions: &[u16], out: &mut Vec<u8>) -> u8 {
         let bitmap = &mut [0; PLACES / 8][..self.bitmap.len()];
-        for sample in samples {
-            let position = usize::from(self.planes[usize::from(sample.place)].0);
-            bitmap[position / 8] |= 1 << (position % 8);
-        }
+        positions.iter().for_each(|position| bitmap[usize::from(position / 8)] |= 1 << (position % 8));
         if *bitmap == *self.bitmap {
             return SOME_PLANES;
         }
@@ -121,68 +167,76 @@ impl Coder {
         SOME_PLANES | NEW_PLANES
     }
 
-    /// Replaces `samples` with the next series.
-    pub fn read(&mut self, input: &mut Input, samples: &mut Vec<Sample>) -> Result<(), Damage> {
-        let form = input.byte()?;
+    /// Replaces `series` with the next.
+    #[inline(always)]
+    pub fn read(&mut self, input: &mut Input, series: &mut Series) -> Result<(), Damage> {
+        let (form, Self { places, means, chosen_means, bitmap, column }) = (input.byte()?, self);
         if form & NEW_PLANES != 0 {
-            let bitmap = input.take(self.bitmap.len())?;
-            self.bitmap.copy_from_slice(bitmap);
+            let new = input.take(bitmap.len())?;
+            bitmap.copy_from_slice(new);
         }
-        samples.clear();
-        samples.extend(self.places.iter().map(|&place| Sample { place, ..Sample::default() }));
-        if form & SOME_PLANES != 0 {
-            let mut bits = (0..).map(|position| self.bitmap[position / 8] >> (position % 8) & 1);
-            samples.retain(|_| bits.next() == Some(1));
+        match form & SOME_PLANES {
+            0 => series.choose_all(places.len()),
+            _ => series
+                .choose((0..places.len()).map(|position| bitmap[position / 8] >> (position % 8) & 1 == 1)),
         }
-        let (count, column) = (samples.len(), &mut self.columns[0]);
-        let later = count.checked_sub(1).ok_or(Damage::Malformed)?;
-        if form & TIMING != 0 {
-            column::read(input, count, column)?;
-            samples.iter_mut().zip(&*column).for_each(|(sample, &timing)| sample.timing = timing as u16);
+        let (len, later) = (series.len, series.len.checked_sub(1).ok_or(Damage::Malformed)?);
+        series.is_timed = form & TIMING != 0;
+        if series.is_timed {
+            column::read(input, len, column)?;
+            series.timings.iter_mut().zip(&*column).for_each(|(it, &timing)| *it = timing as u16);
         }
         let mut state = input.byte()?;
-        samples
-            .iter_mut()
-            .for_each(|sample| sample.values = Values { state: State(state), ..Values::default() });
+        series.states[..len].fill(state);
         if form & STATES != 0 {
             column::read(input, later, column)?;
-            for (sample, &change) in samples[1..].iter_mut().zip(&*column) {
+            for (it, &change) in series.states[1..].iter_mut().zip(&*column) {
                 state ^= change as u8;
-                sample.values.state = State(state);
+                *it = state;
             }
         }
 
         if form & POWER_CHANGES != 0 {
             let mut power_w = input.signed()? as i32;
-            samples[0].values.power_w = power_w;
+            series.power_w[0] = power_w;
             column::read(input, later, column)?;
-            for (sample, &change) in samples[1..].iter_mut().zip(&*column) {
+            for (it, &change) in series.power_w[1..].iter_mut().zip(&*column) {
                 power_w = power_w.wrapping_add(change);
-                sample.values.power_w = power_w;
+                *it = power_w;
             }
         } else {
-            column::read(input, count, column)?;
-            samples.iter_mut().zip(&*column).for_each(|(sample, &power_w)| sample.values.power_w = power_w);
+            column::read(input, len, column)?;
+            series.power_w[..len].copy_from_slice(column);
         }
 
         if form & ONE_FREQUENCY != 0 {
-            let mhz = u16::from_le_bytes(input.array()?);
-            samples.iter_mut().for_each(|sample| sample.values.frequency_mhz = mhz);
+            series.mhz[..len].fill(u16::from_le_bytes(input.array()?));
         } else {
             let (unit, step) = if form & COARSE != 0 { (1, COARSE_MHZ) } else { (0, 1) };
-            column::read(input, count, column)?;
-            for (sample, &above) in samples.iter_mut().zip(&*column) {
-                let mean = self.planes[usize::from(sample.place)].1[unit];
-                sample.values.frequency_mhz = mean.wrapping_add(above as u16).wrapping_mul(step);
+            column::read(input, len, column)?;
+            let pairs = column.iter().zip(of_series(&means[unit], series, chosen_means));
+            for (it, (&above, mean)) in series.mhz.iter_mut().zip(pairs) {
+                *it = mean.wrapping_add(above as u16).wrapping_mul(step);
             }
         }
         Ok(())
     }
 }
 
-#[inline]
-fn fill<'a>(column: &'a mut Vec<i32>, samples: &[Sample], value: impl Fn(&Sample) -> i32) -> &'a [i32] {
+/// Of the `means` of all planes, those at which the series has readings.
+#[inline(always)]
+fn of_series<'a>(means: &'a [u16], series: &Series, chosen: &'a mut Vec<u16>) -> &'a [u16] {
+    if series.len == means.len() {
+        return means;
+    }
+    chosen.clear();
+    chosen.extend(series.positions[..series.len].iter().map(|position| means[usize::from(*position)]));
+    chosen
+}
+
+#[inline(always)]
+fn fill(column: &mut Vec<i32>, values: impl Iterator<Item = i32>) -> &[i32] {
     column.clear();
-    column.extend(samples.iter().map(value));
+    column.extend(values);
     column
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use nordlicht_core::Totals;
 use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
-use super::series::{Coder, PLACES};
-use super::{LARGE, Sample, WindowTotals, is_packed};
+use super::series::{Coder, PLACES, Series};
+use super::{LARGE, WindowTotals, is_packed};
 use crate::block::fingerprint::Hasher;
 use crate::block::varint::Input;
 use crate::block::{CHECKSUM, decode, plane};
@@ -47,7 +47,7 @@ impl<'a> Head<'a> {
 #[derive(Default)]
 pub struct Unpacker {
     coder: Coder,
-    samples: Vec<Sample>,
+    series: Box<Series>,
 }
 
 impl Unpacker {
@@ -58,8 +58,8 @@ impl Unpacker {
         chosen: impl Fn(SeatId) -> bool,
         out: &mut Vec<Row>,
     ) -> Result<FeederId, Damage> {
-        self.visit(bytes, chosen, |span, seat, samples| {
-            for &Sample { values, timing, place } in samples {
+        self.visit(bytes, chosen, |span, seat, series, coder| {
+            for (place, timing, values) in series.readings(coder) {
                 decode::check_timing(seat, place, timing)?;
                 out.push(decode::row(span, place, seat, timing, values));
             }
@@ -76,9 +76,11 @@ impl Unpacker {
         self.visit(
             bytes,
             |_| true,
-            |span, seat, samples| {
+            |span, seat, series, coder| {
                 let hasher = Hasher::new(seat.feeder, span);
-                let each = samples.iter().map(|it| hasher.of(it.place, seat.index, it.timing, it.values));
+                let each = series
+                    .readings(coder)
+                    .map(|(place, timing, values)| hasher.of(place, seat.index, timing, values));
                 sum = each.fold(sum, u64::wrapping_add);
                 Ok(())
             },
@@ -90,7 +92,7 @@ impl Unpacker {
         &mut self,
         bytes: &[u8],
         chosen: impl Fn(SeatId) -> bool,
-        mut visit: impl FnMut(Span, Seat, &[Sample]) -> Result<(), Damage>,
+        mut visit: impl FnMut(Span, Seat, &Series, &Coder) -> Result<(), Damage>,
     ) -> Result<FeederId, Damage> {
         let Head { feeder, span, totals, rest: mut input } = Head::read(bytes)?;
         let (mut planes, mut place, mut mhz) = (Vec::new(), 0u16, 0u16);
@@ -103,7 +105,7 @@ impl Unpacker {
             }
             planes.push((place, mhz));
         }
-        self.coder.start(planes);
+        self.coder.start(&planes);
         let mut next_word = 0u32;
         while !input.0.is_empty() {
             let word = next_word.checked_add(input.varint()?).filter(|word| *word < plane::SEATS / 64);
@@ -119,9 +121,9 @@ impl Unpacker {
                 }
             }
             for index in plane::seats_of(word as usize, seats) {
-                self.coder.read(&mut input, &mut self.samples)?;
+                self.coder.read(&mut input, &mut self.series)?;
                 if chosen(index) {
-                    visit(span, Seat { feeder, index }, &self.samples)?;
+                    visit(span, Seat { feeder, index }, &self.series, &self.coder)?;
                 }
             }
         }
