@@ -107,12 +107,18 @@ pub fn founding(data: &Path) -> Result<Option<Founding>> {
         }
         _ => return Ok(None),
     };
-    let founding = checksummed::body(&bytes)
-        .and_then(|body| ciborium::from_reader(body.strip_prefix(&MAGIC_AND_VERSION)?).ok());
+    let cbor = checksummed::body(&bytes).and_then(|body| body.strip_prefix(&MAGIC_AND_VERSION));
+    let founding = cbor.and_then(|cbor| ciborium::from_reader(cbor).ok());
     let mut founding: Founding = founding.with_context(|| {
         format!("{} is damaged; run `nordlicht rebuild` again, and copy it whole", path.display())
     })?;
-    // `rebuild` of 0.3 put every file in.
-    founding.archived.iter_mut().for_each(|(catalogue, _)| catalogue.leave_files_to_audit());
+    if let Some((catalogue, _)) = &mut founding.archived {
+        if let Some(periods) = cbor.and_then(crate::legacy::periods_of_founding) {
+            catalogue.periods = periods;
+            catalogue.upgrade_to_format_4();
+        }
+        // `rebuild` of 0.3 put every file in.
+        catalogue.leave_files_to_audit();
+    }
     Ok(Some(founding))
 }

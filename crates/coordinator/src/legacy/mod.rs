@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_core::catalogue::{Period, Periods};
-use serde::de::DeserializeOwned;
-use serde::{Serialize, Serializer};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::raft::SnapshotMeta;
 use crate::raft::record::{NAME, Record};
@@ -45,6 +45,20 @@ fn by_name<New: DeserializeOwned>(old: impl Serialize) -> io::Result<New> {
 fn periods<S: Serializer>(old: &BTreeMap<u64, impl Serialize>, serializer: S) -> Result<S::Ok, S::Error> {
     let periods: io::Result<Periods> = old.values().map(by_name::<Period>).collect();
     periods.map_err(serde::ser::Error::custom)?.serialize(serializer)
+}
+
+/// Those of a founding in CBOR, if `rebuild` of 0.3 or 0.4 wrote it.
+pub fn periods_of_founding(cbor: &[u8]) -> Option<Periods> {
+    #[derive(Deserialize)]
+    struct Founding {
+        archived: (Catalogue, IgnoredAny),
+    }
+    #[derive(Deserialize)]
+    struct Catalogue {
+        periods: BTreeMap<u64, Period>,
+    }
+    let founding: Founding = ciborium::from_reader(cbor).ok()?;
+    Some(founding.archived.0.periods.into_values().collect())
 }
 
 macro_rules! frozen {

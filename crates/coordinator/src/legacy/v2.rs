@@ -154,7 +154,7 @@ frozen! {
         seal_due: u64,
         attempt: Option<u64>,
         abandoned: Vec<u64>,
-        #[serde(serialize_with = "super::periods")]
+        #[serde(rename = "days", serialize_with = "super::periods")]
         periods: BTreeMap<u64, Period>,
         tenures: Vec<Vec<Tenure>>,
         disks: BTreeMap<u16, CheckedDisk>,

@@ -491,9 +491,16 @@ impl Catalogue {
     }
 
     fn set_holder(&mut self, id: FileId, gateway: u16, holds: bool) {
-        let find = |period: &Arc<super::Period>| period.files.binary_search_by_key(&id, |file| file.id).ok();
-        let Some(index) = self.periods.get(&id.from).and_then(find) else { return };
-        let holders = &mut self.periods.edit(id.from, self.version)[index].holders;
+        if self.file(id).is_some() {
+            self.set_holder_of_listed(id, gateway, holds);
+        }
+    }
+
+    /// It leaves the day packed in the earlier states that share it.
+    fn set_holder_of_listed(&mut self, id: FileId, gateway: u16, holds: bool) {
+        let files = self.periods.edit(id.from, self.version);
+        let index = files.partition_point(|file| file.id < id);
+        let holders = &mut files[index].holders;
         holders.retain(|holder| *holder != gateway);
         holders.extend(holds.then_some(gateway));
         holders.sort_unstable();
@@ -510,7 +517,7 @@ impl Catalogue {
         let mut lost = Vec::new();
         for day in self.periods.clone().days().filter(|day| differs(day.summary())) {
             for file in day.scan().filter(|file| has(file) != file.holders.contains(&gateway)) {
-                self.set_holder(file.id, gateway, has(&file));
+                self.set_holder_of_listed(file.id, gateway, has(&file));
                 lost.extend((file.holders == [gateway]).then_some(file));
             }
             self.periods.pack();

@@ -90,6 +90,8 @@ pub struct Catalogue {
     /// Only of formats 2 and 3: the attempt at sealing that was under way, and the last ones that came to nothing.
     pub attempt: Option<u64>,
     pub abandoned: VecDeque<u64>,
+    /// Earlier formats have a plain map under the name `periods`.
+    #[serde(default, rename = "days")]
     pub periods: Periods,
     /// Indexed by feeder. The last of each is that of its owner and copy.
     pub tenures: Arc<Vec<Vec<Tenure>>>,
@@ -110,7 +112,7 @@ pub struct Catalogue {
     pub recalled: Arc<Recalled>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Period {
     /// The catalogue's version when it last changed.
     pub version: u64,
