@@ -41,6 +41,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The catalogue, and history that stays where it was written](catalogue.md)
 - [Totals in sealed blocks](sealed-totals.md)
 - [Sealing without a holder](supplements.md)
+- [Each pair seals by itself](sealing-by-pairs.md)
+- [A year of catalogue](packed-catalogue.md)
 - [Retention that a clock can't hurry](retention.md)
 - [The archive](archive.md)
 

@@ -19,3 +19,5 @@ Sealing before supplementing would make that gateway miss further periods, and w
 a period is due, and one of its feeders. The leader now names the next period as it accepts the last, if all of it is waiting, and [closes](../closed-periods.md) a period in the same entry.
 That mended one seed and tipped 21107065 over, which had passed by a hair. Each step is a poll of the gateways, so the leader now polls twice as often while it has a period or a supplement in hand.
 Both seeds are ordinary tests. Supplements still go first, so the issue stays listed, with no seed that shows it.
+
+**Ended** by [sealing by pairs](../sealing-by-pairs.md). Supplements and first files no longer wait for each other, and a backlog is cut at once and sealed up to 16 files at a time on each gateway.

@@ -21,7 +21,7 @@ mod legacy;
 pub mod placement;
 mod proposals;
 pub mod raft;
-mod rebuild;
+pub mod rebuild;
 pub mod state;
 mod threads;
 

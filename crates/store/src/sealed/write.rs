@@ -8,8 +8,8 @@ use nordlicht_wire::{FeederId, Window};
 use super::draft::Draft;
 use super::index::{Entry, Index};
 use super::{Sealed, SealedFile};
-use crate::block::packed::Packer;
-use crate::{Block, Reader, Span, Union};
+use crate::block::packed::{Packer, Unpacker};
+use crate::{Block, Damage, Reader, Span, Union};
 
 /// About 6 MB of blocks, and 20 ms.
 const READINGS_IN_A_STEP: u64 = 2_000_000;
@@ -19,6 +19,8 @@ pub struct SealedWriter {
     draft: Draft,
     index: Index,
     packer: Packer,
+    /// Decodes each block again, while it is in the processor's cache.
+    checker: Option<Unpacker>,
 }
 
 impl SealedWriter {
@@ -31,6 +33,7 @@ impl SealedWriter {
             draft,
             index: Index { id, fingerprint: 0, feeders, entries: Vec::new() },
             packer: Packer::default(),
+            checker: None,
         }
     }
 
@@ -50,6 +53,10 @@ impl SealedWriter {
             );
             assert!(index.feeders.binary_search(&key.1).is_ok(), "a block of another feeder");
             assert!(index.entries.last().is_none_or(|last| last.key < key), "blocks out of order");
+            if self.checker.as_mut().is_some_and(|it| it.fingerprint(packed.bytes) != Ok(packed.fingerprint))
+            {
+                return Err(Damage::Malformed.into());
+            }
             let (offset, len) = (index.blocks_end(), u32::try_from(packed.bytes.len()).expect("under 4 GiB"));
             self.draft.write(packed.bytes, offset)?;
             let checksum = crc32c::crc32c(packed.bytes);
@@ -94,6 +101,12 @@ impl Sealer {
     /// Leaves out the readings of these files.
     pub fn without(self, without: Vec<SealedFile>) -> Self {
         Self { without, ..self }
+    }
+
+    /// It fails unless each block that it writes decodes to the very readings that went in.
+    pub fn checked(mut self) -> Self {
+        self.writer.checker = Some(Unpacker::default());
+        self
     }
 
     /// It has done the spans before this window.

@@ -95,6 +95,8 @@ impl Choice<'_> {
         let tenures = || catalogue.tenures_in(feeder, &self.windows);
         let all = tenures().flat_map(|it| &it.holders).chain(gateways).copied();
         let (mut sources, away): (BTreeSet<_>, _) = all.partition(|it| self.has_surveyed(it));
+        // A holder that has trimmed under other coordinators can't speak for its tenure.
+        sources.retain(|it| catalogue.trimmable(*it) < self.windows.end);
         // A stand-in has to fetch the whole period, and the holder then has to compare it.
         let may_return = away.iter().any(|it| !self.states.is_lost(*it));
         if !away.is_disjoint(self.expected) || may_return && self.at < self.due(&[feeder], &sources) {

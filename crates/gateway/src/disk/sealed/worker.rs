@@ -274,14 +274,14 @@ impl Worker {
             Stage::Due => {
                 let without =
                     job.without.iter().map(|(id, seal)| self.open(*id, seal)).collect::<io::Result<_>>()?;
-                let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?;
-                Err(Stage::Writing(sealer.without(without).into()))
+                let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?.without(without);
+                Err(Stage::Writing(if job.decode { sealer.checked() } else { sealer }.into()))
             }
             Stage::Writing(mut sealer) => match sealer.step()? {
                 true => Err(Stage::Writing(sealer)),
                 false => match sealer.finish()? {
                     Some(_) if job.decode => {
-                        Err(Stage::Checking(Verifier::new(self.sealed.file(job.id)?, Check::Readings).into()))
+                        Err(Stage::Checking(Verifier::new(self.sealed.file(job.id)?, Check::Bytes).into()))
                     }
                     seal => Ok(seal),
                 },

@@ -1,5 +1,6 @@
 //! From the blocks of one feeder and one span to a packed block.
 
+use multiversion::multiversion;
 use nordlicht_core::Totals;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Planes;
@@ -90,6 +91,7 @@ impl Packer {
     }
 }
 
+#[multiversion(targets = "simd")]
 fn write_series(packer: &mut Packer, is_large: bool) {
     let Packer { table, crowded, series, coder, out, .. } = packer;
     crowded.clear();
@@ -118,6 +120,7 @@ fn write_series(packer: &mut Packer, is_large: bool) {
 }
 
 /// The sums are those of the log's planes. The medians are found anew.
+#[multiversion(targets = "simd")]
 fn totals(packer: &Packer) -> WindowTotals {
     let (mut all, mut mhz, mut position) = (WindowTotals::new(), Vec::new(), 0);
     for window in packer.table.planes.chunk_by(|a, b| a.0 / 8 == b.0 / 8) {

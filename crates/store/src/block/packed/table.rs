@@ -1,5 +1,6 @@
 //! One feeder's span as a table of seats and planes, filled straight from the columns of the log's blocks.
 
+use multiversion::multiversion;
 use nordlicht_core::Totals;
 use nordlicht_wire::Seat;
 
@@ -206,7 +207,7 @@ impl Table {
 
 /// Decodes some `seats` of one row, the first readings and then the `later` ones, so that no branch tells them apart.
 /// None if a column is too short.
-#[inline]
+#[multiversion(targets = "simd")]
 fn fill_row(
     columns: &Columns,
     (all, first): (usize, usize),

@@ -1,6 +1,7 @@
 //! From a packed block back to readings.
 
 use bytes::Bytes;
+use multiversion::multiversion;
 use nordlicht_core::Totals;
 use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
@@ -68,9 +69,12 @@ impl Unpacker {
     }
 
     /// Of a block of either kind.
-    pub fn fingerprint(&mut self, bytes: &Bytes) -> Result<u64, Damage> {
+    pub fn fingerprint(&mut self, bytes: &[u8]) -> Result<u64, Damage> {
         if !is_packed(bytes) {
-            return Ok(Block::parse(bytes.clone())?.fingerprints()?.into_iter().fold(0, u64::wrapping_add));
+            return Ok(Block::parse(Bytes::copy_from_slice(bytes))?
+                .fingerprints()?
+                .into_iter()
+                .fold(0, u64::wrapping_add));
         }
         let mut sum = 0u64;
         self.visit(
@@ -121,7 +125,7 @@ impl Unpacker {
                 }
             }
             for index in plane::seats_of(word as usize, seats) {
-                self.coder.read(&mut input, &mut self.series)?;
+                read_series(&mut self.coder, &mut input, &mut self.series)?;
                 if chosen(index) {
                     visit(span, Seat { feeder, index }, &self.series, &self.coder)?;
                 }
@@ -129,4 +133,9 @@ impl Unpacker {
         }
         Ok(feeder)
     }
+}
+
+#[multiversion(targets = "simd")]
+fn read_series(coder: &mut Coder, input: &mut Input, series: &mut Series) -> Result<(), Damage> {
+    coder.read(input, series)
 }
