@@ -20,7 +20,16 @@ A summary has the day's sets of holders, each with its bytes, its feeders and a 
 
 `cargo run --release -p nordlicht-core --example catalogue -- DAYS`, one run each, on an idle core of an AMD EPYC. A feeder moves every hour. The old code was not run at this size.
 
-FIGURES
+| 66 gateways, 12,000 feeders | A month | A year |
+|---|---|---|
+| Files | 570,000 | 6.9 million |
+| Memory | 23 MB | 165 MB |
+| Snapshot | 12 MB | 139 MB |
+| Writing it, and reading it | 12 ms, 0.3 s | 83 ms, 2.8 s |
+| An entry that changes no file, and one that does | 0.4 and 10 ms | 0.3 and 9 ms |
+| A gateway's restart | 0.7 ms | 9 ms |
+| Who holds what, for `status` | 0.9 ms | 6 ms |
+| A gateway's empty disk, for which other entries wait | 0.4 s | 4.5 s |
 
 ## What is still whole
 

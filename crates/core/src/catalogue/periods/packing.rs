@@ -1,4 +1,4 @@
-//! A day's files as bytes: about 18 for each, of which its fingerprint takes 8. The same files give the same bytes.
+//! A day's files as bytes: about 20 for each, of which its fingerprint takes 8. The same files give the same bytes.
 
 use std::hash::Hash;
 use std::sync::Arc;
