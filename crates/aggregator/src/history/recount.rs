@@ -37,7 +37,7 @@ const UNSEALED_AT_ONCE: u64 = 8;
 /// This often it looks whether some chunks that stayed open could now be settled.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const REVIEWED_AT_ONCE: usize = 4;
-/// After the archive has failed, or a gateway has not had what the catalogue says.
+/// After the archive has failed. A gateway that has not had what the catalogue says is asked again at the next review.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 const MAX_UNSETTLED: usize = 4096;
 /// A catalogue that was the newest this long ago names every holder of what has settled by now, 40 s past the horizon.
@@ -59,8 +59,8 @@ struct Count {
     covered: Vec<usize>,
     /// What each gateway has yet to answer.
     awaited: BTreeMap<u16, query::Recount>,
-    /// One has not had what the catalogue says.
-    has_failed: bool,
+    /// Set if one has not had what the catalogue says.
+    retry_after: Option<Duration>,
     asked: Mono,
     /// Zero until they have been asked.
     patience: Duration,
@@ -226,7 +226,8 @@ impl Recount {
         }
         let key = count.chunk.key;
         // This replica of the catalogue may be behind a trim or a move.
-        count.has_failed |= answer.windows.is_none();
+        let pause = if from.index == ARCHIVE { RETRY_AFTER } else { REVIEW_EVERY };
+        count.retry_after = count.retry_after.max(answer.windows.is_none().then_some(pause));
         for new in answer.windows.iter().flatten().filter(|new| key.windows().contains(&new.window)) {
             if let Ok(place) = self.feeders.binary_search(&new.feeder) {
                 let row = Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1);
@@ -412,10 +413,10 @@ impl Recount {
                 self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
             }
         }
-        for Count { chunk, grade, has_failed, .. } in std::mem::take(&mut self.counts) {
-            if has_failed {
+        for Count { chunk, grade, retry_after, .. } in std::mem::take(&mut self.counts) {
+            if let Some(pause) = retry_after {
                 self.miss(chunk.key.number, Grade::Open);
-                self.retry = Some(now + RETRY_AFTER);
+                self.retry = Some(now + pause);
                 continue;
             }
             let stored = files.summary(chunk.key).unwrap_or_default();
@@ -438,13 +439,13 @@ impl Recount {
 
     /// Who must count a chunk, and how far their word can be trusted.
     fn plan(&self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Count {
-        let (windows, (covered, awaited, has_failed, asked, patience)) = (key.windows(), Default::default());
+        let (windows, (covered, awaited, retry_after, asked, patience)) = (key.windows(), Default::default());
         let mut count = Count {
             chunk: Chunk::empty(key),
             grade: Grade::Final,
             covered,
             awaited,
-            has_failed,
+            retry_after,
             asked,
             patience,
         };
