@@ -76,8 +76,9 @@ class Unit:
         # From welcomes and routes.
         self.seat = self.welcomed = b""
         self.feeder = self.index = self.phase = self.rank = self.offset = self.round_trip = 0
-        self.version = self.route_version = self.region = self.my_feeder = -1
-        self.relays = self.rng.sample(self.flashed, 2)
+        self.version = self.region = self.my_feeder = -1
+        self.rng.shuffle(self.flashed)
+        self.relays = self.flashed[:2]
         self.gateways: list[Address] = []
         # Greetings.
         self.hellos = self.counter = self.greeted = self.tries = 0
@@ -149,7 +150,7 @@ class Unit:
             return 4, 1
         # My devices' baselines never change, so the row about demand never holds.
         lacks_a_clock = self.named is not None and not self.named >= {self.boots.get(relay) for relay in self.relays}
-        return 16 * (self.held_by != self.told_held_by or self.unheard_for(t) >= 4 * SECOND or lacks_a_clock), 0
+        return 16 * (self.held_by != self.told_held_by or self.unheard_for(t) >= 3 * SECOND or lacks_a_clock), 0
 
     def greet_if_due(self, t: int, turn: int) -> None:
         period, early = self.greeting_row(t)
@@ -165,7 +166,7 @@ class Unit:
     def greet(self, t: int, not_within: int = 0) -> None:
         if t - self.greeted < not_within:
             return
-        self.greeted, self.tries = t, self.tries + 1 if self.missed & set(self.relays) else 0
+        self.greeted, self.tries = t, self.tries + 1 if self.missed >= set(self.relays) else 0
         flags = self.kind() | sum(4 << r for r, relay in enumerate(self.relays) if relay in self.missed and self.seat)
         flags |= 16 * (self.unheard_for(t) >= SECOND)
         flags |= 32 * (self.is_uncounted and t < self.hold_until)
@@ -175,12 +176,13 @@ class Unit:
             self.tickets, self.renounced = [], t
         trip_ms, self.told_held_by = min(max(self.round_trip // MS, bool(self.seat)), 255), self.held_by
         relays = list(self.relays)
-        if self.tries and self.tries % 5 == 0:
-            relays.append(self.flashed[self.tries // 5 % len(self.flashed)])
+        if not self.seat or self.tries % 5 == 4:
+            self.flashed.append(self.flashed.pop(0))
+            relays = self.flashed[:2]
             if self.seat:
                 self.send_counted(self.keys.telemetry, 0x31, self.gateways[0])
-        if not self.seat:  # The counter tells the uptime, which leaves room for two hellos in a window.
-            self.hellos, relays = max(self.hellos, 2 * ((t - self.booted) // (200 * MS)) + 1), relays[-2:]
+            else:  # The counter tells the uptime.
+                self.hellos, self.relays = max(self.hellos, 2 * ((t - self.booted) // (200 * MS)) + 1), relays
         for relay in relays:
             self.hellos += 1
             self.asked.pop(self.hellos - 32, None)
@@ -305,7 +307,7 @@ class Unit:
             self.drop(t, "expired", [key for key in self.pending if key // 8 < window - 3000])
         self.retry(t, window + self.index + self.feeder, no_ack, sampling)
         if self.pending and next(iter(self.pending.values())).moved:
-            self.greet(t, 400 * MS)
+            self.greet(t, 190 * MS)
 
     def lost(self, t: int, sampling: bool) -> Iterator[Reading]:
         for key, r in self.pending.items():
@@ -352,12 +354,16 @@ class Unit:
                 self.on_welcome(t, frame, plain)
             elif kind == wire.ACK and frame[1:6] == self.seat:
                 self.on_ack(t, frame, plain)
-            elif frame[0] == 0x40 and frame[1:6] == self.seat and wire.number(plain[:8]) >= self.route_version:
-                self.route_version, self.gateways = wire.number(plain[:8]), wire.addresses(plain[8:])
-            elif frame[0] == 0x41 and frame[1:6] == self.seat and wire.number(plain[:8]) >= self.version:
-                before, self.relays = self.relays, wire.addresses(plain[8:])
-                if set(before) != set(self.relays):
-                    self.greet(t)
+            elif kind == wire.ROUTE and frame[1:6] == self.seat and wire.number(plain[:8]) >= self.version:
+                self.on_route(t, frame, plain)
+
+    def on_route(self, t: int, frame: bytes, plain: bytes) -> None:
+        self.version, addresses = wire.number(plain[:8]), wire.addresses(plain[8:])
+        if frame[0] == 0x40:
+            self.gateways = addresses
+        elif addresses != self.relays:
+            self.relays = addresses
+            self.greet(t)
 
     def on_key_list(self, t: int, key_list: bytes) -> None:
         signers, control = self.keys.signers, self.keys.control
@@ -367,7 +373,7 @@ class Unit:
             self.start_over(t)
             self.stop = 0, 0, 0
         if control != self.keys.control:
-            self.version = self.route_version = -1
+            self.version = -1
             self.recent.clear()
             self.greet(t)
 
@@ -391,8 +397,8 @@ class Unit:
                 else:
                     del self.pending[key]
                     self.known[key // 200] += self.prints[key] * (verdict == 0)
-        if heard and verdict in (2, 4, 5):
-            self.greet(t, 3 * SECOND if self.disowned else 400 * MS)
+        if heard and verdict in (2, 4):
+            self.greet(t, 3 * SECOND)
         for stretch, slots, stated in wire.summaries(frame, plain) if arrives else []:
             # With one reading a window the bits name the saved readings exactly, so even settled ones can be checked.
             if self.code == 0 and sum(self.prints.get(key, 1) for key in slots[::8]) % 2**32 != stated:
@@ -451,9 +457,8 @@ class Unit:
         if not self.seat:
             self.next_ms = (cluster // MS // 200 + 5) * 200
         before = set(self.relays)
-        if version >= self.route_version:
-            self.route_version, self.gateways = version, wire.addresses(plain[49:85])
         if version >= self.version:
+            self.gateways = wire.addresses(plain[49:85])
             if region != self.region:
                 self.start_over(t)
             if (feeder := wire.number(plain[32:34]) ^ moved) != self.my_feeder:
