@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use nordlicht_core::{NodeId, Role};
-use nordlicht_deterministic::{Damage, Fault, Plan, stale_times};
+use nordlicht_deterministic::{Damage, Fault, Party, Plan, stale_times};
 use rayon::prelude::*;
 
 const MS: u64 = 1000;
@@ -74,4 +74,29 @@ fn after_a_blackout_from_which_a_gateway_stays_away() {
     let more = stale_times(plan, 1, 3).unwrap().into_iter().rfind(|at| *at < healed).unwrap() - back;
     println!("stale for {} ms", more / MS);
     assert!(more < WITHIN, "windows are stale for {} ms after the power is back", more / MS);
+}
+
+/// Two of five gateways are cut off from the other servers for 10 s. Gives the time for which windows then stay stale.
+fn stale_after_a_pairs_return(seed: u64, batched: Vec<u16>) -> u64 {
+    let (struck, back) = ((6000 + 70 * seed) * MS, (16_300 + 70 * seed) * MS);
+    let mut plan =
+        Plan { feeders: vec![10; 20], batched, healed: back + 8000 * MS, ..plan(Vec::new(), back) };
+    plan.nodes.extend([3, 4].map(|index| Role::Gateway.node(index)));
+    let pair = [seed, seed + 1].map(|index| Role::Gateway.node((index % 5) as u16));
+    for &other in plan.nodes.iter().filter(|it| !pair.contains(it)) {
+        for ends in pair.into_iter().flat_map(|one| [[one, other], [other, one]]) {
+            let [from, to] = ends.map(|it| Some(Party::Node(it)));
+            plan.faults.push((struck..back, Fault::Cut { from, to, delay: None }));
+        }
+    }
+    stale_times(plan, seed, 200).unwrap().last().unwrap().saturating_sub(back)
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_stale_outlasts_a_return() {
+    let cases = [(4, vec![0, 1]), (5, vec![]), (6, vec![0, 1])].into_par_iter();
+    let longest = cases.map(|(seed, batched)| stale_after_a_pairs_return(seed, batched)).max().unwrap();
+    assert!(longest < 7500 * MS, "stale for {} ms more", longest / MS);
+    assert!(longest < WITHIN, "known issue: stale for {} ms more", longest / MS);
 }
