@@ -16,7 +16,7 @@
 
 ## Figures
 
-**No real card was measured.** All are from one EPYC VM, on cores of their own while the others were busy, which about doubles the kernel's times. An idle Xeon had taken 2,000 and 750 ns.
+**No real card was measured.** All but the last table are from one EPYC VM, on cores of their own while the others were busy, which about doubles the kernel's times. An idle Xeon had taken 2,000 and 750 ns.
 
 `examples/xdp.rs` of the runtime sends into a veth whose far end drops everything. Three runs, alternately, in ns a datagram:
 
@@ -35,4 +35,11 @@
 | AF_XDP, and threads that poll the far end | 4,000 | 2,800 | 589 | 79, so void |
 
 In the first two rows a server's core also delivers each datagram to its device's socket, and wakes the simulator. Handing that to other cores by RPS failed: the interrupts were then three fifths of a sender's time.
-Off loopback the simulator has a socket for each device, takes 21 µs a reading, and can't take a step as fast as a relay now sends it. So these runs show the cost, and **none shows a loop that is on time through AF_XDP**.
+Off loopback the simulator has a socket for each device, takes 21 µs a reading, and can't take a step as fast as a relay now sends it. The script has the polling threads. With them, 40,000 devices on two relay cores of an idle machine of 32 gave two valid runs (70a05025):
+
+| | Relay | Gateway | Edges, ms | Swing's lag, ms |
+|---|---|---|---|---|
+| Kernel | 7,200 | 4,100 | 1,150, 885, 212, 225 | 248 |
+| AF_XDP | 3,900 | 2,700 | 151, 158, 152, 144 | 142 |
+
+So in a drill it halves a relay's time, and takes a third off a gateway's. **No run was on time through AF_XDP.** What held these last steps up was not profiled.

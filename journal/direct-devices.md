@@ -63,8 +63,11 @@ The tests of storms, dead concentrators and flickering baselines passed unchange
 | Target | Measured | The limit |
 |---|---|---|
 | 20,000 devices for each relay core | With 10,000, edges of 106 to 114 ms and a lag of 117. Before: 91 to 102, and 141 | First copies went first already, so a step gained nothing, and this run is worse. They must leave in about 50 ms, and one costs 6 µs on loopback here: 8,000 devices |
-| 40,000 with AF_XDP | No run was on time, since [the simulator can't take it](af-xdp.md#figures) | At 1.25 µs a copy, just 40,000, with nothing left for votes |
+| 40,000 with AF_XDP | With 20,000, [edges of 144 to 158 ms](af-xdp.md#figures) on 32 cores | At 1.25 µs a copy, just 40,000, with nothing left for votes |
 | A third of the servers' time for a reading | `direct.toml`: 10.4 µs, against 14.9 for 0.4 in a run that collapsed, so no fair ratio. In calm with 60,000 devices 8.6 µs, of which relays take 4.9 and gateways 3.2 | A device still takes 9.8 datagrams a second, of which servers send 4.7. At 4 µs each that is 3.8 µs a reading before any is received |
 | `direct-large.toml` passes | On 32 cores it was void three times (edges from 191 ms, and a collapse after the site's loss). With rarer acks and relays ranked last, one run was valid and failed: edges of 160 to 190 ms and one of 5.2 s, and acks 43 s late. A third of it, with the renewals' threads mended, was safe and live, with edges of 126 to 177 ms and a lag of 129 | Sender and simulator take about 9 µs a copy, so first copies alone need 60 ms of 24 free cores. After the loss, four gateways are 86% busy before any backlog. The edge of 5.2 s was not explained |
+
+An idle machine of 32 cores was no quicker (70a05025, one run each). `direct.toml` passed at 76 ms with 11.0 µs a reading: relays 5.8, gateways 3.8. With 10,000 devices for each relay core the edges were 105 to 117 ms, and with 20,000 they were 189 to 215.
+So a device adds 9 µs to a step there, more than a copy alone should cost. Whether a step on one saturated core is slower than before the deadlines, as the one older run suggests, is open.
 
 Not tried: `IP_PMTUDISC_DO` would save the 5 to 7% that IP identifiers cost, and lose long commands on a narrow path.
