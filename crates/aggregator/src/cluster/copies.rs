@@ -261,22 +261,37 @@ impl Copies {
 
     /// Why some acked readings of the feeder's `windows` may be on no gateway that is present.
     pub fn lack(&self, feeder: FeederId, windows: &Range<Window>) -> Option<StaleCause> {
-        let Some(catalogue) = self.catalogue() else { return Some(StaleCause::CatchingUp) };
-        if catalogue.has_lost(feeder, windows) {
-            Some(StaleCause::Lost)
-        } else if catalogue.has_unlisted()
-            || catalogue.may_lack_files(windows)
-            || self.lacks_untracked(catalogue, windows, |it| !self.is_present(it))
-        {
-            Some(StaleCause::Restore)
-        } else if catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0) {
-            Some(StaleCause::CopiesAway)
-        } else if catalogue.is_unvouched(feeder, windows) {
-            Some(StaleCause::Unconfirmed)
-        } else {
-            (windows.end > catalogue.cut_until && self.is_behind(catalogue)
-                || self.has_missed_a_file(catalogue, feeder, windows))
-            .then_some(StaleCause::CatchingUp)
+        self.lack_in(windows)(feeder)
+    }
+
+    /// The same for many feeders. It looks at each gateway and each file only once.
+    pub fn lack_in(&self, windows: &Range<Window>) -> impl Fn(FeederId) -> Option<StaleCause> {
+        let is_restored = self.catalogue().is_some_and(|it| {
+            it.has_unlisted()
+                || it.may_lack_files(windows)
+                || self.lacks_untracked(it, windows, |it| !self.is_present(it))
+        });
+        let away = Vec::from_iter(self.catalogue().into_iter().flat_map(|it| {
+            let away = it.files_in(windows).filter(|file| self.count(&file.holders) == 0);
+            away.filter(|file| !it.damage.salvaged.contains_key(&file.id))
+        }));
+        move |feeder| {
+            let Some(catalogue) = self.catalogue() else { return Some(StaleCause::CatchingUp) };
+            if catalogue.has_lost(feeder, windows) {
+                Some(StaleCause::Lost)
+            } else if is_restored {
+                Some(StaleCause::Restore)
+            } else if away.iter().any(|file| file.has_feeder(feeder))
+                || catalogue.tenures_in(feeder, windows).any(|it| self.count(&it.holders) == 0)
+            {
+                Some(StaleCause::CopiesAway)
+            } else if catalogue.is_unvouched(feeder, windows) {
+                Some(StaleCause::Unconfirmed)
+            } else {
+                (windows.end > catalogue.cut_until && self.is_behind(catalogue)
+                    || self.has_missed_a_file(catalogue, feeder, windows))
+                .then_some(StaleCause::CatchingUp)
+            }
         }
     }
 

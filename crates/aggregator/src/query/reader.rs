@@ -111,12 +111,13 @@ impl<'a> Reader<'a> {
         let own = start..start.plus(step.windows());
         let around = if step == Step::Minute { own.clone() } else { FINEST.key(start).windows() };
         if self.lacking.0 != around {
-            let lacking =
-                (0..view.feeders.len()).filter(|place| view.copies.lacks(view.feeders[*place], &around));
+            let lack = view.copies.lack_in(&around);
+            let lacking = (0..view.feeders.len()).filter(|place| lack(view.feeders[*place]).is_some());
             self.lacking = (around.clone(), lacking.collect());
         }
         let mut lacks = vec![None; self.lacking.1.last().map_or(0, |last| last + 1)];
-        self.lacking.1.iter().for_each(|&place| lacks[place] = view.copies.lack(view.feeders[place], &own));
+        let lack = view.copies.lack_in(&own);
+        self.lacking.1.iter().for_each(|&place| lacks[place] = lack(view.feeders[place]));
         lacks
     }
 

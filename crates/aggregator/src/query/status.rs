@@ -240,12 +240,13 @@ impl View {
     pub fn placements(&self, copies: &Copies, windows: Option<Range<Window>>) -> Placements {
         let all = (0..=FeederId::MAX).take(self.map.placements.len());
         let may_have_left = windows.as_ref().is_some_and(|asked| copies.may_have_left(asked));
-        let lacks = |it: &FeederId| windows.as_ref().is_some_and(|asked| copies.lacks(*it, asked));
+        let lack = windows.as_ref().map(|asked| copies.lack_in(asked));
+        let lacks = |it: &FeederId| lack.as_ref().is_some_and(|lack| lack(*it).is_some());
         let lacking = all.filter(|it| may_have_left || lacks(it)).collect();
         let miscounts =
             windows.iter().zip(copies.catalogue()).flat_map(|(asked, it)| it.recalled.miscounts(asked));
         let undone_regions = Vec::from_iter(BTreeSet::from_iter(miscounts.flat_map(|it| it.regions.clone())));
-        let within = windows.zip(copies.catalogue()).map(|(windows, it)| Holdings::new(it, &windows));
+        let within = windows.clone().zip(copies.catalogue()).map(|(windows, it)| Holdings::new(it, &windows));
         let (holdings, one_copy) = (within.as_ref().or(copies.holdings()), copies.one_copy());
         let mut said = vec![FeederReport::default(); self.map.placements.len()];
         for (gateway, (_, report)) in
