@@ -53,6 +53,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [`final` means sealed and closed](closed-periods.md)
 - [A frequency that a minority can't move, and the other new sums](median-frequency.md)
 - [Regions and their owners](region-owners.md)
+- [A region and its own gateways](region-streams.md)
+- [What a hundred servers cost before they serve anyone](hundred-servers.md)
 - [A command log that knows when it is whole](command-log.md)
 - [Megawatts](megawatts.md)
 - [One reserve](reserve.md)

@@ -1,6 +1,6 @@
 # stale-outlasts-blackout
 
-**Open.** The mark is true, so no answer is wrong. It ends late.
+The mark was true, so no answer was wrong. It ended late.
 
 **Found by** `audit/scenarios/site-lost-after-dark.toml`, in four runs of five, three of them on idle cores.
 
@@ -10,4 +10,7 @@
 
 **Weighed, not built:** a wait of 2 s would meet the bound. But machines don't boot together, and each gateway that missed it would have its feeders moved and copied while all backlogs drain.
 
-**Test:** `known_stale_outlasts_blackout`, in `rig/deterministic/tests/stale_ends.rs`.
+**Fixed:** the wait now follows the gateways. Once most of them work, an absent one has 1 s from the last that appeared, and never more than the old 3 s. Machines that come up one after
+another extend it, and one that is later gets its feeders back. Taking the copy's word that it has confirmed nothing would also have ended the mark, but left the devices unserved for as long.
+
+**Test:** `after_a_blackout_from_which_a_gateway_stays_away`, in `rig/deterministic/tests/stale_ends.rs`.
