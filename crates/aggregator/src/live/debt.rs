@@ -53,8 +53,8 @@ struct Gap {
     lacking: Option<Range<Window>>,
     /// The same for tenures of which neither owner nor copy is a holder. Their ends may yet come forward.
     elsewhere: Option<Range<Window>>,
-    /// Former owners. Nothing is lacking for as long as their streams go on.
-    formers: BTreeSet<u16>,
+    /// Former owners, each with the end of what it may have published. Nothing is lacking while their streams go on.
+    formers: BTreeMap<u16, Window>,
     /// Pairs that may have saved more since the catalogue ended their tenure, each with the end of that.
     pairs: BTreeMap<Pair, Window>,
     /// By then one of each pair, and one holder of each tenure, had passed on what it has.
@@ -62,6 +62,10 @@ struct Gap {
 }
 
 impl Gap {
+    fn add_formers(&mut self, formers: impl IntoIterator<Item = u16>) {
+        self.formers.extend(formers.into_iter().map(|former| (former, self.until)));
+    }
+
     fn lack(&mut self, windows: &Range<Window>) {
         widen(&mut self.lacking, windows);
     }
@@ -117,7 +121,7 @@ impl Debt {
 
     /// The gateways whose word it waits for, beside the holders that the catalogue names.
     pub fn gateways(&self) -> impl Iterator<Item = u16> {
-        let of_gap = self.gap.iter().flat_map(|gap| gap.formers.iter().chain(gap.pairs.keys().flatten()));
+        let of_gap = self.gap.iter().flat_map(|gap| gap.formers.keys().chain(gap.pairs.keys().flatten()));
         of_gap
             .chain(&self.parting.0)
             .chain(self.parting.1.iter().chain(self.replaced.keys()).flatten())
@@ -128,7 +132,7 @@ impl Debt {
     pub fn on_move(&mut self, [was, is]: [&Placement; 2], unseen: &[u16], window: Window) {
         let (formers, pair) = (unseen.iter().copied().chain([was.owner]), [was.owner, was.copy]);
         let gap = self.open_gap(window, [pair]);
-        gap.formers.extend(formers.clone());
+        gap.add_formers(formers.clone());
         // The owner lacks what such a pair has. A backlog that it saves is counted only once it has that too.
         if let Some(&until) = gap.pairs.iter().filter(|it| !it.0.contains(&is.owner)).map(|it| it.1).max() {
             gap.lack(&(settled_before(window)..until.plus(PARTING_WINDOWS)));
@@ -149,7 +153,7 @@ impl Debt {
 
     /// The owner of a replaced `pair` may have saved windows up to `newest` with its copy, and published them.
     pub fn on_stray(&mut self, pair: Pair, newest: Window) {
-        self.open_gap(newest, [pair]).formers.insert(pair[0]);
+        self.open_gap(newest, [pair]).add_formers([pair[0]]);
     }
 
     /// Call it before a word of `gateway` is taken. A pair that was silent until now may have saved anything meanwhile.
@@ -171,7 +175,7 @@ impl Debt {
 
     /// A piece of the stream of `gateway` was lost.
     pub fn on_loss(&mut self, gateway: u16, lacks_from: Window, window: Window) {
-        if let Some(gap) = self.gap.as_mut().filter(|gap| gap.formers.contains(&gateway)) {
+        if let Some(gap) = self.gap.as_mut().filter(|gap| gap.formers.contains_key(&gateway)) {
             gap.lack(&(lacks_from..window.plus(AHEAD_WINDOWS)));
         }
     }
@@ -269,17 +273,15 @@ impl Debt {
 
     pub fn doubts(&self, heard: Heard, mut add: impl FnMut(StaleCause, Range<Window>)) {
         let Heard { streams, now, window, .. } = heard;
-        let lacking = |formers: &BTreeSet<u16>| {
-            let of = |it| streams.get(it).map_or(settled_before(window), |feed| feed.lacks_from(now, window));
-            formers.iter().map(of).fold(Window::NEVER, Window::min)
-        };
+        let lacking =
+            |it| streams.get(it).map_or(settled_before(window), |feed| feed.lacks_from(now, window));
         if let Some(gap) = &self.gap {
-            add(StaleCause::Handover, lacking(&gap.formers)..gap.until);
+            gap.formers.iter().for_each(|(former, until)| add(StaleCause::Handover, lacking(former)..*until));
             for windows in gap.lacking.iter().chain(&gap.elsewhere) {
                 add(StaleCause::Handover, windows.start..windows.end.min(gap.until));
             }
         }
-        add(StaleCause::Handover, lacking(&self.parting.0)..window.plus(1));
+        self.parting.0.iter().for_each(|former| add(StaleCause::Handover, lacking(former)..window.plus(1)));
         self.withheld.iter().for_each(|it| add(StaleCause::Handover, it.clone()));
         self.unfilled.iter().for_each(|it| add(StaleCause::CatchingUp, Window(0)..*it));
         self.silent_pairs(heard, |_| true)
@@ -318,7 +320,7 @@ impl Debt {
         let gone = Vec::from_iter(formers.extract_if(.., |former| ended(*former)));
         if !gone.is_empty() {
             let pairs = if formers.is_empty() { std::mem::take(pairs) } else { pairs.clone() };
-            self.open_gap(window, pairs).formers.extend(gone);
+            self.open_gap(window, pairs).add_formers(gone);
         }
     }
 }

@@ -546,6 +546,20 @@ mod tests {
     }
 
     #[test]
+    fn nor_the_doubt_about_a_former_owner_that_stays_away() {
+        let mut bench = Bench::new();
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        bench.said[2].uncompared = vec![0];
+        for (version, owner, copy) in [(2, 2, 1), (3, 2, 1)] {
+            (0..9).for_each(|_| bench.run_for_a_second(&[1, 2]));
+            let mut moved = map(version, owner);
+            Arc::make_mut(&mut moved).placements[0].copy = copy;
+            bench.feeds.follow([0].into(), &moved, bench.window());
+        }
+        assert_eq!([START.window(), bench.window().minus(10)].map(|it| bench.is_stale(it)), [true, false]);
+    }
+
+    #[test]
     fn a_former_pair_is_not_waited_for_once_both_have_left_the_cluster() {
         let mut bench = Bench::new();
         (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
