@@ -181,17 +181,17 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.next()
     }
 
-    /// Whether it will send only to gateways from `now` until then, and only through its concentrator, unless it hears
-    /// news or its acks stop. A host of many devices may work out such wakes afterwards.
+    /// Whether it will send only to gateways until then, and only through its concentrator, unless it hears
+    /// news, or has some to tell when its acks stop. A host of many devices may work out such wakes afterwards.
     #[inline(always)]
-    pub fn is_quiet(&self, now: DeviceTime, until: DeviceTime) -> bool {
+    pub fn is_quiet_until(&self, until: DeviceTime) -> bool {
         self.schedule.synced
             && self.way == Way::Usual
             && self.order(until).is_some()
             && !self.turns_to_relays(until)
             && until < self.last_command.plus_ms(COMMAND_SILENCE_MS)
-            && now < self.last_ack.plus_ms(ACK_SILENCE_MS)
-            && !self.is_unheard(self.schedule.time_ms(now), ACK_SILENCE_MS)
+            && until < self.last_ack.plus_ms(LOST_MS)
+            && !self.is_unheard(self.schedule.time_ms(until), LOST_MS)
     }
 
     /// Whether a command has given it cause to vote or greet. It touches only [`Self::COMMAND_BYTES`].

@@ -176,7 +176,7 @@ fn a_device_that_says_it_will_be_quiet_sends_only_to_gateways() {
     {
         let (mut bench, mut windows) = (Bench::served(SEAT, rank), [0; 2]);
         for _ in 0..250 {
-            let is_quiet = bench.device.is_quiet(bench.now, bench.device.next_wake());
+            let is_quiet = bench.device.is_quiet_until(bench.device.next_wake());
             bench.hellos(1, served);
             let is_for_relay = |first: u8| [Kind::Hello as u8, Kind::Vote as u8].contains(&(first & 0xF0));
             let speaks =

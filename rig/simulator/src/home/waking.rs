@@ -137,8 +137,7 @@ impl Home {
         let wait_us = clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
         let due_us = now_us.saturating_add_signed(wait_us);
         // An island sees at once what a sample makes a battery do.
-        let may_nap =
-            !world.grid.has_island && self.device.is_quiet(clock.read(now_us), clock.read(due_us + QUIET_US));
+        let may_nap = !world.grid.has_island && self.device.is_quiet_until(clock.read(due_us + QUIET_US));
         if !(may_nap && world.network.nap(index, due_us)) {
             world.network.naps.end(index);
             world.alarms.push(tick_after(due_us), (index, self.household.alarm));

@@ -50,6 +50,11 @@ impl Gist {
             orders,
         )
     }
+
+    /// Whether it changes nothing for a device that doesn't vote. A growing fleet's quota falls with most commands.
+    pub fn renews(self, last: Self) -> bool {
+        self.0.quota <= last.0.quota && Self(CommandHead { quota: last.0.quota, ..self.0 }, self.1) == last
+    }
 }
 
 /// Parses a command once for a run of devices.

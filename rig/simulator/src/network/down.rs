@@ -234,7 +234,8 @@ impl Network {
                 down.known.get(id).map(|it| Gist::of(&it.terms.command, concentrator.directory.feeder));
             // What a concentrator sends under a fault may reach nobody.
             let gist = gist.filter(|_| concentrator.faults.is_empty());
-            let renews = std::mem::replace(&mut concentrator.gist, gist) == gist && gist.is_some();
+            let last = std::mem::replace(&mut concentrator.gist, gist);
+            let renews = gist.zip(last).is_some_and(|(gist, last)| gist.renews(last));
             let renewal = NonZeroU16::new(id as u16).filter(|_| renews);
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
             if renewal.is_some() {

@@ -21,6 +21,8 @@ const BOOTS: usize = 256;
 /// How many homes ahead the loop fetches, or twice that for commands, and how many share one reading of the clock.
 const AHEAD: usize = 6;
 const BATCH: usize = 32;
+/// A device that holds more readings is about to look for a gateway.
+const MOST_HELD_IN_CALM: u16 = 5;
 /// Until time 0, no device boots while this many of the shard's wait for their seats.
 const MAX_UNSEATED: u32 = 2000;
 /// Until time 0 is known, a shard that is later than this lets its devices skip their samples for a while.
@@ -71,7 +73,8 @@ fn fetch_more(
     } else if home.is_told_at_once() {
         prefetch_bytes(home, 0..COMMAND_BYTES.start);
     }
-    if footprint == Footprint::All || footprint == Footprint::Quiet && line.faults & fault::OVERLOAD != 0 {
+    let is_busy = line.faults & fault::OVERLOAD != 0 || line.held > MOST_HELD_IN_CALM;
+    if footprint == Footprint::All || footprint == Footprint::Quiet && is_busy {
         home.prefetch_contacts();
     }
     if footprint != Footprint::Command && line.floods {
