@@ -121,6 +121,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 - [The simulator](simulator.md)
 - [One visit for a sample, its acks and its renewal](simulator-sweeps.md)
+- [A cheaper edge, and why the whole fleet doesn't start](simulator-edges.md)
 - [Simulating real meters, and timing the loop with them](meters.md)
 - [Playing scenarios on real processes](drills.md)
 - [Drills that can't hide a failure](honest-drills.md)
