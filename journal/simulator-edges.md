@@ -60,6 +60,11 @@ Reading the code gave two causes:
 Now a lower quota renews, and a device naps for the 3 s in which it asks only gateways. With 150,000 devices and all gateways paused for 2 s, real-clock
 commands fell from 1.85 to 0.80 million, at the same cost for a reading (951 and 937 ns). **The large fleets were not run again,** so the causes are not confirmed.
 
+One pair had the whole fleet's density, with 1.5 million devices and two edges on 12 cores of the small machine. Both took 530 ns a reading, and their loops 66 ms.
+The build before these two changes was late for 2 s while attaching, with up to 4.6 million commands a second on the real clock, recovered, and passed with a lag of 2.85 ms.
+The build after them showed no such stall, but **was void at 5.85 ms.** In two of its four regions a renewal came 3 to 5 ms before the edge's command, which doubled their burst.
+So expect the whole fleet to be near the limit on Zen 5, and over it on Zen 3.
+
 ## Direct fleets
 
 They were void because of the drill's ranks. Relays went first, and in a swing they fill every core. With 60,000 devices on 12 cores, ranking the relays last took the
