@@ -31,6 +31,9 @@ A summary has the day's sets of holders, each with its bytes, its feeders and a 
 | Who holds what, for `status` | 0.9 ms | 6 ms |
 | A gateway's empty disk, for which other entries wait | 0.4 s | 4.5 s |
 
+A new coordinator has to receive that snapshot and read it, which by arithmetic takes about 5 s at 1 Gbit/s. **That was not measured.** Two tries to feed a year into real coordinators, as 365 audits, stalled before it was in:
+one sent each audit only once, and the other, in a debug build on a crowded machine, kept losing its leader. The code is in 1783e26f, in `coordinator/tests/cluster/measure.rs`.
+
 ## What is still whole
 
 - A snapshot and the replicas' checksum copy the packed bytes, every 500 entries.

@@ -56,3 +56,4 @@ Since an attempt now lasts minutes, most restarts hit one. A stand-in would fetc
 
 Taking the newest files would level a gateway soonest. But retention takes the oldest, so it would end with twice its share. One pass therefore keeps it level in every stretch of time.
 A move is repair's copy followed by the shedding of a third copy, so it brings no new way to delete a file. Shedding drops the fullest disk's copy, and on one machine all disks are equally full, so a move names its donor.
+The pace of 32 MiB a second is a choice. What it does to acks has not been measured.

@@ -2,12 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use nordlicht_core::Message;
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, File, FileId, Seal};
 use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Request, Row};
-use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_runtime::Faults;
-use nordlicht_wire::Window;
 
 use crate::harness::{Cluster, until};
 
@@ -119,47 +115,4 @@ fn enrolment() {
         let terms = cluster.seen().overview.term;
         println!("  without a lease for {:?}; Raft's term is {terms}", gap(&cluster, start));
     }
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn a_new_coordinator_with_a_year_of_66_gateways() {
-    let mut cluster = Cluster::start_after(|dir| crate::rebuild::write_founding(dir, 1));
-    rest(200);
-    for day in 1..=365 {
-        let file = |count: u64| {
-            let from = Window((2_800_000 - day * 144 + count / 132) * 3000);
-            let (number, fingerprint) =
-                (count as u16 % 132, (day << 16 | count).wrapping_mul(0x9E37_79B9_7F4A_7C15));
-            File {
-                id: FileId::new(from..from.plus(3000), from.start_ms(), number),
-                // Whole lists would only make the entries large.
-                feeders: vec![number].into(),
-                seal: Seal { readings: fingerprint >> 44, fingerprint, bytes: fingerprint >> 30 },
-                holders: vec![ARCHIVE],
-            }
-        };
-        let stock = ArchiveStock {
-            unlisted: (0..144 * 132).map(file).collect(),
-            is_routine: true,
-            ..Default::default()
-        };
-        let version = cluster.seen().overview.catalogue_version;
-        let message = Message::Sealed(SealedMessage::ArchiveStock(stock, Default::default(), None));
-        until("the day is listed", || {
-            cluster.send_as_aggregator(&message);
-            std::thread::sleep(Duration::from_millis(400));
-            (cluster.seen().overview.catalogue_version > version).then_some(())
-        });
-    }
-    let (spec, start) = (cluster.describe(3), Instant::now());
-    cluster.order(Order::AddNode { node: spec.id, info: spec.info() });
-    cluster.start_coordinator(3);
-    until("it has caught up", || cluster.audit_at(3));
-    let megabytes = std::fs::metadata(cluster.log_path(3)).unwrap().len() / 1_000_000;
-    println!(
-        "caught up with {megabytes} MB after {:?}; without a lease for {:?}",
-        start.elapsed(),
-        gap(&cluster, start)
-    );
 }
