@@ -56,6 +56,11 @@ impl Member {
         (i32::from(phase_ms(self.seat)) * 1000 + self.delay_us).rem_euclid(WINDOW_US as i32) as u32
     }
 
+    #[inline]
+    fn is_sampled(&self, rest: bool, since_us: u64) -> bool {
+        since_us <= if rest { self.bound_us } else { self.sampled_us }
+    }
+
     /// The delay follows the median in small steps. It follows a clock that was set too, but not a passing stall.
     fn follow(&mut self, delay_us: i32) {
         let error_us = delay_us - self.delay_us;
@@ -106,6 +111,7 @@ impl Feeder {
 #[derive(Default)]
 pub struct Members {
     pub rows: PhaseTable<Member>,
+    heard: Vec<u32>,
     /// In the order of their ids.
     pub feeders: Vec<Feeder>,
     /// Their pairs of relays, each once.
@@ -117,7 +123,8 @@ pub struct Members {
     pub frozen: f32,
     /// What votes are held against.
     pub estimate_mhz: u16,
-    /// By how much the latest votes lead for a move down, and up. Each vote also takes a little off.
+    /// By how much the latest votes lead for a move down, and up. Each vote also takes a little off, and more while the
+    /// votes are too few to prove a millihertz.
     leads: [i32; 2],
     /// When a vote last came that was not bound to.
     pub unbound_us: u64,
@@ -194,7 +201,7 @@ impl Members {
         if !row.abstains(feeder, self.estimate_mhz, Suspects::AndBehind) {
             for (lead, direction) in self.leads.iter_mut().zip([Direction::Down, Direction::Up]) {
                 let weight = weight(mhz, i32::from(self.estimate_mhz) + direction as i32, direction);
-                *lead = (*lead + weight - 1).clamp(0, 2 * CALM_LEAD);
+                *lead = (*lead + weight - 1 - i32::from(self.rest)).clamp(0, 2 * CALM_LEAD);
             }
         }
         true
@@ -207,26 +214,40 @@ impl Members {
     }
 
     /// A fair sample of those that have voted from `since_us` on.
-    pub fn heard(&self, since_us: u64) -> impl Iterator<Item = &Member> + Clone {
-        self.rows.iter().filter(move |row| since_us <= if self.rest { row.bound_us } else { row.sampled_us })
+    pub fn sample(&self, since_us: u64) -> impl Iterator<Item = &Member> + Clone {
+        self.rows.iter().filter(move |row| row.is_sampled(self.rest, since_us))
+    }
+
+    /// Notes that sample for [`Self::heard`]. It takes no branch, since none could be predicted.
+    pub fn list_heard(&mut self, since_us: u64) {
+        self.heard.resize(self.rows.len(), 0);
+        let mut count = 0;
+        for (place, row) in (0..).zip(self.rows.iter()) {
+            self.heard[count] = place;
+            count += usize::from(row.is_sampled(self.rest, since_us));
+        }
+        self.heard.truncate(count);
+    }
+
+    /// It holds until the rows move.
+    pub fn heard(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.heard.iter().map(|place| &self.rows[*place as usize])
     }
 
     /// Whether more of those heard are 2 mHz to one side of the estimate than not. That proves nothing yet.
-    pub fn lean(&self, since_us: u64) -> bool {
+    pub fn lean(&self) -> bool {
         let lead = |row: &Member, way| weight(row.mhz, i32::from(self.estimate_mhz) + 2 * way as i32, way);
         let add = |(down, up), row| (down + lead(row, Direction::Down), up + lead(row, Direction::Up));
-        let (down, up) = self.heard(since_us).fold((0, 0), add);
+        let (down, up) = self.heard().fold((0, 0), add);
         down.max(up) > 0
     }
 
     /// Whether it has voted of late. One that rests must have done so in one of its last so many `turns`.
     #[inline]
     pub fn is_alive(&self, row: &Member, now_us: u64, turns: u64) -> bool {
-        if self.rest && row.rank >= RESTING_QUOTA {
-            row.bound_us + turns * ROUND_US >= now_us
-        } else {
-            row.sampled_us + ALIVE_US >= now_us
-        }
+        let rests = self.rest & (row.rank >= RESTING_QUOTA);
+        std::hint::select_unpredictable(rests, row.bound_us + turns * ROUND_US, row.sampled_us + ALIVE_US)
+            >= now_us
     }
 
     /// A relay's voters come back in groups by their phases, which would look like a crowd of liars. So polls keep to the

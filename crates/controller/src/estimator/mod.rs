@@ -292,24 +292,23 @@ impl Estimator {
 
     fn take_census(&mut self, now_us: u64, polls: bool) {
         let heard_us = now_us.saturating_sub(HEARD_US);
-        let (suspected, suspects) = self.members.judge(heard_us);
-        let (mut heard, mut abstained, mut alive, mut newest_us) = (0, 0, 0, 0);
-        for row in self.members.heard(heard_us) {
-            heard += 1;
-            abstained += u32::from(self.members.abstains(row, suspects[0]));
+        self.members.list_heard(heard_us);
+        let (suspected, suspects) = self.members.judge();
+        let (mut heard, mut abstained, mut watching, mut frozen) = (0, 0, 0, 0);
+        for row in self.members.heard() {
+            let watches = u32::from(row.rank < RESTING_QUOTA);
+            (heard, watching) = (heard + 1, watching + watches);
+            if self.members.abstains(row, Suspects::AndBehind) {
+                abstained += u32::from(self.members.abstains(row, suspects[0]));
+                frozen += watches * u32::from(row.record.far_votes == 0);
+            }
         }
-        let (mut nominal, mut watching, mut frozen, mut voters) =
-            (0, 0, 0, vec![[0; 2]; self.members.feeders.len()]);
+        let (mut alive, mut newest_us, mut nominal, ranks) = (0, 0, 0, self.ranks());
+        let mut voters = vec![[0; 2]; self.members.feeders.len()];
         for row in self.members.rows.iter().filter(|row| self.members.is_alive(row, now_us, 1)) {
-            voters[usize::from(row.feeder)][row.seat.index as usize & 1] +=
-                u32::from(row.rank < self.ranks());
+            voters[usize::from(row.feeder)][row.seat.index as usize & 1] += u32::from(row.rank < ranks);
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
-            if row.rank < RESTING_QUOTA && row.sampled_us >= heard_us {
-                watching += 1;
-                frozen +=
-                    u32::from(row.record.far_votes == 0 && self.members.abstains(row, Suspects::AndBehind));
-            }
         }
         self.members.frozen = frozen as f32 / watching.max(1) as f32;
         let (mut running, least) = (0, voters.iter().flatten().sum::<u32>());
@@ -317,7 +316,7 @@ impl Estimator {
             running += feeder.count(now_us, voters, self.schedule.reporting(feeder, heard_us));
         }
         let asked = self.panel.members(self.ranks());
-        let served = self.schedule.served(&self.members, heard_us);
+        let served = self.schedule.served(&self.members);
         let by_sample =
             u32::from(self.members.rest) * watching * u32::from(NOMINAL_QUOTA) / u32::from(RESTING_QUOTA);
         let wait_us =
@@ -336,7 +335,7 @@ impl Estimator {
         let is_troubled = !is_clear || watching < FEWEST_WATCHING || suspects.len() > 1 || served < 1.0;
         let lets_rest = self.panel.is_sample()
             && now_us >= self.returned_us + ROUND_US
-            && self.rest.is_due(now_us, is_troubled, self.members.lean(heard_us));
+            && self.rest.is_due(now_us, is_troubled, self.members.lean());
         let running = running.max(least.into()) as f32 / self.panel.share(self.ranks());
         self.census = Census {
             heard,
@@ -354,7 +353,9 @@ impl Estimator {
         }
         self.ranks = Some(quota);
         let (scheduled_us, listed) = self.scheduled;
-        if now_us.abs_diff(scheduled_us) > RESCHEDULE_US || listed.abs_diff(alive) > listed / 16 {
+        if now_us.abs_diff(scheduled_us) > if lets_rest { ROUND_US } else { RESCHEDULE_US }
+            || listed.abs_diff(alive) > listed / 16
+        {
             self.scheduled = (now_us, alive);
             self.members.prune(now_us, self.ranks());
             self.schedule.rebuild(&self.members, now_us);
@@ -395,7 +396,7 @@ impl Estimator {
         vote: impl Fn(&Member) -> u16,
     ) {
         let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
-        let rows = self.members.heard(listed_us);
+        let rows = self.members.sample(listed_us);
         let listed = rows.clone().count();
         let unlisted = if self.members.rest { self.census.meters } else { 0.0 };
         self.poll.start((listed as f32 / self.panel.share(self.ranks())).max(unlisted));

@@ -144,6 +144,7 @@ impl Schedule {
     ) -> bool {
         let slots = if voters == Voters::Remaining { &self.quick } else { &self.all };
         let depth = match (voters, suspects) {
+            (Voters::All(depth), Suspects::Dissenters) if among == Among::Bound => depth / 3,
             (Voters::All(depth), Suspects::Dissenters) => depth,
             _ => SHORT_VOTES,
         };
@@ -220,11 +221,11 @@ impl Schedule {
 
     /// The share of the seats that can vote. A feeder with one silent relay has lost half of its own, and more are lost
     /// if most of the devices that run voted through that. One with two is not made up for, since the other feeders are
-    /// no sample of it. A relay that has passed on no vote sampled from `since_us` on, where its partner has, may report
+    /// no sample of it. A relay that has passed on no vote of those heard, where its partner has, may report
     /// and hear no device.
-    pub fn served(&self, members: &Members, since_us: u64) -> f32 {
+    pub fn served(&self, members: &Members) -> f32 {
         let mut has_votes = vec![false; self.reported_us.len()];
-        for member in members.heard(since_us) {
+        for member in members.heard() {
             let relay = members.feeders[usize::from(member.feeder)].relays[member.seat.index as usize & 1];
             has_votes.get_mut(usize::from(relay)).into_iter().for_each(|it| *it = true);
         }

@@ -37,17 +37,17 @@ impl Members {
         row.abstains(&self.feeders[usize::from(row.feeder)], self.estimate_mhz, suspects)
     }
 
-    /// Names the dissenters, if two fifths of the members heard from `since_us` on agree with the estimate, and no side
+    /// Names the dissenters, if two fifths of the members heard agree with the estimate, and no side
     /// of it has half.
     /// Returns the number of suspects, and the ways in which to take each poll, the more suspicious first.
-    pub fn judge(&mut self, since_us: u64) -> (u32, &'static [Suspects]) {
+    pub fn judge(&mut self) -> (u32, &'static [Suspects]) {
         let (mut heard, mut suspects, mut sides) = (0, 0, [0; 2]);
-        for row @ Member { record, .. } in self.heard(since_us) {
+        for row @ Member { record, .. } in self.heard() {
             heard += 1;
             suspects += usize::from(self.abstains(row, Suspects::AndBehind));
             sides[usize::from(record.is_above)] += usize::from(record.far_votes > 0);
         }
-        if 2 * sides[0].max(sides[1]) < heard && 5 * (sides[0] + sides[1]) < 3 * heard {
+        if (1..heard).contains(&(2 * sides[0].max(sides[1]))) && 5 * (sides[0] + sides[1]) < 3 * heard {
             // One far vote may be of a step that is not proven yet.
             self.rows.iter_mut().for_each(|row| row.record.is_dissenter |= row.record.far_votes >= 2);
         }
