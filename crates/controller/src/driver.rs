@@ -13,8 +13,6 @@ use serde::Serialize;
 
 use crate::{Controller, LogbookFiles, LogbookJob};
 
-/// The longest wait for a message. It adds to a takeover.
-const IDLE: Duration = Duration::from_millis(4);
 /// Messages in one round, so that no backlog holds up a tick.
 const ROUND_MESSAGES: usize = 1024;
 /// Coordinators round the end of a promise up by as much as 300 ms, and aggregators ask five times a second.
@@ -48,7 +46,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         }
         node.flush(&mut out);
         controller.logbook().take_jobs().into_iter().for_each(|job| _ = jobs.try_send(job));
-        node.wait(IDLE, &[]);
+        node.wait(controller.rest(node.now()), &[]);
     }
     _ = jobs.try_send(LogbookJob::Close(Window::NEVER));
     controller.member().leave(&mut out);
@@ -97,7 +95,7 @@ fn answer_last_recalls(node: &mut Node, controller: &mut Controller) {
                 node.flush(&mut out);
             }
             Some(_) => {}
-            None => node.wait(IDLE, &[]),
+            None => node.wait(until.since(node.now()), &[]),
         }
     }
 }

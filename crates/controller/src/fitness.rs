@@ -59,6 +59,14 @@ impl Fitness {
         self.leaving.iter().filter(|(_, from)| now >= **from).map(|(region, _)| *region).collect()
     }
 
+    /// Whether each of these has just said that it does as well as this one, so that none is about to lose a lease.
+    pub fn hears_all(&self, region: RegionId, rivals: &[NodeId], now: Mono) -> bool {
+        let is_well = |(heard, reach): &(Mono, Reach)| {
+            now < *heard + NEWS_LIFE && reach.points.get(&region) == self.told.1.points.get(&region)
+        };
+        rivals.iter().all(|rival| self.rivals.get(rival).is_some_and(is_well))
+    }
+
     pub fn rivals_heard(&self) -> BTreeSet<NodeId> {
         self.rivals.keys().copied().collect()
     }

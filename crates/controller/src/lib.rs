@@ -27,7 +27,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::panel::region_sizes;
 use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_lease::Holder;
+use nordlicht_lease::{Contact, Holder};
 use nordlicht_wire::{FeederId, RegionId, SigningKey};
 use rustc_hash::FxHashMap;
 
@@ -45,6 +45,8 @@ const SURVEY: Duration = Duration::from_millis(10);
 const STANDBY_SURVEYS: u64 = 6;
 /// In this time it has heard every member and every return, and keeps no more room for devices that have yet to greet.
 const LEARNING: Duration = Duration::from_secs(4);
+/// While a change or a takeover may be due. It adds to both.
+const BUSY_REST: Duration = Duration::from_millis(4);
 
 pub struct Controller {
     me: NodeId,
@@ -58,8 +60,8 @@ pub struct Controller {
     regions: BTreeMap<RegionId, Region>,
     /// Indexed by feeder.
     region_of: Vec<RegionId>,
-    /// A hash of the last list that began with each feeder. Both of a region's aggregators pass on each list.
-    taken_loads: FxHashMap<FeederId, u64>,
+    /// A hash of the last list that began with each feeder, and its time. Both of a region's aggregators pass on each list.
+    taken_loads: FxHashMap<FeederId, (u64, Mono)>,
     /// The changes and renewals of the regions that it no longer has.
     commanded: [u64; 2],
     fitness: Fitness,
@@ -171,7 +173,7 @@ impl Controller {
         }
     }
 
-    /// Call it after each batch of messages, and at least every 5 ms. `send` may empty the outbox, so that no command
+    /// Call it after each batch of messages, and after each [`Self::rest`]. `send` may empty the outbox, so that no command
     /// waits for the next region's.
     pub fn tick(&mut self, now: Mono, out: &mut Outbox, mut send: impl FnMut(&mut Outbox)) {
         self.member.tick(now, out);
@@ -219,11 +221,24 @@ impl Controller {
             self.holder.yields = self.fitness.yields(now);
             self.holder.heard = Some(self.fitness.rivals_heard());
         }
-        if self.relays.is_probe_due(now) {
+        if self.relays.probes_in(now).is_zero() {
             let relays: BTreeSet<u16> = self.regions.values().flat_map(|region| region.relays(now)).collect();
             self.relays.probe(now, self.boot, relays, out);
         }
         self.holder.tick(now, &map, |region| self.fitness.is_able(region), out);
+    }
+
+    /// For how long it needs no tick, unless a message comes.
+    pub fn rest(&self, now: Mono) -> Duration {
+        let is_calm = |(id, region): (&RegionId, &Region)| match self.holder.held(*id, now) {
+            Some(lease) => lease.until.since(now) >= pace::AMPLE_LEASE && region.is_settled(now),
+            None => self.fitness.hears_all(*id, &region.line.rivals, now),
+        };
+        if self.holder.contact(now) == Contact::Prompt && self.regions.iter().all(is_calm) {
+            self.holder.renews_in(now).min(self.relays.probes_in(now)).max(BUSY_REST / 8)
+        } else {
+            BUSY_REST
+        }
     }
 
     pub fn report(&self, now: Mono) -> Report {

@@ -11,6 +11,7 @@ use nordlicht_wire::RegionId;
 use rustc_hash::FxBuildHasher;
 
 use crate::Controller;
+use crate::region::AT_EASE;
 
 /// A controller is informed for this long after the time of a load that an aggregator sent it.
 const FRESH: Duration = Duration::from_millis(700);
@@ -32,7 +33,9 @@ impl Controller {
             region.informed_until = region.informed_until.max(now + FRESH.saturating_sub(age));
         }
         let fingerprint = FxBuildHasher.hash_one(loads.bytes());
-        if self.taken_loads.insert(first.feeder, fingerprint) != Some(fingerprint) {
+        let taken = self.taken_loads.entry(first.feeder).or_default();
+        if taken.0 != fingerprint && !(region.is_at_ease(now) && now < taken.1 + AT_EASE) {
+            *taken = (fingerprint, now);
             region.steering.on_loads(now, time, &Vec::from_iter(loads.iter()));
         }
         for (rival, regions) in self.fitness.uninformed() {

@@ -120,6 +120,11 @@ impl Pace {
         is_renewal_due.then_some(Reason::Renewal)
     }
 
+    /// Whether no change or repeat can be waiting for its time.
+    pub fn is_settled(&self, now: Mono) -> bool {
+        now.since(self.changed.0) >= 2 * REPEAT
+    }
+
     pub fn on_sent(&mut self, now: Mono, lease: Lease, content: Content, is_limited: bool) {
         let change = self.last.as_ref().map_or(Some(0), |last| content.change(last.content));
         if let Some(change) = change {

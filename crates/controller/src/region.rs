@@ -26,6 +26,10 @@ use crate::steering::{Asked, Steering};
 
 /// Each command brings the capacity up to date. A standby, which signs none, works it out this often.
 const CAPACITY_LASTS: Duration = Duration::from_millis(500);
+/// A standby that is at ease takes loads and stock only this often. Two of a region's three controllers are standbys.
+pub const AT_EASE: Duration = Duration::from_millis(350);
+/// The holder signs, and tells its standbys, at least this often.
+const TOLD_LASTS: Duration = Duration::from_millis(400);
 
 /// What every region needs from its controller.
 pub struct Context<'a> {
@@ -63,6 +67,8 @@ pub struct Region {
     pub steering: Steering,
     /// Until when the loads that aggregators have sent are fresh.
     pub informed_until: Mono,
+    at_ease_until: Mono,
+    followed: Mono,
     pace: Pace,
     activations: Activations,
     /// When the holder last told them.
@@ -89,6 +95,8 @@ impl Region {
             estimator: Estimator::default(),
             steering,
             informed_until: Mono(0),
+            at_ease_until: Mono(0),
+            followed: Mono(0),
             pace,
             activations: Activations::default(),
             activations_told: ClusterTime(0),
@@ -125,15 +133,29 @@ impl Region {
     /// Takes the order of the controller that holds the lease.
     pub fn on_told(&mut self, now: Mono, time: ClusterTime, told: &Told, activations: Activations) {
         self.steering.on_told(now, time, told);
+        self.at_ease_until =
+            if told.limits.is_empty() && told.wanted[1] == 0 { now + TOLD_LASTS } else { Mono(0) };
         if told.time >= self.activations_told {
             (self.activations, self.activations_told) = (activations, told.time.min(time));
         }
     }
 
+    /// Whether another controller commands it, with no limit or dispatch to follow closely.
+    pub fn is_at_ease(&self, now: Mono) -> bool {
+        now < self.at_ease_until && !self.binds
+    }
+
+    pub fn is_settled(&self, now: Mono) -> bool {
+        self.pace.is_settled(now)
+    }
+
     /// Keeps the steering in step.
     pub fn follow(&mut self, context: &Context<'_>) {
-        let meters_of = |feeder| self.estimator.meters_of(feeder);
-        self.steering.follow(context.now, self.estimator.meters(context.time), meters_of);
+        if !self.is_at_ease(context.now) || context.now >= self.followed + AT_EASE {
+            self.followed = context.now;
+            let meters_of = |feeder| self.estimator.meters_of(feeder);
+            self.steering.follow(context.now, self.estimator.meters(context.time), meters_of);
+        }
         let Some(frequency_mhz) = self.estimator.frequency_mhz(context.time) else { return };
         let asked = self.wanted(context, frequency_mhz).asked();
         self.binds = asked.is_some_and(|asked| self.steering.binds(asked));
@@ -142,6 +164,9 @@ impl Region {
     /// Issues a command if one is due. Without fresh readings none is, so the devices fall to their defaults.
     pub fn command(&mut self, context: &Context<'_>, lease: Lease, logbook: &mut Logbook, out: &mut Outbox) {
         let Context { now, time, map, .. } = *context;
+        if now < std::mem::take(&mut self.at_ease_until) {
+            self.follow(context);
+        }
         let Some(frequency_mhz) = self.estimator.frequency_mhz(time) else { return };
         let parts @ Wanted { basis, response, answers_mhz, offset, call } =
             self.wanted(context, frequency_mhz);

@@ -44,8 +44,8 @@ pub struct Relays {
 }
 
 impl Relays {
-    pub fn is_probe_due(&self, now: Mono) -> bool {
-        self.probes.front().is_none_or(|last| now.since(*last) >= PROBE_INTERVAL)
+    pub fn probes_in(&self, now: Mono) -> Duration {
+        self.probes.front().map_or(Duration::ZERO, |last| (*last + PROBE_INTERVAL).since(now))
     }
 
     pub fn probe(&mut self, now: Mono, boot: u64, relays: impl IntoIterator<Item = u16>, out: &mut Outbox) {

@@ -95,6 +95,10 @@ impl Holder {
         self.stamps.get(&coordinator).is_some_and(|(sent, _)| now.since(*sent) < within)
     }
 
+    pub fn renews_in(&self, now: Mono) -> Duration {
+        self.last_sent.map_or(Duration::ZERO, |sent| (sent + RENEW).since(now))
+    }
+
     /// The usual one to a majority of coordinators.
     pub fn round_trip(&self) -> Duration {
         self.round_trips.usual()

@@ -336,6 +336,9 @@ impl Estimator {
         let lets_rest = self.panel.is_sample()
             && now_us >= self.returned_us + ROUND_US
             && self.rest.is_due(now_us, is_troubled, self.members.lean());
+        if self.census.lets_rest && is_troubled {
+            tracing::info!(heard, suspected, watching, served, "asking all members to vote");
+        }
         let running = running.max(least.into()) as f32 / self.panel.share(self.ranks());
         self.census = Census {
             heard,
