@@ -11,9 +11,9 @@ use super::{HEARD_US, WINDOW_US};
 
 /// Within this time every member that runs is heard.
 pub const ROUND_US: u64 = Vote::TURNS * WINDOW_US + HEARD_US;
-/// After any trouble, all members vote for this long. That outlasts the replacement of a relay.
-const WAKEFUL_US: u64 = 10_000_000;
-/// And for this long after the votes have leant to one side, as in a ramp, or where few are too few to prove a move.
+/// After any trouble, all members vote for this long. In that time each shows what it is, and a lost relay's return.
+const WAKEFUL_US: u64 = 4_000_000;
+/// And for this long after the votes have leant to one side, as in a ramp, or where the few are too few to prove a move.
 const LEANING_US: u64 = 1_000_000;
 
 /// Whether a member votes in this window, whatever its sample and the quota.
