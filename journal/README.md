@@ -16,6 +16,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Fewer datagrams for direct devices](direct-devices.md)
 - [Sending through AF_XDP](af-xdp.md)
 - [The cost of relays, controllers, coordinators and aggregators](control-cost.md)
+- [Members that rest](resting-members.md)
+- [Any number of relays for a region](many-relays.md)
 - [0.5 against 0.4](0.5-against-0.4.md)
 - [The storm and half the fleet, with repeated acks and one budget](storm-and-half-fleet.md)
 - [A quicker build](build.md)

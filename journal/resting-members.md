@@ -49,7 +49,17 @@ The frozen case was sometimes late before, and now is about half of the time. No
 
 ## The gain
 
-FIGURES
+CPU seconds in `drills/steady.toml`, in three alternate runs on four cores of a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Relays | 3.75, 4.04, 3.75 | 1.92, 2.16, 2.15 |
+| Controllers | 1.89, 2.14, 1.94 | 1.44, 1.67, 1.59 |
+| Loop p99 in ms | 63.3 (void), 79.2 (void), 61.0 | 73.4, 87.6 (void), 59.1 |
+
+The 73.4 is not explained. That edge's commands were signed after 22 ms, against 19 as a rule, and the rest was lost on the way down.
+All members then still voted for 10 s after any trouble, and the drill's pause at time 0 is one. It is 4 s now.
+With resting alone, in one void run of 600,000 devices in 12 regions, relays went from 26.6 to 17.0 s, and controllers from 15.1 up to 16.6.
 
 A calm controller now also sleeps until its next renewal, where it woke every 4 ms. A standby takes loads and stock every 350 ms while no limit or dispatch is in force. Neither was measured by itself.
 

@@ -202,7 +202,7 @@ impl Controller {
                 region.is_handing_over = self.holder.is_handing_over(id, now);
                 region.command(&context, lease, &mut self.logbook, out);
                 send(out);
-                if region.changes > changes && is_short {
+                if region.changes > changes && is_short || region.needs_lease == now {
                     self.holder.postpone_handover(now);
                 }
             }

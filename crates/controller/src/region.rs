@@ -8,7 +8,7 @@ use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose, S
 use nordlicht_core::message::power::{Activations, PowerMessage, Told};
 use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
-use nordlicht_lease::{Contact, Lease};
+use nordlicht_lease::{Contact, Lease, TERM};
 use nordlicht_wire::{
     Class, Command, CommandHead, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM, MAX_HOLD_MS, RegionId,
     SigningKey, drift,
@@ -30,6 +30,8 @@ const CAPACITY_LASTS: Duration = Duration::from_millis(500);
 pub const AT_EASE: Duration = Duration::from_millis(350);
 /// The holder signs, and tells its standbys, at least this often.
 const TOLD_LASTS: Duration = Duration::from_millis(400);
+/// A renewal takes no longer between sites.
+const RENEWING: Duration = Duration::from_millis(15);
 
 /// What every region needs from its controller.
 pub struct Context<'a> {
@@ -80,6 +82,8 @@ pub struct Region {
     pub pairs: BTreeMap<[u16; 2], u32>,
     pub line: Line,
     pub is_handing_over: bool,
+    /// When a change last began to wait for a handover to be put off.
+    pub needs_lease: Mono,
     /// It outlasts any lease, so it rises within an epoch.
     seq: u64,
     binds: bool,
@@ -105,6 +109,7 @@ impl Region {
             pairs: BTreeMap::new(),
             line: Line::default(),
             is_handing_over: false,
+            needs_lease: Mono(0),
             seq,
             binds,
             changes,
@@ -185,6 +190,9 @@ impl Region {
         let slot = if self.is_handing_over { now + pace::AMPLE_LEASE / 2 } else { slot };
         let Some(reason) = self.pace.due(now, lease, content, self.binds, slot) else { return };
         if reason == Reason::Renewal && self.is_handing_over && lease.until.since(now) < pace::AMPLE_LEASE {
+            return;
+        }
+        if self.awaits_renewal(now, lease) {
             return;
         }
         let told = self.steering.order(now, time, wanted);
@@ -269,6 +277,16 @@ impl Region {
                 out.send(standby, Message::Power(learned));
             }
         }
+    }
+
+    /// A change near the end of a handover would expire on its way to the slowest links, which relays serve first, and its
+    /// repeat would reach those last. So it waits briefly for the renewal that it causes.
+    fn awaits_renewal(&mut self, now: Mono, lease: Lease) -> bool {
+        let is_short = lease.until.since(now) < pace::AMPLE_LEASE;
+        if is_short && self.is_handing_over && now.since(self.needs_lease) >= TERM {
+            self.needs_lease = now;
+        }
+        is_short && now.since(self.needs_lease) < RENEWING
     }
 
     fn wanted(&mut self, context: &Context<'_>, frequency_mhz: u16) -> Wanted {

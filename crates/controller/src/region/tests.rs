@@ -288,3 +288,15 @@ fn batteries_that_wait_before_they_act_count_for_energy_and_not_for_ffr() {
     assert!(bench.ms_until(-300, 500).is_some());
     assert_eq!(bench.region.capacity.1.endurance_min(10_000_000), 30.0);
 }
+
+#[test]
+fn a_change_late_in_a_handover_waits_for_the_renewal_but_only_briefly() {
+    let mut region = Region::new(0);
+    let mut waits = |ms: u64, until_ms: u64, is_handing_over| {
+        region.is_handing_over = is_handing_over;
+        region.awaits_renewal(Mono(ms * 1000), Lease { epoch: Epoch(1), until: Mono(until_ms * 1000) })
+    };
+    assert!(!waits(900, 950, false) && !waits(990, 1200, true));
+    assert!(waits(1150, 1200, true) && waits(1154, 1200, false));
+    assert!(!waits(1156, 1370, false) && !waits(1165, 1200, true));
+}
