@@ -1,6 +1,6 @@
 # site-loss-late
 
-**Open.** Two causes are known, and neither has a small remedy. The first sighting is not explained.
+**Open.** Two causes are known, and have [remedies](#remedies). The first sighting is not explained.
 
 **Found by** drills on an idle machine and on separate machines, and by random scenario 41004.
 
@@ -34,6 +34,14 @@ A drill is void only by the 99th percentile of the whole run's lag, so it can hi
 | Hellos on a thread of their own | Not built. With 650,000 known devices a hello takes 1.6 µs, and routine ones a tenth of the thread. Votes wait for at most one full batch (11 ms) and all waiting look-ups (18 ms), which only a storm brings |
 | Replacing relays a few feeders at a time | Not built. It would leave feeders on one relay for a minute |
 
-**Tests:** `known_site_loss_late` has the 107 ms. `steps_are_on_time_while_a_site_is_lost_or_cut_off` gates CI. `audit/known/drills/site-split-quarter.toml` needs 30 idle cores, and passes in most runs.
+**Tests:** `steps_are_on_time_while_a_site_is_lost_or_cut_off` gates CI. `audit/cases/drills/site-split-quarter.toml` needs 30 idle cores, and passes in most runs.
 
-**With protocol 3** the test's eight moments all came in under 100 ms, which looked like a fix. A sweep of 48 found three that took 104 to 118 ms, and the test has those too.
+**With protocol 3** the test's eight moments all came in under 100 ms, which looked like a fix. A sweep of 48 found three that took 104 to 118 ms.
+
+## Remedies
+
+**Returning voters are not polled for 4 s,** so the other relay's half goes on as an even sample. Of 32 moments, the slowest took 83 ms, where three had taken 108 to 123. The worst of those now gates CI.
+The price is that a step can be late if the other relay dies in those 4 s.
+
+**A holder that still reaches every device promptly hands over as by choice,** so a change puts that off. In 41004 the takeover was gone, and the edge still took 109 to 117 ms in five runs of six, against 151 in one run before.
+The change was signed on the lease's last 50 ms, and again after the renewal, which relays take for a mere correction. It now waits up to 15 ms for that renewal.
