@@ -33,7 +33,7 @@ The simulation has six feeders, so with eight gateways most streams rest. 1,000 
 
 **At a handover.** The outside check's plan `horizon` had once shown `handover` for 5.5 s after a gateway's return. That did not show again in one run of b798bb20. But its record had the same mark on *live* windows for
 all the 78 s that a holder was away. A gap was one range, and stayed open for the absent holder. Each later move, however orderly, stretched it to the present. Now the windows that really lack something have
-their own range. That first attempt changed nothing in a second run: the absent gateway was also a former owner, whose silence still counted up to the end of the whole gap. Each former owner now has its own end.
+their own range. That first attempt changed nothing in a second run: the absent gateway was also a former owner, whose silence still counted up to the end of the whole gap. Each former owner now has its own end. In the first 55 s of a third run, which was not judged, the live stream carried the mark until 15 s after the start.
 
 The old rule also needed a word by exactly the newest map, while feeders that go home make a map every 250 ms. Either could explain the 5.5 s, and neither is proven to.
 
