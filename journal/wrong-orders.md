@@ -122,6 +122,11 @@ Slow meters tell one after another, and some are always missing from the load, s
 | A hello tells its change since the last acked reading | On paper. A resent backlog changes what the gateway has, so it would count twice |
 | **A hello says if it has nothing new,** and is then left out | Right while demands stand still. Those that have changed still go by means, as before |
 
+## A former gateway's loads
+
+The outside check found a feeder at 66% of its limit for 0.8 s, 1.9 s after it had changed its gateway, and just after half of its links had blinked. The former owner sent loads all through its handover.
+By then they had every device silent, and they replaced the new owner's. It now sends none once its devices have left. That cause is from the record and the code, since the controller's inputs are not logged.
+
 ## What no design can do
 
 - **Relieve before devices act.** Until a device's wait is over, its power is the same under every order. If all wait `w`, an overload lasts at least `w` and a round trip.

@@ -163,13 +163,17 @@ impl Gateway {
     /// Tells the controllers, through the aggregators, what the feeders draw now.
     pub(super) fn send_loads(&mut self, time: ClusterTime, out: &mut Outbox) {
         let Some((map, roster)) = &self.view else { return };
-        let loads = self.feeders.all_taking().filter_map(|owned| {
+        let loads = self.feeders.taking_roles().filter_map(|role| {
+            let (is_former, owned) = (role.handing_over_since().is_some(), role.taking_mut()?);
             let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
             let table = roll.table()?;
             let load = owned.intake.headrooms.load(feeder, time, table)?;
             let limit_w = || map.settings.feeder_limit_w(feeder, table.seats() - table.ended_count());
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
-            Some(load)
+            // Devices that have gone to the new owner would look silent here, and controllers take the later load.
+            let is_deserted =
+                is_former && (load.devices == 0 || u64::from(load.age_ms) > 2 * nordlicht_wire::WINDOW_MS);
+            (!is_deserted).then_some(load)
         });
         self.live.send_loads(loads, out);
     }
