@@ -58,7 +58,7 @@ CPU seconds in `drills/steady.toml`, in three alternate runs on four cores of a 
 | Loop p99 in ms | 63.3 (void), 79.2 (void), 61.0 | 73.4, 87.6 (void), 59.1 |
 
 A fourth run of the new code alone took 2.39 and 1.68 s, with 62.2 ms. The 73.4 is not explained. That edge's commands were signed after 22 ms, against 19 as a rule, and the rest was lost on the way down.
-All members then still voted for 10 s after any trouble, and the drill's pause at time 0 is one. It is 4 s now.
+All members then still voted for 10 s after any trouble, and the drill's pause at time 0 is one. It is 4 s now, which showed no gain in one run: 2.45 and 1.82 s, with 61.1 ms.
 With resting alone, in one void run of 600,000 devices in 12 regions, relays went from 26.6 to 17.0 s, and controllers from 15.1 up to 16.6.
 
 A calm controller now also sleeps until its next renewal, where it woke every 4 ms. A standby takes loads and stock every 350 ms while no limit or dispatch is in force. Neither was measured by itself.
