@@ -48,6 +48,8 @@ pub struct Tally {
     pub edge_us: u64,
     /// Activations on a calm grid, while stuck meters were most of those heard.
     pub misled_commands: u64,
+    /// Loads in which every device had fallen silent, until the faults were over.
+    pub silent_loads: u64,
 }
 
 #[derive(Clone, Copy, Debug)]

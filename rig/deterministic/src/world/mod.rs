@@ -273,6 +273,12 @@ impl World {
                 self.oracle.on_issued(now, &head, &self.plan);
                 self.owed.extend(Owed::of(now, &head, *purpose, &self.plan));
             }
+            if let Message::Control(ControlMessage::Loads { loads, .. }) = &message
+                && self.network.now < self.plan.healed
+            {
+                let silent = loads.iter().filter(|it| it.devices == 0 && it.silent.devices > 0);
+                self.oracle.tally.silent_loads += silent.count() as u64;
+            }
             if self.plan.hides_uptime && matches!(message, Message::Member(MemberMessage::Rebooted { .. })) {
                 continue;
             }
