@@ -270,3 +270,24 @@ disk had under a twentieth free, which is the reserve below which a gateway take
 
 A drill was judged not safe for `wrong_way`, by up to 1.68 s. Its simulator had stood still for 1.22 s at that edge and skipped four windows, so those devices had no sample to check by. On idle
 cores the drill passed. The upgrade first kept the simulator of 0.4 running, against the changelog's steps. Its devices can't read the new acks, so each gateway in turn seemed mute, and feeders kept moving.
+
+### The outside check before the protocol's freeze
+
+The devices were brought up to the greeting table, retries by credit, live batches, key lists and resting votes, again from the page. It left ten things open, among them how often to greet after a refusal,
+what a "try" is, whether starting over ends an order, and how large a batch of retries may be. The page now says them.
+
+**A wrong order needed an accident.** In `blips`, the coordinators happened to move the limited feeder a second before half of its links went, and it got [too much relief](wrong-orders.md#a-former-gateways-loads).
+The first guess was that unheard devices counted twice, but only two had said so. The second was that the orders of 399, 319 and 255 followed the votes' return, but they were one bad load and its decay.
+The coordinators' log then showed the move.
+
+A plan that drained the owner ten times showed it once, too near a step of the frequency for `limits` to judge. That plan also broke `summaries`, with 420 mismatches in 188,745 readings:
+it moved feeders 50 times in a minute, and a new owner's first summary may be off. It was dropped, since it could only have passed with a looser check.
+`rig/deterministic/tests/handovers.rs` tests the cause instead, and counted 16 bad loads before the fix.
+
+**The argument about keys held for the derivation, and failed around it.** No node's file leads to a later generation. But the secret of the spare keys was drawn whenever it was missing, so an `admin/` from
+before the upgrade silently gave other spares than the fleet had, and the next rotation would have shut every device out. A 17th rotation would have done so too. The secret now follows from the root key, and
+a 17th is refused. The manual also handed the new keys to the stolen machine, unless that had been removed first.
+
+**A late checker can fail `orders`.** In one run of `restores`, 226 devices never applied the restore's stop. They ran 350 to 735 ms late throughout, read its commands over 200 ms old, and rightly refused them. The check was left as it is.
+
+Every other failure was a `stale` mark that [lasted too long](bugs/stale-outlasts-a-return.md). The machine was so crowded that `on-time` was untried in about a quarter of the runs.
