@@ -24,6 +24,7 @@ const QUICK_MS: u8 = 40;
 const MANY_NEIGHBOURS: u32 = 50;
 /// If so many of a feeder's last 16 direct hellos miss the other relay's answer, that is more than chance loss.
 const MISSES: u32 = 4;
+
 #[derive(Clone, Copy, Default)]
 struct Seat {
     /// The (boot, counter) of its last hello.
@@ -41,6 +42,8 @@ struct Subscriber {
     /// It is direct, and at its last hello had no complaint about the present partner. A concentrator always gets both
     /// relays' copies, since one lost datagram would be lost to all of its devices.
     hears_partner: bool,
+    /// The rank of its first relay.
+    half: u8,
     heard: Mono,
     until: Mono,
 }
@@ -120,6 +123,8 @@ impl Subscriptions {
         news |= now >= listener.until || (listener.seats == 1 && listener.round_trip_ms == 0);
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
         listener.hears_partner = !hello.bundled && !misses_partner;
+        // Both relays must agree on it, and a NAT may show each of them another address.
+        listener.half = if listener.seats == 1 { index.count_ones() as u8 & 1 } else { half(from) };
         listener.until =
             listener.until.max(now + if self.rank.is_some() { LIFETIME } else { GUEST_LIFETIME });
         *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1 };
@@ -162,11 +167,12 @@ impl Subscriptions {
             let round_trip_ms = if is_known { listener.round_trip_ms.min(SLOWEST) } else { SLOWEST };
             let (address, partner) =
                 (listener.address, self.trusted_partner().filter(|_| listener.hears_partner));
-            all.push(Listener { address, feeder, round_trip_ms, is_first: self.is_first(address), partner });
+            let is_first = self.rank == Some(listener.half);
+            all.push(Listener { address, feeder, round_trip_ms, is_first, partner });
         }
         if !self.hears_concentrator(now) {
             let stranded = self.stranded.values().filter(|(_, heard)| now.since(*heard) < LIFETIME);
-            all.extend(stranded.map(|&(address, _)| self.stranger(address, feeder)));
+            all.extend(stranded.map(|&(address, _)| self.stranger(address, feeder, half(address))));
         }
     }
 
@@ -174,7 +180,7 @@ impl Subscriptions {
     pub fn shared(&self, seat: nordlicht_wire::Seat) -> Option<Listener> {
         let listener =
             self.listener(seat.index).filter(|it| it.hears_partner && self.trusted_partner().is_some())?;
-        Some(self.stranger(listener.address, seat.feeder))
+        Some(self.stranger(listener.address, seat.feeder, listener.half))
     }
 
     fn listener(&self, index: SeatId) -> Option<&Subscriber> {
@@ -182,8 +188,8 @@ impl Subscriptions {
     }
 
     /// A listener of which it knows only the address.
-    fn stranger(&self, address: SocketAddr, feeder: FeederId) -> Listener {
-        Listener { address, feeder, round_trip_ms: SLOWEST, is_first: self.is_first(address), partner: None }
+    fn stranger(&self, address: SocketAddr, feeder: FeederId, half: u8) -> Listener {
+        Listener { address, feeder, round_trip_ms: SLOWEST, is_first: self.rank == Some(half), partner: None }
     }
 
     /// Whether a seat's commands would come as well if it greeted half as often: its neighbours keep their concentrator
@@ -196,10 +202,6 @@ impl Subscriptions {
 
     fn trusted_partner(&self) -> Option<u16> {
         self.partner.filter(|_| self.misses.count_ones() < MISSES)
-    }
-
-    fn is_first(&self, address: SocketAddr) -> bool {
-        self.rank == Some(half(address))
     }
 
     fn seat(&mut self, index: SeatId) -> &mut Seat {
@@ -227,6 +229,7 @@ impl Subscriptions {
                 seats: 0,
                 round_trip_ms: 0,
                 hears_partner: false,
+                half: 0,
                 heard: now,
                 until: now,
             };
@@ -242,7 +245,7 @@ impl Subscriptions {
     }
 }
 
-/// Splits listeners in two halves, the same way on both relays.
+/// Splits in two halves the listeners that are not one known seat's.
 fn half(address: SocketAddr) -> u8 {
     let host = match address {
         SocketAddr::V4(address) => address.ip().to_bits().count_ones(),

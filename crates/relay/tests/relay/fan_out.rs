@@ -239,6 +239,16 @@ fn each_renewal_reaches_a_direct_device_from_one_relay_and_the_next_from_the_oth
 }
 
 #[test]
+fn so_it_does_behind_a_nat_that_shows_each_relay_another_port() {
+    let mut other = Served::new(1);
+    (0..40).for_each(|port| other.greet(1000 + 3 * port, Hello { device: port.into(), ..Hello::default() }));
+    other.ms += 2000;
+    let [c, d] =
+        other.renew(&[]).map(|ports| BTreeSet::from_iter(ports.iter().map(|port| (port - 1000) / 3)));
+    assert_eq!(Served::new(0).renew(&[]), [d, c]);
+}
+
+#[test]
 fn a_relay_takes_the_turns_of_a_partner_that_is_absent_or_that_several_devices_miss() {
     let mut relay = Served::new(0);
     assert_eq!([&[2], &[PARTNER]].map(|absent| relay.always(absent).len()), [0, 40]);
