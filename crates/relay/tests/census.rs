@@ -44,6 +44,8 @@ struct World {
     mute: Option<u16>,
     /// What it sends to the controller, and to other relays, takes so many milliseconds longer.
     slow: (u16, [u64; 2]),
+    /// Whether a device gets long tickets.
+    rests: fn(u32) -> bool,
 }
 
 impl World {
@@ -90,6 +92,7 @@ impl World {
             relays_are_apart: false,
             mute: None,
             slow: (0, [0; 2]),
+            rests: |_| false,
         };
         (0..3).for_each(|relay| world.start(relay));
         world
@@ -114,7 +117,7 @@ impl World {
         let relay = self.map.placements[usize::from(device.seat.feeder)].relays[rank];
         let ticket = self.relays[usize::from(relay)]
             .as_mut()
-            .and_then(|it| it.on_hello(now, device.seat, &device.hello, false));
+            .and_then(|it| it.on_hello(now, device.seat, &device.hello, (self.rests)(device.hello.device)));
         let ticket = ticket.filter(|_| self.mute != Some(relay) && !self.rng.random_bool(self.loss));
         device.hello.missed[rank] = ticket.is_none();
         let life = Duration::from_secs(ticket.map_or(0, |it| it.life_s.into()));
@@ -377,8 +380,17 @@ fn a_moved_device_counts_on_its_old_feeder_until_it_greets_and_a_revoked_one_unt
 
 #[test]
 fn many_feeders_stay_counted_while_they_change_relays_one_by_one() {
-    let mut world = World::new(8, &[2; 120]);
-    world.devices.iter_mut().zip(0..).for_each(|(it, index)| it.next_hello = Mono(index * 83_000));
+    change_relays_one_by_one(|_| false, 83_000);
+}
+
+#[test]
+fn so_they_do_if_most_devices_have_long_tickets() {
+    change_relays_one_by_one(|device| device >= 120 || device % 12 >= 6, 166_000);
+}
+
+fn change_relays_one_by_one(rests: fn(u32) -> bool, between_hellos_us: u64) {
+    let mut world = World { rests, ..World::new(8, &[2; 120]) };
+    world.devices.iter_mut().zip(0..).for_each(|(it, index)| it.next_hello = Mono(index * between_hellos_us));
     world.run(45_000);
     // Each step begins a roll on every relay, so there are more than a command can name.
     for feeder in (0..60).step_by(3) {

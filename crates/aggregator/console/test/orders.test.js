@@ -49,6 +49,29 @@ test("a resume that hangs at a paused aggregator doesn't lift a later stop", asy
   await finish(page, "paused-resume");
 });
 
+test("nor does it when it goes on to the other aggregator", async () => {
+  const page = await openAs("operator");
+  run("emergency-stop");
+  await alarm(page, "EMERGENCY STOP").waitFor();
+  const isPassedOn = (url) => url.pathname === "/v1/resume" && url.origin !== api;
+  await page.route(isPassedOn, (route) => {
+    run("emergency-stop");
+    return route.continue();
+  });
+  await whilePaused(
+    (node) => api.endsWith(node.public),
+    async () => {
+      const answer = page.waitForResponse((it) => isPassedOn(new URL(it.url())));
+      await click(page, "Resume", "Resume");
+      assert.equal((await answer).status(), 412);
+      await alarm(page, "NOT CONFIRMED: Resume").waitFor();
+    },
+  );
+  assert.equal(status().emergency_stop, true);
+  run("resume");
+  await finish(page, "passed-on-resume");
+});
+
 test("a resume that is held on its way doesn't lift the page's own later stop", async () => {
   const page = await openAs("operator");
   run("emergency-stop");

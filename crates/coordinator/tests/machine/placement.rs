@@ -310,10 +310,6 @@ fn hundreds_of_relays_share_a_few_regions_evenly_and_neighbours_share_theirs() {
                 busiest <= 1.2 && commands <= running / 8,
                 "{busiest} and {commands} with {running} of {relays}"
             );
-            println!(
-                "DBG {busiest} {commands} {running} {}",
-                ranges.concat().iter().map(|it| it.len()).sum::<usize>()
-            );
             (0..relays)
                 .step_by(3)
                 .for_each(|it| map.nodes.get_mut(&Role::Relay.node(it)).unwrap().state = NodeState::Down);

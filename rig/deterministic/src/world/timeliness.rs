@@ -30,8 +30,8 @@ pub struct Owed {
 
 impl Owed {
     pub fn of(issued: Micros, head: &CommandHead, purpose: Purpose, plan: &Plan) -> Option<Self> {
-        let mutes_relay = plan.faults.iter().any(|(_, fault)| {
-            matches!(fault, Fault::Cut { from: Some(Party::Node(node)), to: Some(Party::Devices), .. } if node.role == Role::Relay)
+        let mutes_relay = plan.faults.iter().any(|(span, fault)| {
+            issued < span.end && matches!(fault, Fault::Cut { from: Some(Party::Node(node)), to: Some(Party::Devices), .. } if node.role == Role::Relay)
         });
         let CommandHead { region, fence, .. } = *head;
         let direct_fence =
