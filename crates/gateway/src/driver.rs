@@ -122,6 +122,7 @@ fn serve(
         disk,
         room: socket.receive_buffer()?,
         received: RecvBatch::new(RECEIVE_SLOTS),
+        received_together: None,
         replies: SendBatch::default(),
         out: Outbox::default(),
         dropped_reads: 0,
@@ -160,6 +161,8 @@ struct Io<'a> {
     /// The bytes that one socket holds.
     room: usize,
     received: RecvBatch,
+    /// From all sockets at once, for a gateway that uses more threads. It waits for them once in each batch.
+    received_together: Option<RecvBatch>,
     replies: SendBatch,
     out: Outbox,
     dropped_reads: u64,
@@ -176,12 +179,24 @@ impl Host for Io<'_> {
 
     fn receive(&mut self, gateway: &mut Gateway, now: Mono) -> Received {
         let mut all = Received::default();
-        for part in 0..SOCKETS {
-            if self.socket.recv_part(part, &mut self.received) > 0 {
-                gateway.on_datagrams(now, self.received.joined(Reading::LEN), &mut self.replies);
-                all.fill = all.fill.max(self.received.most_bytes() as f64 / self.room as f64);
+        let is_shared = gateway.uses_threads();
+        let mut take = |batch: &RecvBatch| {
+            if !batch.is_empty() {
+                gateway.on_datagrams(now, batch.joined(Reading::LEN), &mut self.replies);
+                all.fill = all.fill.max(batch.most_bytes() as f64 / self.room as f64);
             }
-            all.is_full |= self.received.is_full();
+            all.is_full |= batch.is_full();
+        };
+        if is_shared {
+            let batch =
+                self.received_together.get_or_insert_with(|| RecvBatch::new(SOCKETS * RECEIVE_SLOTS / 2));
+            self.socket.recv(batch);
+            take(batch);
+        } else {
+            for part in 0..SOCKETS {
+                self.socket.recv_part(part, &mut self.received);
+                take(&self.received);
+            }
         }
         all
     }

@@ -356,6 +356,10 @@ impl Gateway {
         }
     }
 
+    pub(crate) fn uses_threads(&self) -> bool {
+        self.workers_for(MOST_WORKERS) > 1
+    }
+
     /// How many threads to use for work that could keep `wanted` busy.
     fn workers_for(&self, wanted: usize) -> usize {
         if self.budget.wants_threads() { wanted.clamp(1, self.workers.len()) } else { 1 }
