@@ -1,7 +1,7 @@
 # Halving the gateway's cost: a miss
 
 The goal for 0.5 was half of 0.4's CPU time for each reading. **The gateway takes about 0.8 of it.** Loads by seat, report
-editions and acks that repeat had first made it 1.3 times as dear. [gateway-speed.md](gateway-speed.md) has the earlier work.
+editions and acks that repeat had first made it 1.3 times as dear. [gateway-speed.md](gateway-speed.md) has the earlier work, and [gateway-columns.md](gateway-columns.md) the later.
 
 ## The result
 
