@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use nordlicht_runtime::files::folder_of;
 use openraft::EntryPayload;
 
-use super::file::{Contents, Ending};
+use super::file::{Contents, Ending, whole_records};
 use super::record::NAME;
 use crate::state::State;
 
@@ -20,7 +20,7 @@ pub fn make(data: &Path, out: &Path) -> Result<String> {
         .with_context(|| format!("{} is no use as a backup; try another coordinator's", source.display()))?;
     let write = || {
         let mut draft = tempfile::NamedTempFile::new_in(folder_of(out))?;
-        draft.write_all(&bytes)?;
+        draft.write_all(whole_records(&bytes))?;
         draft.as_file().sync_all()?;
         draft.persist_noclobber(out)?;
         File::open(folder_of(out))?.sync_all()
@@ -29,9 +29,16 @@ pub fn make(data: &Path, out: &Path) -> Result<String> {
     Ok(summary)
 }
 
+/// A restore would take a torn file for an earlier state. But [`make`] writes none, so it has lost an unknown part since.
 pub fn verify(backup: &Path) -> Result<String> {
     let bytes = fs::read(backup).with_context(|| format!("cannot read {}", backup.display()))?;
-    replay(&bytes).with_context(|| format!("{} can't be restored", backup.display()))
+    let summary = replay(&bytes).with_context(|| format!("{} can't be restored", backup.display()))?;
+    ensure!(
+        whole_records(&bytes).len() == bytes.len(),
+        "{} is cut short. What is left would restore {summary}",
+        backup.display()
+    );
+    Ok(summary)
 }
 
 fn replay(bytes: &[u8]) -> Result<String> {

@@ -207,6 +207,13 @@ impl Contents {
     }
 }
 
+/// A file up to its first record that is torn or damaged.
+pub fn whole_records(bytes: &[u8]) -> &[u8] {
+    let mut rest = bytes;
+    while split_record(&mut rest, 0).is_ok() {}
+    &bytes[..bytes.len() - rest.len()]
+}
+
 /// The last `unwritten` bytes are whole sectors of zeros, and the rest of one.
 fn split_record<'a>(bytes: &mut &'a [u8], unwritten: usize) -> Result<&'a [u8], Ending> {
     if bytes.is_empty() {
