@@ -247,3 +247,19 @@ def slow_fleet_prequalifies(stage: Stage) -> Wrong | None:
     rows = [row.split(b",") for row in log.read_bytes().split(b"\r\n")[1:-1]]
     at_full = [row[8] for row in rows if row[3] == b"49.900"]
     return None if at_full[-2] == b"0.020" else Wrong(f"the log has {at_full} at 49.9 Hz")
+
+
+@case
+def next_test_replaces_dispatch(stage: Stage) -> Wrong | None:
+    """A dispatch comes in the last second of the steps of `prequalify`, whose sines are still to be played."""
+    cluster, _ = stage.started([10])
+    test = f"{stage.binary} prequalify --dir {cluster.dir} --product FCR-N --mw 0.02 --hold-s 5 --periods 5 --out 0 0"
+    run = subprocess.Popen(test.split(), cwd=stage.folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    until = wait_for("the steps", lambda: cluster.get("/v1/regions/0")["dispatch"])["until"]
+    time.sleep(max(0, (until - cluster.get("/v1/nodes")["time"]) / 1000 - 0.7))
+    dispatch(cluster, 5000)
+    said = run.communicate()[1]
+    left = cluster.get("/v1/regions/0")["dispatch"]
+    if run.returncode != 2 or not left or left.get("test"):
+        return Wrong(f"prequalify exited {run.returncode} and left the dispatch {left}: {said}")
+    return None

@@ -66,10 +66,33 @@ impl Client {
         media_type: &str,
         body: &[u8],
     ) -> Result<T, Error> {
+        self.send_order(ticket, None, path, media_type, body)
+    }
+
+    /// [`Self::post`], for the next order of a series. It is refused if its subject has had another since
+    /// `map_version`, which is that of the series' last.
+    pub fn post_after<T: DeserializeOwned + Send + 'static>(
+        &self,
+        map_version: u64,
+        path: &str,
+        media_type: &str,
+        body: &[u8],
+    ) -> Result<T, Error> {
+        self.send_order(&Ticket::now(), Some(map_version), path, media_type, body)
+    }
+
+    fn send_order<T: DeserializeOwned + Send + 'static>(
+        &self,
+        ticket: &Ticket,
+        after: Option<u64>,
+        path: &str,
+        media_type: &str,
+        body: &[u8],
+    ) -> Result<T, Error> {
         let (body, is_file) = (Arc::<[u8]>::from(body), media_type == "text/csv");
         let (began, patience) = (Instant::now(), if is_file { 4 * SLOW } else { SLOW / 2 });
         // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
-        let mut seen = if is_file { self.map_version()? } else { 0 };
+        let mut seen = if is_file && after.is_none() { self.map_version()? } else { after.unwrap_or(0) };
         let (mut given, mut datings) = (0, 0);
         while began.elapsed() < patience {
             let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
@@ -94,7 +117,7 @@ impl Client {
                 Err(late) => late,
             };
             datings += usize::from(late.map_version.is_none());
-            if datings > DATINGS {
+            if datings > DATINGS || after.is_some() && late.map_version.is_some() {
                 return Err(late.refusal);
             }
             (seen, given) = (late.map_version.unwrap_or(seen), given.max(late.given));

@@ -70,8 +70,10 @@ impl Options {
             "This moves real power for {minutes} min. `nordlicht clear-dispatch {}` ends it at once.",
             self.region
         );
-        let played =
-            wanted.iter().map(|trial| self.play(&client, *trial).with_context(|| format!("in {trial}")));
+        let mut last = None;
+        let played = wanted
+            .iter()
+            .map(|trial| self.play(&client, *trial, &mut last).with_context(|| format!("in {trial}")));
         let played = played.collect::<Result<Vec<_>>>()?;
         let findings = rules::judge(self.product, &played);
         let is_rehearsal = self.hold_s < Trial::FULL_HOLD_S || !full.iter().all(|it| wanted.contains(it));
@@ -81,12 +83,17 @@ impl Options {
         Ok(ExitCode::from(u8::from(!findings.iter().all(rules::Finding::passes))))
     }
 
-    fn play(&self, client: &Client, trial: Trial) -> Result<Played> {
+    /// `last` is the map version of the test before. An order that has come since stands, and ends the series.
+    fn play(&self, client: &Client, trial: Trial, last: &mut Option<u64>) -> Result<Played> {
         eprintln!("Playing {trial}, for {} s", trial.length_s());
         let (Trial { product, period_s, hold_s }, path) =
             (trial, format!("/v1/regions/{}/test", self.region));
         let order = serde_json::to_vec(&request::Test { product, mw: self.mw, period_s, hold_s })?;
-        let Granted { map_version, .. } = client.post(&path, "application/json", &order)?;
+        let Granted { map_version, .. } = match *last {
+            Some(version) => client.post_after(version, &path, "application/json", &order)?,
+            None => client.post(&path, "application/json", &order)?,
+        };
+        *last = Some(map_version);
         let Dispatched { from, until, .. } = self.await_end(client, map_version, trial)?;
         let range = Window::of_ms(from).plus(1)..Window::of_ms(until);
         let windows = retry(|_| {
