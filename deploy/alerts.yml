@@ -83,7 +83,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "No readings have been sealed for half an hour"
+          summary: "Some readings have waited half an hour to be sealed"
           runbook: docs/runbook.md#sealingstalled
 
       - alert: GatewayDiskFailed

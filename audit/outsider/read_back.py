@@ -12,12 +12,16 @@ from .cluster import Stuck
 from .observer import Observer
 from .world import MINE, NEVER
 
+HORIZON_MS = 640_000
+# A period is sealed over so long, but at once if it has passed the horizon in a blackout.
+SEALING_MS = 450_000
+
 
 def read_back(o: Observer) -> None:
     """All of it, from each aggregator that is left, and through the exports."""
     c, end = o.c, o.shared.ms() // 1000 * 1000 - 1000
     o.stretches[-1][1] = end
-    closed = (end - 640_000) // 600_000 * 600_000
+    closed = (max(end - SEALING_MS, o.stretches[-1][0]) - HORIZON_MS) // 600_000 * 600_000
     due = [(a, min(b, closed)) for a, b in o.stretches if a < closed]
     for node in c.nodes("aggregator"):
         client = reader.Reader(c, node, o.own, timeout=20)

@@ -122,7 +122,7 @@ class Past:
         self.seconds.append(self.shared.ms() // 1000 * 1000)
         if (
             self.rng.random() < 0.25
-            and (edge := self.seconds[-1] - self.rng.randrange(628, 1260) * 1000) > self.seconds[0]
+            and (edge := self.seconds[-1] - self.rng.randrange(628, 1710) * 1000) > self.seconds[0]
         ):
             return edge
         return self.rng.choice(self.seconds[-self.rng.choice((30, 120, 10**6)) :]) - 1000

@@ -100,7 +100,7 @@ ANSWERS = [
         [f"update served set median_hz = median_hz + 0.001 where {SOME_FINAL}"],
         f"from served where {LAST} and final",
     ),
-    fact("finalised", "With every gateway in touch, windows become final 640 s after their ten minutes have ended"),
+    fact("finalised", "With every gateway in touch, windows become final 1090 s after their ten minutes end"),
     Promise(
         "late",
         "No acked reading is set apart as late",
