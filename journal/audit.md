@@ -283,6 +283,9 @@ The coordinators' log then showed the move.
 A plan that drained the owner ten times showed it once, too near a step of the frequency for `limits` to judge. That plan also broke `summaries`, with 420 mismatches in 188,745 readings:
 it moved feeders 50 times in a minute, and a new owner's first summary may be off. It was dropped, since it could only have passed with a looser check.
 `rig/deterministic/tests/handovers.rs` tests the cause instead, and counted 16 bad loads before the fix.
+A second run of that plan, after the fix, had no excess of relief, but showed [too little](bugs/relief-dips-after-a-move.md) just after three moves.
+
+**One fresh seed in about 6,000 gave a wrong answer.** In 84000207 an owner withheld a window with acked readings, and stopped saying so when a former owner's batch matched it. That one's disk was dead, so nobody published it.
 
 **The argument about keys held for the derivation, and failed around it.** No node's file leads to a later generation. But the secret of the spare keys was drawn whenever it was missing, so an `admin/` from
 before the upgrade silently gave other spares than the fleet had, and the next rotation would have shut every device out. A 17th rotation would have done so too. The secret now follows from the root key, and

@@ -289,3 +289,37 @@ impl Feeder {
 fn share(watts: f32, headroom_w: f32) -> f32 {
     if watts >= headroom_w { 1.0 } else { watts / headroom_w }
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::ClusterTime;
+
+    use super::*;
+    use crate::steering::orders::Span;
+
+    /// 100 devices would draw 2 kW each, and their limit takes an order of 214.
+    #[test]
+    #[ignore = "known issue"]
+    fn known_relief_dips_after_a_move() {
+        let mut feeder = Feeder { enrolled: 100, limit_w: 140_000.0, ..Feeder::new(0) };
+        let mut claims = Claims { seats: 100, baseline_w: 200_000, ..Claims::default() };
+        (claims.headroom[0].up_w, claims.headroom[0].down_w) = (300_000, 300_000);
+        feeder.on_claims(Mono(0), claims, claims.total().into());
+        let span = Span { least: 0.214, most: 0.214 };
+        let mut relief_with = |round: u64, devices: u32| {
+            let (at, heard) = (200_000 * round, i64::from(devices));
+            let mut load = Load { time: ClusterTime(at), devices, power_w: 1358 * heard, ..Load::default() };
+            (load.quick.headroom.up_w, load.quick.headroom.down_w) = (3000 * heard, 3000 * heard);
+            load.quick.deliver(devices, 2000 * heard, load.power_w);
+            feeder.on_load(Mono(at), &load, Recent { prompt: span, patient: span, followed: span });
+            feeder.take_stock(Mono(at), false);
+            feeder.bounds[0]
+        };
+        let before = (1..50).fold(0, |_, round| relief_with(round, 100));
+        assert!(before.abs_diff(214) <= 1, "relief is {before}");
+        // A new owner has yet to hear of five.
+        let after = relief_with(50, 95);
+        assert!(after >= 175, "relief falls to {after}");
+        assert!(after >= 210, "known issue: relief falls from {before} to {after}");
+    }
+}
