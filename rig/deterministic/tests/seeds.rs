@@ -1,4 +1,5 @@
-use nordlicht_deterministic::{Plan, play, run};
+use nordlicht_core::Role;
+use nordlicht_deterministic::{Damage, Fault, Party, Plan, play, run};
 use rayon::iter::Either;
 use rayon::prelude::*;
 
@@ -9,6 +10,7 @@ const KEPT: &[u64] = &[
     1002231, 1009627, 1010625, 1017144, 1021386, 1031080, 1033008, 1035152, 1001053, 1020030, 1068477,
     1097583, 1034589, 1087540, 1082073, 1029291, 1012536, 1046152, 1017976, 2003812, 2004499, 2012869,
     3302962, 5062, 11401257, 9101697, 9101917, 7100857, 11001949, 21403081, 21101227, 20935, 20656, 60000552,
+    84000207,
 ];
 
 #[test]
@@ -55,4 +57,19 @@ fn no_empty_window_stays_stale() {
 #[test]
 fn a_copy_is_back_in_time_behind_seven_supplements() {
     run(21107065).unwrap();
+}
+
+/// An owner acks a window that differs on its copy. Then its disk fills, and the two swap roles.
+#[test]
+fn a_withheld_window_is_stale_while_the_former_owner_cannot_confirm_it() {
+    let [from, to] = [1, 0].map(|index| Some(Party::Node(Role::Gateway.node(index))));
+    let faults = vec![
+        (5_442_000..6_960_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Old)),
+        // The ack is so late that the window has not been named before the move.
+        (6_960_000..8_000_000, Fault::Cut { from, to, delay: Some(300_000) }),
+        (7_450_000..11_320_000, Fault::FullDisk(0)),
+    ];
+    let failure = |seed| play(Plan { faults: faults.clone(), ..Plan::draw(4303) }, seed).err();
+    let failures: Vec<_> = (0..6).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} schedules: {failures:?}", failures.len());
 }

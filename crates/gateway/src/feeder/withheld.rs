@@ -7,6 +7,8 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_wire::Window;
 
+use crate::disk::Ticket;
+
 /// Usually the next commit or the one after publishes it, as while two gateways own a feeder.
 const NAMED_AFTER: Duration = Duration::from_secs(1);
 /// A former owner that isn't the copy never learns that a window is published. It names it in so many strong beats, and the aggregators remember.
@@ -15,6 +17,8 @@ const LAST_BEATS: u8 = 10;
 struct Wait {
     first_ack: Mono,
     beats_left: u8,
+    /// The commit of this gateway's log that a new owner waits for before it can publish the window.
+    answered_by: Option<Ticket>,
 }
 
 impl Wait {
@@ -31,8 +35,24 @@ impl Withheld {
         self.0.is_empty()
     }
 
+    pub fn contains(&self, window: Window) -> bool {
+        self.0.contains_key(&window)
+    }
+
     pub fn on_acked(&mut self, now: Mono, window: Window) {
-        self.0.entry(window).or_insert(Wait { first_ack: now, beats_left: LAST_BEATS });
+        let new = Wait { first_ack: now, beats_left: LAST_BEATS, answered_by: None };
+        self.0.entry(window).or_insert(new).answered_by = None;
+    }
+
+    /// A new owner's commit has all of this window. The answer to it leaves once `ticket` is on disk.
+    pub fn on_agreed(&mut self, window: Window, ticket: Ticket) {
+        if let Some(wait) = self.0.get_mut(&window) {
+            wait.answered_by.get_or_insert(ticket);
+        }
+    }
+
+    pub fn on_answered(&mut self, committed: Ticket) {
+        self.0.retain(|_, wait| wait.answered_by.is_none_or(|ticket| ticket > committed));
     }
 
     pub fn on_published(&mut self, window: Window) {

@@ -1,0 +1,14 @@
+# Acked readings were missing from a window that was not `stale`
+
+**How it showed.** In seeds 4303 and 84000207 of the simulation, a live window showed no readings and no mark, over 2.5 s after some were acked. In both, a disk failed and the feeder moved.
+
+**Cause.** An owner acks new readings of a window that differs on its copy, and names the window as withheld if it is still unpublished a second later. It forgot the window as soon as another gateway's commit came with the same marks, since that gateway would publish it. In two cases it didn't:
+
+- The new owner's commit waited for the former owner's answer, and that for a full disk (4303).
+- The commit came from a former owner whose disk was dead, and the one who forgot was the present owner (84000207).
+
+**Fix** (`gateway/src/gateway/copy.rs`, `feeder/withheld.rs`). A former owner forgets the window only once the fsync is done that its answer waits for. A present owner forgets it only when it publishes it. No stored or sent type changes.
+
+**Tests.** Seed 84000207 is kept. Seed 4303 had stopped failing before the fix, in 12 schedules and some 300 variations. A trace showed the window still being forgotten, but 1.16 s after the ack, when it had been named and the aggregators remembered it. So `a_withheld_window_is_stale_while_the_former_owner_cannot_confirm_it` delays the copy's answers by 300 ms. All its six schedules failed before.
+
+**What is left.** A former owner knows that it has answered, not that its successor has published. If the answer is lost, or the successor's own disk stalls in that moment, the code suggests the same wrong answer. About 150 runs aimed at that, with a full disk or a cut during a move, did not show it. To rule it out, an owner's commits would have to say what it has published.
