@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
 
-use nordlicht_runtime::{DeviceSocket, RecvBatch, SendBatch, XdpConfig};
+use nordlicht_runtime::{DeviceSocket, SendBatch, XdpConfig};
 
 use crate::neighbours::in_own_network;
 use crate::*;
@@ -56,8 +56,9 @@ fn every_datagram_arrives_whole_from_the_sockets_own_address_whichever_way_it_ta
     }
     let (device, near) = (distant_device(), UdpSocket::bind("10.9.0.1:0").unwrap());
     let (server, to) = (open("0.0.0.0:7000", "wan", &[0, 1]).unwrap(), device.local_addr().unwrap());
-    device.send_to(b"hello", "10.8.0.1:7000").unwrap();
-    until(|| (server.recv(&mut RecvBatch::new(1)) == 1).then_some(()));
+    // The kernel learns of its router only by sending there.
+    UdpSocket::bind("10.8.0.1:0").unwrap().send_to(b"hello", to).unwrap();
+    expect(&device, b"hello");
     for sender in [server.sender().unwrap(), server.sender().unwrap(), server.clone()] {
         for len in (1..=1200).step_by(11) {
             let datagram = Vec::from_iter((0..len).map(|at| (at * len) as u8));
