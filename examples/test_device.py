@@ -247,7 +247,7 @@ class Vectors(unittest.TestCase):
     def test_a_command_teaches_the_clocks_that_it_names(self) -> None:
         def command(seq: int, *anchors: tuple[int, int]) -> bytes:
             head = self.vectors["command"][:17] + seq.to_bytes(8, "little") + self.vectors["command"][25:50]
-            body = head + bytes([len(anchors), 0, 1]) + b"".join(struct.pack("<QQI", *a, 700) for a in anchors)
+            body = head + bytes([len(anchors), 0, 1, 0, 0]) + b"".join(struct.pack("<QQI", *a, 700) for a in anchors)
             return signed(body + struct.pack("<II", 77, 500))
 
         for at_ms, datagram, event in (
