@@ -1,7 +1,5 @@
 # relief-dips-after-a-move
 
-**Open.** No fix has been tried.
-
 **Found by** the outside check, which drained a limited feeder's owner ten times.
 
 **Showed:** half a second after three of the moves, the order of 63 devices fell from 214 to as little as 183. The feeder drew up to 103% of its limit, and was over it for 0.4 to 1 s.
@@ -9,6 +7,6 @@
 **Cause:** a controller takes a new owner's load once that knows 90% of the counted devices (`Turnout::is_known`). The rest are neither heard nor silent there, so they add no demand, and yet count as obeying.
 At worst, relief thus lacks a tenth of the feeder's demand. It lasts until they are heard, or say in a hello that they lack acks. The check's devices pause now and then, for up to 3 s.
 
-**To try:** count those that run, and that no load has had, at the census's mean baseline.
+**Fix:** those that run, and that no load has had, count at the census's mean baseline, as far as the claims have demand that the load lacks. The drains were not played again on real processes.
 
-**Test:** `known_relief_dips_after_a_move`, where five of 100 devices are lacking and the order falls from 214 to 181.
+**Test:** `relief_holds_while_a_new_gateway_has_yet_to_hear_a_few`, where five of 100 devices are lacking and the order fell from 214 to 181.

@@ -299,8 +299,7 @@ mod tests {
 
     /// 100 devices would draw 2 kW each, and their limit takes an order of 214.
     #[test]
-    #[ignore = "known issue"]
-    fn known_relief_dips_after_a_move() {
+    fn relief_holds_while_a_new_gateway_has_yet_to_hear_a_few() {
         let mut feeder = Feeder { enrolled: 100, limit_w: 140_000.0, ..Feeder::new(0) };
         let mut claims = Claims { seats: 100, baseline_w: 200_000, ..Claims::default() };
         (claims.headroom[0].up_w, claims.headroom[0].down_w) = (300_000, 300_000);
@@ -319,7 +318,6 @@ mod tests {
         assert!(before.abs_diff(214) <= 1, "relief is {before}");
         // A new owner has yet to hear of five.
         let after = relief_with(50, 95);
-        assert!(after >= 175, "relief falls to {after}");
-        assert!(after >= 210, "known issue: relief falls from {before} to {after}");
+        assert!(after.abs_diff(214) <= 4, "relief goes from {before} to {after}");
     }
 }

@@ -142,10 +142,29 @@ impl Turnout {
     }
 
     /// The demand of the devices that a load lacks, towards the limits on drawing and on feeding in.
-    ///
+    pub fn unheard_w(&self, load: &Load) -> [f32; 2] {
+        let ([draw_w, feed_w], strangers_w) = (self.told_or_last_w(load), self.strangers_w(load));
+        [draw_w + strangers_w, feed_w - strangers_w]
+    }
+
+    /// Of the last few that run, and that a new gateway has yet to hear. They may be unlike the others, and hellos may be
+    /// old, so they count at the mean only as far as the claims have demand that the load lacks.
+    fn strangers_w(&self, load: &Load) -> f32 {
+        if !self.is_known(load) {
+            return 0.0;
+        }
+        let Claims { seats, baseline_w, unacked_seats, .. } = self.claims;
+        let strangers = (self.running_unheard(load) - (load.silent.devices + unacked_seats) as f32).max(0.0);
+        let by_mean_w = strangers * baseline_w as f32 / seats.max(1) as f32;
+        let heard_w = load.power_w + load.quick.delivered_w + load.slow.delivered_w;
+        let lacking_w =
+            (baseline_w - heard_w) as f32 - (load.silent.draw_w as f32 - load.silent.feed_w as f32);
+        lacking_w.clamp(by_mean_w.min(0.0), by_mean_w.max(0.0))
+    }
+
     /// Those that run say theirs in hellos, once they miss their acks. The others count as they were last heard. One
     /// that has stopped may be off or only offline, so it counts where it adds to the load, and not where it takes from it.
-    pub fn unheard_w(&self, load: &Load) -> [f32; 2] {
+    fn told_or_last_w(&self, load: &Load) -> [f32; 2] {
         let (unacked_seats, unacked_baseline_w) = self.telling(load);
         let (running, unacked) = (self.running_unheard(load), unacked_seats as f32);
         let share = |devices: f32| (devices / load.silent.devices.max(1) as f32).min(1.0);
