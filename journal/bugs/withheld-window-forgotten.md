@@ -12,3 +12,5 @@
 **Tests.** Seed 84000207 is kept. Seed 4303 had stopped failing before the fix, in 12 schedules and some 300 variations. A trace showed the window still being forgotten, but 1.16 s after the ack, when it had been named and the aggregators remembered it. So `a_withheld_window_is_stale_while_the_former_owner_cannot_confirm_it` delays the copy's answers by 300 ms. All its six schedules failed before.
 
 **What is left.** A former owner knows that it has answered, not that its successor has published. If the answer is lost, or the successor's own disk stalls in that moment, the code suggests the same wrong answer. About 150 runs aimed at that, with a full disk or a cut during a move, did not show it. To rule it out, an owner's commits would have to say what it has published.
+
+**A needless mark beside it:** a former owner that was uniting a twin's block ignored the new owner's matching commit, and then named a window that had been published. Equal marks make the owner publish whether or not the copy is uniting, so that condition is gone. `a_drain_names_no_window_as_withheld` failed in one seed of 12.

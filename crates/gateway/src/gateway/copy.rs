@@ -101,8 +101,10 @@ impl Gateway {
                     if ours.readings <= theirs.readings {
                         self.fetcher.want_window(owner, feeder, theirs.window);
                     }
-                } else if newest_owner && !uniting.contains(&ours.window) {
-                    unshared.windows.remove(&ours.window);
+                } else if newest_owner {
+                    if !uniting.contains(&ours.window) {
+                        unshared.windows.remove(&ours.window);
+                    }
                     // The owner publishes it with this commit, also what this gateway has acked before it.
                     // If this gateway is the owner by now, it relies only on its own commits.
                     if withheld.contains(ours.window) && role.as_owner().is_none() {
