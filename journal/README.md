@@ -20,6 +20,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Any number of relays for a region](many-relays.md)
 - [0.5 against 0.4](0.5-against-0.4.md)
 - [The storm and half the fleet, with repeated acks and one budget](storm-and-half-fleet.md)
+- [The storm and half the fleet, at the freeze](figures-at-the-freeze.md)
 - [A quicker build](build.md)
 
 ## Devices

@@ -88,3 +88,53 @@ Every run was safe, live and on time. A run is void if its simulator lags by ove
 
 New 2 and 3 were void on a quiet host, so withheld time doesn't explain them. Their simulator took 11 to 14% more CPU time a reading
 than that of old 3.
+
+## Five scenarios: 4ad12837
+
+Old is 1d9787c. New is 4ad12837, which adds "Keep readings together in a concentrator's bundles" and smaller changes.
+The build, the method and the kind of machine are as above, but the machine was a fresh one, so compare only within a section.
+Each run played `steady`, `pause`, `storm`, `heatwave` (new only), and `fleet` with 2 million devices, in that order.
+
+- All 27 drills were safe, live and on time, and left no reading unacked. Six are void, and so are no pass.
+- **The storm recovers sooner.** At the median, the drain fell from 6.6 to 0.95 s, ack p99 from 11.3 to 4.8 s, and window age p99 from 28.8 to 5.5 s.
+- Median readings a server CPU-second rose by 18% in `steady`, 25% in `pause` and 21% in `storm`. Each gain is larger than the old range.
+- **All three fleet runs of the new commit are void again**, against one of the old. Their 22% more readings a server CPU-second
+  is a figure from void runs. Their loop was slower, at 71 to 87 ms against 66 to 68. At the median their simulator took 9% more
+  CPU time a reading, and their largest server 350 MB against 255. The causes were not looked for.
+- **Two heatwaves of three are void.** The other passed.
+
+The host withheld 20.7 s of CPU time from new 3, and 4.4 to 7.4 s from each other run.
+Lag, loop, ack and window age are p99. The worst edge's raw p99 equals the scored one in every drill. Every void is for a simulator lag over 5 ms.
+
+| Scenario | Run | Verdict | Simulator lag, ms | Loop, ms | Ack, ms | Window age, ms | Drain, s | Unacked | Largest server, MB |
+|---|---|---|---|---|---|---|---|---|---|
+| steady | old 1 | pass | 1.23 | 59.2 | 518 | 610 | | 0 | 80 |
+| steady | new 1 | pass | 1.52 | 58.6 | 522 | 588 | | 0 | 86 |
+| steady | old 2 | pass | 1.20 | 58.4 | 520 | 604 | | 0 | 85 |
+| steady | new 2 | pass | 1.50 | 59.6 | 520 | 549 | | 0 | 88 |
+| steady | old 3 | pass | 1.20 | 58.7 | 522 | 555 | | 0 | 80 |
+| steady | new 3 | pass | 1.50 | 59.5 | 516 | 553 | | 0 | 86 |
+| pause | old 1 | pass | 1.10 | 58.6 | 522 | 584 | 0 | 0 | 79 |
+| pause | new 1 | pass | 1.15 | 58.1 | 518 | 592 | 0 | 0 | 76 |
+| pause | old 2 | pass | 1.10 | 57.7 | 518 | 609 | 0 | 0 | 80 |
+| pause | new 2 | pass | 1.12 | 57.8 | 520 | 576 | 0 | 0 | 76 |
+| pause | old 3 | pass | 1.10 | 58.5 | 520 | 581 | 0 | 0 | 77 |
+| pause | new 3 | pass | 1.12 | 58.2 | 520 | 569 | 0 | 0 | 78 |
+| storm | old 1 | pass | 2.02 | 62.8 | 11,665 | 28,751 | 6.92 | 0 | 418 |
+| storm | new 1 | pass | 2.23 | 66.8 | 4,751 | 5,517 | 1.24 | 0 | 396 |
+| storm | old 2 | pass | 2.02 | 61.3 | 11,207 | 28,684 | 6.63 | 0 | 376 |
+| storm | new 2 | pass | 2.12 | 63.2 | 7,045 | 8,233 | 0.95 | 0 | 410 |
+| storm | old 3 | pass | 1.88 | 63.3 | 11,338 | 28,810 | 6.58 | 0 | 394 |
+| storm | new 3 | pass | 2.10 | 61.9 | 3,981 | 4,852 | 0 | 0 | 372 |
+| heatwave | new 1 | **void** | 5.30 | 82.0 | 1,933 | 2,159 | 3.50 | 0 | 497 |
+| heatwave | new 2 | pass | 3.70 | 65.9 | 1,827 | 1,982 | 1.94 | 0 | 485 |
+| heatwave | new 3 | **void** | 6.42 | 97.9 | 1,876 | 1,927 | 4.25 | 0 | 491 |
+| fleet | old 1 | **void** | 5.50 | 67.9 | 518 | 736 | | 0 | 282 |
+| fleet | new 1 | **void** | 8.18 | 87.2 | 518 | 724 | | 0 | 350 |
+| fleet | old 2 | pass | 4.25 | 66.5 | 524 | 697 | | 0 | 250 |
+| fleet | new 2 | **void** | 6.88 | 75.5 | 516 | 723 | | 0 | 338 |
+| fleet | old 3 | pass | 4.22 | 65.8 | 514 | 730 | | 0 | 255 |
+| fleet | new 3 | **void** | 5.47 | 71.1 | 522 | 733 | | 0 | 351 |
+
+In `pause`, the takeover took 224, 219 and 218 ms in the old runs, and 209, 228 and 219 ms in the new.
+In `heatwave`, `over_limit_s` was 0.6, 1.4 and 0.6. The new storms had a `goodput_share` of 0.99 to 1.00, and a `live_again_s` of 0.
