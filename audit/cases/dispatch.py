@@ -236,9 +236,19 @@ class Sluggish(Appliance):
 @timed_case
 def slow_fleet_prequalifies(stage: Stage) -> Wrong | None:
     cluster, _ = stage.started([10, 10], 2, appliances=[kind() for kind in [Appliance] * 10 + [Sluggish] * 10])
+
+    def is_whole() -> bool:
+        """A test is refused beyond the reserve, and void where the headroom of too few devices is known."""
+        regions = cluster.status()["regions"]
+        return all(it["headroom_coverage"] == 1 and (it["reserve_up_w"] or 0) >= 29_000 for it in regions)
+
+    wait_for("the whole reserve", is_whole)
     test = f"{stage.binary} prequalify --dir {cluster.dir} --product FCR-N --mw 0.02 --hold-s 5 --periods 10 --out"
     runs = [
-        subprocess.Popen([*test.split(), id, id], cwd=stage.folder, stdout=subprocess.PIPE, text=True) for id in "01"
+        subprocess.Popen(
+            [*test.split(), id, id], cwd=stage.folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        for id in "01"
     ]
     quick, slow = (run.communicate()[0] for run in runs)
     if [run.returncode for run in runs] != [0, 1] or "Region 1 FAILS" not in slow:
