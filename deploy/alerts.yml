@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/runbook.md has an entry for each, and alerts.test.yml a test.
+# Prometheus alert rules. docs/operate/runbook.md has an entry for each, and alerts.test.yml a test.
 # Every aggregator reports the whole cluster, so the rules merge their answers.
 groups:
   - name: nordlicht-urgent
@@ -9,7 +9,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Most devices of region {{ $labels.region }} don't follow its commands"
-          runbook: docs/runbook.md#regionnotfollowing
+          runbook: docs/operate/runbook.md#regionnotfollowing
 
   - name: nordlicht
     interval: 5s
@@ -19,7 +19,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Devices of region {{ $labels.region }} hold a stop that the coordinators have lost"
-          runbook: docs/runbook.md#devicesholdloststop
+          runbook: docs/operate/runbook.md#devicesholdloststop
 
       - alert: NoAggregator
         expr: absent(up{job="nordlicht"} == 1)
@@ -27,7 +27,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No aggregator answers Prometheus"
-          runbook: docs/runbook.md#noaggregator
+          runbook: docs/operate/runbook.md#noaggregator
 
       - alert: RegionUncontrolled
         expr: >-
@@ -37,14 +37,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No controller holds region {{ $labels.region }}"
-          runbook: docs/runbook.md#regionuncontrolled
+          runbook: docs/operate/runbook.md#regionuncontrolled
 
       - alert: ReadingsLost
         expr: max(nordlicht_cluster_time_seconds - nordlicht_last_loss_timestamp_seconds) < 3600
         labels: { severity: critical }
         annotations:
           summary: "Both copies of some feeders were lost in the last hour"
-          runbook: docs/runbook.md#readingslost
+          runbook: docs/operate/runbook.md#readingslost
 
       - alert: ReadingsOutOfReach
         expr: min(nordlicht_feeders_with_no_copy) > 0
@@ -52,7 +52,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Some acked readings are on no running gateway"
-          runbook: docs/runbook.md#readingsoutofreach
+          runbook: docs/operate/runbook.md#readingsoutofreach
 
       - alert: FeedersWithOneCopy
         expr: min(nordlicht_feeders_with_one_copy) > 0
@@ -60,7 +60,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Some feeders have only one copy"
-          runbook: docs/runbook.md#feederswithonecopy
+          runbook: docs/operate/runbook.md#feederswithonecopy
 
       - alert: NoRoomForCopies
         expr: max by (node) (nordlicht_gateway_spare_bytes) < 1e9 and on () min(nordlicht_one_copy_bytes) > 0
@@ -68,7 +68,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Sealed readings lack a copy, and {{ $labels.node }} has no room for one"
-          runbook: docs/runbook.md#noroomforcopies
+          runbook: docs/operate/runbook.md#noroomforcopies
 
       - alert: SiteLossNotSurvivable
         expr: min by (part) (nordlicht_vital_sites) > 0 and on () max(nordlicht_sites) > 1
@@ -76,7 +76,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The loss of one site would cost {{ $labels.part }}"
-          runbook: docs/runbook.md#sitelossnotsurvivable
+          runbook: docs/operate/runbook.md#sitelossnotsurvivable
 
       - alert: SealingStalled
         expr: min(nordlicht_cluster_time_seconds - nordlicht_sealed_until_seconds) > 2700
@@ -84,7 +84,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Some readings have waited half an hour to be sealed"
-          runbook: docs/runbook.md#sealingstalled
+          runbook: docs/operate/runbook.md#sealingstalled
 
       - alert: GatewayDiskFailed
         expr: max by (node) (nordlicht_gateway_disk_failed) == 1
@@ -92,7 +92,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} can't write to its disk"
-          runbook: docs/runbook.md#gatewaydiskfailed
+          runbook: docs/operate/runbook.md#gatewaydiskfailed
 
       - alert: CoordinatorDiskFailed
         expr: max by (node) (nordlicht_coordinator_disk_failed) == 1
@@ -100,7 +100,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} can't write to its disk"
-          runbook: docs/runbook.md#coordinatordiskfailed
+          runbook: docs/operate/runbook.md#coordinatordiskfailed
 
       - alert: CoordinatorsDiffer
         expr: max by (node) (nordlicht_coordinator_state_differs) == 1
@@ -108,7 +108,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} has another state than another coordinator"
-          runbook: docs/runbook.md#coordinatorsdiffer
+          runbook: docs/operate/runbook.md#coordinatorsdiffer
 
       - alert: NoRaftLeader
         expr: max(nordlicht_raft_has_leader) == 0
@@ -116,7 +116,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The coordinators have no leader"
-          runbook: docs/runbook.md#noraftleader
+          runbook: docs/operate/runbook.md#noraftleader
 
       - alert: ClusterTimeTentative
         expr: max(nordlicht_cluster_time_tentative) == 1
@@ -124,7 +124,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No device has been heard since a power cut, so cluster time is behind"
-          runbook: docs/runbook.md#clustertimetentative
+          runbook: docs/operate/runbook.md#clustertimetentative
 
       - alert: LoopSlow
         expr: max(nordlicht_loop_estimate_seconds) > 0.1
@@ -132,7 +132,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Commands take over 100 ms to reach devices"
-          runbook: docs/runbook.md#loopslow
+          runbook: docs/operate/runbook.md#loopslow
 
       - alert: ClusterTimeOff
         expr: max(abs(nordlicht_cluster_time_offset_seconds)) > 0.5
@@ -140,7 +140,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Cluster time is {{ $value | humanizeDuration }} from the coordinators' wall clocks"
-          runbook: docs/runbook.md#clustertimeoff
+          runbook: docs/operate/runbook.md#clustertimeoff
 
       - alert: WallClockOff
         expr: max by (node) (abs(nordlicht_own_wall_clock_offset_seconds - nordlicht_cluster_time_offset_seconds)) > 0.5
@@ -148,7 +148,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The wall clock of {{ $labels.node }} disagrees with the other coordinators'"
-          runbook: docs/runbook.md#wallclockoff
+          runbook: docs/operate/runbook.md#wallclockoff
 
       - alert: NodeDown
         expr: max by (node) (nordlicht_node_up) == 0
@@ -156,7 +156,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} is down"
-          runbook: docs/runbook.md#nodedown
+          runbook: docs/operate/runbook.md#nodedown
 
       - alert: RegionPartial
         expr: min by (region) (nordlicht_region_partial and nordlicht_region_enrolled_devices > 0) == 1
@@ -164,7 +164,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Under 90% of region {{ $labels.region }} is reporting"
-          runbook: docs/runbook.md#regionpartial
+          runbook: docs/operate/runbook.md#regionpartial
 
       - alert: RegionUnreachable
         expr: min by (region) (nordlicht_region_unreachable) == 1
@@ -172,7 +172,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No owner of region {{ $labels.region }} answers"
-          runbook: docs/runbook.md#regionunreachable
+          runbook: docs/operate/runbook.md#regionunreachable
 
       - alert: AggregatorStale
         expr: max by (instance) (nordlicht_region_stale) == 1
@@ -180,7 +180,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The aggregator at {{ $labels.instance }} is out of touch with a gateway"
-          runbook: docs/runbook.md#aggregatorstale
+          runbook: docs/operate/runbook.md#aggregatorstale
 
       - alert: GatewayOverloaded
         expr: >-
@@ -190,7 +190,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} is at its limit"
-          runbook: docs/runbook.md#gatewayoverloaded
+          runbook: docs/operate/runbook.md#gatewayoverloaded
 
       - alert: ReadingsRefused
         expr: >-
@@ -202,7 +202,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} is refusing readings"
-          runbook: docs/runbook.md#readingsrefused
+          runbook: docs/operate/runbook.md#readingsrefused
 
       - alert: ForgedFrames
         expr: >-
@@ -212,7 +212,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} gets frames with a wrong key"
-          runbook: docs/runbook.md#forgedframes
+          runbook: docs/operate/runbook.md#forgedframes
 
       - alert: MetersDisagree
         expr: max(nordlicht_meter_dissent) > 0.2
@@ -220,7 +220,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over a fifth of a region's meters disagree with the rest"
-          runbook: docs/runbook.md#metersdisagree
+          runbook: docs/operate/runbook.md#metersdisagree
 
       - record: node:storage_damaged:max
         expr: max by (node) (nordlicht_gateway_damaged_blocks_total or nordlicht_history_damaged_chunks_total)
@@ -235,7 +235,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} found damaged data on its disk"
-          runbook: docs/runbook.md#storagedamaged
+          runbook: docs/operate/runbook.md#storagedamaged
 
       - alert: DiskFilling
         expr: >-
@@ -246,7 +246,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.node }} is over 85% full, or will be full within a day"
-          runbook: docs/runbook.md#diskfilling
+          runbook: docs/operate/runbook.md#diskfilling
 
       - alert: ArchiveBehind
         expr: max(nordlicht_archive_behind_seconds) > 7200
@@ -254,7 +254,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Sealed readings have waited over two hours for the archive"
-          runbook: docs/runbook.md#archivebehind
+          runbook: docs/operate/runbook.md#archivebehind
 
       - alert: ArchiveUnkept
         expr: max by (node) (nordlicht_archive_unkept_seconds) > 1800
@@ -262,7 +262,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has not managed to look after the archive for half an hour"
-          runbook: docs/runbook.md#archiveunkept
+          runbook: docs/operate/runbook.md#archiveunkept
 
       - alert: ArchiveUnlisted
         expr: max(nordlicht_archive_unlisted_files) > 0
@@ -270,7 +270,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The archive has readings that the cluster doesn't know"
-          runbook: docs/runbook.md#archiveunlisted
+          runbook: docs/operate/runbook.md#archiveunlisted
 
       - alert: HistoryNotSaved
         expr: max by (node) (rate(nordlicht_history_write_failures_total[1m])) > 0
@@ -278,14 +278,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} can't write its history"
-          runbook: docs/runbook.md#historynotsaved
+          runbook: docs/operate/runbook.md#historynotsaved
 
       - alert: EmergencyStop
         expr: max(nordlicht_emergency_stop) == 1
         labels: { severity: warning }
         annotations:
           summary: "The emergency stop is set"
-          runbook: docs/runbook.md#emergencystop
+          runbook: docs/operate/runbook.md#emergencystop
 
       - alert: FewFollowing
         expr: >-
@@ -295,21 +295,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over a tenth of the devices heard in region {{ $labels.region }} don't follow"
-          runbook: docs/runbook.md#fewfollowing
+          runbook: docs/operate/runbook.md#fewfollowing
 
       - alert: RegionDisarmed
         expr: max by (region) (nordlicht_region_armed) == 0 unless on () max(nordlicht_emergency_stop) == 1
         labels: { severity: warning }
         annotations:
           summary: "Region {{ $labels.region }} is disarmed"
-          runbook: docs/runbook.md#regiondisarmed
+          runbook: docs/operate/runbook.md#regiondisarmed
 
       - alert: RegionManual
         expr: max by (region) (nordlicht_region_manual) == 1
         labels: { severity: warning }
         annotations:
           summary: "A setpoint replaces the droop law in region {{ $labels.region }}"
-          runbook: docs/runbook.md#regionmanual
+          runbook: docs/operate/runbook.md#regionmanual
 
       - alert: FeedersLimited
         expr: max by (region) (nordlicht_region_limited_feeders) > 0
@@ -317,7 +317,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Load limits hold back feeders of region {{ $labels.region }}"
-          runbook: docs/runbook.md#feederslimited
+          runbook: docs/operate/runbook.md#feederslimited
 
       - alert: FeedersDisagree
         expr: max by (region) (nordlicht_region_disagreeing_feeders) > 0
@@ -325,7 +325,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Feeders of region {{ $labels.region }} have a frequency of their own"
-          runbook: docs/runbook.md#feedersdisagree
+          runbook: docs/operate/runbook.md#feedersdisagree
 
       - alert: DispatchMissed
         expr: max by (region) (avg_over_time(nordlicht_region_dispatch_missed[30s])) > 0.5
@@ -333,7 +333,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Region {{ $labels.region }} doesn't deliver its dispatch"
-          runbook: docs/runbook.md#dispatchmissed
+          runbook: docs/operate/runbook.md#dispatchmissed
 
       - alert: ScheduleMissed
         expr: max by (region) (avg_over_time(nordlicht_region_schedule_missed[30s])) > 0.5
@@ -341,7 +341,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Region {{ $labels.region }} doesn't give what it has sold"
-          runbook: docs/runbook.md#schedulemissed
+          runbook: docs/operate/runbook.md#schedulemissed
 
       - alert: ScheduleShort
         expr: max by (region) (avg_over_time(nordlicht_region_schedule_short[2m])) > 0.5
@@ -349,7 +349,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Region {{ $labels.region }} has sold more than its reserve"
-          runbook: docs/runbook.md#scheduleshort
+          runbook: docs/operate/runbook.md#scheduleshort
 
       - alert: EnduranceLow
         expr: max by (region) (nordlicht_region_endurance_low) > 0
@@ -357,7 +357,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Region {{ $labels.region }} has energy for under 15 minutes of what it has sold"
-          runbook: docs/runbook.md#endurancelow
+          runbook: docs/operate/runbook.md#endurancelow
 
       - alert: FeedersCapped
         expr: max by (region) (nordlicht_region_capped_feeders) > 0
@@ -365,4 +365,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The controller lacks the loads of feeders in region {{ $labels.region }}, and caps their push"
-          runbook: docs/runbook.md#feederscapped
+          runbook: docs/operate/runbook.md#feederscapped

@@ -67,7 +67,7 @@ Only two of nine can be steered safely, and the one real 704 is not among them, 
 
 ## Cost
 
-[The manual](../docs/agent.md#what-it-costs) has the figures. The aim of 20 MB was met in one run of three: 20.3, 20.5 and 18.6 MB. Of those, 11 to 15 MB are mapped pages of the one binary that has
+[The manual](../docs/integrate/agent.md#what-it-costs) has the figures. The aim of 20 MB was met in one run of three: 20.3, 20.5 and 18.6 MB. Of those, 11 to 15 MB are mapped pages of the one binary that has
 every role. The lowest came after the file was dropped from the page cache.
 
 The agent turned huge pages off, but the allocator had taken two before `main`. Without them its own memory is 1.8 MB, where it was 5 to 7, and the peak was 12.7 MB in two runs. Those were of the same source, started with

@@ -134,8 +134,8 @@ Nothing was lost, doubled, unfenced or falsely activated in either. These remain
 - **A revision fell, not marked stale.** In `flapping.toml` an aggregator came back on a torn disk, and a gateway lost power
   100 ms later. The aggregator then gave recent windows without about a sixth of their readings: 3,359 after 4,041, and
   4,041 again 190 ms later. They were marked partial, with true coverage. Only the audit sees it, and it saw it in one of
-  four runs of that scenario. `docs/api.md` now states it.
-- **A step of 5 mHz took 100.6 ms** in `waves.toml`, in a valid drill. `docs/control.md` shows that such steps can take longer.
+  four runs of that scenario. `docs/integrate/api.md` now states it.
+- **A step of 5 mHz took 100.6 ms** in `waves.toml`, in a valid drill. `docs/internals/control.md` shows that such steps can take longer.
 - **`crawl.toml` is void**, though safe, live and on time. A 5 s commit releases its acks in one burst, and the simulator opens them
   late. A smaller fleet was the wrong cure: the lag was 12.9 ms with 8,000 devices, 5.8 with 2,000, 6.5 with 800, and 3.6 and 5.4
   with the 300 that it has now.

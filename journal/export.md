@@ -7,7 +7,7 @@ servers have no CPU to spare for it, and a short file that looks whole is the wo
 
 ## Choices
 
-These were reasoned; only the result was measured (`docs/export.md`).
+These were reasoned; only the result was measured (`docs/integrate/export.md`).
 
 - **The client decodes.** A block is 3 bytes a reading and a CSV line is 97, so the servers only pass blocks on.
   Decoding and making Parquet cost about 210 ns of CPU a reading, nearly the servers' whole budget for saving it.

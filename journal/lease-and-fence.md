@@ -5,7 +5,7 @@
 A successor's first command must be applied within 500 ms of a controller's fault, even if Raft's leader has just died,
 and from then on no command of the old holder may be. Commands also need about 200 ms of life to reach slow devices,
 and a lease must not lapse when a process is kept waiting for 100 ms. A promise of 400 ms, renewed every 50 ms, leaves
-350 ms for the last two and 100 ms for the first command. `docs/safety.md` has the rules and the argument, and
+350 ms for the last two and 100 ms for the first command. `docs/concepts/safety.md` has the rules and the argument, and
 `delayed-holder.md` what a delay does to them.
 
 ## A majority's lease against a lease in the log

@@ -10,7 +10,7 @@ then [those of 0.2.0](#after-010). [machines-at-full-size.md](machines-at-full-s
   user-space tunnel on each VM: a 2 ms round trip, MTU 60,000 unless stated, datagrams of at most 1,200 bytes
   either way. The tunnel took three to fifteen times the CPU of the server behind it, and is not counted. Up to 1.8
   cores of a VM were stolen by other tenants during a run. So every figure is one run on noisy machines.
-- **Layout.** `prepare`, `drill --host` and `collect`, as `docs/drills-on-hosts.md` gives them. One server on each
+- **Layout.** `prepare`, `drill --host` and `collect`, as `docs/reference/drills-on-hosts.md` gives them. One server on each
   machine unless stated, and simulators on machines of their own. "Three sites" adds delay up to a 6 ms round
   trip, with the simulators spread over the sites too, so most frames cross between sites on top of their home link.
 - **Scenarios** that are not in `drills/` step between 50, 49.75 and 50.25 Hz every 0.7 to 1.8 s. A fault from
@@ -41,7 +41,7 @@ The void runs of the last two commits had a lag of 5.0 to 13.8 ms. All were safe
 
 **Seed 80 is open.** It was late in four of its five runs, by 19 to 64 ms, and always safe and live. All that a
 controller sends is delayed by 150 ms. It gives way after 50 ms, but its last renewal reaches the coordinators late
-and holds the lease that much longer, so the takeover takes 603 ms and not 500. `docs/control.md` states the limit. The
+and holds the lease that much longer, so the takeover takes 603 ms and not 500. `docs/internals/control.md` states the limit. The
 one pass had a luckier phase, and was taken for a fix at first.
 
 | Found | Cause |

@@ -2,14 +2,14 @@
 
 This was `docs/scale.md` until 0.3 had run on separate machines. It has the only runs of 20 million devices, of the soak and of direct access at scale.
 
-Figures from [drills on several machines](../docs/drills-on-hosts.md), at de4190e, and the sizes that follow from them.
+Figures from [drills on several machines](../docs/reference/drills-on-hosts.md), at de4190e, and the sizes that follow from them.
 [performance.md](../docs/performance.md) has those of one machine. Except for the soak, every drill here exits 0, and `audit/check` agrees.
 [The journal](machines-at-full-size.md) has the layouts, and the runs that failed.
 
 - **Machines.** AMD EPYC VMs with 2 or 4 cores, shared with other tenants. Their speeds differ by up to a factor of two. Each figure is one run unless stated.
 - **Network.** A tunnel with a round trip of 1 to 2 ms. "Three sites" are 6 ms apart (round trip), and the simulators are spread over them too.
 - **CPU** is that of the server processes, kernel time included, without the tunnel.
-- **Clocks** were compared by [round trips](../docs/drills-on-hosts.md#what-the-hosts-exchange). Times on two hosts may differ by up to 7.3 ms in three sites, and 3.7 ms in one.
+- **Clocks** were compared by [round trips](../docs/reference/drills-on-hosts.md#what-the-hosts-exchange). Times on two hosts may differ by up to 7.3 ms in three sites, and 3.7 ms in one.
 
 ## Sizing
 
@@ -33,7 +33,7 @@ For bundled access at five readings a second. These are the sizes that were run,
 - Put the gateways in three sites, and relays and controllers on links that carry no readings.
 - **Give the devices' way to a gateway twice its usual traffic.** Retries slow down for a busy gateway, but not for a full link. With a third to spare, an
   outage of 3 s took over 20 s to drain, and with four fifths 8 s. Nothing is lost meanwhile.
-- A relay hears its share of each region's [sentinels](../docs/control.md#votes), up to 37,500 datagrams a second for a region. Three regions on two relays is the most that the table above has.
+- A relay hears its share of each region's [sentinels](../docs/internals/control.md#votes), up to 37,500 datagrams a second for a region. Three regions on two relays is the most that the table above has.
 - Every controller hears every region, so more controllers don't share the work. At 20 million devices, 12 regions are on time. With 60, one edge of 12 took 100.7 ms (at 07ce015).
 
 ## Growth

@@ -29,7 +29,7 @@ I counted 16 cache lines for a reading, with its shares of an ack and of a renew
 
 A device that only reports is *quiet*, and the library says when. Nobody can see its sample before its concentrator's next bundle leaves. So it gets no alarm. When the
 bundle is due, one sweep takes the samples that can be in it, about 300 neighbours in memory. Each device first gets the acks and the renewal that had arrived by then, as of their arrivals.
-That is ten cache lines a reading, nearly all in sequence. `docs/simulator.md` has the rules.
+That is ten cache lines a reading, nearly all in sequence. `docs/internals/simulator.md` has the rules.
 
 | Change | Its own gain, from the crowded profiles before and after |
 |---|---|

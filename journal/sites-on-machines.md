@@ -40,7 +40,7 @@ One run each, on the 174,000 layout:
 **Both relays.** It helps while both live. In the model, with one relay's way held up for 20 ms in every 37, the worst step among 2,500 meters fell from 24 ms to 17. But after a site's loss two thirds of the regions have one relay.
 The copies can't count there, since the same members' calm votes don't come and liars would weigh double. So they only double the survivor's load, at the moment that matters.
 
-**Half the members.** The typical command came 3 to 4 ms later, and the worst edge was no different within the noise. It saves 6% of the CPU, but slows the hard cases in `docs/control.md`, which are nearer to 100 ms. The loop comes first.
+**Half the members.** The typical command came 3 to 4 ms later, and the worst edge was no different within the noise. It saves 6% of the CPU, but slows the hard cases in `docs/internals/control.md`, which are nearer to 100 ms. The loop comes first.
 
 Rejected on paper: bundling calm votes, since a concentrator has only one in 16 ms for each relay; and members that skip calm windows, which needs a second schedule in the estimator.
 

@@ -177,7 +177,7 @@ the account stays open for as long.
 
 **1010625** is the uncovered case above, by a shorter way: aggregators fresh from a blackout, one holder back on a corrupt disk, and the other away. The window showed 12 of 20
 readings, at a true 60% coverage, with no mark until the other returned. A gateway can notice corruption but not an old disk, so no word of its own closes this. The check now
-leaves out the time in which a damaged disk meets another gateway's absence, and `docs/api.md` no longer promises a mark there.
+leaves out the time in which a damaged disk meets another gateway's absence, and `docs/integrate/api.md` no longer promises a mark there.
 
 ## An hour off, and one empty disk
 

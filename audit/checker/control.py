@@ -1,4 +1,4 @@
-"""What docs/control.md promises of the commands themselves."""
+"""What docs/internals/control.md promises of the commands themselves."""
 
 from collections.abc import Iterator
 from dataclasses import replace

@@ -1,4 +1,4 @@
-"""The simulated devices are as hard to serve as docs/drills.md says. Otherwise a pass would be too cheap."""
+"""The simulated devices are as hard to serve as docs/reference/drills.md says. Otherwise a pass would be too cheap."""
 
 from collections import Counter
 from collections.abc import Iterator

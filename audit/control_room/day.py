@@ -1,4 +1,4 @@
-"""A control room's day, as docs/products.md walks through it. Each region has 20 batteries of 3 kW and 10 kWh."""
+"""A control room's day, as in docs/operate/products.md. Each region has 20 batteries of 3 kW and 10 kWh."""
 
 import csv
 import http.client

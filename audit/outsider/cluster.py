@@ -1,4 +1,4 @@
-"""A cluster in three sites, deployed as docs/deployment.md says. Each node is a process."""
+"""A cluster in three sites, deployed as docs/operate/deployment.md says. Each node is a process."""
 
 import contextlib
 import csv

@@ -33,7 +33,7 @@ def main() -> None:
         RECORD.write_text("".join(found))
     elif changes := "".join(difflib.unified_diff(RECORD.read_text().splitlines(True), found, n=0)):
         sys.exit(
-            f"{changes}\nA frozen type has changed. See docs/upgrading.md. If the change is allowed, use --record."
+            f"{changes}\nA frozen type has changed. See docs/operate/upgrading.md. If that is allowed, use --record."
         )
 
 

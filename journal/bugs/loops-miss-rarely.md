@@ -24,7 +24,7 @@ demand, or for their strength. With most devices unheard, such a demand takes 80
 
 **Test:** `known_loops_miss_rarely`.
 
-**Measured again** after [the loops were replaced](../feed-forward.md). The four seeds pass. It is now a published [tolerance](../../docs/control.md#tolerances), on which the first 1,000 seeds gate.
+**Measured again** after [the loops were replaced](../feed-forward.md). The four seeds pass. It is now a published [tolerance](../../docs/internals/control.md#tolerances), on which the first 1,000 seeds gate.
 Of 10,000 regions, 11 miss a dispatch by 5 to 7%, or once by 11%, which is about as often as before. Only the worst was traced: a whole feeder went unheard before its gain was known.
 In 12 an overload outlasts its allowance, by up to 0.6 s. That allowance is now longer for a demand that rises against a push or while readings are lost, so this is worse than the 1 in 5,000 before. No feeder gets too much relief or swings.
 

@@ -31,12 +31,12 @@ Six bounds in the estimator's tests rose by 9 to 13 ms. Nothing cheaper exists: 
 
 **Tried and dropped:** counting every vote as missing as soon as it is due. It closed the stall's leak too, and made 45% of frozen meters cost over 100 ms.
 
-**Left:** the last row, small regions, and liars just outside the deadband. [control.md](../../docs/control.md#limits) has the odds. No rule can end them: under 100 ms, a controller has heard fewer than half of the meters,
+**Left:** the last row, small regions, and liars just outside the deadband. [control.md](../../docs/internals/control.md#limits) has the odds. No rule can end them: under 100 ms, a controller has heard fewer than half of the meters,
 and those may all be liars. Each device's own check ends a response that is over 100 mHz wrong with its next sample.
 
 Liars that stay near the honest meters need no luck, and pass that check. With 49% of them, the median of all votes is the highest honest vote. A fleet of honest meters with wider errors gives the same votes, so no rule can refuse them.
 In the model, among 50 to 300 meters with a bias of up to 10 mHz, they started at most a fifth of the activation: `liars_that_move_a_small_region_for_long_start_at_most_a_fifth_of_the_activation`.
 
 **The proof was checked** against the model, by share and size. It holds, and it reaches further than "a small region": liars 20 mHz above honest meters with a bias of 10 mHz moved a region of 2,500 in 20 runs of 20 at 45%, and in none
-at 40%. More meters sharpen that edge and don't move it, since the cause is the median and not chance. A quarter moved no region of 50 or more, and liars that are far off moved none at 45%. [control.md](../../docs/control.md#limits) states those two shares as the
+at 40%. More meters sharpen that edge and don't move it, since the cause is the median and not chance. A quarter moved no region of 50 or more, and liars that are far off moved none at 45%. [control.md](../../docs/internals/control.md#limits) states those two shares as the
 assumption, and `a_quarter_of_liars_moves_nothing_even_just_outside_the_deadband` gates on the first.

@@ -14,7 +14,7 @@ and after a power cut that seems long, relays listen for 1 s more for one that h
 two tests of cluster time failed, one with the time 8 s behind, which misdates readings. That is worse than a late start, so it was undone. Any shorter wait also only moves the moment at which full disks do this.
 
 **Weighed:** entering the start at once, at a tentative time. The epochs beyond the cluster's true age must still be reserved once that is known, and that write meets the same full
-disks. Granting without it would leave only one of the [two bounds on epochs](../../docs/safety.md#the-lease). Reserving ahead by the wall clocks would stop all leases for as long as those are wrong.
-These were worked through, and not built. A restarted coordinator needs [a majority of working disks](../../docs/coordinators.md).
+disks. Granting without it would leave only one of the [two bounds on epochs](../../docs/concepts/safety.md#the-lease). Reserving ahead by the wall clocks would stop all leases for as long as those are wrong.
+These were worked through, and not built. A restarted coordinator needs [a majority of working disks](../../docs/internals/coordinators.md).
 
 **Test:** `audit/known/drills/seal-not-saved.toml`. The disks fill 0.6 s after the devices are back, and the case asks for an applied command in each region before they have room. With 1 s, and the audit's `commands_keep_coming`, it had passed in 4 runs of 4 on a crowded machine.

@@ -37,7 +37,7 @@ Each was compared with its form at 1d9787c, or with the script that it ports, by
 |---|---|
 | `stale` ends within 3 s of a fault, in both judges | A fault of any server excuses every window, and the Rust judge skips a void drill. CI doesn't hold the product to it: its drill need only be `safe`, and `stale-outlasts-fault` allows 20 s more |
 | The outsider's `marks` | Any standing order excuses every mark, and a node that is dead for good excuses the rest of the run |
-| Slow telemetry excuses no overload, in both judges | A delay of over 1 s still does, as `docs/judging.md` says |
+| Slow telemetry excuses no overload, in both judges | A delay of over 1 s still does, as `docs/reference/judging.md` says |
 | A known issue may not get worse | `dark-late-half` and `dark-waiters-back` always have the size 1, which is their bound, and need not be `safe`. So they can't fail |
 
 ## The rest

@@ -1,4 +1,4 @@
-"""Restores of the coordinators by docs/backup.md, and their replacement by docs/deployment.md."""
+"""Restores of the coordinators by docs/operate/backup.md, and their replacement by docs/operate/deployment.md."""
 
 import contextlib
 import functools

@@ -14,7 +14,7 @@ from .nodes import storm
 
 
 def restart_in_turn(o: Operator, *roles: str) -> None:
-    """As docs/upgrading.md says, with no other pause than `status --wait`."""
+    """As docs/operate/upgrading.md says, with no other pause than `status --wait`."""
     for node in [node for role in roles for node in o.c.nodes(role)]:
         o.c.cli("status", "--wait")
         o.c.stop(node)
@@ -46,7 +46,7 @@ def await_words(o: Operator, pattern: str) -> None:
 
 
 def rotate(o: Operator, absent: int, faults: bool) -> None:
-    """The three steps of docs/deployment.md. So many devices are known not to change."""
+    """The three steps of docs/operate/deployment.md. So many devices are known not to change."""
     o.c.cli("rotate", "devices")
     restart_in_turn(o, "gateway", "relay")
     await_words(o, "step 1 of 3 is on every node")

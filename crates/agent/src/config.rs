@@ -128,8 +128,9 @@ mod tests {
 
     #[test]
     fn the_manuals_example_loads() {
-        let example =
-            include_str!("../../../docs/agent.md").split("```").find_map(|it| it.strip_prefix("toml"));
+        let example = include_str!("../../../docs/integrate/agent.md")
+            .split("```")
+            .find_map(|it| it.strip_prefix("toml"));
         let all = parse(example.unwrap()).unwrap();
         assert!(matches!(all[..], [Linked(_, Link::Sunspec(_)), Linked(_, Link::Mqtt(_))]));
     }

@@ -125,7 +125,7 @@ impl Flash {
         let mut saved = match path.try_exists()? {
             true => Source::read(&path)?
                 .parse()
-                .context("the state is damaged; see \"State\" in docs/agent.md")?,
+                .context("the state is damaged; see \"State\" in docs/integrate/agent.md")?,
             false => Saved { boot: 0, key_list: Vec::new(), stop: Stop::default() },
         };
         let number = |list| key_list(list).map(|it| it.number());

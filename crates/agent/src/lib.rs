@@ -1,4 +1,4 @@
-//! Makes devices of appliances that speak SunSpec Modbus or MQTT. `docs/agent.md` is the manual.
+//! Makes devices of appliances that speak SunSpec Modbus or MQTT. `docs/integrate/agent.md` is the manual.
 //!
 //! Each appliance has two loops on one thread. `driver` runs the device library, and `follower` turns its orders into
 //! watts. A link, `sunspec` or `mqtt`, talks to the appliance. They share only the newest sample and the newest

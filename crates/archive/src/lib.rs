@@ -1,4 +1,4 @@
-//! The archive of sealed files: its object store, its upkeep, and rebuilding a cluster from it. See `docs/archive.md`.
+//! The archive of sealed files: its object store, its upkeep, and rebuilding a cluster from it. See `docs/operate/archive.md`.
 
 mod audit;
 mod contents;

@@ -1,4 +1,4 @@
-//! Upper bounds on servers' clocks, by which a device dates commands. `docs/safety.md` has the argument.
+//! Upper bounds on servers' clocks, by which a device dates commands. `docs/concepts/safety.md` has the argument.
 //!
 //! A round trip bounds a relay's clock. A command that has been dated by one clock bounds all that it names. So no
 //! server's death or restart makes a device ask for anything.

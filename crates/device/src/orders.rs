@@ -1,4 +1,4 @@
-//! Which commands a device obeys, how far, and for how long. `docs/safety.md` has the argument.
+//! Which commands a device obeys, how far, and for how long. `docs/concepts/safety.md` has the argument.
 
 use nordlicht_wire::{
     Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, MAX_HOLD_MS, Mode, RegionId, Summons,

@@ -1,4 +1,4 @@
-//! One budget for a gateway's thread, with strict classes. `docs/overload.md` explains it.
+//! One budget for a gateway's thread, with strict classes. `docs/internals/overload.md` explains it.
 //!
 //! Acks, commits and live readings are always done. The time that they leave fills one bucket, from which the other
 //! classes pay, and each class leaves a part of the bucket to those above it. The thread's capacity is never configured:

@@ -1,4 +1,4 @@
-//! The gateway role, which checks, saves, copies and acknowledges readings. `docs/replication.md` has the rules.
+//! The gateway role, which checks, saves, copies and acknowledges readings. `docs/internals/replication.md` has the rules.
 //!
 //! | Folder | Job |
 //! |---|---|

@@ -1,4 +1,4 @@
-//! Leases that a majority of coordinators grants to a controller. `docs/safety.md` has the argument.
+//! Leases that a majority of coordinators grants to a controller. `docs/concepts/safety.md` has the argument.
 //!
 //! A coordinator's [`Grantor`] promises a region to one controller at a time, in memory only. A controller's
 //! [`Holder`] holds the region while a majority's promises stand.

@@ -1,4 +1,4 @@
-//! docs/deployment.md, followed with the real binary and without drill mode.
+//! docs/operate/deployment.md, followed with the real binary and without drill mode.
 
 #[path = "deployment/mistakes.rs"]
 mod mistakes;

@@ -222,7 +222,7 @@ fn a_hang_up_leaves_no_file_behind_and_ends_no_export_under_nohup() {
 #[test]
 #[ignore = "needs `pip install duckdb`"]
 fn duckdb_finds_the_published_sums() {
-    let manual = include_str!("../../../docs/export.md");
+    let manual = include_str!("../../../docs/integrate/export.md");
     let query = manual.split("```sql").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     let (cluster, windows) = Cluster::start();
     let ask = |query: &str| {

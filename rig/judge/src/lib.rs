@@ -1,4 +1,4 @@
-//! Checks a drill's record against the promises. `docs/judging.md` gives the rules.
+//! Checks a drill's record against the promises. `docs/reference/judging.md` gives the rules.
 //!
 //! The judge reads nothing but the record. It uses no server's counters and none of their logic.
 

@@ -1,4 +1,4 @@
-//! Drill scenarios, and the grid and fleet that they describe. `docs/drills.md` is the reference.
+//! Drill scenarios, and the grid and fleet that they describe. `docs/reference/drills.md` is the reference.
 //!
 //! Times are seconds from the moment when the fleet is steady. A [`Scenario`] is self-contained, recordings
 //! included, so the drill passes it to simulators and into the record as JSON.

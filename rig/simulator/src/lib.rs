@@ -1,4 +1,4 @@
-//! Simulated devices, links and concentrators. `docs/simulator.md` is the reference.
+//! Simulated devices, links and concentrators. `docs/internals/simulator.md` is the reference.
 //!
 //! A process splits its feeders into shards. Each has its own sockets, and shares nothing with the others but
 //! the checks of signatures. A pool of threads gives them their turns.

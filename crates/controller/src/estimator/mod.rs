@@ -2,7 +2,7 @@
 //!
 //! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest few votes,
 //! a longer span of them, and as a safety net a census, in which suspects count too. While the votes are
-//! calm, no poll is taken. `docs/control.md` explains it.
+//! calm, no poll is taken. `docs/internals/control.md` explains it.
 
 mod members;
 mod record;

@@ -1,7 +1,7 @@
 //! The megawatts of one region: its feeders' limits, its dispatch, and the boost that makes up for limited feeders.
 //!
 //! It works from what it is told. The census says who can push, loads say what devices draw and would draw, and the
-//! holder tells the standbys every order. `docs/control.md` gives the reasons.
+//! holder tells the standbys every order. `docs/internals/control.md` gives the reasons.
 
 mod demand;
 mod dispatch;

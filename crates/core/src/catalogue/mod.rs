@@ -1,4 +1,4 @@
-//! The catalogue: which readings must exist, and which gateways hold them. `docs/replication.md` has the rules.
+//! The catalogue: which readings must exist, and which gateways hold them. `docs/internals/replication.md` has the rules.
 //!
 //! Readings are in sealed [`File`]s or in the gateways' logs, and each feeder's [`Tenure`]s say in whose. The
 //! coordinators agree on it through Raft, and aggregators keep a [`Replica`].

@@ -1,4 +1,4 @@
-//! Controllers and coordinators: epochs and leases. `docs/safety.md` has the argument.
+//! Controllers and coordinators: epochs and leases. `docs/concepts/safety.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -28,8 +28,9 @@ fn every_metric_that_a_rule_names_exists() {
 #[test]
 fn the_runbook_has_an_entry_for_each_rule() {
     let alerts = RULES.lines().filter_map(|line| line.trim().strip_prefix("- alert: "));
-    let entries =
-        include_str!("../../../../docs/runbook.md").lines().filter_map(|line| line.strip_prefix("## "));
+    let entries = include_str!("../../../../docs/operate/runbook.md")
+        .lines()
+        .filter_map(|line| line.strip_prefix("## "));
     assert_eq!(alerts.collect::<Vec<_>>(), entries.collect::<Vec<_>>());
 }
 

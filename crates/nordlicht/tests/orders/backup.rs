@@ -87,7 +87,7 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     cluster.start_all();
     assert_eq!(cluster.audit().len(), audit.len() + 1, "a restart stopped it again");
 
-    // As docs/backup.md says. Devices follow no route with a lower version than they have seen.
+    // As docs/operate/backup.md says. Devices follow no route with a lower version than they have seen.
     let version = cluster.await_running().map_version;
     cluster.kill_all();
     for node in coordinators {

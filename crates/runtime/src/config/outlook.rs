@@ -6,7 +6,7 @@ use nordlicht_core::Role;
 
 use super::{ClusterSpec, Retention};
 
-// From "Size and cost" in docs/storage.md. Those of the coarser windows and of commands are estimates.
+// From "Size and cost" in docs/internals/storage.md. Those of the coarser windows and of commands are estimates.
 const SEALED_BYTES: f64 = 1.75;
 const LOG_BYTES: f64 = 2.9;
 const WINDOW_BYTES: [f64; 3] = [17.0, 19.0, 26.0];

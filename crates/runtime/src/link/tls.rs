@@ -21,7 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use super::{id_bytes, id_from_bytes};
 use crate::config::{LinkSecrets, dns_name};
 
-/// Names the version of the greeting, the framing and the messages. See docs/upgrading.md before you change any.
+/// Names the version of the greeting, the framing and the messages. See docs/operate/upgrading.md before you change any.
 pub const VERSION: &str = "nordlicht/3";
 /// The kernel ends a connection whose data or probes go unanswered for this long.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
