@@ -1,4 +1,4 @@
-"""The rows of docs/reference/record.md, with the columns that the audit needs."""
+"""The rows of rig/record/README.md, with the columns that the audit needs."""
 
 from typing import NamedTuple
 

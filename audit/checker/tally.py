@@ -1,4 +1,4 @@
-"""The tallies of docs/reference/record.md, and a record's readings gathered by feeder and window."""
+"""The tallies of rig/record/README.md, and a record's readings gathered by feeder and window."""
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-//! The record of a drill: what happened, as seen from outside the servers. `docs/reference/record.md` is the reference.
+//! The record of a drill: what happened, as seen from outside the servers. `rig/record/README.md` is the reference.
 //!
 //! Simulators write the devices' side through a [`Recorder`]. The drill writes [`Run`] and the tables of
 //! [`servers`]. [`Record::load`] reads it all and puts every host's times on the scenario's clock.

@@ -93,7 +93,7 @@ mod tests {
 
     use super::*;
 
-    /// The figures come from the Python in `docs/reference/record.md`.
+    /// The figures come from the Python in `rig/record/README.md`.
     #[test]
     fn matches_the_documented_format() {
         let values = Values { power_w: -1500, frequency_mhz: 49_987, state: State(4) };
