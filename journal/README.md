@@ -9,6 +9,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The baseline](baseline.md)
 - [Making the gateway cheap](gateway-speed.md)
 - [Halving the gateway's cost: a miss](gateway-cost.md)
+- [Cells and columns in the gateway](gateway-columns.md)
+- [One beat, and one sync for a pair](gateway-rhythm.md)
 - [The cipher, and what a frame costs to open](cipher.md)
 - [Transport](transport.md)
 - [Priority separation](priority-separation.md)

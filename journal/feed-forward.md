@@ -93,3 +93,18 @@ It tried to win back the [bounds that had been loosened](changed-tests/steering.
 
 The hello's delay is still not used. Batteries that lag by 2 to 20 s were played under their own class and as chargers. As batteries, an overload lasted up to 2.3 s for 1.2, with less overshoot. A dispatch
 peaked alike, at up to 113%. Behind a dead time they did better as batteries: 100% for 124%. And the census' flag is set above 100 ms, so it would make inverters slow.
+
+## Tolerances in 0.5
+
+The random regions of the test `steering` have devices that are up to twice as quick or slow as their class, and a fifth off in what they say. Loads are up to 0.5 s late and 30% lost, and the holder changes every few seconds.
+
+| What | Within | Outside, in 10,000 regions (`SEEDS=10000`) |
+|---|---|---|
+| An overload ends, or has the full order | 2 s after the loads show it. 2.4 s if the demand rises against a push, or as readings are being lost | 33, by up to 0.9 s |
+| A relieved feeder then stays | Between 80 and 100% of its limit, and swings by under 5% | None |
+| An outage adds to a pushed feeder's peak | A quarter of its room | None |
+| A dispatch, from 20 s on | 5%. Before that it stays under 140% | 4, off by up to 6% |
+
+With devices that say the truth, a dispatch is within 2% after 5 s. If they are 40% off, it is within 5% after 7 s.
+
+A rise of the demand is seen within 0.3 s, or 1.8 s among devices whose readings are lost. If readings are acked and no load reaches any controller, it is seen only at the next hellos.

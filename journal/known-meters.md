@@ -166,3 +166,53 @@ majority proved a move as far as its one oldest vote, and any move cleared the d
 
 Of 200 random scenarios, 13 were late with 30 to 40% of meters that average or hold. Three that I replayed on a larger machine took 105 to 118 ms. With 60 votes in 100 for a step, the rule needs about 600, and the poll of all members has them only once its slowest
 links have sent theirs. Letting slow meters abstain would make a minority of liars the majority. A poll that is ordered by sample time, not by due time, might save 20 ms, but favours quick links. I have not tried it.
+
+## Speed and odds in 0.5
+
+Milliseconds from a step until a command makes half of the change, as median / worst of 40, in a model with the `home` links
+(`cargo run --release -p nordlicht-controller --example estimator step`). The first vote takes 4. The way down adds about 40, so above 60 the
+edge misses the 100 ms.
+
+| Meters in the region | 20 | 50 | 100 | 300 | 2,500 | 25,000 | 330,000 |
+|---|---|---|---|---|---|---|---|
+| Healthy | 91 / 107 | 63 / 78 | 46 / 55 | 31 / 39 | 18 / 20 | 18 / 19 | 17 / 19 |
+| Meters with 10 mHz steps and a bias | 92 / 107 | 63 / 78 | 46 / 55 | 31 / 39 | 18 / 20 | 17 / 19 | 17 / 19 |
+| The five makes of `meters.toml` | 106 / 169 | 83 / 144 | 61 / 102 | 42 / 52 | 22 / 28 | 21 / 24 | 20 / 24 |
+| 40% of meters average over 200 ms | 147 / 190 | 134 / 157 | 123 / 144 | 109 / 125 | 72 / 112 | 61 / 97 | 63 / 91 |
+| One relay 3 ms away | 92 / 107 | 65 / 78 | 47 / 62 | 33 / 41 | 20 / 23 | 19 / 22 | 19 / 21 |
+| One relay of two just dead | 160 / 187 | 107 / 138 | 74 / 91 | 44 / 52 | 21 / 24 | 19 / 23 | 19 / 23 |
+| Clocks that gain 40 ms between greetings | 95 / 117 | 68 / 90 | 52 / 76 | 37 / 50 | 19 / 22 | 23 / 25 | 22 / 29 |
+| A step of 60 mHz, on meters with 10 mHz steps | 92 / 107 | 63 / 88 | 46 / 55 | 31 / 39 | 18 / 20 | 17 / 19 | 17 / 19 |
+| A step of 40 mHz, on five makes | 138 / 216 | 107 / 187 | 86 / 157 | 60 / 110 | 43 / 54 | 24 / 45 | 24 / 47 |
+| A step of 30 mHz | 107 / 156 | 91 / 165 | 72 / 120 | 42 / 63 | 24 / 41 | 20 / 39 | 20 / 40 |
+| A step of 10 mHz, outside the deadband | 110 / 175 | 83 / 122 | 64 / 103 | 42 / 57 | 22 / 28 | 25 / 38 | 24 / 41 |
+| The same of 5 mHz | 144 / 301 | 129 / 202 | 122 / 205 | 56 / 107 | 26 / 32 | 33 / 48 | 34 / 57 |
+| 30% of meters just off | 141 / 191 | 116 / 163 | 93 / 139 | 66 / 95 | 36 / 53 | 34 / 46 | 32 / 45 |
+| 70% just off | none | none | 227 / 367 | 127 / 195 | 58 / 65 | 55 / 59 | 55 / 62 |
+| 99% long off | none | none | none | none | 87 / 141 | 32 / 41 | 24 / 33 |
+| 10% frozen at the old frequency for 1 s | 101 / 117 | 67 / 86 | 52 / 65 | 32 / 44 | 18 / 21 | 19 / 21 | 19 / 22 |
+| 45% frozen there | 155 / 200 | 98 / 130 | 70 / 88 | 41 / 61 | 20 / 24 | 18 / 21 | 19 / 24 |
+| The same, with 10 mHz steps | 188 / 217 | 128 / 189 | 91 / 138 | 54 / 81 | 26 / 36 | 24 / 43 | 24 / 46 |
+| The same, of five makes | 245 / over 400 | 176 / 240 | 157 / over 400 | 105 / 156 | 45 / 78 | 55 / 124 | 58 / 137 |
+| 39% frozen before the controller started | 170 / 210 | 174 / 197 | 162 / 187 | 121 / 163 | 67 / 84 | 54 / 69 | 56 / 93 |
+| The same, after an earlier event | 134 / 173 | 88 / 116 | 66 / 84 | 39 / 52 | 20 / 24 | 18 / 21 | 18 / 22 |
+| 30% there, scattering like honest meters | 159 / 189 | 135 / 177 | 115 / 143 | 72 / 123 | 36 / 52 | 34 / 49 | 33 / 48 |
+| 45% there, scattering | 202 / over 400 | 195 / 214 | 197 / 205 | 187 / 200 | 124 / 158 | 144 / over 400 | 162 / over 400 |
+
+With a true 50.010 Hz, and honest meters that have steps and a bias of 10 mHz, liars started an activation in so many of the model's 100 runs:
+
+| Liars say | Meters | 25% | 30% | 35% | 40% | 45% | 49% |
+|---|---|---|---|---|---|---|---|
+| 50.030 Hz | 50 | 0 | 1 | 4 | 63 | 95 | 100 |
+| | 100 | 0 | 0 | 0 | 35 | 99 | 100 |
+| | 300 | 0 | 0 | 0 | 3 | 100 | 100 |
+| | 2,500, in 20 runs | 0 | 0 | 0 | 0 | all | all |
+| 50.300 Hz | 50 | 0 | 0 | 0 | 0 | 0 | 2 |
+| | 100 | 0 | 0 | 0 | 0 | 0 | 1 |
+| | 300, or 2,500 in 20 runs | 0 | 0 | 0 | 0 | 0 | 0 |
+
+No rule can refuse the first kind. With 45% of liars above them, the median vote is among the highest tenth of the honest ones, and honest meters with wider errors at a higher
+frequency would vote the same. The harm is as small as the honest meters' error: at most a fifth of the activation in regions of 50 to 300. Whatever the estimate says, a device
+[drops a response](../docs/protocol.md#your-own-check) that its own meter contradicts.
+
+If whole feeders stall at the same point of every window, and the other 49.9% lie, a region of 200 feeders is moved in 3 runs of 200. Liars with 49.9% move a region of 50 meters at about 1 onset in 250.

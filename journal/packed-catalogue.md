@@ -45,3 +45,19 @@ one sent each audit only once, and the other, in a debug build on a crowded mach
 - That packing each day right after changing it would bound the memory of an empty disk. It took 1.25 GB: looking a file up first unpacked the day that the previous state still shared.
 - That only `raft.log` stores a catalogue. The `form-cluster` file of a rebuild does too. Its test wrote "the file of 0.3" with today's types, and so passed.
 - That a day's version only rises. Retention can drop its last-changed period, and a replica between two pages would then never get that day.
+
+## Its size in 0.5
+
+The coordinators and aggregators keep each day's files packed, in about 20 bytes a file, and unpack a day only when they need its files. Each pair of gateways adds a file every 10 minutes.
+These are from `cargo run --release -p nordlicht-core --example catalogue -- DAYS`, on one core of an AMD EPYC VM.
+
+| 66 gateways, 12,000 feeders | A month | A year |
+|---|---|---|
+| Files | 570,000 | 6.9 million |
+| Memory | 23 MB | 165 MB |
+| Snapshot | 12 MB | 139 MB |
+| Writing it, and reading it | 12 ms, 0.3 s | 83 ms, 2.8 s |
+| An entry that changes no file, and one that does | 0.4 and 10 ms | 0.3 and 9 ms |
+| A gateway's restart | 0.7 ms | 9 ms |
+| Who holds what, for `status` | 0.9 ms | 6 ms |
+| A gateway's empty disk, for which other entries wait | 0.4 s | 4.5 s |

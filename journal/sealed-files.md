@@ -60,3 +60,39 @@ the folder's size, so that a pass takes half the period: a file that is sealed d
 
 A log whose files were deleted went on acking into them, since an open file outlives its name. Each commit now looks the name up, before the write
 and after the sync. The look before is for a file that was emptied, which the write would bring back to the right size.
+
+## Sizes and costs in 0.5
+
+Bytes a reading, for one copy with its index, on the logs of 45 s drills of 40,000 simulated devices on 24 feeders:
+
+| Meters and grid | In the log | Sealed |
+|---|---|---|
+| Default meters, calm | 2.82 | 1.70 |
+| Default meters, four steps of 100 to 250 mHz | 2.84 | 1.85 |
+| Meters in 10 mHz steps, calm | 2.84 | 1.32 |
+
+In those drills an aggregator took about 17 bytes for each feeder and 200 ms window.
+
+`cargo bench -p nordlicht-store --bench blocks` has more shapes. These are from one core of an AMD EPYC VM, best of nine passes on a busy
+machine, without the disk. Blocks hold 400 ms unless stated. Power is anywhere within ±11 kW with 20 W of noise, and frequency has 5 mHz.
+A reading is encoded once, sealed on both holders, and verified on one.
+
+| One feeder | Log, bytes | Encode, ns | Decode, ns | Sealed, bytes | Seal, ns | Verify, ns |
+|---|---|---|---|---|---|---|
+| 1,700 seats | 2.86 | 13 | 7 | 1.74 | 13 | 6 |
+| The same, half of them in 10 mHz steps, all with a bias | 2.96 | 12 | 8 | 1.55 | 15 | 7 |
+| The same, with a frequency step each second and 2% stuck meters | 3.49 | 14 | 8 | 2.37 | 14 | 6 |
+| 1,700 seats, 200 ms blocks | 3.82 | 13 | 8 | 1.74 | 14 | 5 |
+| 8,000 seats at 25 ms | 1.98 | 16 | 7 | 1.72 | 23 | 6 |
+| 100,000 seats | 2.81 | 16 | 13 | 1.74 | 24 | 6 |
+| 200 seats | 3.21 | 15 | 8 | 1.75 | 15 | 6 |
+| 20 seats | 6.65 | 24 | 16 | 1.87 | 27 | 6 |
+| 40 stragglers over 10 s | 26.87 | 58 | 33 | 17.92 | 140 | 86 |
+
+Its columns for sealing and verifying are upper bounds but for the last two rows: the first row takes 7 and 3.5 ns on an idle core.
+Sealing starts after 11 minutes, so a shorter drill's figure for CPU leaves it out.
+
+The log's indexes take at most 40 MiB of memory. A sealed file's index is read for each query. With 60,000 sealed files instead of 6,000,
+a gateway of `nordlicht up` with 12,000 devices peaks at 66 MB instead of 62 (mean of three), and takes about 0.1 s longer to start, since it lists its folder.
+
+A gateway's ledgers take about 1.5 kB of memory for each device that it owns, and 0.4 MB for each feeder that sends anything. Its windows of power take 10 to 20 MB of disk a day for each feeder.

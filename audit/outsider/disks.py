@@ -1,4 +1,4 @@
-"""Counts the copies of readings on gateways' disks, by the formats in docs/internals/storage.md."""
+"""Counts the copies of readings on gateways' disks, by the formats in crates/store/README.md."""
 
 import collections
 import contextlib
@@ -51,7 +51,7 @@ def planes(data: bytes) -> list[tuple[int, Plane, int]]:
             else:
                 (words,), at = varints(data, at, 1)
                 seats, at = number(data[at : at + size // 2]) << 64 * words, at + size // 2
-            assert seats.bit_count() == readings, "a block is not as docs/internals/storage.md says"
+            assert seats.bit_count() == readings, "a block is not as crates/store/README.md says"
             found.append((end, (feeder, span, place), seats))
         start = end
     return found
@@ -59,7 +59,7 @@ def planes(data: bytes) -> list[tuple[int, Plane, int]]:
 
 def sealed(data: bytes) -> list[tuple[int, int, int]]:
     """Of a sealed file: the feeder, span and readings of each block."""
-    assert data[-4:] == b"\xd7NS\x02", "a sealed file is not as docs/internals/storage.md says"
+    assert data[-4:] == b"\xd7NS\x02", "a sealed file is not as crates/store/README.md says"
     index = data[-12 - number(data[-8:-4]) : -12]
     (first, _, _, feeders), at = varints(index, 8, 4)
     found, span, at = [], first // 50, varints(index, at, feeders)[1]

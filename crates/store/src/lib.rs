@@ -1,4 +1,4 @@
-//! Columnar, checksummed segments of readings. `docs/internals/storage.md` has the formats.
+//! Columnar, checksummed segments of readings. `crates/store/README.md` has the formats.
 //!
 //! An [`Encoder`] turns [`Row`]s into a [`Block`], which travels and is stored unchanged. A [`Store`] is one
 //! gateway's log of blocks, and a [`Reader`] queries it from other threads. Older readings are in [`Sealed`] files.

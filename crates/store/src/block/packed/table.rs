@@ -33,7 +33,7 @@ pub struct Table {
     previous: Vec<(u64, [Cell; 64])>,
     /// By place: where its plane is.
     positions: Vec<u16>,
-    /// The block's own memory of seats, as `docs/internals/storage.md` has it.
+    /// The block's own memory of seats, as `crates/store/README.md` has it.
     remembered: Vec<u32>,
     columns: Columns,
 }
