@@ -92,3 +92,17 @@ so the promise that a client skips at 10 s could never hold, and the manual no l
 - A cluster of 0.4 ran for 12 minutes with faults, and was upgraded by the changelog's steps. Each of five aggregators had about 19,000 final windows, and no field of one changed, nor after a power cut with two lost disks. No revision changed,
   and the old time went on becoming final. In a short `up` folder of 0.4, all 1,200 windows became final with the same sums, and 31 medians moved, as they may until then.
   While the old simulator ran on, recent windows flickered `stale`: its devices can't read the new acks, so their joins had each gateway in turn taken for mute.
+
+## A file for feeders of both kinds
+
+Since pairs seal by themselves, a period can be final for one feeder and open for another. Sealing never puts the two into one file. But a gateway that is added again after a restore brings files that
+other coordinators had planned. Such a file was late only if all its feeders were final, so it counted for the final ones too. Nobody saw that happen: it was found by reading, and a test of the catalogue then showed it.
+
+| Option | Why not, or why |
+|---|---|
+| Late for each feeder by itself | Exact. But the catalogue, the memos, the manifests and the question that counts all name whole files, and they are frozen |
+| Leave it unlisted until all its feeders are final | Its readings would be hidden meanwhile, and for good if one feeder has a loss |
+| Late if any feeder is final | The open feeders would become final without readings that may have been acked |
+| **The same, and a possible loss for the open feeders** | No final total changes, no reading is dropped, and no total is called whole that may not be. That period never becomes final for those feeders |
+
+The sound blocks of a damaged file add no reading, so they now only inherit its mark.

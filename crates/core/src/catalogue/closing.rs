@@ -9,7 +9,8 @@ use std::ops::Range;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, File};
+use super::{Catalogue, File, Loss};
+use crate::ClusterTime;
 use crate::ranges::{contains, hull, merged, without};
 
 /// As [`merged`] makes them.
@@ -82,9 +83,16 @@ impl Catalogue {
         Closed { times, open: Vec::from_iter(open) }
     }
 
-    /// Whether a file that is added now is late.
-    pub(super) fn is_too_late(&self, file: &File) -> bool {
-        file.feeders.iter().all(|feeder| self.is_final(*feeder, &file.id.windows()))
+    /// Lists a file that may have new readings, and changes no final total.
+    ///
+    /// A file is late for all of its feeders or for none. Sealing keeps the two kinds apart, but a file that other
+    /// coordinators had sealed can have both. It is late then, so the totals of its open feeders may lack readings.
+    pub(super) fn adopt(&mut self, at: ClusterTime, file: &File) {
+        let windows = file.id.windows();
+        let open = Vec::from_iter(file.feeders.iter().copied().filter(|it| !self.is_final(*it, &windows)));
+        if self.list(file) && open.len() < file.feeders.len() && self.late.insert(file.id) {
+            self.add_loss(Loss::new(at, open.into_iter().map(|feeder| (feeder, windows.clone()))));
+        }
     }
 
     /// Widened to the periods that its ends lie in.

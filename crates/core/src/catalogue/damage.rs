@@ -59,7 +59,7 @@ impl Catalogue {
     pub(super) fn salvage(&mut self, gateway: u16, damaged: FileId, remains: &Remains) {
         let Some(old) = self.file(damaged).filter(|file| file.holders.is_empty()) else { return };
         let (id, feeders, seal) = (remains.id, old.feeders.clone(), remains.seal);
-        self.adopt(&File { id, feeders, seal, holders: vec![gateway] });
+        self.list(&File { id, feeders, seal, holders: vec![gateway] });
         self.late.extend(self.late.contains(&damaged).then_some(id));
         let mut remains = remains.clone();
         // The file of an earlier salvage stays, so only what both lack is lost.

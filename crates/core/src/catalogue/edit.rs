@@ -300,7 +300,7 @@ impl Catalogue {
             }
             Change::Begin { attempt } => self.begin_attempt(Some(attempt)),
             Change::Sealed { until, ref files, ref sources } => self.seal_for_all(until, files, sources),
-            Change::Supplemented { gateway, until, ref files } => self.supplement(gateway, until, files),
+            Change::Supplemented { gateway, until, ref files } => self.supplement(at, gateway, until, files),
             Change::Cut { until, period_windows } => self.cut(until, period_windows),
             Change::TakenOver { until, ref files } => {
                 self.cut(self.cut_until, self.cuts.period_windows);
@@ -311,12 +311,12 @@ impl Catalogue {
             Change::Drafted { file, ref sealers } => _ = self.drafts.insert(file, sealers.clone()),
             Change::Abandoned(file) => self.abandon(file),
             Change::Filed { ref windows, ref feeders, ref file, ref sources } => {
-                self.take_filed(windows, feeders, file.as_ref(), sources)
+                self.take_filed(at, windows, feeders, file.as_ref(), sources)
             }
             Change::Trimmable { gateway, until } => self.advance(gateway, until),
             Change::Adopted { gateway, ref asked, ref files } => {
                 for file in files {
-                    self.adopt(file);
+                    self.adopt(at, file);
                     self.set_holder(file.id, gateway, true);
                 }
                 self.disks.entry(gateway).and_modify(|disk| disk.unlisted.retain(|id| !asked.contains(id)));
@@ -375,7 +375,7 @@ impl Catalogue {
                         self.add_told_loss(loss.clone());
                     }
                 }
-                unlisted.iter().for_each(|file| self.adopt(file));
+                unlisted.iter().for_each(|file| self.adopt(at, file));
                 let is_in = |files: &[FileId], file: &File| files.binary_search(&file.id).is_ok();
                 let named = BTreeSet::from_iter(missing.iter().chain(found).map(|id| id.from));
                 let differs = |day: &Summary| named.range(day.windows()).next().is_some();
@@ -481,13 +481,15 @@ impl Catalogue {
         self.periods.expire(kept_from);
     }
 
-    pub(super) fn adopt(&mut self, file: &File) {
-        if self.can_adopt(file.id) {
-            self.accept(file.id);
-            self.late.extend(self.is_too_late(file).then_some(file.id));
-            let files = self.periods.edit(file.id.from, self.version);
-            files.insert(files.partition_point(|other| other.id < file.id), file.clone());
+    /// Returns whether the file is new, and fits.
+    pub(super) fn list(&mut self, file: &File) -> bool {
+        if !self.can_adopt(file.id) {
+            return false;
         }
+        self.accept(file.id);
+        let files = self.periods.edit(file.id.from, self.version);
+        files.insert(files.partition_point(|other| other.id < file.id), file.clone());
+        true
     }
 
     fn set_holder(&mut self, id: FileId, gateway: u16, holds: bool) {

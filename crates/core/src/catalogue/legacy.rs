@@ -3,6 +3,7 @@
 use nordlicht_wire::Window;
 
 use super::{Catalogue, File};
+use crate::ClusterTime;
 
 const ABANDONED_KEPT: usize = 256;
 
@@ -40,9 +41,9 @@ impl Catalogue {
         self.seal(until, files.to_vec());
     }
 
-    pub(super) fn supplement(&mut self, gateway: u16, until: Window, files: &[File]) {
+    pub(super) fn supplement(&mut self, at: ClusterTime, gateway: u16, until: Window, files: &[File]) {
         self.end_attempt(files);
-        files.iter().for_each(|file| self.adopt(file));
+        files.iter().for_each(|file| self.adopt(at, file));
         files.first().into_iter().for_each(|file| self.note_made_up(&file.id.windows()));
         self.advance(gateway, until);
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::logs::common;
 use super::{Catalogue, File, FileId, SPAN_WINDOWS, Tenure};
+use crate::ClusterTime;
 use crate::ranges::overlap;
 
 /// For each gateway: several times the files that it is given to seal at once.
@@ -124,6 +125,7 @@ impl Catalogue {
     /// See [`super::Change::Filed`].
     pub(super) fn take_filed(
         &mut self,
+        at: ClusterTime,
         windows: &Range<Window>,
         feeders: &[FeederId],
         file: Option<&File>,
@@ -134,7 +136,7 @@ impl Catalogue {
             if !self.drafts.contains_key(&file.id) || !self.can_adopt(file.id) {
                 return;
             }
-            self.adopt(file);
+            self.adopt(at, file);
             if self.files_in(windows).any(|it| it.holders.is_empty()) {
                 self.note_made_up(windows);
             }
