@@ -96,6 +96,9 @@ class Day(Room):
         rows = list(csv.DictReader(out.read_text().splitlines()))
         self.assertEqual({float(row["committed_mw"]) for row in rows if row["product"] == "fcr_n"}, {0.01})
         self.assertGreater(sum(float(row["asked_up_mwh"]) for row in rows if row["product"] == "ffr"), 0.012 * 5 / 3600)
+        page = out.with_suffix(".html")
+        self.cluster.cli("report", "--products", "--from", "-10m", "--out", str(page), "--allow-missing")
+        self.assertRegex(page.read_text(), r"<td>0<td>fcr_n<td>[0-9.]+<td>0\.0100<td>")
 
     def test_setpoints_that_were_held_up_replace_no_newer_one(self) -> None:
         self.set_grid(50)

@@ -79,6 +79,14 @@ pub fn export(
     output: &Output<Row>,
     bar: &ProgressBar,
 ) -> Result<Vec<String>> {
+    let (rows, warnings) = fetch(client, selection, bar)?;
+    let mut batch = output.batch();
+    rows.into_iter().try_for_each(|row| batch.push(row))?;
+    batch.flush().map(|()| warnings)
+}
+
+/// The rows in the order of time, and the warnings.
+pub fn fetch(client: &Client, selection: &Selection, bar: &ProgressBar) -> Result<(Vec<Row>, Vec<String>)> {
     let Range { start, end } = selection.windows;
     let (range, mut quarters, mut holding) =
         (start.start_ms()..end.start_ms(), BTreeMap::new(), BTreeMap::new());
@@ -106,13 +114,12 @@ pub fn export(
     })?;
     warnings.extend(omissions.warnings());
 
-    let mut batch = output.batch();
-    for (key @ (quarter, id, _), sums) in quarters {
+    let row = |(key @ (quarter, id, _), sums): (Key, Sums)| {
         let time = quarter.max(range.start)..(quarter + QUARTER_MS).min(range.end);
         let region = regions.get(&(quarter, id)).filter(|it| it.0 == time.end - time.start).map(|it| it.1);
-        batch.push(Row { key, sums, time, region })?;
-    }
-    batch.flush().map(|()| warnings)
+        Row { key, sums, time, region }
+    };
+    Ok((quarters.into_iter().map(row).collect(), warnings))
 }
 
 #[cfg(test)]

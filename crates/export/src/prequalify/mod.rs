@@ -35,6 +35,8 @@ pub struct Options {
     /// The bidding zone, for the logs' names
     #[arg(long, default_value = "Nordic")]
     area: String,
+    // These two gain a run of minutes in place of hours. Off, since a shortened test is no evidence. Turn them on to
+    // rehearse. See journal/products.md.
     /// For a rehearsal: hold each level for less time
     #[arg(long, default_value_t = Trial::FULL_HOLD_S)]
     hold_s: u16,

@@ -20,7 +20,7 @@ use self::series::Series;
 use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
-use crate::{history, partial};
+use crate::{history, partial, products};
 
 /// The step is the finest that gives each region no more windows: 30 minutes of 200 ms.
 const USUAL_WINDOWS: u64 = 9000;
@@ -37,6 +37,11 @@ pub struct Options {
     /// The length of a window. By default 200ms for up to 30 minutes, 1s for up to 150, and then 1min
     #[arg(long)]
     step: Option<Step>,
+    // Gains the evidence of each product's delivery; nothing to measure. Off, since it reads the whole command log of
+    // the range. Turn it on for regions that have a schedule. See journal/products.md.
+    /// Add each product's quarters of an hour to the page. `export products` writes them as a table
+    #[arg(long)]
+    products: bool,
     /// The file to write or replace: FILE.html or FILE.csv
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -49,17 +54,19 @@ impl Options {
             Some(extension) if extension == "csv" => false,
             _ => bail!("--out must end in .html or .csv, and {} doesn't", self.out.display()),
         };
+        ensure!(is_page || !self.products, "--products needs a page; `export products` writes them as CSV");
         let (client, mut selection) = self.source.select(&self.region, &[])?;
         let windows =
             |step: Step| (selection.windows.end.0.saturating_sub(selection.windows.start.0)) / step.windows();
         let usual = Step::ALL.into_iter().find(|step| windows(*step) <= USUAL_WINDOWS);
         let step = self.step.or(usual).unwrap_or(Step::Minute);
-        selection.align(step);
+        let whole = if self.products { Step::Minute } else { step };
+        selection.align(whole);
         // Unlike exports, reports needn't adjoin, so this one doesn't wait for a long window to end.
         let now = client.nodes()?.time / WINDOW_MS;
-        selection.windows.end = selection.windows.end.min(Window(now - now % step.windows()));
+        selection.windows.end = selection.windows.end.min(Window(now - now % whole.windows()));
         selection.settle(&client, &self.region, &[])?;
-        let (regions, warnings) = fetch(&client, &selection, step)?;
+        let (regions, mut warnings) = fetch(&client, &selection, step)?;
         let [from, to] =
             [selection.windows.start, selection.windows.end].map(|at| moment::text(at.start_ms()));
         ensure!(
@@ -67,8 +74,14 @@ impl Options {
             "no window of {} is recorded from {from} to {to}",
             step.name()
         );
+        let mut quarters = None;
+        if self.products {
+            let (rows, more) = products::fetch(&client, &selection, &ProgressBar::hidden())?;
+            quarters = Some(rows);
+            warnings.extend(more);
+        }
         if is_page {
-            write_whole(&self.out, &page::render(&regions, (&from, &to), step))
+            write_whole(&self.out, &page::render(&regions, quarters.as_deref(), (&from, &to), step))
                 .with_context(|| format!("cannot write {}", self.out.display()))?;
         } else {
             table::write(&regions, Output::create(&self.out, table::COLUMNS)?)?;

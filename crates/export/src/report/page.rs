@@ -9,11 +9,18 @@ use serde_json::{Value, json};
 use super::events::{Event, Response, events};
 use super::series::{PARTS, Series, balance, name};
 use crate::omissions::{explain, span};
+use crate::products;
+use crate::table::Getter;
 
 /// Of each region. A frequency that wanders about the deadband's edge makes many small events.
 const MAX_EVENTS: usize = 50;
 
-pub fn render(regions: &[Series], (from, to): (&str, &str), step: Step) -> String {
+pub fn render(
+    regions: &[Series],
+    quarters: Option<&[products::Row]>,
+    (from, to): (&str, &str),
+    step: Step,
+) -> String {
     let fleet = (regions.len() > 1).then(|| Series::sum(regions));
     let all = fleet.iter().chain(regions);
     let data: Vec<_> = all.clone().map(|series| columns(&series.windows)).collect();
@@ -21,7 +28,7 @@ pub fn render(regions: &[Series], (from, to): (&str, &str), step: Step) -> Strin
         ("FROM", from),
         ("UNTIL", to),
         ("STEP", step.name()),
-        ("SECTIONS", &all.map(section).collect::<String>()),
+        ("SECTIONS", &quarters.map(products_section).into_iter().chain(all.map(section)).collect::<String>()),
         ("DATA", &Value::from(data).to_string()),
     ];
     with_charts(include_str!("page.html"), &parts)
@@ -70,6 +77,26 @@ fn columns(windows: &[Aggregate]) -> Value {
 /// Rounded down.
 fn permille(share: f64) -> f64 {
     ((share * 1e6).round() / 1000.0).floor()
+}
+
+fn products_section(quarters: &[products::Row]) -> String {
+    let cell = |getter: &Getter<_>, row| match getter {
+        Getter::Time(get) => moment::text(get(row)),
+        Getter::Int(get) => get(row).to_string(),
+        Getter::Long(get) => get(row).to_string(),
+        Getter::Real(get) => get(row).map_or("<mark>unknown</mark>".into(), |it| format!("{it:.4}")),
+        Getter::Flag(get) => get(row).to_string(),
+        Getter::Word(get) => get(row).into(),
+        Getter::WordOrNull(get) => get(row).unwrap_or_default().into(),
+    };
+    let line = |row| Vec::from_iter(products::COLUMNS.iter().map(|(_, it)| cell(it, row))).join("<td>");
+    format!(
+        "<div><h2>Products</h2><p>{} quarters of an hour were commanded, counting each region and product.</p>\
+         <table><thead><tr><th>{}</thead>{}</table></div>\n",
+        quarters.len(),
+        Vec::from_iter(products::COLUMNS.iter().map(|(name, _)| *name)).join("<th>"),
+        quarters.iter().map(|row| format!("<tr><td>{}", line(row))).collect::<String>()
+    )
 }
 
 fn section(Series { region, windows, gaps }: &Series) -> String {
