@@ -33,6 +33,7 @@ def roll_dents_the_reserve(stage: Stage) -> Wrong | None:
 
     before = Path(os.environ.get("NORDLICHT_BEFORE", stage.binary))
     assert machines("install", before).wait() == 0
+    cluster.cli("status", "--wait", "90")  # Regions without a running device hold no restart up.
     fleet = Fleet(cluster)
     fleet.switch_on(range(40))
     fleet.wait_until_steady()

@@ -63,12 +63,14 @@ impl View {
             let mut others = region.aggregators.iter().filter(|it| *it != owner);
             held.is_some_and(|it| it.ready && others.all(|other| it.fetched_from.contains(other)))
         };
-        if region.controller.is_none() {
+        // No command is given to a region whose devices are all off.
+        let is_running = region.window.devices > 0;
+        if is_running && region.controller.is_none() {
             Some("has no controller")
         } else if region.aggregators.len() < 2 || !region.aggregators.iter().all(has_history) {
             Some("is not yet with two aggregators")
         } else {
-            (region.window.stale || region.commands_stale).then_some("is stale")
+            (region.window.stale || is_running && region.commands_stale).then_some("is stale")
         }
     }
 }
