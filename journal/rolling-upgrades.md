@@ -27,3 +27,18 @@ it already refuses unknown settings and later formats.
 Only link keys and the API's certificates are reloaded. They live in the runtime, and all else is built into a role's state at its start. When link keys change, every connection ends, or a stolen node's open one would outlast step 3.
 
 An operator's own certificate is shown only to clients that ask for a name. At first it replaced the cluster's. The subcommands call addresses, so a certificate for `api.example.org` would have cut off every order.
+
+## Sizing
+
+`config check` passed three gateways for 4 million devices, and the example file was such a cluster. It now states each gateway's and relay's cores and bits after the worst site's loss, and warns beyond one core.
+It can't know which devices have a concentrator, so it warns only by the cheaper kind, and states both. The example is now sized for a million devices.
+
+## Host names for peers were not built
+
+A node's address is part of its identity: the map holds it, and a node that speaks from another one isn't heard. That keeps a second copy of a machine out.
+
+| Option | Why not |
+|---|---|
+| Names in the map, resolved by each node | A change in DNS would move a node without the coordinators' consent, and a failover would wait for a resolver |
+| Names in the cluster file, resolved when it is read | Every subcommand reads that file, so the emergency stop would wait for DNS |
+| Resolved once by `init` | Safe, but a changed address needs `node add` all the same. A template does as much |

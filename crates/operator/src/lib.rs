@@ -45,6 +45,8 @@ pub enum Command {
         /// It ends after this long, such as 8h or 90d, or `never` [default: 7d; never for a viewer]
         #[arg(long, value_name = "SPAN", value_parser = expiry)]
         expires_in: Option<Expiry>,
+        // Gains a control room that can't steer another's regions; nothing to measure. Off, since only the operator
+        // knows who has which. Turn it on for each token that needs fewer than all. See journal/rolling-upgrades.md.
         /// An operator's token then gives orders only for these, such as 0,3. It still reads all
         #[arg(long, value_delimiter = ',')]
         regions: Vec<u16>,

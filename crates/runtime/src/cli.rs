@@ -60,7 +60,7 @@ pub enum Config {
     Check {
         #[arg(required = true)]
         files: Vec<PathBuf>,
-        /// The size of the fleet, for how long the disks last [default: those of [fleet], or 1,700 a feeder]
+        /// The size of the fleet, to size disks, cores and links [default: those of [fleet], or 1,700 a feeder]
         #[arg(long)]
         devices: Option<u64>,
     },
@@ -68,7 +68,7 @@ pub enum Config {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Rotated {
-    /// The certificates and keys between nodes. It takes three runs, with a rolling restart after each.
+    /// The certificates and keys between nodes. It takes three runs, with a reload of every node after each.
     Links,
     /// The key that signs commands. It takes three runs, and devices that take key lists.
     Command,

@@ -21,6 +21,8 @@ pub struct ClusterSpec {
     /// DNS names under which clients reach the API, besides the aggregators' addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub api_names: Vec<String>,
+    // Gains clients that need no authority of ours; nothing to measure. Off, since it needs a certificate that you
+    // renew. Turn it on if browsers reach the API by a name. See journal/rolling-upgrades.md.
     /// A PEM file with the operator's own certificate chain and key for the API. A relative path is in the cluster's folder.
     pub api_certificate: Option<PathBuf>,
     // Gains faults on order, and the witness lines that the judge reads; its cost was not measured. Off, since

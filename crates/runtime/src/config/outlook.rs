@@ -1,4 +1,4 @@
-//! What a valid cluster file will come to: how long its disks last, and which site it can't lose.
+//! What a valid cluster file will come to: how long its disks last, how busy its servers get, and which site it can't lose.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,23 @@ const SEALED_BYTES: f64 = 1.75;
 const LOG_BYTES: f64 = 2.9;
 const WINDOW_BYTES: [f64; 3] = [17.0, 19.0, 26.0];
 const COMMAND_BYTES_PER_REGION_S: f64 = 150.0;
+
+/// What one reading costs a role, rounded up from docs/scale.md.
+struct Cost {
+    role: Role,
+    /// Behind a concentrator, and from a direct device.
+    cpu_ns: [f64; 2],
+    /// The same, in the direction that has more.
+    bytes: [f64; 2],
+}
+
+/// A direct device's relay is sized by a step of the frequency.
+const COSTS: [Cost; 2] = [
+    Cost { role: Role::Gateway, cpu_ns: [350.0, 3300.0], bytes: [45.0, 110.0] },
+    Cost { role: Role::Relay, cpu_ns: [100.0, 16_000.0], bytes: [3.0, 1700.0] },
+];
+/// Most of a node's work for bundled devices is on one thread.
+const MOST_CORES: f64 = 1.0;
 
 /// The horizon, a period that is filling, and the time to seal and trim.
 const LOG_S: f64 = 1920.0;
@@ -37,10 +54,8 @@ impl ClusterSpec {
         let enrolled = self.fleet.feeder_sizes().into_iter().map(u64::from).sum();
         let usual = u64::from(self.fleet.feeders) * DEVICES_ON_A_FEEDER;
         let mut outlook = Outlook::default();
-        self.foresee_readings(
-            devices.unwrap_or(if enrolled > 0 { enrolled } else { usual }).max(1),
-            &mut outlook,
-        );
+        let devices = devices.unwrap_or(if enrolled > 0 { enrolled } else { usual }).max(1);
+        self.foresee_readings(devices, &mut outlook);
         for concentrator in &self.concentrators {
             let later = concentrator.feeders.iter().filter(|feeder| **feeder >= self.fleet.feeders).max();
             outlook.warnings.extend(later.map(|feeder| {
@@ -51,6 +66,7 @@ impl ClusterSpec {
             }));
         }
         self.foresee_windows(&mut outlook);
+        COSTS.iter().for_each(|cost| self.foresee_load(cost, devices, &mut outlook));
         self.foresee_sites(&mut outlook);
         outlook
     }
@@ -141,6 +157,31 @@ impl ClusterSpec {
             note.extend(lasts.map(|lasts| format!(": `history_bytes` lasts {}", time(lasts))));
         }
         outlook.notes.push(note);
+    }
+
+    /// Sizes a role for the loss of the site that has most of its nodes.
+    fn foresee_load(&self, &Cost { role, cpu_ns, bytes }: &Cost, devices: u64, outlook: &mut Outlook) {
+        let (all, name) = (self.with_role(role).count(), role.name());
+        let outside = |site: String| self.with_role(role).filter(|node| node.site() != site).count();
+        let (left, when) = match self.with_role(role).map(|node| outside(node.site())).min() {
+            Some(left @ 1..) => (left, "after a site's loss, "),
+            _ => (all, ""),
+        };
+        let readings_per_s = devices as f64 * 5.0 / left as f64;
+        let cores = cpu_ns.map(|ns| readings_per_s * ns / 1e9);
+        let [bundled, direct] = [0, 1].map(|way| {
+            let link = amount(readings_per_s * bytes[way] * 8.0, &[(1e9, "Gbit/s"), (1e6, "Mbit/s")]);
+            format!("{:.1} cores and {link}", cores[way].max(0.1))
+        });
+        outlook.notes.push(format!(
+            "{when}each of {left} {name}s needs about {bundled}, or without concentrators {direct}"
+        ));
+        if cores[0] > MOST_CORES {
+            let needed = (all as f64 * cores[0] / MOST_CORES).ceil();
+            outlook.warnings.push(format!(
+                "{when}{all} {name}s are too few for {devices} devices; have at least {needed}"
+            ));
+        }
     }
 
     fn foresee_sites(&self, outlook: &mut Outlook) {

@@ -41,11 +41,27 @@ fn a_mistake_in_the_cluster_file_is_named_with_its_line() {
 fn the_example_keeps_what_it_says_and_a_size_that_does_not_is_named() {
     let outlook = load(EXAMPLE).unwrap().outlook(None);
     assert_eq!([outlook.warnings, outlook.faults].concat(), [""; 0]);
-    assert!(outlook.notes[0].contains("7 days of readings take 14.5 TB"), "{:?}", outlook.notes);
-    let small = EXAMPLE.replace("22_000_000_000_000", "2_000_000_000_000\nhistory_bytes = 100_000_000_000");
-    let warnings = load(&small).unwrap().outlook(Some(4_000_000)).warnings;
+    assert!(outlook.notes[0].contains("7 days of readings take 3.6 TB"), "{:?}", outlook.notes);
+    let small = EXAMPLE.replace("5_500_000_000_000", "2_000_000_000_000\nhistory_bytes = 100_000_000_000");
+    let warnings =
+        load(&small.replace("feeders = 600", "feeders = 2400")).unwrap().outlook(Some(4_000_000)).warnings;
     assert!(warnings[0].starts_with("`readings_bytes` lasts 23.8 hours, not the 7 days"), "{warnings:?}");
-    assert!(warnings.last().unwrap().starts_with("`history_bytes` leaves 200 ms windows"), "{warnings:?}");
+    assert!(
+        warnings.iter().any(|it| it.starts_with("`history_bytes` leaves 200 ms windows")),
+        "{warnings:?}"
+    );
+}
+
+#[test]
+fn gateways_that_could_not_carry_the_fleet_without_a_site_are_named() {
+    let outlook = load(EXAMPLE).unwrap().outlook(Some(4_000_000));
+    let has = |lines: &[String], text| lines.iter().any(|line| line.contains(text));
+    assert!(
+        has(&outlook.notes, "each of 2 gateways needs about 3.5 cores and 3.6 Gbit/s"),
+        "{:?}",
+        outlook.notes
+    );
+    assert!(has(&outlook.warnings, "3 gateways are too few for 4000000 devices; have at least 11"));
 }
 
 #[test]
@@ -61,7 +77,7 @@ fn a_site_that_the_cluster_cannot_lose_is_named() {
             "{faults:?}"
         );
     }
-    let two_sites = load(&EXAMPLE.replace("west", "north")).unwrap().outlook(None);
+    let two_sites = load(&EXAMPLE.replace("west", "north")).unwrap().outlook(Some(100_000));
     assert_eq!((two_sites.faults.len(), two_sites.warnings.len()), (0, 2));
 }
 
