@@ -17,9 +17,11 @@ from harness import Deployment, DeviceProcess, Json, wait_for
 
 SCENARIO = """seed = 5
 duration_s = 1
+history = { hours = 3, every_s = 20 }
 cluster = { gateways = 4, aggregators = 5, controllers = 2, relays = 2, coordinators = 3 }
 fleet = { devices = 600, feeders = 12, regions = 4 }
 """
+PAST_MS = 4 * 3_600_000
 FEEDER, MANUAL, DISARMED, SETPOINT = 12, 4, 1, -250
 """The Python devices have the region MANUAL to themselves."""
 SPEAKING = [3_000_000_019, 77_777, 1_234_567_891]
@@ -40,6 +42,17 @@ class OldDevice(DeviceProcess):
             return super().start()
         with self.log.open("a") as log:
             self.process = subprocess.Popen([sys.executable, self.firmware, self.keys], stdout=log)
+
+
+def flash_simulator(file: Path) -> None:
+    """Turns the plan that a drill of 0.4 wrote for its simulator into one for today's."""
+    plan = json.loads(file.read_text())
+    fleet, keys = plan["scenario"]["fleet"], plan["keys"]
+    del fleet["access"]
+    fleet |= {"battery_wh": 9000.0, "batches": False, "feeders": [it | {"direct": 0} for it in fleet["feeders"]]}
+    masters = [[keys["telemetry"], keys["control"]]]
+    plan["keys"] = {"masters": masters, "command": keys["command"], "root": keys["command"], "key_list": 1}
+    file.write_text(json.dumps(plan))
 
 
 def keeps(old: object, new: object) -> bool:
@@ -115,7 +128,7 @@ class Upgrade:
     def export(self, start: int, end: int) -> Counter[str]:
         """A count and a sum of hashes for each feeder, of the columns that both releases have."""
         path, found = self.cluster.folder / "export.csv", Counter[str]()
-        self.cluster.cli("export", "readings", "--from", str(start), "--to", str(end), "--out", str(path))
+        self.cluster.cli("export", "readings", "--from", str(start - PAST_MS), "--to", str(end), "--out", str(path))
         with path.open(newline="") as file:
             for row in csv.DictReader(file):
                 found[f"count of {row['feeder']}"] += 1
@@ -192,12 +205,14 @@ def upgrade(old: Path, old_firmware: Path, new: Path, out: Path, minutes: float)
         last_epoch, stopped = witness.events("applied")[-1]["epoch"], len(witness.events())
         cluster.stop_fleet()
         *flashed, unflashed = run.devices
+        cluster.binary, left_behind = new, len(unflashed.events())
+        cluster.cli("init", str(cluster.dir / "cluster.toml"))
         for device in flashed:
             device.stop()
             device.firmware = None
+            device.keys.write_text(cluster.cli("device-keys", str(device.id)))
             device.start()
-        cluster.binary, left_behind = new, len(unflashed.events())
-        cluster.cli("init", str(cluster.dir / "cluster.toml"))
+        flash_simulator(cluster.dir / "simulator.json")
         cluster.start()
         cluster.start_fleet()
         yield from (f"at the first start: {finding}" for finding in run.differences(before, start, end))
