@@ -39,6 +39,7 @@ from .faults.power import (
     limits_through_blackouts,
     limits_through_blips,
     limits_through_faults,
+    limits_through_handovers,
     limits_with_newcomers,
 )
 from .faults.restores import replace_coordinator, restore
@@ -208,6 +209,10 @@ def blips(o: Operator) -> None:
     o.play(calm, limits_through_blips)
 
 
+def handovers(o: Operator) -> None:
+    o.play(calm, limits_through_handovers)
+
+
 def newcomers(o: Operator) -> None:
     o.play(calm, limits_with_newcomers, limits_through_blackouts)
 
@@ -291,6 +296,7 @@ PLANS = {
         dispatch,
         limits,
         blips,
+        handovers,
         newcomers,
         retention,
         archive,
@@ -307,6 +313,7 @@ SETUPS = {
     "dispatch": Setup(appliances=True),
     "limits": Setup(appliances=True),
     "blips": Setup(appliances=True),
+    "handovers": Setup(appliances=True),
     "newcomers": Setup(appliances=True),
     "retention": Setup(retention="".join(f"{what}_age_s = 3600\n" for what in AGES)),
     "batches": Setup(steady=True),

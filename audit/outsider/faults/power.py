@@ -117,6 +117,30 @@ def limits_through_blips(o: Operator) -> None:
         time.sleep(15)
 
 
+def blip_in_handover(o: Operator, feeder: int) -> None:
+    which, owner = on_feeders(o, feeder)[::2], o.pair(feeder)[1]
+    o.c.trouble("drained", [owner])
+    (drain := threading.Thread(target=o.insist, args=(f"node drain {owner}",))).start()
+    o.c.wait("the feeder has moved", lambda: o.pair(feeder)[1] != owner)
+    time.sleep(o.rng.uniform(0.6, 1.1))
+    o.switch(OFFLINE, *which)
+    time.sleep(0.6)
+    o.switch(ON, *which)
+    time.sleep(2)
+    drain.join()
+    o.insist(f"node add {owner}")
+    o.c.mended("drained", [owner])
+
+
+def limits_through_handovers(o: Operator) -> None:
+    """Limit an overloaded feeder, drain its owner, and soon take away the links of half of its devices for 0.6 s"""
+    with limited(o, 12, 1400):
+        time.sleep(5)
+        for _ in range(10):
+            blip_in_handover(o, 12)
+            o.settle()
+
+
 def limits_with_newcomers(o: Operator) -> None:
     """Limit a feeder with two thirds of its devices off, push it against that limit, and switch them on and off"""
     everyone = on_feeders(o, 13)
