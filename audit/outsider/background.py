@@ -9,12 +9,12 @@ from typing import Any
 from . import wire
 from .cluster import Cluster
 from .network import IP, NODES, PUBLIC_PORT, ROLES
-from .world import FEEDERS, MY_FEEDERS, REGIONS, SECOND
+from .world import CROWDED, FEEDERS, REGIONS, SECOND, Grid, now
 
 
 class Background:
-    def __init__(self, cluster: Cluster) -> None:
-        self.c = cluster
+    def __init__(self, cluster: Cluster, grid: Grid) -> None:
+        self.c, self.grid = cluster, grid
         self.simulator: subprocess.Popen[bytes] | None = None
 
     def keys(self) -> dict[str, Any]:
@@ -30,6 +30,17 @@ class Background:
             "root": list(bytes.fromhex(flash["root_public_key"])),
             "key_list": wire.number(bytes.fromhex(flash["key_list"])[:2]),
         }
+
+    def frequency(self) -> tuple[int, float, list[dict[str, Any]]]:
+        """When its grid begins, after how many seconds that repeats, and its entries."""
+        if not self.c.setup.crowd:
+            swing = {"swing": {"hz": -0.2, "period_s": 4.0}}
+            return now() + 2 * SECOND, 20.0, [{"at": 1.0, "until": 5.0, "zones": [CROWDED], "shape": swing}]
+        times, levels = self.grid.times[CROWDED], self.grid.levels[CROWDED]
+        steps = [
+            ((t - times[0]) / SECOND, {"step": {"hz": 50 + mhz / 1000}}) for t, mhz in zip(times, levels, strict=True)
+        ]
+        return times[0], steps[-1][0], [{"at": at, "until": None, "zones": [CROWDED], "shape": it} for at, it in steps]
 
     def start(self) -> None:
         feeders = [
@@ -47,10 +58,10 @@ class Background:
             "batches": False,
         }
         fleet |= {"meters": [[1.0, meter]], "ids": "consecutive", "duplicate": 0.0, "reorder": 0.0}
-        swing = {"at": 1.0, "until": 5.0, "zones": [REGIONS - 1], "shape": {"swing": {"hz": -0.2, "period_s": 4.0}}}
+        zero, duration_s, entries = self.frequency()
         scenario: dict[str, Any] = {
             "seed": 1,
-            "duration_s": 20.0,
+            "duration_s": duration_s,
             "retention_s": None,
             "repair_after_s": None,
             "history": None,
@@ -60,9 +71,10 @@ class Background:
             "cluster": {f"{role}s": n for role, n in ROLES.items()} | {"sites": 3, "site_rtt_ms": 0.0},
             "fleet": fleet,
         }
-        scenario |= {"grid": {"regions": REGIONS, "parts": [], "entries": [swing]}}
+        scenario |= {"grid": {"regions": REGIONS, "parts": [], "entries": entries}}
         plan = {"scenario": scenario, "endless": True, "index": 0, "host": "local", "max_threads": 1, "record": None}
-        plan |= {"feeders": [f for f in range(FEEDERS) if f not in MY_FEEDERS], "flash": str(self.c.folder / "flash")}
+        driven = range(CROWDED + REGIONS * self.c.setup.crowd, FEEDERS, REGIONS)
+        plan |= {"feeders": list(driven), "flash": str(self.c.folder / "flash")}
         plan |= {"relays": [f"{IP[node]}:{PUBLIC_PORT}" for node in NODES if node.startswith("relay")]}
         plan |= {"keys": self.keys()}
         (self.c.folder / "simulator.json").write_text(json.dumps(plan))
@@ -72,7 +84,7 @@ class Background:
                 command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=log, bufsize=0
             )
         assert self.simulator.stdin
-        self.simulator.stdin.write(b'{"start":{"zero_us":%d}}\n' % (time.monotonic_ns() // 1000 + 2 * SECOND))
+        self.simulator.stdin.write(b'{"start":{"zero_us":%d}}\n' % (time.monotonic_ns() // 1000 - now() + zero))
 
     def stop(self) -> None:
         if self.simulator:

@@ -29,6 +29,7 @@ class Cluster:
     def __init__(self, binary: Path, folder: Path, sizes: list[int], shared: Shared, setup: Setup) -> None:
         self.binary, self.folder, self.dir, self.shared, self.sizes = binary, folder, folder / "cluster", shared, sizes
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.setup = setup
         self.changes = 0  # Rises before a node stops or starts.
         self.facts = (folder / "facts-all.csv").open("a", buffering=1)
         self.troubles: list[list[Any]] = []  # Node, kind, start and end.

@@ -8,15 +8,15 @@ from signal import SIGCONT, SIGSTOP
 from .background import Background
 from .cluster import Cluster
 from .observer import Observer
-from .world import MINE, NEVER, OFF, SECOND, now
+from .world import MINE, NEVER, OFF, SECOND, Grid, now
 
 Undo = Callable[[], None]
 
 
 class Hands(Observer):
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, grid: Grid) -> None:
         super().__init__(cluster, seed)
-        self.background = Background(cluster)
+        self.background = Background(cluster, grid)
 
     @contextlib.contextmanager
     def failing_over(self, *nodes: str) -> Iterator[None]:

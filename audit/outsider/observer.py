@@ -10,25 +10,26 @@ from typing import Any
 from . import reader
 from .cluster import Cluster
 from .disks import Disks, Snapshot
-from .world import FEEDERS, MINE, MY_FEEDERS, NEVER, REGIONS, SECOND, STOP, now
+from .world import CROWDED, FEEDERS, MINE, MY_FEEDERS, NEVER, REGIONS, SECOND, STOP, now
 
 TABLES = "measured faults failovers outages orders statuses claims twice leaps roster units troubles steps"
 TABLES += " dispatches limits upsets batching"
 NEWCOMERS, TWINS = range(100_000, 100_030), 8
 
 
-def units(sizes: list[int]) -> list[tuple[int, str]]:
+def units(sizes: list[int], crowd: bool) -> list[tuple[int, str]]:
     """Each unit's device id and kind. Twins have the ids of devices on large feeders."""
     own = [sum(sizes[:feeder]) + n for feeder in MY_FEEDERS for n in range(sizes[feeder])]
     twins = [(sum(sizes[: MY_FEEDERS[-1 - n % 6]]) + 10 + n, "twin") for n in range(TWINS)]
-    return [(device, "own") for device in own] + [(device, "new") for device in NEWCOMERS] + twins
+    witnesses = [(sum(sizes[:CROWDED]) + n, "witness") for n in range(sizes[CROWDED] * crowd)]
+    return [(device, "own") for device in own] + [(device, "new") for device in NEWCOMERS] + twins + witnesses
 
 
 class Observer:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.c, self.shared, self.rng = cluster, cluster.shared, random.Random(seed)
         self.record: dict[str, list[Any]] = {name: [] for name in TABLES.split()}
-        self.units, self.touched = units(cluster.sizes), set[int]()
+        self.units, self.touched = units(cluster.sizes, cluster.setup.crowd), set[int]()
         self.feeder = {sum(cluster.sizes[:f]) + n: f for f in range(FEEDERS) for n in range(cluster.sizes[f])}
         self.record["roster"] = [[device, feeder, 0, NEVER, "stays"] for device, feeder in self.feeder.items()]
         self.stretches = [[self.shared.ms() // 1000 * 1000, NEVER]]  # The cluster time that the run has lived through.
@@ -102,18 +103,20 @@ class Observer:
         return status
 
     def leases(self) -> list[tuple[int, int, str]]:
-        """Each of my regions with its epoch and holder."""
+        """Each region that has devices of mine, with its epoch and holder."""
         status = self.c.await_status(
             "every lease is held", lambda s: all(r["controller"] is not None for r in s["regions"])
         )
-        return [(r["id"], r["epoch"], f"controller:{r['controller']}") for r in status["regions"] if r["id"] in MINE]
+        regions = [r for r in status["regions"] if r["id"] in MINE or self.c.setup.crowd]
+        return [(r["id"], r["epoch"], f"controller:{r['controller']}") for r in regions]
 
     def leader(self) -> str:
         status = self.c.await_status("a leader", lambda s: any(n["leader"] and n["state"] == "up" for n in s["nodes"]))
         return next(f"coordinator:{n['id']}" for n in status["nodes"] if n["leader"] and n["state"] == "up")
 
     def holder(self) -> str:
-        return self.rng.choice(self.leases())[2]
+        leases = self.leases()
+        return (leases[CROWDED] if self.c.setup.crowd else self.rng.choice(leases))[2]
 
     def pair(self, feeder: int | None = None) -> tuple[int, str, str]:
         """A large feeder of mine, its owner and its copy."""
@@ -137,7 +140,7 @@ class Observer:
                 n,
                 device,
                 self.feeder.get(device, 0) % REGIONS,
-                kind == "own" and n not in self.touched and device not in doubled,
+                kind in ("own", "witness") and n not in self.touched and device not in doubled,
                 device in doubled,
             )
             for n, (device, kind) in enumerate(self.units)

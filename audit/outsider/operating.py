@@ -12,7 +12,7 @@ from typing import Any
 from .cluster import Stuck
 from .hands import Hands
 from .network import AGGREGATORS
-from .world import MINE, MY_FEEDERS, NEVER, OFF, ON, SECOND, now
+from .world import MINE, MUTE, MY_FEEDERS, NEVER, OFF, ON, SECOND, now
 
 ORDERS: dict[
     str, tuple[str, str, tuple[int, ...], int | None]
@@ -134,4 +134,4 @@ class Operator(Hands):
 
     def power_up(self) -> None:
         for n, (_, kind) in enumerate(self.units):
-            self.shared.switches[n] = ON if kind == "own" else OFF
+            self.shared.switches[n] = {"own": ON, "witness": MUTE}.get(kind, OFF)

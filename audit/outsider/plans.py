@@ -44,6 +44,7 @@ from .faults.power import (
 )
 from .faults.restores import replace_coordinator, restore
 from .faults.upkeep import batching, replace_keys, roll
+from .faults.voters import rested
 from .network import ROLES
 from .operating import Operator
 from .world import OFFLINE, ON, SECOND, Setup, now
@@ -249,6 +250,15 @@ def batched_limits(o: Operator) -> None:
         o.play(calm, limits_through_faults, dispatch_against_limits)
 
 
+def resting(o: Operator) -> None:
+    """Each fault strikes while most voters of the simulator's region rest."""
+    faults = [calm] * 4 + [given(fault, role=role) for role in ("controller", "relay") for fault in (kill, pause)]
+    faults += [given(isolate, role=role, way=way) for role in ("controller", "relay") for way in ("both", "in")]
+    faults += [given(cut_from, role="relay", others="devices"), storm, given(cut_site, devices=False)]
+    for fault in *faults, given(lose_site, disk="same"), blackout, lose_site_for_good, calm:
+        o.play(rested, fault)
+
+
 def mixed(o: Operator) -> None:
     o.play(calm)
     with o.meanwhile(churn(o), 8), o.meanwhile(o.set_limit, 3):
@@ -304,6 +314,7 @@ PLANS = {
         keys,
         batches,
         batched_limits,
+        resting,
         mixed,
         long,
     )
@@ -318,5 +329,6 @@ SETUPS = {
     "retention": Setup(retention="".join(f"{what}_age_s = 3600\n" for what in AGES)),
     "batches": Setup(steady=True),
     "batched-limits": Setup(appliances=True),
+    "resting": Setup(crowd=True),
     "archive": Setup(archive=True),
 }

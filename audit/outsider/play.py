@@ -25,11 +25,11 @@ UNITS_A_PROCESS = 300
 def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> None:
     """Leaves the record in `folder`."""
     setup = SETUPS.get(plan, Setup())
-    sizes, grid = feeder_sizes(args.seed, args.devices, args.background), Grid(args.seed, setup.appliances)
-    shared = Shared(len(units(sizes)))
+    sizes, grid = feeder_sizes(args.seed, args.devices, args.background, setup.crowd), Grid(args.seed, setup)
+    shared = Shared(len(units(sizes, setup.crowd)))
     shared.leap_s.value = -BEHIND_S * setup.archive
     cluster = Cluster(binary, folder, sizes, shared, setup)
-    operator, fork = Operator(cluster, args.seed), multiprocessing.get_context("fork")
+    operator, fork = Operator(cluster, args.seed, grid), multiprocessing.get_context("fork")
     ids = sorted({device for device, _ in operator.units})
     flashed = {keys["id"]: keys for keys in map(json.loads, cluster.cli("device-keys", *map(str, ids)).splitlines())}
     for device, flash in flashed.items():

@@ -532,6 +532,7 @@ class Unit:
                 self.tickets, self.renounced = [], t
             self.pair, self.hold_until = (c.epoch, c.seq), t + hold - hold // 499
             self.quota, self.estimate, self.last_command, later = c.quota, c.estimate, data, fast(age) + 2 - at
+            self.shared.quotas[c.region] = c.quota
             self.taught = [anchor[0] for anchor in c.anchors[:3]]
             kept = self.taught + [self.boots[relay] for relay in self.relays if relay in self.boots]
             self.bounds = bounds = {clock: bounds[clock] for clock in kept if clock in bounds}

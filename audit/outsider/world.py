@@ -18,6 +18,8 @@ RUN, STORM, DRAIN, STOP = range(4)  # The whole fleet's modes.
 # and UNHEARD reaches its relays but no gateway.
 OFF, ON, OFFLINE, MUTE, DEAF, UNHEARD = range(6)
 CALM = 2  # With appliances, this region's frequency never steps, and its devices are slow.
+# The simulator's region, and its first feeder. In a crowd that has my witnesses, which obey and take no samples.
+CROWDED, CROWD, WITNESSES = 3, 24_000, 30
 
 
 class Setup(NamedTuple):
@@ -25,6 +27,7 @@ class Setup(NamedTuple):
 
     appliances: bool = False  # Devices draw what they are told, and the frequency steps only every 7 s.
     steady: bool = False  # Power and state change only now and then, so that readings can wait for a live batch.
+    crowd: bool = False  # The simulator's region is so large that voters rest, and its frequency steps as mine do.
     archive: bool = False
     retention: str = ""  # The keys of that table in the cluster file.
 
@@ -47,6 +50,7 @@ class Shared:
         self.answered = RawArray(ctypes.c_int64, units)  # When each last opened a server's frame.
         self.stuck = RawArray(ctypes.c_bool, FEEDERS)  # Whether a feeder's meters show 50 Hz, whatever is true.
         self.epochs = RawArray(ctypes.c_uint64, REGIONS)  # The highest that a device has applied.
+        self.quotas = RawArray(ctypes.c_uint8, REGIONS)  # Of the latest command. Under 16, some voters rest.
         self.applied = RawArray(ctypes.c_uint64, REGIONS)  # Rises with each applied command.
 
     def ms(self) -> int:
@@ -60,31 +64,43 @@ def law(mhz: int) -> int:
     return round(size * (-1000 if mhz > 0 else 1000))
 
 
-def feeder_sizes(seed: int, devices: int, background: int) -> list[int]:
+def feeder_sizes(seed: int, devices: int, background: int, crowd: bool) -> list[int]:
     """Some tiny feeders, some that can be exactly 90% covered, and some large."""
     rng, sizes = random.Random(seed), [max(1, background // 5)] * FEEDERS
     for region, small in zip(MINE, ((1, 10, 9), (2, 10, 11), (3, 20, 30)), strict=True):
         rest = devices // len(MINE) - sum(small)
         share = round(rest * rng.uniform(0.3, 0.7))
         sizes[region::REGIONS] = *small, share, rest - share
+    if crowd:
+        sizes[CROWDED::REGIONS] = WITNESSES, *(CROWD * tenths // 10 for tenths in (1, 2, 3, 4))
     return sizes
 
 
 class Grid:
-    """Each region's true frequency. It steps every 0.9 to 1.5 s, or if `slow` every 7 s, whatever else goes on."""
+    """Each region's true frequency. It steps every 0.9 to 1.5 s, or for appliances every 7 s, whatever else goes on.
 
-    def __init__(self, seed: int, slow: bool) -> None:
+    A crowd's steps are rarer, so that its voters rest before each. Every second one is too small to wake them.
+    """
+
+    def __init__(self, seed: int, setup: Setup) -> None:
         rng, start = random.Random(seed), now()
         self.times: list[list[int]] = [[start] for _ in MINE]
         self.levels: list[list[int]] = [[0] for _ in MINE]
         for region, times, levels in zip(MINE, self.times, self.levels, strict=True):
             for n in range(3000):
-                if slow:
+                if setup.appliances:
                     times.append(times[-1] + (10**6 if region == CALM else 7) * SECOND)
                     levels.append((-160, 110, 0)[n % 3])
                 else:
                     times.append(times[-1] + rng.randrange(900_000, 1_500_000))
                     levels.append(rng.choice([mhz for mhz in LEVELS_MHZ if mhz != levels[-1]]))
+        if setup.crowd:
+            self.times.append(times := [start])
+            self.levels.append(levels := [0])
+            for n in range(200):
+                times.append(times[-1] + rng.randrange(2000, 3000) * MS)
+                far = [mhz for mhz in LEVELS_MHZ if mhz and abs(mhz - levels[-1]) > 20]
+                levels.append(levels[-1] + rng.choice((-15, 15)) if n % 2 else rng.choice(far))
 
     def mhz(self, region: int, t: int) -> int:
         return 50_000 + self.levels[region][bisect.bisect(self.times[region], t) - 1]

@@ -18,6 +18,7 @@ RUNNING = [
     fact("rolls", "A rolling restart refuses no order"),
     fact("keys", "`status` counts the devices with new keys truly, old keys end, and an absent device catches up"),
     fact("batches", "Devices send live batches while their region allows that, and only then"),
+    fact("rests", "In a large region that is healthy again, most voters go back to rest"),
     fact("tokens", "A revoked token works on no aggregator"),
     Promise(
         "time",
