@@ -10,10 +10,10 @@ ROLES = {"coordinator": 3, "gateway": 5, "relay": 3, "controller": 3, "aggregato
 NODES = [f"{role}:{n}" for role, count in ROLES.items() for n in range(count)]
 SPARES = ["coordinator:3", "coordinator:4"]  # Machines on which a plan may add a node.
 AGGREGATORS = [node for node in NODES if node.startswith("aggregator")]
-IP = {node: f"10.77.0.{n + 1}" for n, node in enumerate(NODES + SPARES)} | {
-    "devices": "10.77.0.200",
-    "archive": "10.77.0.201",
-    "operator": "10.77.0.254",
+IP = {node: f"10.42.0.{n + 1}" for n, node in enumerate(NODES + SPARES)} | {
+    "devices": "10.42.0.200",
+    "archive": "10.42.0.201",
+    "operator": "10.42.0.254",
 }
 PEER_PORT, PUBLIC_PORT = 7000, 7100
 
@@ -76,4 +76,4 @@ class Network:
             shell(f"ip link delete n{n}")
             holder.kill()
             holder.wait()
-        shell("ip address flush dev lo to 10.77.0.0/24")
+        shell("ip address flush dev lo to 10.42.0.0/24")
