@@ -324,7 +324,8 @@ impl Task {
                 }
                 Err(wait) => wait,
                 Ok(bar) if bar.is_blank => {
-                    &"no cluster exists; to form one, start a founder once with --form"
+                    &"no cluster exists; to form a new one, restart this coordinator with an empty file \
+                      `form-cluster` in its data folder, or once with --form"
                 }
                 Ok(bar) if own.last_log < bar.last_log => {
                     &"this log lacks entries, and no leader has sent them"
