@@ -16,7 +16,7 @@ stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 mkdir "$stage/$name"
 strip --strip-debug -o "$stage/$name/nordlicht" "$binary"
-git ls-files -z ':(glob)*.md' 'LICENSE-*' docs drills deploy ':!deploy/release.sh' |
+git ls-files -z ':(glob)*.md' ':(glob)crates/*/README.md' 'LICENSE-*' docs drills deploy ':!deploy/release.sh' |
     xargs -0 cp --parents -t "$stage/$name"
 
 tar -C "$stage" --sort=name --owner=0 --group=0 --numeric-owner \

@@ -67,7 +67,16 @@ Only two of nine can be steered safely, and the one real 704 is not among them, 
 
 ## Cost
 
-[The manual](../docs/integrate/agent.md#what-it-costs) has the figures. The aim of 20 MB was met in one run of three: 20.3, 20.5 and 18.6 MB. Of those, 11 to 15 MB are mapped pages of the one binary that has
+`audit/agent/run target/release/nordlicht --measure` runs one agent with six appliances on loopback. These are three runs on four cores of an AMD EPYC, built with 16 codegen units.
+
+| What | Figure |
+|---|---|
+| Peak resident memory | 12.7 MB in two runs, of which 1.8 MB are its own. The rest are pages of the program's file, which the kernel can drop. Those have been up to 15 MB |
+| Processor | 1.4 to 1.6% of a core |
+| From a command to the first Modbus request, in two runs | 0.5 ms at the median, and 21 ms at most |
+| From a command to the write that enables the setpoint | 7 to 8 ms at the median, and 23 ms at most. That includes two answers of the Python inverter |
+
+At first the aim of 20 MB was met in one run of three: 20.3, 20.5 and 18.6 MB. Of those, 11 to 15 MB are mapped pages of the one binary that has
 every role. The lowest came after the file was dropped from the page cache.
 
 The agent turned huge pages off, but the allocator had taken two before `main`. Without them its own memory is 1.8 MB, where it was 5 to 7, and the peak was 12.7 MB in two runs. Those were of the same source, started with

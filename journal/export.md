@@ -7,7 +7,7 @@ servers have no CPU to spare for it, and a short file that looks whole is the wo
 
 ## Choices
 
-These were reasoned; only the result was measured (`docs/integrate/export.md`).
+These were reasoned; only the result was measured, [below](#speed).
 
 - **The client decodes.** A block is 3 bytes a reading and a CSV line is 97, so the servers only pass blocks on.
   Decoding and making Parquet cost about 210 ns of CPU a reading, nearly the servers' whole budget for saving it.
@@ -24,3 +24,15 @@ These were reasoned; only the result was measured (`docs/integrate/export.md`).
   The coarser windows tell the two apart: one is stale unless all its parts once existed. The first version demanded final ones. A real
   cluster whose retention had struck showed that to be wrong: windows that pass the horizon while it is off never become final.
   Gaps in the command log stay a warning, since every start and every crash of a holder leaves one.
+
+## Speed
+
+Gateways send their blocks unchanged, and the export decodes them on up to 8 threads, in about 300 MB of memory.
+Measured with `nordlicht export readings --from -55s --to -5s` beside `nordlicht up --devices 200000`, all on 12 cores
+of a busy 2.6 GHz Xeon VM:
+
+| Output | Million readings a second | Bytes a reading |
+|---|---|---|
+| Parquet, three runs | 15 to 18 | 4.1 |
+| Parquet, held to 2 of the cores | 7 | 4.1 |
+| CSV (20 s of readings) | 7 | 97 |

@@ -44,3 +44,15 @@ The overshoot is the chargers and heat pumps arriving after the batteries have m
 - An aggregator that had just started recorded "no command in force" for windows whose commands it had not heard, and then had
   no cause to fetch the other's. It now records nothing for its first second.
 - A dead gateway halved a region's known headroom for about 3 s. The dispatcher passes such windows over, and delivery stayed within 1.3%.
+
+## Figures of 0.4
+
+Each is one drill of release 0.4 or earlier on one busy machine, in the dev profile. [control.md](../docs/internals/control.md#tolerances) says how closely a dispatch is met. The fleets have the five makes of meter of `drills/meters.toml`, and the truth
+is the record's `load_w`. `cargo test -p nordlicht --test api power` checks the first two on a small fleet.
+
+| What | Figure | Method |
+|---|---|---|
+| `delivered_w` against the truth, from 1 s after a step | Within 0.6% | 60,000 devices; steps to 49.9, 50.07 and 49.7 Hz |
+| What full activation gives of `reserve_up_w` | 82% after 1 s, 91% after 5 s, 98% after 28 s | The same |
+| From holding back a region's commands to `NOT FOLLOWING` | 3.3 s, for 2 of which the last command holds | 30,000 devices |
+| A report on 15 minutes of 2,400 feeders, all read from disk | 2.8 s | A drill's `history`, with one device a feeder. The work doesn't depend on their number |

@@ -46,7 +46,7 @@ def await_words(o: Operator, pattern: str) -> None:
 
 
 def rotate(o: Operator, absent: int, faults: bool) -> None:
-    """The three steps of docs/operate/deployment.md. So many devices are known not to change."""
+    """The three steps of docs/operate/keys.md. So many devices are known not to change."""
     o.c.cli("rotate", "devices")
     restart_in_turn(o, "gateway", "relay")
     await_words(o, "step 1 of 3 is on every node")
