@@ -207,11 +207,21 @@ impl Debt {
         }
     }
 
-    /// A former owner can't know what its successor has published. Only a gap that has closed proves that to be all.
-    pub fn on_withheld(&mut self, by_owner: bool, windows: &Range<Window>) {
-        if by_owner {
+    /// A former owner can't know what its successor has published. That is all only if no gap is open, and the
+    /// successor has nothing left to compare.
+    pub fn on_withheld(
+        &mut self,
+        (feeder, placed): (FeederId, &Placement),
+        gateway: u16,
+        windows: &Range<Window>,
+        Heard { epoch, streams, now, .. }: Heard,
+    ) {
+        let (by_owner, epochs) = (gateway == placed.owner, placed.epoch..=epoch);
+        let cleared = streams.get(&placed.owner).and_then(|owner| owner.has_cleared(feeder, now, &epochs));
+        if by_owner || cleared.is_none() {
             widen(&mut self.withheld, windows);
-        } else if let Some(gap) = &mut self.gap {
+        }
+        if let Some(gap) = self.gap.as_mut().filter(|_| !by_owner) {
             gap.until = gap.until.max(windows.end);
             gap.lack(windows);
         }

@@ -237,7 +237,7 @@ impl Feeds {
         }
         for (feeder, windows) in withheld {
             if let Some(placed) = ours(feeder) {
-                debts.entry(feeder).or_default().on_withheld(placed.owner == gateway, &windows);
+                debts.entry(feeder).or_default().on_withheld((feeder, placed), gateway, &windows, heard);
             }
         }
         has_lost
@@ -449,6 +449,22 @@ mod tests {
             bench.run_for_a_second(&[0, 1, 2]);
             assert!(!bench.is_stale(long_ago));
         }
+    }
+
+    #[test]
+    fn so_it_is_if_a_slow_disk_lets_the_former_owner_ack_it_only_after_the_move_is_over() {
+        let mut bench = Bench { has_every_map: true, ..Bench::new() };
+        bench.run_for_a_second(&[0, 1, 2]);
+        bench.feeds.follow([0].into(), &map(2, 1), bench.window());
+        (0..4).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let long_ago = START.window().plus(5);
+        bench.said[0].withheld = vec![(0, long_ago..long_ago.plus(1))];
+        let stale = [vec![0], vec![]].map(|uncompared| {
+            bench.said[1].uncompared = uncompared;
+            bench.run_for_a_second(&[1, 2, 0]);
+            bench.is_stale(long_ago)
+        });
+        assert_eq!(stale, [true, false]);
     }
 
     #[test]

@@ -1,4 +1,7 @@
 //! Windows with acked readings whose totals wait, since the copy lacks other readings of them.
+//!
+//! Only this gateway's own commit ends the wait. Another's equal marks don't prove that it will publish the window: its
+//! disk may stall, or the answer be lost.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,18 +10,17 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_wire::Window;
 
-use crate::disk::Ticket;
-
 /// Usually the next commit or the one after publishes it, as while two gateways own a feeder.
 const NAMED_AFTER: Duration = Duration::from_secs(1);
-/// A former owner that isn't the copy never learns that a window is published. It names it in so many strong beats, and the aggregators remember.
+/// A former owner never learns what its successor has published. It names a window in so many strong beats after its
+/// handover, and the aggregators remember.
 const LAST_BEATS: u8 = 10;
 
 struct Wait {
     first_ack: Mono,
     beats_left: u8,
-    /// The commit of this gateway's log that a new owner waits for before it can publish the window.
-    answered_by: Option<Ticket>,
+    /// Totals with so many readings have all that were acked.
+    readings: u32,
 }
 
 impl Wait {
@@ -39,24 +41,17 @@ impl Withheld {
         self.0.contains_key(&window)
     }
 
-    pub fn on_acked(&mut self, now: Mono, window: Window) {
-        let new = Wait { first_ack: now, beats_left: LAST_BEATS, answered_by: None };
-        self.0.entry(window).or_insert(new).answered_by = None;
+    /// The commit that is acked had so many `readings` of the window.
+    pub fn on_acked(&mut self, now: Mono, window: Window, readings: u32) {
+        let wait = self.0.entry(window).or_insert(Wait { first_ack: now, beats_left: LAST_BEATS, readings });
+        wait.readings = wait.readings.max(readings);
     }
 
-    /// A new owner's commit has all of this window. The answer to it leaves once `ticket` is on disk.
-    pub fn on_agreed(&mut self, window: Window, ticket: Ticket) {
-        if let Some(wait) = self.0.get_mut(&window) {
-            wait.answered_by.get_or_insert(ticket);
+    /// A commit with a former copy may complete after later ones, and publish less than those have acked.
+    pub fn on_published(&mut self, window: Window, readings: u32) {
+        if self.0.get(&window).is_some_and(|wait| wait.readings <= readings) {
+            self.0.remove(&window);
         }
-    }
-
-    pub fn on_answered(&mut self, committed: Ticket) {
-        self.0.retain(|_, wait| wait.answered_by.is_none_or(|ticket| ticket > committed));
-    }
-
-    pub fn on_published(&mut self, window: Window) {
-        self.0.remove(&window);
     }
 
     /// From the first to the last that the aggregators have to be told of. Call it with each strong beat.
@@ -68,5 +63,21 @@ impl Withheld {
         let mut overdue = self.0.iter().filter(|(_, wait)| wait.is_overdue(now)).map(|(window, _)| *window);
         let first = overdue.next()?;
         Some(first..overdue.next_back().unwrap_or(first).plus(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_is_named_until_all_that_was_acked_is_published() {
+        let mut withheld = Withheld::default();
+        withheld.on_acked(Mono(0), Window(7), 20);
+        let named = [10, 20].map(|readings| {
+            withheld.on_published(Window(7), readings);
+            withheld.name(Mono(0) + NAMED_AFTER, Window(0), true)
+        });
+        assert_eq!(named, [Some(Window(7)..Window(8)), None]);
     }
 }

@@ -146,7 +146,7 @@ impl Gateway {
         for &(window, totals) in
             pending.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window))
         {
-            withheld.on_published(window);
+            withheld.on_published(window, totals.readings);
             if ledger.entry(window).publish(totals) {
                 self.publisher.publish(FeederWindow { feeder, window, totals });
             }
@@ -156,10 +156,11 @@ impl Gateway {
             let is_published =
                 ledger.get(*window).is_some_and(|it| it.published_readings() >= totals.readings);
             if differs(*window) && pending.fresh.binary_search(window).is_ok() && !is_published {
-                withheld.on_acked(now, *window);
+                withheld.on_acked(now, *window, totals.readings);
             }
         }
-        if let Some(owned) = role.as_owner().filter(|owned| owned.placement.copy == peer) {
+        let is_owner = role.as_owner().is_some();
+        if let Some(owned) = role.taking_mut().filter(|owned| owned.placement.copy == peer) {
             // A window that has grown since the batch left, or may be about to, stays unsettled if it was.
             let uniting = self.log.uniting(feeder);
             for &(window, totals) in &pending.totals {
@@ -169,7 +170,8 @@ impl Gateway {
                     owned.agreement.settle(window);
                 }
             }
-            for (_, theirs) in differing {
+            // A former owner leaves the comparing to its successor, but for the windows that it has yet to publish.
+            for (_, theirs) in differing.iter().filter(|(_, it)| is_owner || withheld.contains(it.window)) {
                 owned.agreement.unsettle([theirs.window]);
                 let sent = pending.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
                 if theirs.readings >= sent.map_or(0, |index| pending.totals[index].1.readings).max(1) {

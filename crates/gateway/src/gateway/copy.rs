@@ -79,7 +79,7 @@ impl Gateway {
         (owner, boot): (u16, u64),
         batches: Vec<Batch>,
     ) -> Option<Comparison> {
-        let (floor, mut differing, mut agreed) = (self.feeders.floor(), Vec::new(), Vec::new());
+        let (floor, mut differing) = (self.feeders.floor(), Vec::new());
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
         batches.iter().for_each(|it| self.feeders.of(it.feeder).catching_up.on_batch(now, boot, it));
         for batch in batches {
@@ -92,7 +92,7 @@ impl Gateway {
             let newest_owner = unshared.on_batch(now, owner, &batch);
             let Batch { feeder, blocks, marks, complete_from, .. } = batch;
             self.save_blocks(now, owner, blocks, false)?;
-            let (Feeder { role, ledger, unshared, withheld, .. }, uniting) =
+            let (Feeder { ledger, unshared, .. }, uniting) =
                 (self.feeders.of(feeder), self.log.uniting(feeder));
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
@@ -101,15 +101,8 @@ impl Gateway {
                     if ours.readings <= theirs.readings {
                         self.fetcher.want_window(owner, feeder, theirs.window);
                     }
-                } else if newest_owner {
-                    if !uniting.contains(&ours.window) {
-                        unshared.windows.remove(&ours.window);
-                    }
-                    // The owner publishes it with this commit, also what this gateway has acked before it.
-                    // If this gateway is the owner by now, it relies only on its own commits.
-                    if withheld.contains(ours.window) && role.as_owner().is_none() {
-                        agreed.push((feeder, ours.window));
-                    }
+                } else if newest_owner && !uniting.contains(&ours.window) {
+                    unshared.windows.remove(&ours.window);
                 }
             }
             let held =
@@ -117,10 +110,6 @@ impl Gateway {
             let held = held.chain(unshared.windows.iter().copied().filter(|_| complete_from.is_none()));
             let unlisted = held.filter(|window| marks.binary_search_by_key(window, |it| it.window).is_err());
             differing.extend(unlisted.map(|window| (feeder, ledger.mark(window))));
-        }
-        // The answer waits for the blocks of every batch.
-        for (feeder, window) in agreed {
-            self.feeders.of(feeder).withheld.on_agreed(window, self.log.barrier());
         }
         refused.sort_unstable();
         Some(Comparison { boot: self.files.stamp.boot, from: floor, differing, refused, ..vouched })

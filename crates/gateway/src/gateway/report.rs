@@ -35,7 +35,6 @@ impl Gateway {
             let is_uncompared = copy_may_differ || usize::from(id) < placed && (is_on_offer || has_unshared);
             word.uncompared.extend(is_uncompared.then_some(id));
             word.parting.extend(feeder.role.handing_over_since().and(Some(id)));
-            feeder.withheld.on_answered(self.log.state.committed);
             word.withheld.extend(feeder.withheld.name(now, floor, taking.is_some()).map(|it| (id, it)));
             word.copied.extend(feeder.unshared.copied(now, id, is_uncompared));
         }
