@@ -92,11 +92,10 @@ fn stale_after_a_pairs_return(seed: u64, batched: Vec<u16>) -> u64 {
     stale_times(plan, seed, 200).unwrap().last().unwrap().saturating_sub(back)
 }
 
+/// The feeders then go home: a new owner gets a new copy while the former owner still takes readings.
 #[test]
-#[ignore = "known issue"]
-fn known_stale_outlasts_a_return() {
-    let cases = [(4, vec![0, 1]), (5, vec![]), (6, vec![0, 1])].into_par_iter();
+fn after_a_pair_returns_and_gets_its_feeders_back() {
+    let cases = [(4, vec![0, 1]), (5, vec![]), (6, vec![0, 1]), (8, vec![0, 1])].into_par_iter();
     let longest = cases.map(|(seed, batched)| stale_after_a_pairs_return(seed, batched)).max().unwrap();
-    assert!(longest < 7500 * MS, "stale for {} ms more", longest / MS);
-    assert!(longest < WITHIN, "known issue: stale for {} ms more", longest / MS);
+    assert!(longest < WITHIN, "stale for {} ms more", longest / MS);
 }

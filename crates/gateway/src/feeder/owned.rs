@@ -35,6 +35,8 @@ pub struct Owned {
     /// The blocks of the newest commits. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Vec<Block>>,
     copy_is_new: bool,
+    /// What former owners have committed here since the last batch.
+    forwarded: Vec<Block>,
     /// Frames since the last report.
     pub offered: u32,
 }
@@ -53,6 +55,7 @@ impl Owned {
             agreement: Agreement::default(),
             recent: VecDeque::new(),
             copy_is_new: false,
+            forwarded: Vec::new(),
             offered: 0,
         }
     }
@@ -61,6 +64,12 @@ impl Owned {
         self.copy_is_new |= placement.copy != self.placement.copy;
         self.placement = placement;
         self.agreement.compare_all();
+    }
+
+    /// The next batch takes a former owner's block along. If the copy had to fetch each, it would stay a round behind
+    /// throughout the handover, and the windows that both owners add to would be withheld.
+    pub fn forward(&mut self, sender: u16, block: &Block) {
+        self.forwarded.extend((sender != self.placement.copy).then(|| block.clone()));
     }
 
     pub fn is_agreed(&self) -> bool {
@@ -117,9 +126,12 @@ impl Owned {
 
     fn for_the_copy(&mut self, blocks: &[Block], floor: Window) -> Vec<Bytes> {
         // Those of a feeder that has fallen silent grow old, and a copy rejects a message with a block that it has trimmed.
-        self.recent.iter_mut().for_each(|old| old.retain(|block| block.span().windows().start >= floor));
+        for old in self.recent.iter_mut().chain([&mut self.forwarded]) {
+            old.retain(|block| block.span().windows().start >= floor);
+        }
         let first = if std::mem::take(&mut self.copy_is_new) { 0 } else { self.recent.len() };
-        self.recent.extend((!blocks.is_empty()).then(|| blocks.to_vec()));
+        let new = Vec::from_iter(self.forwarded.drain(..).chain(blocks.iter().cloned()));
+        self.recent.extend((!new.is_empty()).then_some(new));
         let sent = self.recent.range(first..).flatten().map(|block| block.bytes().clone()).collect();
         self.recent.drain(..self.recent.len().saturating_sub(RECENT_COMMITS));
         sent

@@ -140,7 +140,11 @@ impl Gateway {
                 continue;
             }
             self.pass_on(sender, feeder, windows.into_iter());
-            let Merged { new, overlaps } = self.feeders.of(feeder).ledger.merge(&block);
+            let Feeder { role, ledger, .. } = self.feeders.of(feeder);
+            let Merged { new, overlaps } = ledger.merge(&block);
+            if let Some((owned, new)) = role.as_owner().zip(new.as_ref()).filter(|_| !fetched) {
+                owned.forward(sender, new);
+            }
             new.into_iter().for_each(|new| self.log.append(new));
             if overlaps {
                 self.commit_intake(feeder, time);
