@@ -404,15 +404,20 @@ impl Recount {
         self.counts.push(count);
     }
 
-    /// Every count has its answers.
-    fn close(&mut self, now: Mono, files: &RegionFiles, counted: &mut Counted) {
+    /// Heavy counts earn the gateways a rest. That of a time without readings asks nobody, and so dates nothing.
+    fn rest(&mut self, now: Mono) {
         let readings: u64 = self.counts.iter().map(|count| count.chunk.summary().readings).sum();
-        if let Some(first) = self.counts.first() {
+        if let Some(asked) = self.counts.iter().map(|count| count.asked).max() {
             self.was_light = readings * 2 < LIGHT_READINGS;
             if !self.was_light {
-                self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
+                self.rest_until = now + now.since(asked).min(LONGEST_PATIENCE) * REST;
             }
         }
+    }
+
+    /// Every count has its answers.
+    fn close(&mut self, now: Mono, files: &RegionFiles, counted: &mut Counted) {
+        self.rest(now);
         for Count { chunk, grade, retry_after, .. } in std::mem::take(&mut self.counts) {
             if let Some(pause) = retry_after {
                 self.miss(chunk.key.number, Grade::Open);
@@ -439,16 +444,7 @@ impl Recount {
 
     /// Who must count a chunk, and how far their word can be trusted.
     fn plan(&self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Count {
-        let (windows, (covered, awaited, retry_after, asked, patience)) = (key.windows(), Default::default());
-        let mut count = Count {
-            chunk: Chunk::empty(key),
-            grade: Grade::Final,
-            covered,
-            awaited,
-            retry_after,
-            asked,
-            patience,
-        };
+        let (windows, mut count) = (key.windows(), Count::new(key));
         for (place, &feeder) in self.feeders.iter().enumerate() {
             let (is_sealed, may_differ) =
                 (catalogue.is_sealed(feeder, &windows), copies.may_differ(feeder, &windows));
@@ -495,6 +491,11 @@ impl Recount {
 }
 
 impl Count {
+    fn new(key: ChunkKey) -> Self {
+        let (covered, awaited, retry_after, asked, patience) = Default::default();
+        Self { chunk: Chunk::empty(key), grade: Grade::Final, covered, awaited, retry_after, asked, patience }
+    }
+
     /// Asks those who owe an answer, when that is due.
     fn ask(&mut self, now: Mono, out: &mut Outbox) {
         if !self.awaited.is_empty() && now.since(self.asked) >= self.patience {
@@ -514,7 +515,22 @@ impl Count {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_core::Totals;
+
     use super::*;
+
+    #[test]
+    fn an_empty_chunk_beside_a_heavy_one_does_not_lengthen_the_rest() {
+        let (mut heavy, at) = (Count::new(key(1)), |ms: u64| Mono(ms * 1000));
+        let row = Arc::make_mut(&mut heavy.chunk.rows[0].1);
+        row.widen(1);
+        row.revise(0, Totals { readings: LIGHT_READINGS as u32, ..Totals::default() });
+        heavy.awaited.insert(0, query::Recount::default());
+        let mut recount = Recount { counts: vec![Count::new(key(2)), heavy], ..Recount::default() };
+        recount.counts.iter_mut().for_each(|count| count.ask(at(60_000), &mut Outbox::default()));
+        recount.rest(at(60_100));
+        assert_eq!(recount.rest_until, at(60_300));
+    }
 
     #[test]
     fn a_missing_chunk_had_no_readings_only_if_a_final_sum_leaves_none_for_it() {
