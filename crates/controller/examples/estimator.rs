@@ -80,9 +80,11 @@ fn false_activations(name: &str, change: impl Fn(World) -> World + Sync) {
     let is_moved = |seed, devices| {
         change(World::new(seed, devices)).run(3200, |_| 10.0).iter().flatten().any(|mhz| mhz.abs() > 20)
     };
-    row(&format!("false: {name}"), is_moved, |runs| {
-        runs.into_iter().filter(|moved| *moved).count().to_string()
-    });
+    row(&format!("false: {name}"), is_moved, count);
+}
+
+fn count(runs: Vec<bool>) -> String {
+    runs.into_iter().filter(|moved| *moved).count().to_string()
 }
 
 fn main() {
@@ -238,6 +240,18 @@ fn main() {
             lets_rest: false,
             ..world
         });
+    }
+    for who in [Who::Scattered, Who::Early, Who::EarlyAndShy] {
+        for share in [0.25, 0.35, 0.45] {
+            let is_moved = |seed: u64, devices| {
+                let bad = bad(share, who, -300, false).map(|bad| Bad { from_ms: 1020, ..bad });
+                let world =
+                    World { bad, standby: Some((990, 1060 + seed % 100)), ..World::new(seed, devices) };
+                let estimates = world.run(1600, |ms| if ms < 1000.0 { 100.0 } else { 0.0 });
+                estimates.iter().flatten().any(|mhz| *mhz < -20)
+            };
+            row(&format!("false: {share} {who:?}, on a standby that missed a step"), is_moved, count);
+        }
     }
     header("ms behind a moving frequency, median / p99");
     for (kind, meters) in METERS {

@@ -571,3 +571,69 @@ fn liars_gain_nothing_from_the_others_rest() {
         assert_unmoved(World { bad: lying(0.49, Who::Scattered, -300), restarts_ms: Some(1000), ..world });
     }
 }
+
+/// The frequency steps at 1 s. Returns the last time until 2 s at which the estimate is missing or wrong.
+fn last_wrong_ms(world: World, [from_mhz, to_mhz]: [i32; 2]) -> Option<usize> {
+    let estimates = world.run(2000, |ms| if ms < 1000.0 { from_mhz } else { to_mhz }.into());
+    estimates.iter().rposition(|mhz| mhz.is_none_or(|mhz| mhz.abs_diff(to_mhz) > 10))
+}
+
+#[test]
+fn a_standby_follows_a_step_that_the_resting_members_were_told_of() {
+    let steps = [[-145, -60], [0, -250], [100, -100], [0, 40]];
+    let wrong = Vec::from_iter((0..12).zip(steps.into_iter().cycle()).map(|(seed, step)| {
+        // It misses more and more of the step's votes, and the prelude moves the step among its updates.
+        let world = World {
+            standby: Some((1000, 1000 + 10 * seed)),
+            prelude_ms: 2400 + 5 * seed,
+            ..World::new(seed, 24_000)
+        };
+        last_wrong_ms(world, step)
+    }));
+    assert!(wrong.iter().all(|ms| *ms < Some(1200)), "{wrong:?}");
+}
+
+#[test]
+fn a_controller_finds_a_level_that_the_resting_members_are_silent_about() {
+    let world = World::new(1, 24_000);
+    let cut_off = World { standby: Some((990, 1100)), ..world };
+    let cases = [
+        (cut_off, 1200),
+        (World { relays: 3, dead_relays: (1080, 1), ..cut_off }, 1200),
+        (World { bad: stuck(0.08, Who::Scattered, -145), ..cut_off }, 1200),
+        (World { bad: stuck(0.25, Who::Scattered, -145), ..cut_off }, 1260),
+        // These two start from nothing, and listen for a window first.
+        (World { standby: Some((700, 1100)), ..world }, 1400),
+        (World { standby: Some((0, 1100)), ..world }, 1400),
+    ];
+    let wrong = cases.map(|(world, limit_ms)| (last_wrong_ms(world, [-145, -60]), limit_ms));
+    assert!(wrong.iter().all(|(ms, limit_ms)| *ms < Some(*limit_ms)), "{wrong:?}");
+}
+
+#[test]
+fn the_first_estimate_among_resting_members_is_right() {
+    for seed in 0..6 {
+        let world = World { standby: Some((0, 300 + 35 * seed)), ..World::new(seed, 24_000) };
+        let estimates = World { dead_relays: (400, seed as u16 % 2), ..world }.run(1500, |_| -103.0);
+        assert!(estimates[1499].is_some());
+        assert_eq!(estimates.iter().flatten().find(|mhz| mhz.abs_diff(-103) > 10), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_holder_whose_commands_are_lost_follows_a_step_back_to_what_the_members_were_told() {
+    let world = World { unheeded_ms: 500, ..World::new(1, 24_000) };
+    let estimates = world.run(1100, |ms| if (600.0..1000.0).contains(&ms) { -250.0 } else { 0.0 });
+    assert!(estimates[999].is_some_and(|mhz| mhz < -240));
+    assert!(estimates[1050].is_some_and(|mhz| mhz.abs() <= 10), "{:?}", estimates[1050]);
+}
+
+#[test]
+fn liars_gain_nothing_from_a_standby_that_has_missed_a_step() {
+    for seed in 0..8 {
+        let bad = lying(0.45, Who::EarlyAndShy, -300).map(|it| Bad { from_ms: 1020, ..it });
+        let world = World { bad, standby: Some((990, 1060 + 8 * seed)), ..World::new(seed, 12_000) };
+        let estimates = world.run(1800, |ms| if ms < 1000.0 { 100.0 } else { 0.0 });
+        assert_eq!(estimates.iter().flatten().find(|mhz| **mhz < -20), None, "{world:?}");
+    }
+}

@@ -27,7 +27,8 @@ use self::schedule::{Among, Schedule, Voters};
 const NOMINAL_MHZ: u16 = 50_000;
 /// A vote further from the estimate disagrees with it.
 const NEAR_MHZ: u16 = 20;
-/// A larger change breaks the silence of most resting members, so the worse odds of a smaller sample are not taken for it.
+/// A larger change breaks the silence of most resting members, unless they have been told of it. Only then must the
+/// others prove it, and they need twice the votes, so that liars get no second chance.
 const LOUD_MHZ: u16 = 30;
 const WINDOW_US: u64 = WINDOW_MS * 1000;
 /// A member is heard while its latest sample is no older. No command rests on an older one.
@@ -278,10 +279,15 @@ impl Estimator {
             for direction in [Direction::Down, Direction::Up] {
                 let oldest_us =
                     self.opposed_us(direction) + if voters != Voters::Latest { STALL_US } else { 0 };
-                if let Some((mhz, since_us)) =
-                    self.poll.verdict(self.members.estimate_mhz, direction, oldest_us)
-                    && (among == Among::Everyone || mhz.abs_diff(self.members.estimate_mhz) <= LOUD_MHZ)
-                    && (may_jump || mhz.abs_diff(self.members.estimate_mhz) <= NEAR_MHZ)
+                let from_mhz = self.members.estimate_mhz;
+                let mut verdict = self.poll.verdict(from_mhz, direction, oldest_us);
+                if among == Among::Bound && verdict.is_some_and(|(mhz, _)| mhz.abs_diff(from_mhz) > LOUD_MHZ)
+                {
+                    self.poll.raise_bar();
+                    verdict = self.poll.verdict(from_mhz, direction, oldest_us);
+                }
+                if let Some((mhz, since_us)) = verdict
+                    && (may_jump || mhz.abs_diff(from_mhz) <= NEAR_MHZ)
                 {
                     self.move_to(mhz, direction, since_us, now_us);
                 }
@@ -399,7 +405,9 @@ impl Estimator {
         vote: impl Fn(&Member) -> u16,
     ) {
         let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
-        let rows = self.members.sample(listed_us);
+        // A resting member's last turn is mostly too long ago, and would count against any move.
+        let is_asked = |row: &&Member| !self.members.rest || row.rank < RESTING_QUOTA;
+        let rows = self.members.sample(listed_us).filter(is_asked);
         let listed = rows.clone().count();
         let unlisted = if self.members.rest { self.census.meters } else { 0.0 };
         self.poll.start((listed as f32 / self.panel.share(self.ranks())).max(unlisted));

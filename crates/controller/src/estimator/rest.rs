@@ -1,5 +1,8 @@
 //! While a large region is healthy, most of its members rest: they vote only in their turn, or if they disagree with the
-//! estimate. A missing vote counts against a move just as one for the estimate does, so the rule needs no more.
+//! estimate in their last command.
+//!
+//! **Invariant:** silence may delay a move, but never prevents or helps one. No controller knows what a silent member was
+//! last told, least of all a standby or one that has just started. So the bound votes alone can prove any move.
 //!
 //! **Invariant:** nothing is judged by the resting members that happen to be heard, since liars always are. Either all
 //! members count, the silent ones against, or only those that were [`is_bound`] to vote, who are a fair sample.
@@ -7,7 +10,7 @@
 use nordlicht_core::panel::RESTING_QUOTA;
 use nordlicht_wire::{Seat, Vote, Window};
 
-use super::{HEARD_US, WINDOW_US};
+use super::{HEARD_US, NEAR_MHZ, WINDOW_US};
 
 /// Within this time every member that runs is heard.
 pub const ROUND_US: u64 = Vote::TURNS * WINDOW_US + HEARD_US;
@@ -67,20 +70,26 @@ pub struct Sample {
     /// Of the free ones: those that are silent or agree, and those that are known to have no say.
     still: f32,
     abstaining: f32,
+    /// The last value for which a free one broke its silence.
+    spoken_mhz: Option<u16>,
 }
 
 impl Sample {
-    /// `agrees` is `None` without a vote.
     #[inline]
-    pub fn add(&mut self, is_bound: bool, agrees: Option<bool>) {
+    pub fn add(&mut self, is_bound: bool, vote: Option<u16>, estimate_mhz: u16) {
+        let is_near = |mhz: u16| vote.map(|vote| vote.abs_diff(mhz) <= NEAR_MHZ);
+        let agrees = is_near(estimate_mhz);
         if is_bound {
+            // The silent ones may have been told any value, except one for which their like speak up.
+            let is_loud = agrees == Some(false) && self.spoken_mhz.and_then(is_near) == Some(true);
             self.bound += 1.0;
-            self.agreeing += f32::from(agrees == Some(true));
+            self.agreeing += f32::from(vote.is_some() && !is_loud);
             self.lacking += f32::from(agrees.is_none());
         } else {
             self.free += 1.0;
             self.silent += f32::from(agrees.is_none());
             self.still += f32::from(agrees != Some(false));
+            self.spoken_mhz = vote.or(self.spoken_mhz);
         }
     }
 

@@ -21,6 +21,8 @@ pub struct VoteSpan {
     votes: usize,
     /// The lead that they need.
     bar: f32,
+    /// The part of that which is for chance.
+    margin: f32,
     since_us: u64,
 }
 
@@ -89,8 +91,14 @@ impl Poll {
                 + presumed
                 + stalled
                 + (CROWDING * (due - fair)).max(fair - due),
+            margin,
             since_us,
         });
+    }
+
+    /// Makes every span need as many votes again, which squares the odds against a proof by chance.
+    pub fn raise_bar(&mut self) {
+        self.spans.iter_mut().for_each(|span| span.bar += span.margin * (std::f32::consts::SQRT_2 - 1.0));
     }
 
     /// The shortest span that proves the frequency to have reached `mhz`, if it starts at `oldest_us` or later.

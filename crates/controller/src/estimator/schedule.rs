@@ -10,7 +10,7 @@ use super::members::{Feeder, Members};
 use super::record::Suspects;
 use super::rest::Sample;
 use super::rule::Poll;
-use super::{HEARD_US, NEAR_MHZ, STALL_US, WINDOW_US};
+use super::{HEARD_US, STALL_US, WINDOW_US};
 
 /// A vote is missing once it is this much later than usual.
 const LATE_US: u64 = 1000;
@@ -194,7 +194,7 @@ impl Schedule {
                     sample.add_abstaining(is_bound);
                 } else if is_reported {
                     let vote = has_voted.then_some(member.mhz);
-                    sample.add(is_bound, vote.map(|mhz| mhz.abs_diff(members.estimate_mhz) <= NEAR_MHZ));
+                    sample.add(is_bound, vote, members.estimate_mhz);
                     if has_voted || is_awaited() {
                         poll.add(vote);
                     }

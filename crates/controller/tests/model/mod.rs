@@ -22,6 +22,8 @@ const TICKS_PER_MS: u64 = 4;
 const AHEAD_MS: u64 = 50;
 /// From a new estimate until its command is on a meter's link.
 const COMMAND_MS: f64 = 15.0;
+/// Between a standby's updates.
+const STANDBY_MS: u64 = 60;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Who {
@@ -102,6 +104,11 @@ pub struct World {
     /// All has been well for this long before time 0. After 2 s, the members of a large region rest.
     pub prelude_ms: u64,
     pub lets_rest: bool,
+    /// From this time on, no command reaches a meter.
+    pub unheeded_ms: u64,
+    /// If set, the results are those of a standby, whose estimate no meter is told. It hears nothing from the first
+    /// time until the second.
+    pub standby: Option<(u64, u64)>,
 }
 
 impl World {
@@ -130,6 +137,8 @@ impl World {
             starts_ms: 0,
             restarts_ms: None,
             lets_rest: true,
+            unheeded_ms: u64::MAX,
+            standby: None,
             prelude_ms: if devices > MEMBERS { 2400 } else { 0 },
         }
     }
@@ -152,6 +161,8 @@ impl World {
             deaf_relay_ms: later(self.deaf_relay_ms),
             stall: (later(self.stall.0), self.stall.1),
             starts_ms: later(self.starts_ms),
+            unheeded_ms: later(self.unheeded_ms),
+            standby: self.standby.map(|(from_ms, until_ms)| (later(from_ms), later(until_ms))),
             ..*self
         };
         let truth =
@@ -169,6 +180,7 @@ impl World {
         sizes.extend((0..self.dark_feeders).map(|dark| (5000 + dark, self.devices / self.feeders)));
         let feeders = Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id))));
         servers.estimator.configure(&feeders);
+        servers.standby.configure(&feeders);
         // What was last commanded, in each millisecond.
         let mut summonses = vec![Summons::NONE];
         let each_ms = |ms| {
@@ -185,7 +197,7 @@ impl World {
             let mut votes = 0;
             // Only now is it known which command each meter held at its sample.
             let estimate = servers.run(ms, |Drawn { vote, place, summoned_ms, .. }| {
-                let summons = summonses[summoned_ms.min(ms) as usize];
+                let summons = summonses[summoned_ms.min(ms).min(self.unheeded_ms) as usize];
                 let summons = if self.invites { Summons { quota: u8::MAX, ..summons } } else { summons };
                 summons.calls_for(vote.rank, vote.seat, vote.window, vote.frequency_mhz).then(|| {
                     let last_mhz = &mut devices[usize::from(phase_ms(vote.seat))][place].last_mhz;
@@ -198,7 +210,7 @@ impl World {
             let quota = servers.estimator.quota().max(if self.lets_rest { 0 } else { Summons::NONE.quota });
             summonses
                 .push(estimate.map_or(last, |mhz| Summons { quota, estimate_mhz: (50_000 + mhz) as u16 }));
-            (estimate, votes)
+            (if self.standby.is_some() { deviation(&servers.standby, ms) } else { estimate }, votes)
         };
         (0..duration_ms).map(each_ms).collect()
     }
@@ -412,6 +424,7 @@ struct Servers {
     digests: BTreeMap<u64, Vec<(u16, Digest)>>,
     relays: Vec<Digester>,
     estimator: Estimator,
+    standby: Estimator,
 }
 
 impl Servers {
@@ -425,6 +438,7 @@ impl Servers {
             digests: BTreeMap::new(),
             relays,
             estimator: Estimator::default(),
+            standby: Estimator::default(),
         }
     }
 
@@ -452,15 +466,27 @@ impl Servers {
             // A controller wakes for each digest, and otherwise every 5 ms.
             let digests =
                 self.digests.remove(&tick).filter(|_| ms >= self.world.starts_ms).unwrap_or_default();
-            for (relay, digest) in &digests {
-                digest.votes().for_each(|vote| self.estimator.on_vote(time, &vote));
-                self.estimator.on_report(*relay, digest.reported);
-            }
+            let hear = |estimator: &mut Estimator| {
+                for (relay, digest) in &digests {
+                    digest.votes().for_each(|vote| estimator.on_vote(time, &vote));
+                    estimator.on_report(*relay, digest.reported);
+                }
+            };
+            hear(&mut self.estimator);
             if !digests.is_empty() || tick % (5 * TICKS_PER_MS) == 0 {
                 self.estimator.update(time);
             }
+            if self.world.standby.is_some_and(|(from_ms, until_ms)| !(from_ms..until_ms).contains(&ms)) {
+                hear(&mut self.standby);
+                if tick % (STANDBY_MS * TICKS_PER_MS) == 0 {
+                    self.standby.update(time);
+                }
+            }
         }
-        let frequency = self.estimator.frequency_mhz(ClusterTime((START_MS + ms) * 1000));
-        frequency.map(|frequency| i32::from(frequency) - 50_000)
+        deviation(&self.estimator, ms)
     }
+}
+
+fn deviation(estimator: &Estimator, ms: u64) -> Option<i32> {
+    estimator.frequency_mhz(ClusterTime((START_MS + ms) * 1000)).map(|mhz| i32::from(mhz) - 50_000)
 }
