@@ -24,7 +24,7 @@ Each row is a version that the model refuted. In its first run nothing rested, a
 | Fault | Showed | Remedy |
 |---|---|---|
 | Silence passed for an outage, which starts the poll of the quicker half | 45% of early liars moved a region | Only those bound to vote show an outage, and they say how many of the silent still run |
-| The poll of the bound members was a second chance for liars | With the next, 49.9% on mixed links won 1 run in 20 | It moves the estimate by at most 30 mHz |
+| The poll of the bound members was a second chance for liars | With the next, 49.9% on mixed links won 1 run in 20 | A move of over 30 mHz needs twice the votes. At first it was forbidden, which [left standbys at an old frequency](bugs/standby-keeps-old-frequency.md) |
 | A silent member had a millisecond's grace, in which it would have been heard | 49% of early liars won 6 runs in 200, and none before | Silence counts at once. **That costs a step up to 0.8 ms** |
 | A crowd of liars filled a chance gap among the others | A lie of 25 mHz by 45% won 15 runs in 200, and 4 without any rest | A vote too many counts 1.25 against. Now 3, and none without rest |
 | Meters that freeze while they rest are not seen to | With 45% just frozen, 41 ms in place of 21 | The share that has frozen among the others is presumed of them: 24 ms |
