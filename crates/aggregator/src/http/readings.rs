@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::response::Response;
-use futures_util::future::try_join_all;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{BlockPage, Reading, ReadingPage, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS};
@@ -30,8 +29,6 @@ const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
 const FEEDER_READINGS_PER_PAGE: u64 = 36_000_000;
 const ARCHIVED_READINGS_PER_PAGE: u64 = 5_000_000;
 const PAGE_WINDOWS: Range<u64> = 25..18_000;
-/// A feeder's owner and its copy.
-const SOURCES_AT_ONCE: usize = 2;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(readings)).routes(routes!(blocks)).routes(routes!(roster))
@@ -99,17 +96,21 @@ async fn readings(
     let is_archived = sources.iter().any(|it| it.gateway == ARCHIVE);
     let most = if is_archived { ARCHIVED_READINGS_PER_PAGE } else { FEEDER_READINGS_PER_PAGE };
     let span = (most / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
-    let page_from = |start: Window| start..end.min(start.plus(span));
-    let mut page = page_from(asked.start);
-    let mut stored = read_all(&api, &sources, &page).await?;
-    if stored.is_empty() && page.end < end {
-        page = page_from(skip_empty(&api, &sources, page.end..end, span).await?);
-        stored = read_all(&api, &sources, &page).await?;
-    }
+    let start = skip_empty(&api, &sources, asked.start..end, span).await?;
+    let page = start..end.min(start.plus(span));
     // What both owner and copy hold counts once, and is late only if no counted block has it.
     let mut found = BTreeMap::<_, bool>::new();
-    for (feeder, row, is_late) in stored.into_iter().filter(|(_, row, _)| range.contains(&row.time_ms())) {
-        *found.entry((row.time_ms(), row, feeder)).or_insert(true) &= is_late;
+    for source in &sources {
+        let mut next = Some(0);
+        while let Some(cursor) = next {
+            let (blocks, seat) = (source.fetch(&api, &page, cursor).await?, source.seat);
+            next = blocks.next;
+            for (row, is_late) in Lane::Queries.run(move || rows_of(blocks, seat)).await? {
+                if page.contains(&row.window) && range.contains(&row.time_ms()) {
+                    *found.entry((row.time_ms(), row, source.feeder)).or_insert(true) &= is_late;
+                }
+            }
+        }
     }
     // A gateway may have found damage, or lost its disk, since the sources were chosen.
     let newest = api.view()?;
@@ -224,30 +225,6 @@ impl Source {
         }
         fetch(api, self.gateway, (vec![self.feeder], Some(self.seat)), windows, cursor).await
     }
-
-    async fn read(&self, api: &Api, windows: &Range<Window>) -> Result<Vec<Stored>, Failure> {
-        let (mut stored, mut next) = (Vec::new(), Some(0));
-        while let Some(cursor) = next {
-            let (blocks, seat) = (self.fetch(api, windows, cursor).await?, self.seat);
-            next = blocks.next;
-            let mut rows = Lane::Queries.run(move || rows_of(blocks, seat)).await?;
-            rows.retain(|(row, _)| windows.contains(&row.window));
-            stored.extend(rows.into_iter().map(|(row, is_late)| (self.feeder, row, is_late)));
-        }
-        Ok(stored)
-    }
-}
-
-/// A reading as one gateway has it, and whether it is late there.
-type Stored = (FeederId, Row, bool);
-
-/// Most of the time goes to the gateways' scans, so a few are asked at once.
-async fn read_all(api: &Api, sources: &[Source], windows: &Range<Window>) -> Result<Vec<Stored>, Failure> {
-    let mut stored = Vec::new();
-    for some in sources.chunks(SOURCES_AT_ONCE) {
-        stored.extend(try_join_all(some.iter().map(|it| it.read(api, windows))).await?.into_iter().flatten());
-    }
-    Ok(stored)
 }
 
 async fn has_blocks(api: &Api, sources: &[Source], windows: Range<Window>) -> Result<bool, Failure> {
