@@ -207,7 +207,7 @@ fn a_host_loses_power_and_rejoins() {
     // Addresses of its own keep the fixed ports clear of any other run on this machine.
     let [.., high, low] = std::process::id().to_be_bytes();
     let hosts = format!(
-        "[[host]]\nname = 'a'\naddress = '127.{high}.{low}.2'\nsimulator = true\n\
+        "boots_per_s = 2000\n[[host]]\nname = 'a'\naddress = '127.{high}.{low}.2'\nsimulator = true\n\
          nodes = ['gateway:0', 'aggregator:all', 'controller:all', 'relay:all']\n\
          [[host]]\nname = 'b'\naddress = '127.{high}.{low}.3'\nsimulator = true\nnodes = ['gateway:1', 'coordinator:all']\n\
          [[host]]\nname = 'c'\naddress = '127.{high}.{low}.4'\nnodes = ['gateway:2']\n"

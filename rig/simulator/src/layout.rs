@@ -141,6 +141,7 @@ mod tests {
             index: 0,
             host: String::new(),
             max_threads,
+            boots_per_s: None,
             relays: Vec::new(),
             keys: Keys::default(),
             flash: Default::default(),

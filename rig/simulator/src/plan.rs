@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -28,6 +29,8 @@ pub struct Plan {
     pub feeders: Vec<FeederId>,
     /// The most threads to use. Fewer are used if the feeders need fewer.
     pub max_threads: usize,
+    /// How many of the whole fleet first boot in a second, where the relays' links can't take the usual pace.
+    pub boots_per_s: Option<NonZeroU32>,
     /// Where devices reach the relays. If all are on loopback, so is the simulator.
     pub relays: Vec<SocketAddr>,
     pub keys: Keys,

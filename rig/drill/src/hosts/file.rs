@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU32;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -21,6 +22,8 @@ pub struct Hosts {
     /// Ports are given out from this one upwards: one for each host, then two for each node.
     #[serde(default = "usual_first_port")]
     first_port: u16,
+    /// How many devices are switched on in a second, before time 0.
+    boots_per_s: Option<NonZeroU32>,
     #[serde(rename = "host")]
     hosts: Vec<Host>,
 }
@@ -58,8 +61,12 @@ impl Hosts {
 
     /// Each feeder goes to the simulator with the fewest devices so far, so that regions and hot feeders spread.
     pub fn parts(&self, scenario: &Scenario) -> Vec<Part> {
-        let part =
-            |host: &Host| Part { host: host.name.clone(), nodes: host.nodes(scenario), feeders: Vec::new() };
+        let part = |host: &Host| Part {
+            host: host.name.clone(),
+            nodes: host.nodes(scenario),
+            feeders: Vec::new(),
+            boots_per_s: self.boots_per_s,
+        };
         let mut parts: Vec<Part> = self.hosts.iter().map(part).collect();
         let mut loads: Vec<(u32, usize)> =
             (0..parts.len()).filter(|&host| self.hosts[host].simulator).map(|host| (0, host)).collect();

@@ -17,6 +17,7 @@ mod strikes;
 mod watch;
 mod witness;
 
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -62,6 +63,7 @@ pub struct Part {
     pub nodes: Vec<NodeId>,
     /// The feeders of its simulator, if it has one.
     pub feeders: Vec<FeederId>,
+    pub boots_per_s: Option<NonZeroU32>,
 }
 
 impl Part {
@@ -100,6 +102,7 @@ pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {
         host: "local".into(),
         nodes: scenario.cluster.nodes().collect(),
         feeders: scenario.fleet.feeder_ids().collect(),
+        boots_per_s: None,
     };
     let machine = part.machine(&script)?;
     let folders = Folders::claim(options, "", false)?;

@@ -27,6 +27,8 @@ const NORMAL_LOAD: f32 = 0.6;
 const BOOTS_PER_S: u64 = 500_000;
 /// One thread can't take its share of that if the fleet has few.
 const SHARD_BOOTS_PER_S: u64 = 100_000;
+/// At a plan's own pace, so many boot together. One by one, their hellos would be too far apart to share datagrams.
+const NEIGHBOURS: u64 = 256;
 
 /// A page's first touch can stall a thread for milliseconds. The allocator keeps small, medium and large blocks
 /// apart, so this has some of each. An outage takes small ones, for backlogs.
@@ -172,9 +174,15 @@ impl Shard {
         self.reserve = Vec::new();
         let (now_us, count) = (true_monotonic_us(), self.homes.len() as u64);
         let fleet = u64::from(self.plan.scenario.fleet.devices);
-        let spread_us = (1_000_000 * fleet / BOOTS_PER_S).max(1_000_000 * count / SHARD_BOOTS_PER_S);
+        // Each shard begins at another place in a group, so that their groups don't come at once.
+        let (per_s, together, first) = match self.plan.boots_per_s {
+            Some(per_s) => (per_s.get().into(), NEIGHBOURS, self.world.rng.u64(..NEIGHBOURS)),
+            None => (BOOTS_PER_S, 1, 0),
+        };
+        let spread_us = (1_000_000 * fleet / per_s).max(1_000_000 * count / SHARD_BOOTS_PER_S);
         for home in 0..count {
-            self.boots.push(tick_after(now_us + spread_us * home / count), (home as u32, false));
+            let turn = home.saturating_sub((home + first) % together);
+            self.boots.push(tick_after(now_us + spread_us * turn / count), (home as u32, false));
         }
     }
 }

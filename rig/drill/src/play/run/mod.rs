@@ -214,6 +214,7 @@ impl Drill<'_> {
                     let plan = Plan {
                         index: self.setup.me as u16,
                         feeders: self.part.feeders.clone(),
+                        boots_per_s: self.part.boots_per_s,
                         record: Some(self.setup.folders.record.clone()),
                         ..simulator::plan(self.scenario, &self.setup.cluster, &self.part.host)
                     };
