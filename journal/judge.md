@@ -99,3 +99,8 @@ never showed two copies, so the fleet never became steady. The first guess, acks
 ideal links changed nothing. Devices also resend as they attach, and a doubled reading would part the copies' marks for good. The patch
 now doubles only readings over 2 s old. With the scenario unchanged it was caught in two runs of two, the first as
 `double_counted` 25,891.
+
+## A planted bug that was no longer reached
+
+With protocol 3, `no-deduplication` passed its drill. The judge was not at fault. The scenario dropped acks for 2 s, and later acks now repeat those, so devices resent about a hundred readings, none of them old enough
+for the patch. It now drops them for 13 s, and the judge counts 208,722 readings twice. CI only checks that the patches apply, so this went unseen until they were all played again. The other ten were caught.
