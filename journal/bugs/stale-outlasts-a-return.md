@@ -1,6 +1,6 @@
 # stale-outlasts-a-return
 
-**Open.** The causes are not known. No reading is lost, and no unmarked answer is wrong.
+**Open in part.** Two causes are fixed, and short marks are left. No reading is lost, and no unmarked answer is wrong.
 
 **Found by** `marks` of the outside check, which allows `stale` for 3 s after a fault. The machine had up to four times as much work as cores.
 
@@ -14,4 +14,29 @@
 The first needs no crowded machine. With five gateways and 20 feeders, the simulation showed 4.2 to 6.3 s in 8 of 10 seeds with live batches, and in 3 of 10 without.
 The other nine took 1.2 to 2.2 s. The gap between the two groups is near the 4 s after which a commit counts as overdue, so that is the place to look first.
 
-**Test:** `known_stale_outlasts_a_return` plays the first row. The others have none.
+## Fixed
+
+**A new copy stayed a round behind** (`gateway/src/feeder/owned.rs`). The overdue commit was a wrong guess. Traces of the simulation showed the marks of the cut ending in about 2 s, and one window
+being marked anew 3 s later. A feeder goes home in three steps, and the last gives the new owner a new copy while the former owner still takes readings. That copy had to fetch
+each of the former owner's commits, so a window differed for over a second, and was named as withheld. The owner now forwards those blocks with its next batch.
+Before, 3 of 10 seeds took 5.1 to 5.5 s. Now 33 of 34 take 1.2 to 2.4 s. Test: `after_a_pair_returns_and_gets_its_feeders_back`.
+This fits the third row. The first row's marks were unbroken, which no trace showed, so that sighting may have had another cause.
+
+**The recount rested for 16 s** (`aggregator/src/history/recount.rs`). After heavy counts the gateways rest twice as long as they took, timed from when the first was asked. A chunk
+without readings asks nobody, so its date was zero, and the rest took its limit. That fits the second row: sealed 3 s after the return, still marked at 14 s, and `final` at 21 s.
+It was found by reading, and has a unit test. A traced run of `horizon` without this fix passed, so the record doesn't prove the cause.
+
+## Left
+
+**The last step home can come 0.4 s after the swap.** In seed 32 of the pair's return, one feeder's past was then marked for 0.35 s, until 4.1 s after the return. Neither of the gateways that held it during
+the cut is a holder by then, and probably their tenure has yet to end. A wait before that step would delay every return, and was not tried. Test: `known_stale_outlasts_a_return`.
+
+**After every gateway has failed its reads,** the simulation's marks last 2.2 to 2.8 s, which leaves a crowded machine no slack. Two changes were tried, each alone, and dropped:
+
+| Change | Marks after the fault |
+|---|---|
+| The fetcher gives a page up when its source says that it failed, and not after 2 s | 2.2 to 2.9 s |
+| A gateway that can't read stays broken while it holds no feeder. Today it is forgiven as soon as it has lost them, so feeders go to and fro twice a second | The moves stopped, but 2.7 to 3.0 s |
+
+**A fleet that stops can get gateways taken for deaf.** At the end of one drill, 3 s after the devices had stopped, two of four gateways lost their feeders in three maps within 0.5 s.
+The last 10 s of windows were marked for 0.6 s. Why they looked deaf was not traced.

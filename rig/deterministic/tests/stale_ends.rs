@@ -99,3 +99,12 @@ fn after_a_pair_returns_and_gets_its_feeders_back() {
     let longest = cases.map(|(seed, batched)| stale_after_a_pairs_return(seed, batched)).max().unwrap();
     assert!(longest < WITHIN, "stale for {} ms more", longest / MS);
 }
+
+/// The last step home replaces the copy so soon after the swap that the feeder's past is in doubt for a moment.
+#[test]
+#[ignore = "known issue"]
+fn known_stale_outlasts_a_return() {
+    let more = stale_after_a_pairs_return(32, vec![0, 1]);
+    assert!(more < 7500 * MS, "stale for {} ms more", more / MS);
+    assert!(more < WITHIN, "known issue: stale for {} ms more", more / MS);
+}
