@@ -8,6 +8,7 @@ use nordlicht_wire::{
     Ack, Credit, FeederId, Interval, ReadingHead, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window,
 };
 
+use super::rota::Rota;
 use super::summaries::{Ask, Table, print};
 use super::{Intake, SeatState};
 use crate::feeder::Ledger;
@@ -82,7 +83,7 @@ pub struct Closing {
 /// What the acks of one commit share.
 struct Drafter {
     feeder: FeederId,
-    credit: Credit,
+    rota: Rota,
     allows_batches: bool,
     unique: u64,
 }
@@ -91,7 +92,7 @@ impl Drafter {
     #[inline(always)]
     fn draft(&mut self, note: &Note, verdict: Verdict, summaries: [Summary; 2], draft: &mut [u8; Ack::LEN]) {
         let Note { seat: index, first, slots, dense, fingerprint, .. } = *note;
-        let (seat, credit) = (Seat { feeder: self.feeder, index }, self.credit);
+        let (seat, credit) = (Seat { feeder: self.feeder, index }, self.rota.credit(index));
         self.unique = self.unique.wrapping_add(1);
         Ack {
             seat,
@@ -131,8 +132,13 @@ impl Intake {
         if !self.pace.holds() {
             receipts.acks.reserve(self.cells.len().min(self.seat_states.len()) + self.late.len());
         }
-        let mut drafter =
-            Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
+        self.rota.turn(credit, self.seat_states.len());
+        let mut drafter = Drafter {
+            feeder: self.feeder,
+            rota: self.rota,
+            allows_batches: self.allows_batches,
+            unique: *unique,
+        };
         self.contacts.on_commit(now, self.seat_states.len());
         self.ration.on_commit(self.seat_states.len());
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));

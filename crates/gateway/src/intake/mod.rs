@@ -9,6 +9,7 @@ mod pace;
 pub mod pool;
 mod readings;
 mod rejects;
+mod rota;
 pub mod seats;
 pub mod summaries;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use self::acks::Note;
 use self::contacts::Contacts;
 use self::next_keys::NextKeys;
 use self::pace::Pace;
+use self::rota::Rota;
 use self::summaries::Summaries;
 use crate::budget::Class;
 use crate::counters::Counters;
@@ -144,6 +146,7 @@ pub struct Intake {
     pub accepted: u32,
     pub backlog: u32,
     ration: Ration,
+    rota: Rota,
     allows_batches: bool,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
@@ -170,6 +173,7 @@ impl Intake {
             accepted,
             backlog: 0,
             ration: Ration::default(),
+            rota: Rota::default(),
             allows_batches: false,
             sources,
             late,
