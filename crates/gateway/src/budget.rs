@@ -1,8 +1,8 @@
 //! One budget for a gateway's thread, with strict classes. `docs/internals/overload.md` explains it.
 //!
-//! Acks, commits and live readings are always done. The thread rests only when no work waits, and the other classes are
-//! taken only for a short time after a rest. So they get all the time that is left, and can't build a queue, whatever
-//! they cost and whoever shares the core. An estimate of the spare capacity only steers what devices offer.
+//! Acks, commits and live readings are always done. The time that they leave fills one bucket, from which the other
+//! classes pay, and each class leaves a part of the bucket to those above it. The thread's capacity is never configured:
+//! it is the work that was just done, over the share of the time that it took.
 //!
 //! [`crate::turns`] tells it how the thread spends its time, and what the gateway has done. The gateway calls
 //! [`Budget::beat`] twenty times a second.
@@ -15,34 +15,27 @@ use nordlicht_wire::{Credit, WINDOW_MS};
 
 use crate::Counters;
 
+/// The share of the time that the thread may be given work for. The rest shows that it keeps up.
+const TARGET: f64 = 0.97;
+/// Over this it has had no rest, so it can't tell by how much it is behind.
+const RESTLESS: f64 = 0.998;
 /// One round of commits. Their load comes in lumps, which a mean over exactly this many beats doesn't show.
 const BEATS: usize = 8;
-/// After so long without a rest, only live readings are taken. Commits come in lumps 100 ms apart, so a thread that keeps
-/// up rests at least that often.
-const HURRIED_AFTER: Duration = Duration::from_millis(120);
-/// Duplicates stop sooner, so that the thread catches up before it would shed any backlog for them.
-const DUPLICATES_FOR: Duration = Duration::from_millis(40);
-/// A class waits for a round of commits after the one above it has gone short.
-const CLASS_WAITS: Duration = Duration::from_millis(400);
-/// Longer than the lulls in a backlog.
-const AT_EASE_AFTER: Duration = Duration::from_secs(2);
-/// After datagrams have queued for so long, taking only live readings has not helped.
+/// The bucket holds the spare capacity of so many seconds. Live readings may wait for that much other work.
+const DEPTH_S: f64 = 0.1;
+/// After datagrams have queued for the first of these, only live readings are taken. After the second, that has not helped.
+const HURRIED_AFTER: Duration = Duration::from_millis(50);
 const SWAMPED_AFTER: Duration = Duration::from_millis(500);
 /// Whatever the budget, each feeder may have one old reading taken for so many live ones. That makes up for what bad
 /// links lose.
 pub const LIVE_FOR_EACH_OLD: u32 = 32;
-pub const LEAST_CREDIT: Credit = Credit(Credit::whole(1).0 / LIVE_FOR_EACH_OLD as u16);
 /// Ten minutes of readings take 15 s.
 const MOST_CREDIT: f64 = 40.0;
 /// If every device began to use its credit at once, they would offer at most so many times the spare capacity.
 const OVERBOOKING: f64 = 8.0;
-/// The credit aims at an offer of so many times the spare capacity, since shedding costs less than an idle thread does.
-const OFFER: f64 = 1.05;
-/// The most by which its error multiplies or divides the credit in a second. Devices hear of it only with their next ack,
-/// so a quicker loop would swing.
-const STEEPEST: f64 = 2.0;
-/// The credit takes this share of the spare capacity at once. Others on the same core may be claiming the rest.
-const SURE_SHARE: f64 = 0.25;
+/// The share of its error that the credit corrects in a second. Devices hear of it only with their next ack, so a
+/// quicker loop would swing.
+const GAIN: f64 = 1.0;
 /// A thread that runs for less than this share of the time wakes no others. If it is waiting for a core, so would they.
 const SHARE_FROM: f64 = 0.5;
 /// The share of the time for which the thread has work, and waits for a core.
@@ -50,8 +43,8 @@ const SHORT_OF_CORES: f64 = 0.1;
 
 /// Kinds of work, the most urgent first. Acks and commits come before all, since they finish what was taken.
 ///
-/// Fetching what a copy lacks waits for none of them. No duplicate is acked until both gateways have it, so devices
-/// would go on resending, and leave no time.
+/// Fetching what a copy lacks pays from the bucket, but never waits for it. No duplicate is acked until both gateways have
+/// it, so devices would go on resending, and keep the bucket empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
     Live,
@@ -68,12 +61,10 @@ pub enum Class {
 pub struct Work {
     /// What it can't refuse: live readings, and receiving what it sheds.
     bound: f64,
-    /// What it did beside that.
+    /// What it took from the bucket.
     chosen: f64,
     /// The backlog that it was offered, taken or not.
     backlog: f64,
-    /// The old readings that it shed.
-    put_off: f64,
 }
 
 impl Work {
@@ -91,7 +82,6 @@ impl Work {
             bound: count(|it| it.frames_opened) - old - duplicates + unwanted / 10.0 + put_off / 32.0,
             chosen: Self::OLD * old + duplicates / 2.0 + upkeep,
             backlog: Self::OLD * (old + put_off),
-            put_off,
         }
     }
 }
@@ -100,8 +90,6 @@ impl Work {
 #[derive(Clone, Copy, Default)]
 pub struct Account {
     pub at: Mono,
-    /// When it last had nothing to do.
-    pub rested: Mono,
     /// For how long the thread has had nothing to do, and has had a core.
     pub idle: Duration,
     pub ran: Duration,
@@ -118,56 +106,25 @@ pub struct Budget {
     busy: f64,
     load: f64,
     running: f64,
-    /// The work a second that it could do beside that, by the work that it did and the time that this took.
+    /// What flows into the bucket in a second, and what it holds. Work that nobody may be denied can overdraw it.
     spare: f64,
-    /// Until these times the last two classes wait.
-    duplicates_from: Mono,
-    upkeep_from: Mono,
-    at_ease_from: Mono,
+    bucket: f64,
     /// The old readings that a device may send for each live one.
     credit: f64,
 }
 
 impl Budget {
     pub fn new() -> Self {
-        let (
-            account,
-            past,
-            queued_for,
-            busy,
-            load,
-            running,
-            spare,
-            duplicates_from,
-            upkeep_from,
-            at_ease_from,
-        ) = Default::default();
-        Self {
-            account,
-            past,
-            queued_for,
-            busy,
-            load,
-            running,
-            spare,
-            duplicates_from,
-            upkeep_from,
-            at_ease_from,
-            credit: 1.0,
-        }
+        let (account, past, queued_for, busy, load, running, spare, bucket) = Default::default();
+        Self { account, past, queued_for, busy, load, running, spare, bucket, credit: 1.0 }
     }
 
+    /// Fills the bucket for the time that has passed, and pays for the work that was done.
     pub fn book(&mut self, account: Account, queued_for: Duration) {
-        if account.work.put_off > self.account.work.put_off {
-            self.duplicates_from = account.at + CLASS_WAITS;
-        }
-        self.account = account;
-        if self.affords() == Class::Live {
-            self.at_ease_from = account.at + AT_EASE_AFTER;
-        }
-        if self.affords() < Class::Duplicates {
-            self.upkeep_from = account.at + CLASS_WAITS;
-        }
+        let before = std::mem::replace(&mut self.account, account);
+        let earned = self.spare * account.at.since(before.at).as_secs_f64();
+        let (paid, depth) = (account.work.chosen - before.work.chosen, self.spare * DEPTH_S);
+        self.bucket = (self.bucket + earned - paid).clamp(-depth, depth);
         self.queued_for = queued_for;
     }
 
@@ -187,36 +144,34 @@ impl Budget {
         self.running = rate(|it| it.ran.as_secs_f64());
         self.load = self.busy * bound / (bound + chosen);
         let capacity = (bound + chosen) / self.busy.max(0.001);
-        self.spare = (capacity - bound).max(0.0);
+        self.spare = (TARGET * capacity - bound).max(0.0);
+        if self.busy > RESTLESS {
+            self.spare /= 2.0;
+        }
         let live = (seats as f64 * 1000.0 / WINDOW_MS as f64).max(bound);
         self.steer_credit(rate(|it| it.work.backlog), live, now.at.since(last));
     }
 
-    /// It can't know how many devices have a backlog, so it goes by what they have offered.
+    /// Aims at an offer a little over the spare capacity. It can't know how many devices have a backlog, but it never
+    /// needs to go below the credit that it could afford for all of them.
     fn steer_credit(&mut self, offered: f64, live: f64, elapsed: Duration) {
-        let for_all = (self.spare / (Work::OLD * live)).max(LEAST_CREDIT.readings());
-        let error = (OFFER * for_all * Work::OLD * live / offered).clamp(1.0 / STEEPEST, STEEPEST);
-        self.credit *= error.powf(elapsed.as_secs_f64().min(0.1));
+        let for_all = (self.spare / (Work::OLD * live)).max(1.0 / f64::from(LIVE_FOR_EACH_OLD));
+        let error = (1.05 * for_all * Work::OLD * live / offered).clamp(1.0 / 32.0, 8.0);
+        self.credit *= error.powf(GAIN * elapsed.as_secs_f64().min(0.1));
         // A thread that has had hardly any work underrates its capacity.
         let most = OVERBOOKING * for_all.max(1.0 / self.busy - 1.0);
-        let least = (SURE_SHARE * for_all).max(LEAST_CREDIT.readings());
-        self.credit = self.credit.clamp(least, most.max(2.0)).min(MOST_CREDIT);
+        self.credit = self.credit.clamp(for_all, most.max(2.0)).min(MOST_CREDIT);
     }
 
     /// The last class that it can afford now.
     pub fn affords(&self) -> Class {
-        match self.account.at {
-            now if now.since(self.account.rested) > HURRIED_AFTER => Class::Live,
-            now if now.since(self.account.rested) > DUPLICATES_FOR => Class::Backlog,
-            now if now < self.duplicates_from => Class::Backlog,
-            now if now < self.upkeep_from => Class::Duplicates,
+        let depth = self.spare * DEPTH_S;
+        match self.bucket {
+            left if left <= 0.0 || self.queued_for > HURRIED_AFTER => Class::Live,
+            left if left < 0.5 * depth => Class::Backlog,
+            left if left < 0.75 * depth => Class::Duplicates,
             _ => Class::Upkeep,
         }
-    }
-
-    /// Whether it has had no need to hurry lately, so that its next commits should be on time too.
-    pub fn is_at_ease(&self) -> bool {
-        self.account.at >= self.at_ease_from
     }
 
     /// Whether it can't even read all that arrives.
@@ -269,21 +224,16 @@ mod tests {
     /// really cost `cost` live ones, and hears of the credit half a second late. Duplicates and upkeep have no end.
     fn play(load: f64, behind: f64, cost: f64) -> (Budget, Shares) {
         let (mut budget, mut account, mut shares) = (Budget::new(), Account::default(), Shares::default());
-        let (mut told, mut free_ms) = (VecDeque::from([MOST_CREDIT; 500]), 0.0);
+        let (mut told, mut queued_ms) = (VecDeque::from([MOST_CREDIT; 500]), 0.0);
         for ms in 0..12_000 {
-            if free_ms < ms as f64 {
-                account.idle += Duration::from_secs_f64((ms as f64 - free_ms) / 1000.0);
-                (account.at, account.rested, free_ms) = (Mono(1000 * ms), Mono(1000 * ms), ms as f64);
-                budget.book(account, Duration::ZERO);
-            }
             let (class, offered) = (budget.affords(), behind * told.pop_front().unwrap());
             let taken = |of: Class, offered: f64| if class >= of { offered } else { 0.0 };
             let old = taken(Class::Backlog, offered);
             let (duplicates, upkeep) = (taken(Class::Duplicates, 10.0), taken(Class::Upkeep, 10.0));
-            free_ms += load * (1.0 + cost * old + duplicates + upkeep);
-            account.at = Mono((1000.0 * free_ms) as u64);
+            queued_ms += load * (1.0 + cost * old + duplicates + upkeep) - 1.0;
+            account.idle += Duration::from_secs_f64((-queued_ms).max(0.0) / 1000.0);
+            (account.at, queued_ms) = (Mono(1000 * ms), queued_ms.max(0.0));
             account.work.bound += LIVE;
-            account.work.put_off += LIVE * (offered - old);
             account.work.chosen += LIVE * (Work::OLD * old + duplicates + upkeep);
             account.work.backlog += LIVE * Work::OLD * offered;
             budget.book(account, Duration::ZERO);
@@ -296,7 +246,7 @@ mod tests {
             shares.shed += share * cost * (offered - old);
             shares.duplicates += share * duplicates;
             shares.upkeep += share * upkeep;
-            shares.queued_ms = shares.queued_ms.max(free_ms - ms as f64);
+            shares.queued_ms = shares.queued_ms.max(queued_ms);
         }
         (budget, shares)
     }

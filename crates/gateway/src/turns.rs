@@ -87,11 +87,8 @@ pub struct Turns {
 impl Turns {
     pub fn take(&mut self, gateway: &mut Gateway, host: &mut impl Host) -> Rest {
         let start = host.now();
-        if let Some(since) = self.resting_since.take() {
-            self.account.rested = start.min(since + LONGEST_REST);
-            self.account.idle += self.account.rested.since(since);
-            self.book(gateway, start);
-        }
+        let rested = self.resting_since.take().map_or(Duration::ZERO, |since| start.since(since));
+        self.account.idle += rested.min(LONGEST_REST);
         self.account.ran = host.thread_time();
 
         let mut now = start;

@@ -4,7 +4,7 @@
 //! the log can tell that, and where it finds a new one, the ledger counts that window again.
 
 use nordlicht_core::message::copy::Mark;
-use nordlicht_runtime::{prefetch, prefetch_all, prefetch_at};
+use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Encoder, Gain, Row, Span};
 use nordlicht_wire::{ReadingHead, SeatId, Stretch, Window};
 
@@ -109,13 +109,6 @@ impl Ledger {
     pub fn warm_bits(&self, window: Window, slot: u8) {
         let bits = self.get(window).map(|entry| entry.bits(slot)).filter(|bits| bits.len() <= 128);
         bits.into_iter().for_each(prefetch_all);
-    }
-
-    #[inline(always)]
-    pub fn warm_bit(&self, head: &ReadingHead) {
-        if let Some(entry) = self.get(head.window()) {
-            prefetch_at(entry.bits(head.slot()), head.seat.index as usize / 64);
-        }
     }
 
     /// It also packs what it keeps.

@@ -7,6 +7,7 @@ use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
+use crate::budget::Class;
 use crate::feeder::Feeder;
 use crate::intake::{Closing, pool};
 use crate::replication::PendingAcks;
@@ -18,7 +19,7 @@ impl Gateway {
             (self.feeders.floor(), self.budget.credit(), self.workers_for(feeders.len()));
         self.rhythm.commits += 1;
         let (number, replication, me) = (self.rhythm.commits, &self.replication, self.me.index);
-        let is_at_ease = self.budget.is_at_ease();
+        let is_at_ease = self.budget.affords() == Class::Upkeep;
         let map = self.view.as_ref().map(|(map, _)| map);
         let is_mine = |feeder| map.and_then(|it| it.placement(feeder)).is_some_and(|it| it.owner == me);
         let mut jobs = self.feeders.jobs(feeders.iter().map(|it| (*it, (self.ack_queue.take_spare(), None))));

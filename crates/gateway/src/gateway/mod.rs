@@ -292,10 +292,7 @@ impl Gateway {
             self.send_batches(now, out);
         }
         if let Some(phase) = phase {
-            // A load is a sum over all seats. With far too many of those, ten a second would leave no time for the socket.
-            if phase == 0 || !self.budget.is_swamped() {
-                self.send_loads(time, out);
-            }
+            self.send_loads(time, out);
             self.send_power(time, out);
             self.end_handovers(time);
             self.queue_commits(phase);

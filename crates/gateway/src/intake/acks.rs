@@ -8,7 +8,6 @@ use nordlicht_wire::{
     Ack, Credit, FeederId, Interval, ReadingHead, Refusal, Seat, SeatId, Stretch, Summary, Verdict, Window,
 };
 
-use super::rota::Rota;
 use super::summaries::{Ask, Table, print};
 use super::{Intake, SeatState};
 use crate::feeder::Ledger;
@@ -83,7 +82,7 @@ pub struct Closing {
 /// What the acks of one commit share.
 struct Drafter {
     feeder: FeederId,
-    rota: Rota,
+    credit: Credit,
     allows_batches: bool,
     unique: u64,
 }
@@ -92,7 +91,7 @@ impl Drafter {
     #[inline(always)]
     fn draft(&mut self, note: &Note, verdict: Verdict, summaries: [Summary; 2], draft: &mut [u8; Ack::LEN]) {
         let Note { seat: index, first, slots, dense, fingerprint, .. } = *note;
-        let (seat, credit) = (Seat { feeder: self.feeder, index }, self.rota.credit(index));
+        let (seat, credit) = (Seat { feeder: self.feeder, index }, self.credit);
         self.unique = self.unique.wrapping_add(1);
         Ack {
             seat,
@@ -132,13 +131,8 @@ impl Intake {
         if !self.pace.holds() {
             receipts.acks.reserve(self.cells.len().min(self.seat_states.len()) + self.late.len());
         }
-        self.rota.turn(credit, self.seat_states.len());
-        let mut drafter = Drafter {
-            feeder: self.feeder,
-            rota: self.rota,
-            allows_batches: self.allows_batches,
-            unique: *unique,
-        };
+        let mut drafter =
+            Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
         self.ration.on_commit(self.seat_states.len());
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));

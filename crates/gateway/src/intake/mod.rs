@@ -9,7 +9,6 @@ mod pace;
 pub mod pool;
 mod readings;
 mod rejects;
-mod rota;
 pub mod seats;
 pub mod summaries;
 #[cfg(test)]
@@ -32,7 +31,6 @@ use self::acks::Note;
 use self::contacts::Contacts;
 use self::next_keys::NextKeys;
 use self::pace::Pace;
-use self::rota::Rota;
 use self::summaries::Summaries;
 use crate::budget::Class;
 use crate::counters::Counters;
@@ -146,7 +144,6 @@ pub struct Intake {
     pub accepted: u32,
     pub backlog: u32,
     ration: Ration,
-    rota: Rota,
     allows_batches: bool,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
@@ -173,7 +170,6 @@ impl Intake {
             accepted,
             backlog: 0,
             ration: Ration::default(),
-            rota: Rota::default(),
             allows_batches: false,
             sources,
             late,

@@ -174,10 +174,8 @@ impl Intake {
                 context.worker.unbatched = unbatched;
             }
             Frames::Batch(frame) => {
-                if let Some(batch) = &self.open_batch(frame, context) {
-                    // Each has its bit in another cache line.
-                    batch.readings().for_each(|reading| context.ledger.warm_bit(&reading.head));
-                    batch.readings().for_each(|reading| self.take_opened(&reading, taking, context));
+                for reading in self.open_batch(frame, context).iter().flat_map(Batch::readings) {
+                    self.take_opened(&reading, taking, context);
                 }
             }
         }
