@@ -111,6 +111,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Overload in the deterministic simulation](simulated-overload.md)
 - [One budget, and placement by live load](one-budget.md)
 - [Repair within the budget, and spare time that is real](paced-repair.md)
+- [Taking a backlog only after a rest](rest-before-backlog.md)
 - [Four fixed partners for each gateway](fixed-partners.md)
 - [Waiting for the dead, and for the log](dead-neighbours.md)
 

@@ -61,3 +61,5 @@ lost gateway leaves the others at 85%, and a rolling restart at 70% does not rec
 rolling restart at 70% keeps live readings late for about 8 s. On real processes, every drill at those loads still misses its demands.
 
 **[Traces of real processes](../paced-repair.md)** show that new copies crowd out live readings, and that gateways on one core all claim its spare time. A design against both was not kept. `storm` collapsed once in three runs with it.
+
+**[A trace by windows](../rest-before-backlog.md)** shows that live readings are late in bursts, at the peaks of a swinging budget. A rule without an estimate ended those in one void run, and is not yet compared on `storm`.
