@@ -275,6 +275,10 @@ impl Reception {
 
     pub fn on_census(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
         self.census.on_message(now, from, message, out);
+        // So no coordinator is asked about a device that has greeted the other relay.
+        self.census
+            .take_newcomers()
+            .for_each(|(device, seat)| self.directory.hear_of(device, seat, &self.roster));
     }
 
     /// Sends the digests that are due. They say that every vote which arrived until now has been passed on.
@@ -286,13 +290,6 @@ impl Reception {
     /// [`Self::digest`], and all that is less urgent. Call it after each round of datagrams.
     pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         self.digest(now, time, out);
-        if self.census.read_piece(now) {
-            self.next_round = [now; 2];
-        }
-        // So no coordinator is asked about a device that has greeted the other relay.
-        self.census
-            .take_newcomers()
-            .for_each(|(device, seat)| self.directory.hear_of(device, seat, &self.roster));
         self.census.tick(now, out);
         self.voters.tidy(now, time.window());
         self.round_trips.age(now);

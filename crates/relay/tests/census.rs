@@ -162,10 +162,7 @@ impl World {
                 (CensusMessage::Returns { feeders, .. }, _) => {
                     self.controller.on_returns(self.now, from.index, feeders.iter())
                 }
-                (message, Some(relay)) => {
-                    relay.on_message(self.now, from, message, &mut out);
-                    while relay.read_piece(self.now) {}
-                }
+                (message, Some(relay)) => relay.on_message(self.now, from, message, &mut out),
                 (_, None) => {}
             }
             self.post(to, out);
@@ -491,39 +488,5 @@ fn no_device_can_push_uncounted_whatever_fails_and_all_count_once_afterwards() {
         // Registers that were lost count on for half of a ticket's life.
         world.run(27_000);
         world.holds(1000);
-    }
-}
-
-/// Votes are read between two pieces.
-#[test]
-fn a_large_register_is_copied_in_small_pieces_and_covers_no_ticket_before_the_last() {
-    let mut world = World::new(1, &[20_000]);
-    world.run(400);
-    world.start(1);
-    let [Some(old), Some(new), _] = &mut world.relays else { panic!() };
-    let (now, mut asks) = (world.now, 0);
-    for now in (0..100).map(|piece| now + Duration::from_millis(10 * piece)) {
-        let (before, mut out, mut answers) = (new.seats(), Outbox::default(), Outbox::default());
-        new.tick(now, &mut out);
-        for (_, message) in out.0 {
-            match message {
-                Message::Census(CensusMessage::Returns { feeders, .. }) => {
-                    assert!(feeders.iter().all(|it| it.covers.is_empty() == (before < 20_000)));
-                }
-                Message::Census(ask) => {
-                    asks += 1;
-                    old.on_message(now, Role::Relay.node(1), ask, &mut answers);
-                }
-                _ => panic!("{message:?}"),
-            }
-        }
-        for (_, message) in answers.0 {
-            let Message::Census(answer) = message else { panic!("{message:?}") };
-            new.on_message(now, Role::Relay.node(0), answer, &mut Outbox::default());
-        }
-        new.read_piece(now);
-        assert_eq!(new.seats(), (before + 256).min(20_000));
-        assert_eq!(new.is_copying(), new.seats() < 20_000);
-        assert!(asks <= 3 || !new.is_copying(), "nothing is asked for twice");
     }
 }

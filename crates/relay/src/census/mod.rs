@@ -3,12 +3,12 @@
 
 mod register;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::census::{CensusMessage, Changes, Cover, Entry};
+use nordlicht_core::message::census::{CensusMessage, Cover, Entry};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::settings::LIMIT_TARGET;
@@ -22,10 +22,8 @@ use self::register::Register;
 const ROUND: Duration = Duration::from_millis(100);
 /// Each feeder is swept in one of so many rounds.
 const SWEEP_ROUNDS: u32 = 10;
-/// Votes wait while an answer is made, so it has at most so many entries.
+/// Votes wait while an answer is made or taken, so it has at most so many entries.
 const ENTRIES_PER_ANSWER: usize = 8192;
-/// They also wait while it is read, which takes far longer if the seats are new. So that is done in pieces.
-const ENTRIES_PER_PIECE: usize = 256;
 /// A device greets three times in a ticket's life.
 const USUAL_LIFE_S: u32 = 60;
 const LONG_LIFE_S: u32 = 120;
@@ -103,7 +101,7 @@ impl Roll {
     }
 }
 
-/// Call [`Self::configure`] with each map and roster, and [`Self::read_piece`] and [`Self::tick`] every few milliseconds.
+/// Call [`Self::configure`] with each map and roster, and [`Self::tick`] every few milliseconds.
 pub struct Census {
     me: NodeId,
     /// Ids are drawn from this: the boot, and how many have been.
@@ -115,8 +113,6 @@ pub struct Census {
     newcomers: Vec<(DeviceId, Seat)>,
     /// When each of the other relays is asked next.
     asks: BTreeMap<u16, Mono>,
-    /// What is left of at most one answer of each. A second is dropped, and what it has is asked for again.
-    unread: VecDeque<(u16, VecDeque<Changes>)>,
     short_life_s: u32,
     /// They last 13 years.
     rounds: u32,
@@ -143,7 +139,6 @@ impl Census {
             leaving,
             newcomers: Vec::new(),
             asks,
-            unread: VecDeque::new(),
             short_life_s,
             rounds: 0,
             next_round: Mono(0),
@@ -247,37 +242,22 @@ impl Census {
                 });
                 out.send(from, Message::Census(CensusMessage::Answer(changes.collect())));
             }
-            CensusMessage::Answer(_) if self.unread.iter().any(|(partner, _)| *partner == from.index) => {}
             CensusMessage::Answer(all) => {
                 if all.iter().any(|changes| changes.covers.is_none()) {
                     self.asks.entry(from.index).and_modify(|due| *due = now);
                 }
-                self.unread.push_back((from.index, all.into()));
+                for changes in all {
+                    if let Some(feeder) = self.feeders.get_mut(changes.feeder) {
+                        feeder.register.on_changes(now, changes, &mut self.newcomers);
+                    }
+                }
             }
             CensusMessage::Returns { .. } => {}
         }
     }
 
-    /// Copies a few claims from the other relays' answers, and says whether more wait.
-    pub fn read_piece(&mut self, now: Mono) -> bool {
-        let mut room = ENTRIES_PER_PIECE;
-        while let Some((_, answer)) = self.unread.front_mut() {
-            while let Some(changes) = answer.front_mut() {
-                if let Some(feeder) = self.feeders.get_mut(changes.feeder)
-                    && !feeder.register.take_changes(now, changes, &mut room, &mut self.newcomers)
-                {
-                    return true;
-                }
-                answer.pop_front();
-            }
-            self.unread.pop_front();
-        }
-        false
-    }
-
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
-        let is_read = |partner: u16| self.unread.iter().all(|(from, _)| *from != partner);
-        for (&partner, due) in self.asks.iter_mut().filter(|(it, due)| now >= **due && is_read(**it)) {
+        for (&partner, due) in self.asks.iter_mut().filter(|(_, due)| now >= **due) {
             *due = now + ROUND;
             let asked =
                 self.feeders.all.iter().filter(|it| it.partner == Some(partner)).map(|it| it.register.ask());

@@ -236,40 +236,31 @@ impl Register {
         Changes { feeder: self.feeder, asker, entries, until, covers }
     }
 
-    /// Takes as many entries out of `changes` as there is `room` for, and says whether it is done with them. Their tickets
-    /// are covered only then.
-    pub fn take_changes(
+    pub fn on_changes(
         &mut self,
         now: Mono,
-        changes: &mut Changes,
-        room: &mut usize,
+        changes: Changes,
         newcomers: &mut Vec<(DeviceId, nordlicht_wire::Seat)>,
-    ) -> bool {
+    ) {
         // An answer to an earlier register leaves out what that one had.
-        if changes.asker != self.id {
-            return true;
-        }
-        // No seat comes twice, so the order doesn't matter.
-        let piece = changes.entries.drain(changes.entries.len().saturating_sub(*room)..);
-        *room -= piece.len();
-        piece.as_slice().iter().for_each(|entry| self.prefetch(entry.seat));
-        for entry in piece {
-            let known = self.seats.get(entry.seat as usize).filter(|it| it.until.is_some());
-            if known.is_none_or(|it| it.entry.device != entry.device) {
-                newcomers
-                    .push((entry.device, nordlicht_wire::Seat { feeder: self.feeder, index: entry.seat }));
+        if changes.asker == self.id {
+            changes.entries.iter().for_each(|entry| self.prefetch(entry.seat));
+            for entry in changes.entries {
+                let known = self.seats.get(entry.seat as usize).filter(|it| it.until.is_some());
+                if known.is_none_or(|it| it.entry.device != entry.device) {
+                    newcomers.push((
+                        entry.device,
+                        nordlicht_wire::Seat { feeder: self.feeder, index: entry.seat },
+                    ));
+                }
+                self.merge(now, entry, changes.until.register);
             }
-            self.merge(now, entry, changes.until.register);
+            self.is_copied |= changes.covers.is_some();
+            for cover in changes.covers.into_iter().flatten() {
+                self.cover(cover, now + Duration::from_millis(cover.life_ms.into()));
+            }
+            self.copied = changes.until;
         }
-        if !changes.entries.is_empty() {
-            return false;
-        }
-        self.is_copied |= changes.covers.is_some();
-        for &cover in changes.covers.iter().flatten() {
-            self.cover(cover, now + Duration::from_millis(cover.life_ms.into()));
-        }
-        self.copied = changes.until;
-        true
     }
 
     /// Gives back the room of the seats whose tickets have run out.
