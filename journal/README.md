@@ -121,6 +121,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Drills on separate machines](machines.md)
 - [Separate machines, at full size](machines-at-full-size.md)
 - [Losing a site, on separate machines](sites-on-machines.md)
+- [The slowest steps of 0.5](slowest-steps.md)
 - [Figures of release 0.2 on separate machines](scale-0.2.md)
 
 ## Testing

@@ -44,4 +44,7 @@ A drill is void only by the 99th percentile of the whole run's lag, so it can hi
 The price is that a step can be late if the other relay dies in those 4 s.
 
 **A holder that still reaches every device promptly hands over as by choice,** so a change puts that off. In 41004 the takeover was gone, and the edge still took 109 to 117 ms in five runs of six, against 151 in one run before.
-The change was signed on the lease's last 50 ms, and again after the renewal, which relays take for a mere correction. It now waits up to 15 ms for that renewal, and the edge took 63 to 72 ms in three runs. The large site drills have not been played since.
+The change was signed on the lease's last 50 ms, and again after the renewal, which relays take for a mere correction. It now waits up to 15 ms for that renewal, and the edge took 63 to 72 ms in three runs.
+
+**With 0.5,** one edge of 56 took 88 ms on one machine, just as relays were replaced, and the rest at most 68. [The slowest steps](../slowest-steps.md) has the runs and a likely cause.
+The first remedy's price turned out to be about half a second: see [second-relay-loss-late](second-relay-loss-late.md).
