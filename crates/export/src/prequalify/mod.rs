@@ -78,6 +78,9 @@ impl Options {
             .map(|trial| self.play(&client, *trial, &mut last).with_context(|| format!("in {trial}")));
         let played = played.collect::<Result<Vec<_>>>()?;
         let findings = rules::judge(self.product, &played);
+        if let Some(rules::Finding { rule, .. }) = findings.iter().find(|it| it.value.is_nan()) {
+            anyhow::bail!("the test is void: too many windows are stale or partial for \"{rule}\"");
+        }
         let is_rehearsal = self.hold_s < Trial::FULL_HOLD_S || !full.iter().all(|it| wanted.contains(it));
         let summary = evidence::summary(&self, &findings, is_rehearsal);
         fs::write(self.out.join("index.html"), evidence::page(&summary, &played, self.mw))?;

@@ -8,6 +8,7 @@ use num_complex::Complex64;
 
 /// A test's frequency starts in the controller. So all power counts as this much later, for the meters' way there.
 const SENSING_S: f64 = 0.1;
+const WINDOW_S: f64 = nordlicht_wire::WINDOW_MS as f64 / 1000.0;
 
 /// One trial, with the second from its start and the power of each window.
 pub struct Played {
@@ -33,11 +34,13 @@ impl Played {
         counted.filter(move |(at_s, _)| time.contains(at_s))
     }
 
-    /// Of a function of the power, with FCR-D down turned upwards.
+    /// Of a function of the power, with FCR-D down turned upwards. NaN if too many of those windows are missing.
     fn mean(&self, time: Range<f64>, of: impl Fn(f64) -> f64) -> f64 {
         let sign = if self.trial.product == Product::FcrDDown { -1.0 } else { 1.0 };
+        let due = ((time.end.min(self.trial.length_s().into()) - time.start) / WINDOW_S).round() as usize;
         let values = self.during(time).map(|(_, power)| of(sign * power));
-        values.clone().sum::<f64>() / values.count() as f64
+        let count = values.clone().count();
+        if count + 1 + due / 30 < due { f64::NAN } else { values.sum::<f64>() / count as f64 }
     }
 
     fn at(&self, second: f64) -> f64 {
@@ -58,8 +61,9 @@ impl Played {
             ];
         }
         let (fall, nadir, [before, rest]) = (parts[5].start, parts[1].start + 4.4, [0, 4].map(settled));
-        let kept = before + (self.at(nadir) - before).min(0.5);
-        let overshoot = 40.0 * self.mean(nadir..nadir + 40.0, |power| (power - kept).max(0.0));
+        // Unlike `min` and `max`, `clamp` keeps a NaN.
+        let kept = before + (self.at(nadir) - before).clamp(f64::MIN, 0.5);
+        let overshoot = 40.0 * self.mean(nadir..nadir + 40.0, |power| (power - kept).clamp(0.0, f64::MAX));
         vec![
             finding("Settled power at 0.5 Hz off, of the capacity", settled(3) - rest, 0.95..=1.2),
             finding("Power after 7.5 s, of the capacity", self.at(fall + 7.5) - rest, 0.86..=f64::INFINITY),
@@ -149,5 +153,20 @@ mod tests {
         assert_eq!(failures(Product::FcrN, 1.0, 2.0), ["Stability"]);
         assert_eq!(failures(Product::FcrDUp, 1.0, 0.8), [""; 0]);
         assert_eq!(failures(Product::FcrDUp, 1.0, 6.5)[..3], ["Power", "Energy", "Energy"]);
+    }
+
+    #[test]
+    fn a_rule_whose_windows_are_missing_has_no_value() {
+        let trial = Trial { product: Product::FcrDUp, period_s: None, hold_s: Trial::FULL_HOLD_S };
+        let unknown = |gap: Range<f64>| {
+            let times = (0..trial.length_s() * 5).map(|it| f64::from(it) * WINDOW_S + 0.05);
+            let given = times.filter(|it| !gap.contains(it)).map(|it| (it, 0.0)).collect();
+            Vec::from_iter(Played { trial, given }.sequence().iter().map(|it| it.value.is_nan()))
+        };
+        let (fall, nadir) = (trial.parts()[5].start, trial.parts()[1].start + 4.4);
+        assert_eq!(unknown(fall + 1.0..fall + 1.2), [false; 4]);
+        assert_eq!(unknown(fall + 7.3..fall + 7.9), [false, true, false, false]);
+        assert_eq!(unknown(fall..fall + 2.0), [false, false, true, false]);
+        assert_eq!(unknown(nadir - 0.4..nadir + 0.2), [false, false, false, true]);
     }
 }
