@@ -73,3 +73,12 @@ fn a_withheld_window_is_stale_while_the_former_owner_cannot_confirm_it() {
     let failures: Vec<_> = (0..6).into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{} schedules: {failures:?}", failures.len());
 }
+
+/// A disk begins to fail its reads after a blackout, while its gateway still waits for the time.
+#[test]
+fn a_gateway_looks_at_its_disk_as_soon_as_it_runs() {
+    const SEED: u64 = 104006677;
+    let schedules = (SEED..SEED + 4).into_par_iter();
+    let failures: Vec<_> = schedules.filter_map(|seed| play(Plan::draw(SEED), seed).err()).collect();
+    assert!(failures.is_empty(), "{failures:?}");
+}

@@ -13,6 +13,7 @@ pub struct DiskHealth {
     /// Since the last look was asked for.
     beats: u32,
     is_looking: bool,
+    has_asked: bool,
     has_failed: bool,
     /// As the operator was last told.
     pub trouble: Option<Trouble>,
@@ -21,8 +22,8 @@ pub struct DiskHealth {
 impl DiskHealth {
     pub fn beat(&mut self, now: Mono) -> Option<Read> {
         self.beats = self.beats.saturating_add(1);
-        (!self.is_looking && self.beats >= LOOK_EVERY).then(|| {
-            (self.beats, self.is_looking) = (0, true);
+        (!self.is_looking && (self.beats >= LOOK_EVERY || !self.has_asked)).then(|| {
+            (self.beats, self.is_looking, self.has_asked) = (0, true, true);
             Read::Look(now)
         })
     }
