@@ -18,3 +18,5 @@ The guess is that both relays' registers are gone, and only the former holder st
 The late steps may have another cause.
 
 CI plays none of these drills, which is why it went unseen.
+
+Two entries trace it further: [the late steps](second-relay-loss-late.md), and [the reversions](new-controller-drops-tickets.md).
