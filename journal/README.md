@@ -60,6 +60,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Regions and their owners](region-owners.md)
 - [A region and its own gateways](region-streams.md)
 - [What a hundred servers cost before they serve anyone](hundred-servers.md)
+- [Twenty million devices on 99 servers](twenty-million.md)
 - [A command log that knows when it is whole](command-log.md)
 - [Megawatts](megawatts.md)
 - [One reserve](reserve.md)

@@ -54,7 +54,7 @@ What is left is flat, and goes with wake-ups, which cost about 80 µs each on th
 
 ## The prediction for 20 million
 
-On 32 idle vCPUs (5d2eead7, one run each), [docs/scale.md](../docs/scale.md) has the three sizes. With 66 gateways and a million devices, the calm drill became steady, was safe and acked every reading.
+On 32 idle vCPUs (5d2eead7, one run each), the table below has the three sizes. With 66 gateways and a million devices, the calm drill became steady, was safe and acked every reading.
 But it was void: the simulator took 13 cores beside the servers' 13.5, and ran 662 ms late. `national.toml` itself, with a million devices, never became steady, with the simulator 68 ms late.
 So **nothing here shows the loop or a site's loss with 99 servers,** and the servers' total is no lower than that of 0.4. No run went past the horizon.
 
@@ -62,3 +62,23 @@ A gateway takes 247 ms for 143,000 devices in `fleet.toml`, and 77 for 15,000 on
 which were at full size, and relays with hellos too. That makes about 39 cores, or 390 ns a reading, of which the gateways have 30.
 
 The question for separate machines is whether the loop holds through the loss of a site when no node waits for a core.
+
+## From 33 to 99 servers
+
+One machine of 32 EPYC vCPUs runs all servers and the simulator, with 83 devices on each feeder and three sites. Each size ran once for 15 s, on 5d2eead7, as `drills/national.toml` without its faults and hot feeders.
+A cell has the mean cores in use by a node, and the most memory.
+
+| Gateways, feeders, regions | 15, 2,400, 12 | 33, 6,000, 12 | 66, 12,000, 24 | **Predicted** for 20 million devices on those 66 |
+|---|---|---|---|---|
+| Gateway | 0.08, 80 MB | 0.08, 88 MB | 0.09, 148 MB | 0.46, 0.7 GB |
+| Relay (9, 9, 18) | 0.10, 84 MB | 0.13, 103 MB | 0.19, 112 MB | 0.25, 0.7 GB |
+| Controller (3, 3, 6) | 0.22, 61 MB | 0.30, 67 MB | 0.38, 79 MB | 0.38, 0.1 GB |
+| Aggregator (3, 3, 6) | 0.10, 283 MB | 0.11, 272 MB | 0.22, 469 MB | 0.22, 0.8 GB |
+| Coordinator (3) | 0.06, 90 MB | 0.07, 118 MB | 0.15, 171 MB | 0.15, and 2 GB while enrolling |
+| Verdict, loop p99 | Passes, 66.6 ms | Passes, 71.1 ms | Safe, but **void**: the machine is full | |
+
+The prediction is a model: 39 cores, or 390 ns a reading, without sealing. After a site's loss, gateways, relays and controllers need half as much again.
+The loop and a site's loss have not been shown with 99 servers.
+
+With 99 servers and one device a feeder on 12 crowded threads, `status` takes 0.12 s, `/metrics` 0.18 s, the placement 0.15 s, and an enrolment of 2,000 devices 0.65 s.
+A week of minutes for a region of 500 feeders takes 0.4 s, in a cluster of 15 servers.

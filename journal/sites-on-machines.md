@@ -3,7 +3,7 @@
 ## The problem
 
 With emulated sites and a quarter of the fleet, `site-lost` took 56 ms. On separate machines, 0.2 had taken 95 to 120. The goal there was 70 for every edge, and 57.5 in calm.
-The final figures are in `docs/scale.md`. **Both goals are missed, and one run of `site-storm` in two broke the 100 ms.**
+The final figures are at the end. **Both goals are missed, and one run of `site-storm` in two broke the 100 ms.**
 
 ## First the rig had to stop lying
 
@@ -61,3 +61,48 @@ and listing every region's listeners again. Next to try: move hellos off that th
 
 Alternately with the baseline (f4adfca), `steady` took 50.4, 50.1 and 51.5 ms against 55.0, 55.2 and 53.6. The goal of 8 ms over the floor is met only there and in `pause`, and not in every run: the large drills are 10 to 16 over.
 With emulated sites and a quarter of the fleet, 278acd8 took 55.9 to 56.2 ms in `site-lost`, 56.3 to 58.1 in `site-split` and 67.1 in `site-storm`.
+
+# Figures of release 0.3
+
+These were in `docs/scale.md` until [0.5 had run](twenty-million.md).
+
+## On several machines
+
+- **Machines.** 61 AMD EPYC VMs with 4 cores (one has 2), on busy shared hosts. Their speeds differ by up to a factor of two, and some stall for tens of milliseconds.
+  Each gateway, relay and aggregator has its own, and each controller shares one with a coordinator. Thirty simulate the devices, which have scattered ids.
+- **Network.** A tunnel that runs on the machines' own cores, with a round trip of 2 ms. The three sites are 6 ms apart (round trip), and the simulators are 2 ms from each.
+  The links' floor of 42.5 ms leaves all of that out.
+- **Clocks.** By chrony, the hosts' time 0 agrees within 0.5 ms. Without assuming equal ways there and back, the bound is 6.4 ms.
+- **CPU** is that of the server processes, kernel time included, without the tunnel. The build is 06ab4b2.
+
+## Losing a site
+
+Four million devices, 20 million readings a second. Every run is safe and live, with every reading acked.
+
+| Drill | Verdict | Loop p99 of the worst edge, ms | Worst region, ms | Worst feeder, on time | Takeover, ms | Ack p99, s |
+|---|---|---|---|---|---|---|
+| `site-calm` | Passes | 66.7 | 75.5 | 99.5% | No lease moves | 2.7 |
+| `site-lost` | Passes twice | 74.7, 75.5 | 85.2, 88.4 | 99.4%, 95.9% | 223, 229 | 2.0, 1.7 |
+| `site-split` | Passes twice | 79.8, 73.9 | 90.9, 81.1 | 77.9%, 99.3% | 244, 226 | 2.5, 1.9 |
+| `site-storm` | Passes once, and **is late once** | 90.3, **123.3** | 101.2, 141.7 | 0%, 0% | 227, 226 | 9.8, 13.4 |
+
+The late edge is one of 18. It comes 0.8 s after the lost relays are replaced, while the flood fills the simulators' tunnels. In `site-calm`, one gateway was overloaded for a moment and was relieved.
+
+## Restoring a lost gateway
+
+Fifteen gateways hold 51 GB of sealed readings twice, beside 100,000 live devices, and one is killed for good. The 14 others copy its 6.7 GB in 3.6 s, at 132 MB/s each.
+Plain copies between the same machines, with fsync, reach 105 to 184 MB/s. The worst edge takes 63.4 ms, and acks 520 ms at p99.
+
+Thirty days of 4 million devices are 88 TB, so each of 15 gateways holds 12 TB. At that rate the restore takes 1.8 hours, after `repair_after_s`.
+
+## Sizing
+
+For 4 million bundled devices in three sites, from `site-calm`. This is the size that was run, not the least that works.
+
+| Role | Servers | Cores in use by each | ns a reading | Memory of each, after 30 s |
+|---|---|---|---|---|
+| Gateway | 15 | 0.30 to 0.52 | 307 | 0.2 GB |
+| Relay | 9 | 0.15 to 0.23, and up to 0.7 after a site's loss | 87 | 0.15 GB |
+| Controller | 3 | 0.22 | 33 | 40 MB |
+| Coordinator | 3 | 0.08 to 0.15 | 16 | 0.2 GB |
+| Aggregator | 3 | 0.08 to 0.12 | 15 | 0.12 GB |
