@@ -294,3 +294,33 @@ a 17th is refused. The manual also handed the new keys to the stolen machine, un
 **A late checker can fail `orders`.** In one run of `restores`, 226 devices never applied the restore's stop. They ran 350 to 735 ms late throughout, read its commands over 200 ms old, and rightly refused them. The check was left as it is.
 
 Every other failure was a `stale` mark that [lasted too long](bugs/stale-outlasts-a-return.md). The machine was so crowded that `on-time` was untried in about a quarter of the runs.
+
+## The last check of 0.5
+
+| | d6c552e5 | ca552d25 |
+|---|---|---|
+| The outside check's plans | 28 of 32 passed | 24 of 33 passed |
+| Scripts and seeds for the bugs of 516b27e | 119 right | 118 right, and 1 failed |
+| Their drills | 8 right, 6 void, 2 wrong | 15 right, 4 void, 3 wrong by known issues |
+| Scripts for the bugs of 0.4 | 11 right | 10 right, and 1 failed |
+| The 156 drills of `audit/run`, by their own judge | 128 passed, 20 void, 8 failed | 5 passed, 26 void, 125 not played |
+
+No plan lost or doubled a reading, gave a wrong sum, or broke the fence.
+
+**What had never been played found the bugs.** The first run of the new plan `resting` got a [wrong command](resting-members.md) from a standby, and showed [small-feeders-flap](bugs/small-feeders-flap.md).
+The first whole `audit/run` found [relay-dies-after-restart](bugs/relay-dies-after-restart.md). On reserved cores, all six of its drills still showed it at ca552d25.
+
+**Playing everything at once was a mistake.** The second round ran at a load of 80 to 390 on 32 cores. `on-time` was untried in 29 plans, and `audit/run` was stopped, since its drills were void. These failed:
+
+| Run | What broke | Reading |
+|---|---|---|
+| `handovers` | `limits`, `summaries` | Both again on reserved cores. See [relief-dips-after-a-move](bugs/relief-dips-after-a-move.md). Ten drains seem to bring more new owners' first summaries than the check allows |
+| `long`, `dead-disks`, `old-roster` | `marks` | Windows were `stale` [over 3 s after a fault](bugs/stale-outlasts-a-return.md) |
+| `limits`, `batched-limits` | `limits` | Too much relief, while the check's devices ran over 330 ms late. Both passed with the same seeds on reserved cores |
+| `archive` | `orders` | One device didn't show a stop, while the devices ran 0.9 s late |
+| `resting` | `rests` | Twice, voters didn't rest within 20 s. That was at the highest load |
+| `quick` | No promise | `counted` missed one doctored record |
+| `audit/clients` | Needless reversions | At the highest load. It passed at d6c552e5 |
+| The scripts `black-hole-leader` and `stale-lifted-early` | Acks that they waited for | Each was right in one further run |
+
+Crowding is the likely cause of the last six rows, but that is not proven.

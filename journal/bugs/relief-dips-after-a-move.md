@@ -10,3 +10,5 @@ At worst, relief thus lacks a tenth of the feeder's demand. It lasts until they 
 **Fix:** those that run, and that no load has had, count at the census's mean baseline, as far as the claims have demand that the load lacks. The drains were not played again on real processes.
 
 **Test:** `relief_holds_while_a_new_gateway_has_yet_to_hear_a_few`, where five of 100 devices are lacking and the order fell from 214 to 181.
+
+It is not wholly gone. At ca552d25, `handovers` with seed 10223 was over the limit in one window on a crowded machine, and in four on reserved cores, by up to 7%. The cause was not traced.

@@ -7,7 +7,7 @@ These are the changes from 39c47ace to ca552d25, and a second look at two checks
 | The outside check's `timely` | 2.3 s in place of 1.5 while live batches are allowed | **As strict** without batches. With them it adds just the documented 0.8 s, until 3 s after they end |
 | Its `finalised` | Due 1,090 s after a period's end, not 640 | **Looser,** as the promise is. After a blackout the bound is the same. The plan `long` now ends before any period is due, so no plan checks paced sealing |
 | `known_relief_dips_after_a_move` | An ordinary test | **Stricter.** Relief is bounded on both sides |
-| `slow_fleet_prequalifies` | It first waits for the whole reserve | **As strict.** The product's own tolerance of gaps, added beside it, has no test and [is wrong](../bugs/prequalify-misjudges-a-gap.md) |
+| `slow_fleet_prequalifies` | It first waits for the whole reserve | **As strict.** The product's own tolerance of gaps, added beside it, had no test and [was wrong](../bugs/prequalify-misjudges-a-gap.md) |
 | `known_stale_outlasts_a_return` | Its three seeds and a fourth must now pass. Seed 32 is the known failure | **Stricter,** with the same bounds |
 | The estimator's model | It can play a standby, and lost commands | **As strict.** Both are off by default |
 | `roll_dents_the_reserve`, the control room's report | One more demand each | **Stricter** |
