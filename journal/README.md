@@ -23,6 +23,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [0.5 against 0.4](0.5-against-0.4.md)
 - [The storm and half the fleet, with repeated acks and one budget](storm-and-half-fleet.md)
 - [The storm and half the fleet, at the freeze](figures-at-the-freeze.md)
+- [What still stands between 0.5 and its two aims](last-bottlenecks-of-0.5.md)
+- [The figures of 0.5](figures-of-0.5.md)
 - [A quicker build](build.md)
 
 ## Devices
