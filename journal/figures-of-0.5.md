@@ -68,7 +68,7 @@ They ran on a Zen 5 that was heavily loaded, with compilers on the drills' own c
 ## Interfaces
 
 These are single timings of f82a7ae1 with 16 codegen units, on crowded cores, so they are upper bounds. `nordlicht up` had 60,000 devices on 35 feeders, and a range is 19 minutes unless stated.
-0.4's are from an earlier trial of that size on another busy machine. Enrolment was not timed.
+0.4's are from an earlier trial of that size on another busy machine. [performance.md](../docs/performance.md#interfaces) has shorter trials of the final code.
 
 | Request | 0.4 | Now |
 |---|---|---|
