@@ -60,7 +60,7 @@ All are from reading.
 
 ## The outside check and the known issues
 
-- `drills/heatwave.toml` ended with a few hundred readings unacked in [2 of 3 runs](../docs/performance.md#04-against-03), on a host that withheld some CPU time. Not traced, and [not the hold of a backlog's first acks](acks-first.md#the-heatwave).
+- `drills/heatwave.toml` ended with a few hundred readings unacked in [2 of 3 runs](../docs/performance.md), on a host that withheld some CPU time. Not traced, and [not the hold of a backlog's first acks](acks-first.md#the-heatwave).
 - One of 7 collapses of `drills/worst-day.toml` on 2,400 feeders was judged not safe. Its record was not kept, so the violation is unknown. Four more were safe. See [worst-day-collapses](bugs/worst-day-collapses.md).
 - `soak.toml` at a tenth never drained once its cores became crowded, and a restarted aggregator still answered 503 six minutes later. A second run was late on crowded cores, and drained. No soak of this code has had idle cores.
 
