@@ -138,6 +138,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The judge and its record](judge.md)
 - [Judging the wrong way](wrong-way.md)
 - [Auditing from outside](audit.md)
+- [Seeds, fuzzing and upgrades before 0.5](last-checks-of-0.5.md)
 - [A review by reading](review.md)
 - [Tests that fail by chance](flaky-tests.md)
 - [Fault tests and judges that changed since 0.3.0](changed-tests.md)
