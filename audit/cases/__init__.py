@@ -1,17 +1,8 @@
-"""Bugs as cases on real processes. Importing a topic registers its cases."""
+"""Bugs as cases on real processes. Importing a module registers its cases."""
 
-from . import archive, dispatch, drills, finality, health, last_copies, limits, losses, rolls, rust, stops
+from importlib import import_module
+from pkgutil import walk_packages
 
-__all__ = [
-    "archive",
-    "dispatch",
-    "drills",
-    "finality",
-    "health",
-    "last_copies",
-    "limits",
-    "losses",
-    "rolls",
-    "rust",
-    "stops",
-]
+for module in walk_packages(__path__, f"{__name__}."):
+    if module.name != f"{__name__}.__main__":
+        import_module(module.name)

@@ -42,7 +42,7 @@ class Outcome(Enum):
 
 
 def play_here(case: Case, stage: Stage) -> tuple[Outcome, str]:
-    worst = known.worst(case)
+    worst = None if stage.control else known.worst(case)
     try:
         wrong = case.play(stage)
     except (NoVerdict, TimeoutError) as error:
@@ -62,12 +62,13 @@ def play_here(case: Case, stage: Stage) -> tuple[Outcome, str]:
     return Outcome.WORSE, f"{wrong.evidence} (size {wrong.size:.3g}, where {worst:g} is known)"
 
 
-def play_apart(binary: Path, case: Case) -> Outcome:
+def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
     """With a network of its own, so every port is free, and process ids of its own, so nothing outlives it."""
     apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
     apart += ["--map-root-user"] * (os.getuid() != 0) + ["sh", "-c", 'ip link set lo up && "$@"', "sh"]
     began, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"case-{case.name}-"))
     command = [*apart, sys.executable, "-B", "-m", "cases", str(binary), case.name, "--here", str(folder)]
+    command += ["--control"] * control
     try:
         done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=LIMIT_S)
         name, text = ("BROKEN", done.stderr) if done.returncode else json.loads(done.stdout)
@@ -83,13 +84,13 @@ def play_apart(binary: Path, case: Case) -> Outcome:
     return outcome
 
 
-def play_all(binary: Path, cases: list[Case], jobs: int) -> dict[Case, Outcome]:
+def play_all(binary: Path, control: bool, cases: list[Case], jobs: int) -> dict[Case, Outcome]:
     """A case that came to no verdict beside the others gets one more try, alone. A verdict is never replayed."""
     together = [case for case in cases if not case.cores]
     with ThreadPoolExecutor(jobs) as pool:
-        outcomes = dict(zip(together, pool.map(partial(play_apart, binary), together), strict=True))
+        outcomes = dict(zip(together, pool.map(partial(play_apart, binary, control), together), strict=True))
     again = [case for case in together if outcomes[case] in (Outcome.VOID, Outcome.NO_VERDICT)]
-    return outcomes | {case: play_apart(binary, case) for case in again + [case for case in cases if case.cores]}
+    return outcomes | {case: play_apart(binary, control, case) for case in again + [it for it in cases if it.cores]}
 
 
 def main() -> int:
@@ -98,16 +99,17 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="issues or cases; by default all that judge no speed")
     cores = len(os.sched_getaffinity(0))
     parser.add_argument("--jobs", type=int, default=max(1, cores // 2), help="by default one for every two cores")
+    parser.add_argument("--control", action="store_true", help="leave the trigger out; the case must then be right")
     parser.add_argument("--here", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_intermixed_args()
     if args.here:
-        outcome, text = play_here(next(it for it in CASES if it.name == args.names[0]), Stage(args.binary, args.here))
+        outcome, text = play_here(next(it for it in CASES if it.name == args.names[0]), Stage(args.binary, args.here, args.control))
         print(json.dumps([outcome.name, text]), flush=True)
         os._exit(0)  # The fleet's thread and the nodes end with the namespace.
     if unknown := set(args.names) - {name for case in CASES for name in (case.issue, case.name)}:
         parser.error(f"no such issue or case: {', '.join(unknown)}")
     named = [case for case in CASES if {case.issue, case.name} & set(args.names)]
-    outcomes = Counter(play_all(args.binary, named or [it for it in CASES if not it.cores], args.jobs).values())
+    outcomes = Counter(play_all(args.binary, args.control, named or [it for it in CASES if not it.cores], args.jobs).values())
     problems = [] if named else known.disagreements()
     print(*problems, "Cases: " + ", ".join(f"{count} {it.value}" for it, count in outcomes.items()), sep="\n")
     return int(bool(problems) or any(outcome.fails for outcome in outcomes))

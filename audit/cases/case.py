@@ -27,6 +27,8 @@ class Stage:
 
     binary: Path
     folder: Path
+    control: bool = False
+    """The case leaves its trigger out, to show that nothing else makes it fail."""
 
     def started(
         self, sizes: list[int], regions: int = 1, drill: bool = False, appliances: list[Appliance] | None = None

@@ -1,0 +1,1 @@
+"""True answers, for the right eyes."""

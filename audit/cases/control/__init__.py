@@ -1,0 +1,1 @@
+"""Control that stays, and returns."""

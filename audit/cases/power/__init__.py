@@ -1,0 +1,1 @@
+"""The right power: dispatches, products and feeder limits."""

@@ -1,0 +1,1 @@
+"""Saved readings, losses and the marks on windows."""
