@@ -230,6 +230,11 @@ impl Steering {
         &self.census
     }
 
+    /// For the returns that other controllers pass on.
+    pub fn census_mut(&mut self) -> &mut Census {
+        &mut self.census
+    }
+
     /// How an armed region stands with a dispatch of these watts. Its reserve is what the devices that obey would give
     /// at full activation, within their feeders' bounds and beyond any relief that they give anyway.
     pub fn standing(&self, now: Mono, dispatch_w: i64) -> Standing {
