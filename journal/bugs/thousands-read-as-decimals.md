@@ -1,0 +1,11 @@
+# thousands-read-as-decimals
+
+**Open.** Found by a tester of the clients and connectors.
+
+**Shows:** a schedule with commas between its fields has `950.5` MW in one row and `"1,200"` in the next, as an English spreadsheet saves them. The second is booked as 1.2 MW, without a word.
+
+**Breaks** `docs/operate/products.md`: a region gives the megawatts that were sold, and "each bad row is named".
+
+**Cause:** `decimal` (`crates/api/src/schedule/csv.rs`) takes every comma for a decimal mark, even before three digits in a file whose other rows use a point. It refuses `1,250.5` only because that then has two.
+
+**Test:** `audit/cases/orders/thousands_read_as_decimals.py`.
