@@ -363,6 +363,16 @@ tests:
         exp_samples:
           - { labels: 'ALERTS{alertname="WallClockOff",alertstate="firing",node="coordinator:0",severity="warning"}', value: 1 }
 
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_disk_displaced{node="gateway:0"}', values: 0x5 1x20 }
+      - { series: 'nordlicht_disk_displaced{node="gateway:1"}', values: 0x5 1 0x19 }
+    promql_expr_test:
+      - expr: 'ALERTS{alertname="DiskDisplaced"}'
+        eval_time: 2m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="DiskDisplaced",alertstate="firing",node="gateway:0",severity="warning"}', value: 1 }
+
   # One disk is nearly full, one will be in 16 hours, and one has only just been started.
   - interval: 1m
     input_series:

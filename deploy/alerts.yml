@@ -248,6 +248,14 @@ groups:
           summary: "The disk of {{ $labels.node }} is over 85% full, or will be full within a day"
           runbook: docs/operate/runbook.md#diskfilling
 
+      - alert: DiskDisplaced
+        expr: max by (node) (nordlicht_disk_displaced) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} writes to a folder that its data path no longer leads to"
+          runbook: docs/operate/runbook.md#diskdisplaced
+
       - alert: ArchiveBehind
         expr: max(nordlicht_archive_behind_seconds) > 7200
         for: 5m

@@ -9,13 +9,13 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nordlicht_core::disk::{Disk, WatchedDisk};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::ArchiveJob;
 use nordlicht_core::{Mono, Outbox, Role};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
-use nordlicht_store::{Archive, Sealed, Store};
+use nordlicht_store::{Archive, Damage, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
 use crate::disk::Stored;
@@ -62,7 +62,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
     let socket = node.device_socket()?.divided(SOCKETS)?;
     let folder: Arc<dyn Disk> = Arc::new(WatchedDisk::new(node.disk()));
     let power = start_power_thread(&node, config)?;
-    while let Some((feeders, store)) = open_log(&node, &folder) {
+    while let Some((feeders, store)) = open_log(&node, config, &folder)? {
         let stored = Stored { log: store.reader(), sealed: Sealed::new(folder.clone()) };
         let worker = Worker::new(folder.clone(), stored.sealed.clone(), store.reader(), archive.clone());
         let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
@@ -95,16 +95,20 @@ fn start_power_thread(node: &Node, config: &NodeConfig) -> Result<SyncSender<Pow
 }
 
 /// None once the node is stopping.
-fn open_log(node: &Node, folder: &Arc<dyn Disk>) -> Option<(Feeders, Store)> {
+fn open_log(node: &Node, config: &NodeConfig, folder: &Arc<dyn Disk>) -> Result<Option<(Feeders, Store)>> {
     while !node.stopping() {
         let opened = folder.look(node.now()).and_then(|()| Store::open(folder.clone()));
         match opened.and_then(|it| Ok((Feeders::load(&it.reader())?, it))) {
-            Ok(opened) => return Some(opened),
+            Ok(opened) => return Ok(Some(opened)),
+            Err(error) if error.get_ref().is_some_and(|it| it.is::<Damage>()) => bail!(
+                "refusing the data folder {}: it has {error}. Run the release that wrote it, or a later one",
+                config.data.display()
+            ),
             Err(error) => tracing::error!("can't open the log, and will try again: {error}"),
         }
         thread::sleep(Duration::from_secs(1));
     }
-    None
+    Ok(None)
 }
 
 /// Until the node has stopped, or the gateway has lost its log.

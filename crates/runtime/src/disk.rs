@@ -1,16 +1,19 @@
-//! A real folder.
+//! A real folder. It is reached through its handle alone, since a mount can give its path to another folder at any time.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::dir::{Dir, Type};
+use nix::fcntl::{AtFlags, OFlag, PosixFadviseAdvice, openat, posix_fadvise, renameat};
+use nix::sys::stat::{FileStat, Mode, SFlag, fstatat};
+use nix::unistd::{UnlinkatFlags, unlinkat};
 use nordlicht_core::disk::{Disk, DiskFile, Space};
 
-use crate::files::{OWNER_ONLY, folder_of};
+use crate::files::{OWNER_ONLY, OWNER_PREFIX, folder_of};
 
 pub struct RealDisk {
     path: PathBuf,
@@ -18,6 +21,8 @@ pub struct RealDisk {
     folder: File,
     /// The file that names the folder. No other is created without it.
     owner: Option<String>,
+    /// The file that names its format. No other is created or written without it.
+    format: Option<String>,
 }
 
 impl RealDisk {
@@ -33,47 +38,53 @@ impl RealDisk {
         };
         let folder = open().with_context(|| format!("cannot open the data folder {}", path.display()))?;
         match folder.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), folder, owner: None }),
+            Ok(()) => Ok(Self { path: path.to_owned(), folder, owner: None, format: None }),
             Err(TryLockError::WouldBlock) => bail!("another process is using {}", path.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
         }
     }
 
-    /// The name is written before the next file is, and again if it has been deleted.
-    pub(crate) fn owned_by(self, owner: String) -> Self {
-        Self { owner: Some(owner), ..self }
+    /// The names are written before the next file is, and again if they have been deleted.
+    pub(crate) fn named(self, owner: String, format: Option<String>) -> Self {
+        Self { owner: Some(owner), format, ..self }
     }
 
-    pub(crate) fn write_name(&self) -> io::Result<()> {
-        match &self.owner {
-            Some(owner) if !self.path.join(owner).exists() => {
-                self.file(owner, true).and_then(|_| self.sync_folder())
-            }
-            _ => Ok(()),
+    pub(crate) fn write_names(&self) -> io::Result<()> {
+        self.owner.iter().chain(&self.format).try_for_each(|name| self.write_name(name))
+    }
+
+    fn write_name(&self, name: &str) -> io::Result<()> {
+        if self.stat(name).is_ok() {
+            return Ok(());
+        }
+        self.file(name, OFlag::O_RDWR | OFlag::O_CREAT).and_then(|_| self.sync_folder())
+    }
+
+    /// Whether the path that it was opened by now leads to another folder, or to none.
+    pub(crate) fn is_displaced(&self) -> io::Result<bool> {
+        let held = self.folder.metadata()?;
+        match self.path.metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+            found => found.map(|it| (it.dev(), it.ino()) != (held.dev(), held.ino())),
         }
     }
 
-    fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
-        let path = self.path.join(name);
+    pub(crate) fn stat(&self, name: &str) -> io::Result<FileStat> {
+        Ok(fstatat(&self.folder, name, AtFlags::empty())?)
+    }
+
+    fn is_folder(&self, name: &str) -> bool {
+        self.stat(name).is_ok_and(|it| it.st_mode & SFlag::S_IFMT.bits() == SFlag::S_IFDIR.bits())
+    }
+
+    fn file(&self, name: &str, flags: OFlag) -> io::Result<File> {
         // A folder that the operator made, such as a mount point, may be open to other users.
-        let open = |write| {
-            OpenOptions::new()
-                .read(true)
-                .write(write)
-                .create(create)
-                .truncate(false)
-                .mode(OWNER_ONLY)
-                .open(&path)
-        };
-        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        Ok(Box::new(match open(true).map_err(named) {
-            Ok(file) => RealFile { file, unwritable: None },
-            // What can't be changed, as on a read-only file system, can still be read.
-            Err(error) if !create && matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
-                RealFile { file: open(false).map_err(named)?, unwritable: Some(error) }
-            }
-            Err(error) => return Err(error),
-        }))
+        openat(&self.folder, name, flags | OFlag::O_CLOEXEC, Mode::from_bits_truncate(OWNER_ONLY))
+            .map(File::from)
+            .map_err(io::Error::from)
+            .map_err(|error| {
+                io::Error::new(error.kind(), format!("{}: {error}", self.path.join(name).display()))
+            })
     }
 }
 
@@ -86,13 +97,15 @@ impl Disk for RealDisk {
     }
 
     fn for_each_name(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
-        for entry in fs::read_dir(&self.path)? {
+        let flags = OFlag::O_RDONLY | OFlag::O_DIRECTORY | OFlag::O_CLOEXEC;
+        for entry in Dir::openat(&self.folder, ".", flags, Mode::empty())?.iter() {
             let entry = entry?;
+            let Ok(name) = entry.file_name().to_str() else { continue };
             // A folder that is a file system of its own has lost+found.
-            if !entry.file_type()?.is_dir()
-                && let Some(name) =
-                    entry.file_name().to_str().filter(|name| self.owner.as_deref() != Some(name))
-            {
+            let is_folder =
+                entry.file_type().map_or_else(|| self.is_folder(name), |it| it == Type::Directory);
+            let is_name = self.owner.is_some() && name.starts_with(OWNER_PREFIX);
+            if !is_folder && !is_name {
                 visit(name);
             }
         }
@@ -100,20 +113,29 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        self.write_name()?;
-        self.file(name, true)
+        self.write_names()?;
+        Ok(Box::new(RealFile { file: self.file(name, OFlag::O_RDWR | OFlag::O_CREAT)?, unwritable: None }))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        self.file(name, false)
+        Ok(Box::new(match self.file(name, OFlag::O_RDWR) {
+            Ok(file) => {
+                RealFile { file, unwritable: self.format.as_ref().and_then(|it| self.write_name(it).err()) }
+            }
+            // What can't be changed, as on a read-only file system, can still be read.
+            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+                RealFile { file: self.file(name, OFlag::O_RDONLY)?, unwritable: Some(error) }
+            }
+            Err(error) => return Err(error),
+        }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(renameat(&self.folder, from, &self.folder, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(unlinkat(&self.folder, name, UnlinkatFlags::NoRemoveDir)?)
     }
 
     fn sync_folder(&self) -> io::Result<()> {

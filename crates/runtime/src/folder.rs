@@ -1,10 +1,11 @@
-//! Whose a data folder is.
+//! Whose a data folder is, and of which format.
 //!
 //! An empty file says so by its name, `owner.CLUSTER.ROLE-NUMBER`. It can't be torn or corrupt, and a folder into
-//! which another was copied has two.
+//! which another was copied has two. Another, `owner.format-N`, names the format. Releases up to 0.5.0 know no formats,
+//! but take it for a second owner, and so refuse the folder too.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use nordlicht_core::disk::Disk;
@@ -14,6 +15,10 @@ use nordlicht_core::{ClusterTime, Message, Role};
 use crate::files::{OWNER_PREFIX, owner_file};
 use crate::link::{Links, Receiver};
 use crate::{NodeConfig, RealDisk};
+
+/// Raise it when any role stores something that the release before would misread.
+const FORMAT: u32 = 5;
+const FORMAT_PREFIX: &str = "owner.format-";
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
@@ -25,12 +30,25 @@ pub enum Found {
     Unnamed { last_written: ClusterTime },
 }
 
-/// Changes nothing. Fails for a folder that is plainly a stranger's.
+/// A coordinator's log names its own format, which rises only once all coordinators can read the next.
+pub fn format_file(role: Role) -> Option<String> {
+    (role != Role::Coordinator).then(|| format!("{FORMAT_PREFIX}{FORMAT}"))
+}
+
+/// Changes nothing. Fails for a folder that is plainly a stranger's, or of a later format.
 pub fn inspect(disk: &RealDisk, config: &NodeConfig) -> Result<Found> {
     let (cluster, mut names) = (config.secrets.cluster(), Vec::new());
     // There may be very many sealed files, and a log is beside them.
     disk.for_each_name(&mut |name| names.extend((!name.ends_with(".sealed")).then(|| name.to_owned())))?;
     names.sort_unstable();
+    let mut formats = names.iter().filter_map(|name| name.strip_prefix(FORMAT_PREFIX));
+    if let Some(later) = formats.rfind(|it| !it.parse().is_ok_and(|it: u32| it <= FORMAT)) {
+        bail!(
+            "refusing the data folder {}: it has stored format {later}, and this release reads up to {FORMAT}. Nothing was changed; run the release that wrote it, or a later one",
+            config.data.display()
+        );
+    }
+    names.retain(|name| !name.starts_with(FORMAT_PREFIX));
     let (own, me) = (owner_file(&cluster, config.id), config.id);
     if let Some(other) =
         names.iter().filter(|name| **name != own).find_map(|name| name.strip_prefix(OWNER_PREFIX))
@@ -52,13 +70,12 @@ pub fn inspect(disk: &RealDisk, config: &NodeConfig) -> Result<Found> {
     if data.is_empty() || names.contains(&own) {
         return Ok(Found::Own);
     }
-    let mut last_written = UNIX_EPOCH;
+    let mut last_written = 0;
     for (name, _) in data {
-        last_written = last_written.max(config.data.join(name).metadata()?.modified()?);
+        let file = disk.stat(name)?;
+        last_written = last_written.max(file.st_mtime * 1_000_000 + file.st_mtime_nsec / 1000);
     }
-    Ok(Found::Unnamed {
-        last_written: ClusterTime(last_written.duration_since(UNIX_EPOCH)?.as_micros() as u64),
-    })
+    Ok(Found::Unnamed { last_written: ClusterTime(last_written as u64) })
 }
 
 /// Waits until a coordinator says that this node may still have an unnamed folder.

@@ -12,6 +12,7 @@ mod disk;
 mod drill;
 pub mod files;
 mod folder;
+mod folder_watch;
 mod last_version;
 mod link;
 mod logging;
@@ -19,7 +20,6 @@ mod memory;
 mod node;
 mod provision;
 mod reload;
-mod space;
 mod udp;
 mod wake;
 

@@ -15,9 +15,9 @@ use serde::Serialize;
 use crate::clock::{steady_us, wall_us};
 use crate::drill::{Drill, VolatileDisk};
 use crate::folder::{self, Found};
+use crate::folder_watch::FolderWatch;
 use crate::last_version::LastVersion;
 use crate::link::{LinkThread, Links, Receiver};
-use crate::space::SpaceGauge;
 use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, XdpConfig, random, start_logging};
 
 /// The receiving side belongs to one thread. Everything else is on [`Handle`], to which it derefs.
@@ -37,7 +37,7 @@ pub struct Handle {
     pub boot: u64,
     links: Arc<Links>,
     disk: Arc<dyn Disk>,
-    space: SpaceGauge,
+    watch: FolderWatch,
     last_version: Option<LastVersion>,
     drill: Option<Arc<Drill>>,
     clients: Option<SocketAddr>,
@@ -55,8 +55,9 @@ impl Node {
         start_logging();
         let id = config.id;
         let real = RealDisk::open(&config.data)?;
+        let owner = crate::owner_file(&config.secrets.cluster(), id);
         let found = folder::inspect(&real, config)?;
-        let real = real.owned_by(crate::owner_file(&config.secrets.cluster(), id));
+        let real = Arc::new(real.named(owner.clone(), folder::format_file(id.role)));
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
         let (links, thread) = Links::start(config, drill.clone())?;
         let mut receiver = Receiver::new(links.clone());
@@ -66,18 +67,19 @@ impl Node {
             Found::Unnamed { .. } if id.role == Role::Coordinator => {}
             Found::Unnamed { last_written } => {
                 folder::ask_to_adopt(&links, &mut receiver, config, last_written)?;
-                real.write_name().with_context(|| format!("cannot write to {}", config.data.display()))?;
+                real.write_names().with_context(|| format!("cannot write to {}", config.data.display()))?;
             }
             // A full or read-only disk is the role's to deal with. No data is written without the name.
-            Found::Own => _ = real.write_name(),
+            Found::Own => _ = real.write_names(),
         }
         let disk: Arc<dyn Disk> = match &drill {
-            Some(drill) => Arc::new(VolatileDisk::new(real, drill.clone())?),
-            None => Arc::new(real),
+            Some(drill) => Arc::new(VolatileDisk::new(real.clone(), drill.clone())?),
+            None => real.clone(),
         };
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
-        let (space, place) = (SpaceGauge::start(&disk)?, config.place());
+        let (watch, place) =
+            (FolderWatch::start(&disk, &real, config.data.join(owner), &links)?, config.place());
         let keeps_version = id.role != Role::Coordinator;
         let last_version = keeps_version.then(|| LastVersion::start(&disk, config)).transpose()?;
         last_version.iter().for_each(|last| links.try_also(&last.coordinators()));
@@ -87,7 +89,7 @@ impl Node {
             boot,
             links,
             disk,
-            space,
+            watch,
             last_version,
             drill,
             clients,
@@ -229,7 +231,7 @@ impl Handle {
     /// Adds the links' counters, the room on the disk, the process id and the state of its keys.
     pub fn add_counters(&self, report: &mut Report) {
         self.links.add_counters(report);
-        self.space.add_to(report);
+        self.watch.add_to(report);
         report.has_gone_back = self.last_version.iter().any(|last| last.has_gone_back());
         crate::counters::add_to(report, "log", "lines_dropped", crate::logging::lines_dropped());
         report.device_keys = self.device_keys;

@@ -18,7 +18,7 @@ use crate::RealDisk;
 const UNSYNCED: &str = ".unsynced-";
 
 pub struct VolatileDisk {
-    real: RealDisk,
+    real: Arc<RealDisk>,
     drill: Arc<Drill>,
     folder: Mutex<Folder>,
 }
@@ -46,7 +46,7 @@ impl Change {
 }
 
 impl VolatileDisk {
-    pub fn new(real: RealDisk, drill: Arc<Drill>) -> io::Result<Self> {
+    pub fn new(real: Arc<RealDisk>, drill: Arc<Drill>) -> io::Result<Self> {
         let mut folder = Folder::default();
         for name in real.list()? {
             if name.starts_with(UNSYNCED) {

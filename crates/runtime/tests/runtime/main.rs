@@ -3,6 +3,7 @@
 mod config;
 mod disk;
 mod faults;
+mod folder;
 mod links;
 mod neighbours;
 mod udp;

@@ -81,6 +81,18 @@ impl Block {
         }
     }
 
+    /// If `bytes` start as a block of a later format does, that format and the block's length, not yet checked.
+    pub(crate) fn later_format(bytes: &[u8]) -> Option<(u8, u64)> {
+        let prefix = bytes.get(..Self::PREFIX).filter(|it| it.starts_with(&MAGIC))?;
+        let (version, len) = (prefix[MAGIC.len()], u32::from_le_bytes(prefix[LENGTH].try_into().ok()?));
+        (version > VERSION).then_some((version, len.into()))
+    }
+
+    /// The checksum doesn't cover the format.
+    pub(crate) fn passes_checksum(bytes: &[u8]) -> bool {
+        bytes.len() > Self::PREFIX && bytes[CHECKSUM] == crc32c::crc32c(&bytes[CHECKSUM.end..]).to_le_bytes()
+    }
+
     /// The rows of one seat in a block as it is stored, oldest first. It is quicker than [`Block::parse`].
     pub fn rows_of_seat(bytes: Bytes, seat: SeatId) -> Result<Vec<Row>, Damage> {
         let mut rows = Vec::new();
@@ -104,7 +116,7 @@ impl Block {
         if Self::stated_len(&bytes)? != bytes.len() {
             return Err(Damage::Length);
         }
-        if bytes[CHECKSUM] != crc32c::crc32c(&bytes[CHECKSUM.end..]).to_le_bytes() {
+        if !Self::passes_checksum(&bytes) {
             return Err(Damage::Checksum);
         }
         match bytes[MAGIC.len()] {

@@ -12,7 +12,7 @@ use super::lineage::Lineage;
 use super::names::Name;
 use super::segment::Source;
 use super::trim::{Runs, Trimmer};
-use crate::Span;
+use crate::{Block, Damage, Span};
 
 /// Power cuts and dying disks damage the newest data first, and it is the data that acks still depend on.
 const VERIFIED_AT_OPEN: u64 = 256 << 20;
@@ -33,6 +33,7 @@ pub struct Recovered {
 
 pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
     let (names, lineage) = (Name::list(&*disk)?, Lineage::load(&*disk)?);
+    refuse_later_format(&*disk, &names)?;
     let (mut catalog, (mut trimmer, start)) = (Catalog::default(), Trimmer::load(&names));
     catalog.trimmed = start.map(Span::of).unwrap_or_default();
     let last_id = names.iter().map(Name::segment).max().unwrap_or(0);
@@ -80,6 +81,27 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
         gaps,
         doubtful,
     })
+}
+
+/// A later release's blocks would pass for a torn end, and be given up. They are in the newest segments, since each
+/// run starts its own. Damage can change the format that one block names, so it takes two that agree.
+fn refuse_later_format(disk: &dyn Disk, names: &[Name]) -> io::Result<()> {
+    let mut named = None;
+    for name in names.iter().rev().filter(|it| matches!(it, Name::Segment(_))) {
+        let (source, mut offset) = (Source::open(disk, name)?, 0);
+        while let Some((format, len)) = Block::later_format(&source.read(offset, Block::PREFIX as u64)?)
+            && Block::passes_checksum(&source.read(offset, len)?)
+        {
+            if named.replace(format) == Some(format) {
+                return Err(io::Error::other(Damage::Version(format)));
+            }
+            offset += len;
+        }
+        if Block::stated_len(&source.read(offset, Block::PREFIX as u64)?).is_ok() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn has_sealed_files(disk: &dyn Disk) -> io::Result<bool> {

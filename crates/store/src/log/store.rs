@@ -76,6 +76,7 @@ struct OpenSegment {
 
 impl Store {
     /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
+    /// A log of a later format fails with a [`crate::Damage`] inside the error, and is not changed.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let Recovered { shared, end, is_torn, lineage, trimmer, gaps, doubtful } = recover(disk)?;
         let tear = Tear::load(&*shared.disk, is_torn)?;
