@@ -1,0 +1,15 @@
+# cut-off-gateway-refuses-reinstated
+
+**Open.**
+
+**Found by** a tester of the core, from a lead.
+
+**Showed:** eight running devices were revoked. Their gateway was then cut off from the other nodes, and they were reinstated. That gateway refused 8 readings of the new enrolment's first 1.1 s as `not_enrolled`, and 16 when its whole site was cut off.
+A device drops a refused reading, so these were never saved. None had been acked. Without the cut, none is refused.
+
+**Promise:** protocol.md: a valid reading that is resent within 10 minutes is saved, and `not_enrolled` is for a device that was not enrolled in the reading's window.
+
+**Cause:** `Misseated::decide` in `gateway/src/intake/seats/misseated.rs` refuses by the histories of its last roster, or by the seat's ended term once no coordinator has answered for a second.
+Taking a reading needs a roster that is confirmed for its window, but refusing one doesn't. Gateways get notice only of seats that end. It lasts until the device's next welcome, and one that was turned away greets every 3.2 s.
+
+**Test:** the case `cut-off-gateway-refuses-reinstated`.

@@ -1,0 +1,16 @@
+# lost-loads-move-no-feeder
+
+**Open.**
+
+**Found by** a tester of the core, by reading.
+
+**Showed:** one of three gateways lost its UDP to the aggregators, while its TCP got through. Its feeder stayed with it, though the copy was sound.
+The feeder's demand then rose to 150% of its default limit. It stayed at 150% for 12 s, and over the limit for 18 s.
+The windows had every reading meanwhile. `status` called the feeder `CAPPED`, and the gateway `up`.
+
+**Promise:** judging.md: no feeder stays "over its limit for more than 2 s while it could have been relieved". placement.md: a node "is judged by the work that it completes", and if a gateway "reaches no aggregator of some region", owner and copy swap.
+
+**Cause:** loads go by the urgent lane, where a silent peer is not noticed. `lacks_aggregator` in `coordinator/src/placement/watch/gateways.rs` goes by the gateway's `unreachable`, which doesn't name an aggregator whose stream works.
+The controller knows that it lacks the loads, but placement doesn't ask it. The devices are acked, so they tell a new baseline only in their routine hellos, every 20 s.
+
+**Test:** the case `lost-loads-move-no-feeder`.
