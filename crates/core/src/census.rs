@@ -28,6 +28,8 @@ const COPYING: Duration = Duration::from_secs(1);
 /// While feeders change their relays, one feeder can have more rolls than a command can name. It then names so many of the
 /// newest, and of the rest those with the most tickets. A device with a ticket of a brief roll has an earlier one too.
 const NEWEST_ROLLS: usize = MAX_COUNTED / 2;
+/// A register has sent so many returns when the last command from before its start lapses.
+const YOUNG_ROUNDS: u32 = 22;
 
 /// One region's. Give it the relays' returns as they come. What it says changes only with [`Self::settle`].
 #[derive(Default)]
@@ -94,6 +96,11 @@ impl Census {
     /// The rolls from which its devices may have tickets.
     pub fn rolls_of(&self, feeder: FeederId) -> impl Iterator<Item = u32> + use<'_> {
         self.feeder(feeder).into_iter().flat_map(|it| &it.covers).map(|it| it.roll)
+    }
+
+    /// Whether all its registers are newer than a command's hold. Devices that they lack may then still hold an older command.
+    pub fn is_young(&self, feeder: FeederId) -> bool {
+        self.feeder(feeder).is_some_and(|it| it.returns.iter().all(|it| it.last.round <= YOUNG_ROUNDS))
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
