@@ -207,7 +207,8 @@ impl Intake {
         self.seat_states.len()
     }
 
-    /// The key with which to answer a join, if it is genuine and the device has not found its owner anyway.
+    /// The key with which to answer a join, if it is genuine and within the seat's quota. A device whose readings
+    /// arrive joins too: to learn its relays, or to try its concentrator again.
     pub fn admit_join(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) -> Option<Key> {
         // More joins than seats are a flood. Devices that it crowds out learn their route from a relay.
         self.joins += 1;
@@ -217,7 +218,7 @@ impl Intake {
         let Some(seat_state) = self.seat_states.get_mut(seat as usize) else {
             return shed(&mut counters.rejected_unknown_seat);
         };
-        if seat_state.quota.answers > 0 || seat_state.slots != 0 {
+        if seat_state.quota.answers > 0 {
             return shed(&mut counters.shed_joins);
         }
         if self.next_keys.open(seat, &mut seat_state.key, |key| Join::open(frame, key)).is_err() {

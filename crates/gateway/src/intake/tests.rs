@@ -527,3 +527,17 @@ fn a_forged_batch_spends_nothing_and_a_flood_of_them_is_shed_unopened() {
         (100, 2, 2 * 68)
     );
 }
+
+#[test]
+fn a_device_whose_readings_arrive_gets_one_join_answered_in_each_commit() {
+    let (mut bench, key) = (bench(), MASTER.device_key(3));
+    for counter in 1..=2 {
+        bench.take(&[sealed(reading(3, 200 * i64::from(counter)))]);
+        let join = Join { seat: Seat { feeder: 0, index: 3 }, boot: 1, counter, servers: Servers::Relays }
+            .seal(&key);
+        let is_answered =
+            [(); 2].map(|()| bench.intake.admit_join(3, &join, &mut bench.worker.counters).is_some());
+        assert_eq!(is_answered, [true, false]);
+        bench.commit();
+    }
+}
