@@ -265,7 +265,12 @@ impl Home {
     ) {
         let Self { household, device } = self;
         let (clock, interval) = (household.clock, world.network.lines[index as usize].interval);
-        household.set_following(world, device.order(clock.read(now_us)).is_some());
+        let follows = device.order(clock.read(now_us)).is_some();
+        if household.following && !follows {
+            // The appliance falls back with this sample.
+            world.acts(index, now_us, 0);
+        }
+        household.set_following(world, follows);
         device.set_interval(interval);
         let mut sampling = Sampling { world, household, index, now_us, due_us, true_power_w: 0, fresh: None };
         device.wake(due, &mut sampling);
