@@ -16,6 +16,7 @@ use crate::config::{Appliance, Link};
 use crate::flash::{Flash, Keys, Saved};
 use crate::follower::Follower;
 use crate::port::{self, Plug, Port, Setpoint};
+use crate::sunspec::{Record, Tenancy};
 use crate::uplink::Uplink;
 use crate::{mqtt, ms_between, now, sunspec};
 
@@ -96,6 +97,7 @@ impl Host for Firmware {
 
 pub struct Agent {
     flash: Flash,
+    tenancy: Tenancy,
     firmware: Firmware,
 }
 
@@ -112,13 +114,15 @@ impl Agent {
             follower: Follower::new(appliance.delay_ms.0, appliance.reserve_percent.0),
             verdict: None,
         };
-        Ok(Self { flash, firmware })
+        Ok(Self { tenancy: Tenancy::new(Record::load(flash.beside("inverter"))?), flash, firmware })
     }
 
     /// Runs until `ending` changes or the state can't be saved. Then it releases the appliance.
     pub async fn run(mut self, link: Link, ending: watch::Receiver<()>) -> Result<()> {
         let ((plug, port), id) = (port::pair(), self.firmware.keys.id);
-        let both = async { tokio::join!(self.run_device(plug, ending), run_link(&link, id, port)).0 };
+        let tenancy = std::mem::take(&mut self.tenancy);
+        let both =
+            async { tokio::join!(self.run_device(plug, ending), run_link(&link, id, tenancy, port)).0 };
         both.instrument(tracing::error_span!("device", id)).await
     }
 
@@ -172,11 +176,11 @@ impl Agent {
     }
 }
 
-async fn run_link(link: &Link, id: u32, mut port: Port) {
+async fn run_link(link: &Link, id: u32, mut tenancy: Tenancy, mut port: Port) {
     let mut warned = (String::new(), now());
     while !port.is_closed() {
         let outcome = match link {
-            Link::Sunspec(config) => sunspec::serve(config, &mut port).await,
+            Link::Sunspec(config) => sunspec::serve(config, &mut tenancy, &mut port).await,
             Link::Mqtt(config) => mqtt::serve(config, id, &mut port).await,
         };
         let Err(cause) = outcome.map_err(|error| format!("{error:#}")) else { return };
@@ -184,7 +188,7 @@ async fn run_link(link: &Link, id: u32, mut port: Port) {
             warn!("{cause}");
             warned = (cause, now());
         }
-        port.on_disconnected();
+        port.on_unknown();
         sleep(RECONNECT).await;
     }
 }

@@ -141,6 +141,11 @@ impl Flash {
         Ok(Self { path, saved, _locks: (on_machine, in_folder) })
     }
 
+    /// For what its link must remember.
+    pub fn beside(&self, extension: &str) -> PathBuf {
+        self.path.with_extension(extension)
+    }
+
     pub fn saved(&self) -> &Saved {
         &self.saved
     }

@@ -112,6 +112,8 @@ impl Follower {
             Err("its values come over 2.5 s apart")
         } else if self.baseline_w.is_none() || self.previous.is_none() {
             Err("its baseline is not known yet")
+        } else if self.baseline_w.is_some_and(|watts| !ratings.admit(watts)) {
+            Err("its own power is beyond its ratings")
         } else {
             Ok(ratings)
         }
@@ -151,7 +153,8 @@ impl Follower {
         let claim = self.claim(now);
         let headroom_w = if activation > 0 { claim.up_w } else { claim.down_w };
         self.asked_w = -f64::from(activation) * f64::from(headroom_w) / 1000.0;
-        (self.asked_w != 0.0).then(|| f64::from(claim.baseline_w) + self.asked_w)
+        let ratings = self.ratings(now).ok().filter(|_| self.asked_w != 0.0)?;
+        Some((f64::from(claim.baseline_w) + self.asked_w).clamp(-ratings.feed_w, ratings.draw_w))
     }
 }
 
@@ -234,6 +237,17 @@ mod tests {
             follower.on_refresh(refresh(ms, power_w, 60.0, released));
             assert_eq!(follower.claim(at(ms)).baseline_w, baseline_w);
         }
+    }
+
+    #[test]
+    fn no_order_starts_from_a_wild_sample_or_ends_beyond_the_ratings() {
+        let mut follower = settled();
+        follower.on_refresh(refresh(5000, 65_535.0, 60.0, Some(0)));
+        assert_eq!((follower.steer(at(5000), 500), follower.claim(at(5000)).up_w), (None, 0));
+        follower.on_refresh(refresh(6000, 500.0, 60.0, Some(0)));
+        assert_eq!(follower.steer(at(6000), 500), Some(-1750.0));
+        follower.on_refresh(refresh(7000, 3100.0, 60.0, Some(0)));
+        assert_eq!(follower.steer(at(7000), 1), Some(3000.0));
     }
 
     #[test]

@@ -97,7 +97,8 @@ impl Port {
         self.last = Some((now(), write));
     }
 
-    pub fn on_disconnected(&mut self) {
+    /// What the appliance holds is no longer known.
+    pub fn on_unknown(&mut self) {
         self.last = None;
     }
 

@@ -23,6 +23,14 @@ pub struct Ratings {
     pub capacity_wh: Option<f64>,
 }
 
+impl Ratings {
+    /// With a little room for the meter's error, and for what the appliance itself uses.
+    pub fn admit(&self, power_w: f64) -> bool {
+        let room_w = 0.05 * self.draw_w.max(self.feed_w);
+        (-self.feed_w - room_w..=self.draw_w + room_w).contains(&power_w)
+    }
+}
+
 impl Sample {
     /// `None` if a value is missing or impossible, as the 0 Hz of an inverter that sleeps.
     pub fn values(&self) -> Option<Values> {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_modbus::ExceptionCode;
 use tokio_modbus::client::{self, Reader, Writer};
 use tokio_modbus::slave::{Slave, SlaveContext};
 
@@ -27,15 +28,36 @@ const MOST_MODELS: usize = 200;
 #[error("{0}")]
 pub struct Refused(pub String);
 
+/// The cause of a [`Refused`] that says nothing of the request: the appliance is busy, or away.
+#[derive(Debug, thiserror::Error)]
+#[error("that may pass")]
+pub struct Passing;
+
+fn refused(what: &str, code: ExceptionCode) -> anyhow::Error {
+    use ExceptionCode::{Acknowledge, GatewayPathUnavailable, GatewayTargetDevice, ServerDeviceBusy};
+    let refused = Refused(format!("{what}: {code}"));
+    match code {
+        Acknowledge | ServerDeviceBusy | GatewayPathUnavailable | GatewayTargetDevice => {
+            anyhow!(Passing).context(refused)
+        }
+        _ => refused.into(),
+    }
+}
+
 /// Sets a refusal apart from a failure of the connection.
 pub fn refusal<T>(outcome: Result<T>) -> Result<Result<T, String>> {
     outcome.map(Ok).or_else(|error| error.downcast().map(|Refused(why)| Err(why)))
+}
+
+pub fn unless_refused_for_good(error: anyhow::Error) -> Result<()> {
+    if error.is::<Refused>() && !error.is::<Passing>() { Ok(()) } else { Err(error) }
 }
 
 struct Model {
     id: u16,
     start: u16,
     length: u16,
+    words: Vec<u16>,
 }
 
 pub struct Map {
@@ -70,9 +92,12 @@ impl Map {
         let mut next = Some(self.base + 4);
         while let Some(start) = next.filter(|_| self.models.len() < MOST_MODELS) {
             // Some maps end with a refusal or with zeros, in place of the end marker.
-            let header = refusal(self.registers(start - 2, 2).await)?;
+            let header = match self.registers(start - 2, 2).await {
+                Err(error) if error.is::<Passing>() => return Err(error),
+                answer => refusal(answer)?,
+            };
             let Ok(&[id @ 1..=0xFFFE, length]) = header.as_deref() else { break };
-            self.models.push(Model { id, start, length });
+            self.models.push(Model { id, start, length, words: Vec::new() });
             next = start.checked_add(length).and_then(|end| end.checked_add(2));
         }
         Ok(())
@@ -91,23 +116,37 @@ impl Map {
     }
 
     /// As much of a model as one request gives, which has every point in use. Empty if the map lacks it.
-    pub async fn read(&mut self, id: u16) -> Result<Vec<u16>> {
-        match self.model(id) {
-            Some(&Model { start, length: length @ 1.., .. }) => {
-                self.registers(start, length.min(LONGEST_READ)).await
-            }
-            _ => Ok(Vec::new()),
-        }
+    pub async fn read(&mut self, id: u16) -> Result<&[u16]> {
+        let Some(place) = self.models.iter().position(|it| it.id == id && it.length > 0) else {
+            return Ok(&[]);
+        };
+        let Model { start, length, .. } = self.models[place];
+        self.models[place].words = self.registers(start, length.min(LONGEST_READ)).await?;
+        Ok(&self.models[place].words)
     }
 
-    /// From the first of the sources that has it.
-    pub async fn figure(&mut self, sources: Sources) -> Result<Option<f64>> {
-        for &(id, point) in sources {
-            if let Some(value) = point.read(&refusal(self.read(id).await)?.unwrap_or_default()) {
-                return Ok(Some(value));
-            }
+    /// Reads a model whose refusal is no failure. It then counts as missing, unless the appliance is only busy.
+    pub async fn refresh(&mut self, id: u16) -> Result<()> {
+        let outcome = self.read(id).await.map(drop);
+        if !outcome.as_ref().is_err_and(|it| it.is::<Passing>()) && refusal(outcome)?.is_err() {
+            self.models.iter_mut().filter(|it| it.id == id).for_each(|it| it.words.clear());
         }
-        Ok(None)
+        Ok(())
+    }
+
+    /// As last read.
+    pub fn last(&self, id: u16) -> &[u16] {
+        self.model(id).map_or(&[], |model| &model.words)
+    }
+
+    /// From the first of the sources that had it when last read.
+    pub fn figure(&self, sources: Sources) -> Option<f64> {
+        sources.iter().find_map(|&(id, point)| point.read(self.last(id)))
+    }
+
+    /// The model that [`Self::figure`] goes by.
+    pub fn source(&self, sources: Sources) -> Option<u16> {
+        sources.iter().find(|(id, point)| point.read(self.last(*id)).is_some()).map(|it| it.0)
     }
 
     pub async fn write(&mut self, id: u16, offset: u16, words: &[u16]) -> Result<()> {
@@ -118,13 +157,13 @@ impl Map {
             .await
             .ok()
             .context(SILENT)??;
-        Ok(answer.map_err(|code| Refused(format!("it refuses a write to model {id}, at {at}: {code}")))?)
+        answer.map_err(|code| refused(&format!("it refuses a write to model {id}, at {at}"), code))
     }
 
     async fn registers(&mut self, at: u16, count: u16) -> Result<Vec<u16>> {
         let answer =
             timeout(PATIENCE, self.modbus.read_holding_registers(at, count)).await.ok().context(SILENT)??;
-        let words = answer.map_err(|code| Refused(format!("it refuses a read at {at}: {code}")))?;
+        let words = answer.map_err(|code| refused(&format!("it refuses a read at {at}"), code))?;
         ensure!(words.len() == usize::from(count), "it gave {} registers for {count}", words.len());
         Ok(words)
     }

@@ -17,6 +17,11 @@ impl Point {
         offset
     }
 
+    pub fn words(self) -> std::ops::Range<usize> {
+        let first = usize::from(self.offset());
+        first..first + if matches!(self, U16(_) | I16(_)) { 1 } else { 2 }
+    }
+
     /// `None` for "not implemented", which makers also use in mandatory points.
     pub fn read(self, model: &[u16]) -> Option<f64> {
         let words = model.get(usize::from(self.offset())..)?;
@@ -90,6 +95,9 @@ pub static METERS: [Meter; 3] = [
         fault: (U16(36), 7.0),
     },
 ];
+
+/// Those that say what an appliance is, can do and is told. Any of that may change while it runs.
+pub const WATCHED: [u16; 8] = [120, 121, 123, 124, 702, 704, 713, 802];
 
 /// The models that may have a figure, best first, each with its point.
 pub type Sources = &'static [(u16, Scaled)];

@@ -1,0 +1,121 @@
+//! The agent borrows a model for as long as a setpoint lasts, and gives it back as it found it.
+//!
+//! It borrows none in which somebody else restricts the inverter, not even to restrict it further: if the agent died,
+//! its timer would end their limit too.
+
+use anyhow::{Result, ensure};
+use nordlicht_device::DeviceTime;
+
+use super::layout::{LAYOUTS, Layout};
+use super::map::{Map, refusal, unless_refused_for_good};
+use super::record::Record;
+use crate::now;
+
+/// It outlives each connection.
+#[derive(Default)]
+pub struct Tenancy {
+    pub record: Record,
+    borrowed: Option<&'static Layout>,
+    /// The values that it last sent there.
+    written: Vec<u16>,
+    has_looked: bool,
+}
+
+impl Tenancy {
+    pub fn new(record: Record) -> Self {
+        Self { record, ..Self::default() }
+    }
+
+    /// The timer is written first and put back last, so it marks a model that an earlier agent has not given back.
+    pub fn on_connected(&mut self, map: &Map) {
+        if !std::mem::replace(&mut self.has_looked, true) {
+            self.borrowed = LAYOUTS.into_iter().find(|it| it.has_our_timer(map.last(it.model)));
+        }
+    }
+
+    pub fn is_borrowing(&self) -> bool {
+        self.borrowed.is_some()
+    }
+
+    fn has_borrowed(&self, layout: &Layout) -> bool {
+        self.borrowed.is_some_and(|it| it.model == layout.model)
+    }
+
+    pub fn is_anothers(&self, layout: &Layout, model: &[u16]) -> bool {
+        let is_as_left = layout.has_our_timer(model) || model.get(layout.values()) == Some(&self.written);
+        layout.restricts(model) && !(self.has_borrowed(layout) && is_as_left)
+    }
+
+    /// The model must just have been read, and be nobody else's.
+    pub async fn set(
+        &mut self,
+        map: &mut Map,
+        layout: &'static Layout,
+        values: Vec<u16>,
+        until: DeviceTime,
+    ) -> Result<()> {
+        let &Layout { model: id, enable: (switch, on), .. } = layout;
+        if !self.has_borrowed(layout) {
+            self.release(map).await?;
+            ensure!(
+                self.borrowed.is_none(),
+                layout.refuse("must wait until the other model has dropped its setpoint")
+            );
+            self.record.keep_found(id, layout.touched(map.last(id))).await?;
+            self.borrowed = Some(layout);
+        }
+        // The appliance may have restarted since the last write.
+        if let unset @ [_, ..] = &layout.unset(map.last(id))[..] {
+            for &(point, wanted) in unset {
+                map.write(id, point.offset(), &point.encode(wanted).expect("settings are small")).await?;
+            }
+            ensure!(
+                layout.unset(map.read(id).await?).is_empty(),
+                layout.refuse("does not keep its timer or its mode")
+            );
+        }
+        // Each answer may have taken longer than the hold had left. The release then comes next.
+        if now() < until {
+            self.written = values;
+            map.write(id, layout.value.0.offset(), &self.written).await?;
+        }
+        // Some inverters take a value only when they are enabled anew.
+        if now() < until {
+            map.write(id, switch, &[on]).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends the setpoint. The model stays borrowed until that reads back, and all else is as it was found.
+    pub async fn release(&mut self, map: &mut Map) -> Result<()> {
+        let Some(layout @ &Layout { model: id, value, enable: (switch, _), .. }) = self.borrowed else {
+            return Ok(());
+        };
+        if self.is_anothers(layout, map.read(id).await?) {
+            self.borrowed = None;
+            return Ok(());
+        }
+        let found = self.record.found(id);
+        if let Some(neutral) = layout.neutral(map.last(id)) {
+            // The switch may do it alone.
+            _ = refusal(map.write(id, value.0.offset(), &neutral).await)?;
+        }
+        map.write(id, switch, &[if layout.is_on(found) { found[usize::from(switch)] } else { 0 }]).await?;
+        let model = map.read(id).await?.to_vec();
+        if layout.restricts(&model) {
+            return Ok(());
+        }
+        let values =
+            found.get(layout.values()).filter(|_| !layout.is_on(&model) && value.0.read(found).is_some());
+        let settings = layout.settings.iter().map(|it| it.0).chain([layout.timer]);
+        let settings = settings.filter_map(|point| Some((point.offset(), point.encode(point.read(found)?)?)));
+        for (offset, words) in values.map(|it| (value.0.offset(), it.to_vec())).into_iter().chain(settings) {
+            if !model.get(usize::from(offset)..).is_some_and(|it| it.starts_with(&words)) {
+                // It need not take back the words that it left the factory with.
+                map.write(id, offset, &words).await.or_else(unless_refused_for_good)?;
+            }
+        }
+        self.borrowed = None;
+        Ok(())
+    }
+}
