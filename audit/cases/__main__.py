@@ -18,9 +18,10 @@ from pathlib import Path
 from harness import Fleet
 
 from . import known
-from .case import CASES, Case, NoVerdict, Stage
+from .case import CASES, ROOT, Case, NoVerdict, Stage
 
-LIMIT_S = 600
+LIMIT_S, LONG_LIMIT_S = 600, 1200
+RESULT = "outcome.json"
 STARVED_S = 0.25
 """Devices that are held up for longer than a window make faults of their own."""
 
@@ -69,11 +70,13 @@ def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
     began, folder = time.monotonic(), Path(tempfile.mkdtemp(prefix=f"case-{case.name}-"))
     command = [*apart, sys.executable, "-B", "-m", "cases", str(binary), case.name, "--here", str(folder)]
     command += ["--control"] * control
+    limit_s, log, result = LONG_LIMIT_S if case.is_long else LIMIT_S, folder / "case.log", folder / RESULT
     try:
-        done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=LIMIT_S)
-        name, text = ("BROKEN", done.stderr) if done.returncode else json.loads(done.stdout)
+        with log.open("w") as out:
+            subprocess.run(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, timeout=limit_s, cwd=ROOT)
+        name, text = json.loads(result.read_text()) if result.exists() else ("BROKEN", log.read_text()[-4000:])
     except subprocess.TimeoutExpired:
-        name, text = "NO_VERDICT", f"it was ended after {LIMIT_S} s"
+        name, text = "NO_VERDICT", f"it was ended after {limit_s} s"
     if (outcome := Outcome[name]).fails:
         text += f"\nIts files are in {folder}"
     else:
@@ -86,7 +89,7 @@ def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
 
 def play_all(binary: Path, control: bool, cases: list[Case], jobs: int) -> dict[Case, Outcome]:
     """A case that came to no verdict beside the others gets one more try, alone. A verdict is never replayed."""
-    together = [case for case in cases if not case.cores]
+    together = sorted((case for case in cases if not case.cores), key=lambda case: not case.is_long)
     with ThreadPoolExecutor(jobs) as pool:
         outcomes = dict(zip(together, pool.map(partial(play_apart, binary, control), together), strict=True))
     again = [case for case in together if outcomes[case] in (Outcome.VOID, Outcome.NO_VERDICT)]
@@ -103,13 +106,18 @@ def main() -> int:
     parser.add_argument("--here", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_intermixed_args()
     if args.here:
-        outcome, text = play_here(next(it for it in CASES if it.name == args.names[0]), Stage(args.binary, args.here, args.control))
-        print(json.dumps([outcome.name, text]), flush=True)
+        outcome, text = play_here(
+            next(it for it in CASES if it.name == args.names[0]), Stage(args.binary, args.here, args.control)
+        )
+        (args.here / RESULT).write_text(json.dumps([outcome.name, text]))
+        sys.stdout.flush()
         os._exit(0)  # The fleet's thread and the nodes end with the namespace.
     if unknown := set(args.names) - {name for case in CASES for name in (case.issue, case.name)}:
         parser.error(f"no such issue or case: {', '.join(unknown)}")
     named = [case for case in CASES if {case.issue, case.name} & set(args.names)]
-    outcomes = Counter(play_all(args.binary, args.control, named or [it for it in CASES if not it.cores], args.jobs).values())
+    outcomes = Counter(
+        play_all(args.binary, args.control, named or [it for it in CASES if not it.cores], args.jobs).values()
+    )
     problems = [] if named else known.disagreements()
     print(*problems, "Cases: " + ", ".join(f"{count} {it.value}" for it, count in outcomes.items()), sep="\n")
     return int(bool(problems) or any(outcome.fails for outcome in outcomes))

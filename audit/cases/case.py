@@ -1,11 +1,14 @@
 """What a case is, and what it can come to."""
 
 import subprocess
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import Appliance, Deployment, Fleet
+from harness import Appliance, Deployment, Fleet, network
+from harness.deployment import Sites
+from harness.procedures import start_without
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -21,6 +24,17 @@ class NoVerdict(Exception):
     """The run didn't get to where the bug could show."""
 
 
+def need(holds: object, otherwise: object) -> None:
+    """A condition of the set-up."""
+    if not holds:
+        raise NoVerdict(otherwise)
+
+
+def verdict(is_right: object, evidence: str) -> Wrong | None:
+    print(evidence, flush=True)
+    return None if is_right else Wrong(evidence)
+
+
 @dataclass(frozen=True)
 class Stage:
     """What a case plays on: the binary, an empty folder, and a network of its own."""
@@ -31,29 +45,51 @@ class Stage:
     """The case leaves its trigger out, to show that nothing else makes it fail."""
 
     def started(
-        self, sizes: list[int], regions: int = 1, drill: bool = False, appliances: list[Appliance] | None = None
+        self,
+        sizes: list[int],
+        regions: int = 1,
+        drill: bool = False,
+        appliances: Sequence[Appliance] | None = None,
+        tables: str = "",
+        sites: Sites | None = None,
+        minute: int = -60,
     ) -> tuple[Deployment, Fleet]:
         """A cluster with feeders of these sizes, once every running device is acked and commanded.
 
         The first devices run, one for each appliance. By default all do, as batteries of 3 kW. A cluster for drills
-        starts with its wall clocks an hour behind.
+        starts with its wall clocks at that `minute` from the true time, so that a power cut can be long.
         """
-        cluster = Deployment.init(self.binary, self.folder, sizes, regions, drill)
+        cluster = Deployment.init(self.binary, self.folder, sizes, regions, drill, tables, sites)
         if drill:
-            cluster.set_wall_clocks(-60)
-        cluster.start()
-        fleet = Fleet(cluster)
-        fleet.appliances.update(enumerate(appliances or []))
-        fleet.switch_on(range(len(appliances) if appliances else sum(sizes)))
-        fleet.wait_until_steady()
-        cluster.wait_until_healthy()
+            cluster.set_wall_clocks(minute)
+        return cluster, self.start(cluster, len(appliances) if appliances else sum(sizes), appliances or ())
+
+    def settled(
+        self, sizes: list[int], regions: int = 1, appliances: Sequence[Appliance] | None = None
+    ) -> tuple[Deployment, Fleet]:
+        """Like `started`, and with time for every device's headroom to be counted."""
+        cluster, fleet = self.started(sizes, regions, appliances=appliances)
+        time.sleep(4)
         return cluster, fleet
 
+    def start(self, cluster: Deployment, running: int, appliances: Sequence[Appliance] = ()) -> Fleet:
+        """Starts the nodes that don't run yet, and the first devices."""
+        start_without(cluster, *cluster.running)
+        fleet = Fleet(cluster)
+        fleet.appliances.update(enumerate(appliances))
+        fleet.switch_on(range(running))
+        fleet.wait_until_steady()
+        cluster.wait_until_healthy()
+        return fleet
+
+    def drill(self, scenario: str) -> Path:
+        """Plays it, whatever its verdict. Returns the folder of its output."""
+        (file := self.folder / "scenario.toml").write_text(scenario)
+        subprocess.run([self.binary, "drill", file, "--out", self.folder / "drill"], check=False)
+        return self.folder / "drill"
+
     def drop(self, *matches: str) -> None:
-        """Loses the packets that fit one of these matches of nftables, in this case's network."""
-        rules = "".join(f"{match} drop; " for match in matches)
-        table = f"table ip faults {{ chain arriving {{ type filter hook input priority 0; {rules}}}; }}"
-        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+        network.drop(*matches)
 
 
 Play = Callable[[Stage], Wrong | None]
@@ -69,17 +105,27 @@ class Case:
     """Its verdict rests on how long something lasted, so it says nothing if the machine held the devices up."""
     cores: int | None = None
     """It judges speed on so many idle cores. It runs alone, and only if asked for."""
+    is_long: bool = False
+    """It takes many minutes, so it starts before the others."""
 
 
 CASES: list[Case] = []
 
 
-def case(play: Play, needs_its_turns: bool = False) -> Play:
+def case(play: Play, needs_its_turns: bool = False, cores: int | None = None, is_long: bool = False) -> Play:
     """Registers a function that has the name of its issue."""
     name = play.__name__.replace("_", "-")
-    CASES.append(Case(name, name, play, needs_its_turns))
+    CASES.append(Case(name, name, play, needs_its_turns, cores, is_long))
     return play
 
 
 def timed_case(play: Play) -> Play:
     return case(play, needs_its_turns=True)
+
+
+def long_case(play: Play) -> Play:
+    return case(play, is_long=True)
+
+
+def case_by_name(cores: int) -> Callable[[Play], Play]:
+    return lambda play: case(play, cores=cores)

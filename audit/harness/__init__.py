@@ -4,6 +4,17 @@ from .cluster import Cluster, Demo, Json
 from .deployment import Deployment
 from .fleet import Appliance, Fleet
 from .process import DeviceProcess
-from .waiting import Trace, wait_for
+from .waiting import Trace, wait_for, within
 
-__all__ = ["Appliance", "Cluster", "Demo", "Deployment", "DeviceProcess", "Fleet", "Json", "Trace", "wait_for"]
+__all__ = [
+    "Appliance",
+    "Cluster",
+    "Demo",
+    "Deployment",
+    "DeviceProcess",
+    "Fleet",
+    "Json",
+    "Trace",
+    "wait_for",
+    "within",
+]

@@ -2,11 +2,14 @@
 
 import itertools
 import json
+import os
 import shutil
 import signal
 import subprocess
 import time
 import tomllib
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -18,6 +21,11 @@ from .waiting import wait_for
 ROLES = {"coordinator": 3, "gateway": 3, "relay": 2, "controller": 2, "aggregator": 2}
 """In the order of their start, with the number of nodes that `Deployment.init` gives each."""
 
+PUBLIC = ("gateway", "relay", "aggregator")
+
+Sites = Mapping[str, Sequence[int]]
+"""For a role, the site of each of its nodes."""
+
 
 class Deployment(Cluster):
     """Make one with `init` or `founded`, and then `start` it."""
@@ -25,25 +33,37 @@ class Deployment(Cluster):
     def __init__(self, binary: Path, folder: Path, home: str) -> None:
         super().__init__(binary, folder, home)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.environments: defaultdict[str, dict[str, str]] = defaultdict(dict)
+        """Further variables, for a node's next start."""
         self.simulator: subprocess.Popen[bytes] | None = None
 
     @classmethod
     def init(
-        cls, binary: Path, folder: Path, sizes: list[int], regions: int = 1, drill: bool = False, tables: str = ""
+        cls,
+        binary: Path,
+        folder: Path,
+        sizes: list[int],
+        regions: int = 1,
+        drill: bool = False,
+        tables: str = "",
+        sites: Sites | None = None,
     ) -> Self:
         """From `nordlicht init`, for a network namespace of its own, where every port is free.
 
         Devices are numbered through the feeders, which are dealt out to the regions. Node N of each role is in site N,
         which is 127.0.N+1.0/24, and has an address of its own there. Devices and operators have 127.0.0.1.
+        `sites` replaces that for some roles.
         """
         cluster, ports = cls(binary, folder, "cluster"), itertools.count(12_000)
         text = f"drill = {str(drill).lower()}\n[fleet]\nregions = {regions}\nfeeders = {len(sizes)}\nsizes = {sizes}\n"
         text += tables
         for place, (role, count) in enumerate(ROLES.items(), 1):
-            for number in range(count):
-                text += f'[[node]]\nid = "{role}:{number}"\nsite = "site-{number}"\n'
-                for end in ["peer"] + ["public"] * (role in ("gateway", "relay", "aggregator")):
-                    text += f'{end} = "127.0.{number + 1}.{place}:{next(ports)}"\n'
+            homes = list((sites or {}).get(role, range(count)))
+            for number, site in enumerate(homes):
+                text += f'[[node]]\nid = "{role}:{number}"\nsite = "site-{site}"\n'
+                host = f"127.0.{site + 1}.{place + 40 * homes[:number].count(site)}"
+                for end in ["peer"] + ["public"] * (role in PUBLIC):
+                    text += f'{end} = "{host}:{next(ports)}"\n'
         (folder / "cluster.toml").write_text(text)
         cluster.cli("init", str(folder / "cluster.toml"))
         return cluster.described_by(folder / "cluster.toml")
@@ -87,6 +107,9 @@ class Deployment(Cluster):
     def home(self, name: str) -> Path:
         return self.dir / "nodes" / name.replace(":", "-")
 
+    def log_of(self, name: str) -> Path:
+        return self.folder / f"{self.home(name).name}.log"
+
     def start(self) -> None:
         for role in ROLES:
             self.start_nodes(*self.named(role))
@@ -94,8 +117,11 @@ class Deployment(Cluster):
     def start_nodes(self, *names: str) -> None:
         for name in names:
             command = [str(self.binary), name.partition(":")[0], "--config", str(self.home(name) / "node.toml")]
-            with (self.folder / f"{self.home(name).name}.log").open("a") as log:
-                self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            env = os.environ | self.environments[name]
+            with self.log_of(name).open("a") as log:
+                self.running[name] = subprocess.Popen(
+                    command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env
+                )
 
     def end_nodes(self, how: signal.Signals, *names: str) -> None:
         for name in names:

@@ -66,10 +66,12 @@ class Fleet:
         """For each device, the times of the readings that were acked as saved."""
         self.delay_s: Callable[[int, int], float | None] = lambda device, port: 0
         """How long a device's datagrams take to a port. None loses them."""
+        self.on_applied: Callable[[int, int], None] = lambda device, epoch: None
         self.muted: set[int] = set()
         """The ports that no device hears."""
         self.deaf: set[int] = set()
         """The devices that get no commands."""
+        self.new_socket: Callable[[], socket.socket] = lambda: socket.socket(type=socket.SOCK_DGRAM)
         self.delayed: list[tuple[float, bytes, Address, socket.socket]] = []
         threading.Thread(target=self.run, daemon=True).start()
 
@@ -92,6 +94,8 @@ class Fleet:
         def report(event: str, **facts: Any) -> None:
             if event == "acked" and facts["verdict"] == "saved":
                 self.saved[id].append(facts["time"])
+            elif event == "applied":
+                self.on_applied(id, facts["epoch"])
             elif event in ("key_list", "stop"):
                 self.flash[id][event] = facts[event]
 
@@ -99,7 +103,7 @@ class Fleet:
             if (delay_s := self.delay_s(id, address[1])) is not None:
                 heapq.heappush(self.delayed, (time.monotonic() + delay_s, datagram, address, link))
 
-        link = socket.socket(type=socket.SOCK_DGRAM)
+        link = self.new_socket()
         self.boots[id] += 1
         self.devices[id] = Device(self.flash[id], self.boots[id], clock(), send, self.appliances[id], report, clock)
         self.sockets.register(link, selectors.EVENT_READ, self.devices[id])
@@ -111,7 +115,7 @@ class Fleet:
             with self.lock:
                 for key, _ in ready:
                     assert isinstance(key.fileobj, socket.socket)
-                    datagram, (_, port) = key.fileobj.recvfrom(1500)
+                    datagram, (_, port, *_) = key.fileobj.recvfrom(1500)
                     if key.data.id in self.deaf and datagram[0] == firmware.COMMAND:
                         continue
                     if port not in self.muted and (device := self.devices.get(key.data.id)) and device is key.data:
@@ -147,6 +151,14 @@ class Fleet:
         """In thousandths of the headroom. None is the safe default."""
         with self.lock:
             return [device.order for device in self.devices.values()]
+
+    def commanded(self) -> int:
+        return sum(order is not None for order in self.orders())
+
+    def set_hz(self, hz: float, ids: Iterable[int] | None = None) -> None:
+        with self.lock:
+            for id in self.devices if ids is None else ids:
+                self.appliances[id].true_mhz = round(1000 * hz)
 
     def load_w(self, feeder: int = 0) -> float:
         """What the devices that take themselves for that feeder's truly draw."""

@@ -22,6 +22,14 @@ def wait_for(what: str, probe: Callable[[], T | None], deadline_s: float = 90) -
     raise TimeoutError(f"waited {deadline_s} s for {what}") from cause
 
 
+def within(seconds: float, probe: Callable[[], object]) -> bool:
+    """Whether the probe gives something true in that time."""
+    try:
+        return bool(wait_for("it", probe, seconds))
+    except TimeoutError:
+        return False
+
+
 class Trace:
     """A value, sampled every 20 ms for so many seconds."""
 

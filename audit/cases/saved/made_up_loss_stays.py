@@ -1,0 +1,22 @@
+"""A gateway returns with every reading of a lost file, and a few that were never acked. The loss must be withdrawn.
+
+In the control its log has only the file's readings.
+"""
+
+from harness.readings import page, span, total
+from harness.tools import export
+
+from ..case import Stage, Wrong, case, verdict
+from .supplements import lost_then_supplemented
+
+
+@case
+def made_up_loss_stays(stage: Stage) -> Wrong | None:
+    cluster, _, acked, *_ = lost_then_supplemented(stage)
+    sure = [it for it in cluster.status()["losses"] if not it["possible"]]
+    cause, code = page(cluster, 0, acked[0])["stale_cause"], export(cluster, "readings", *span(acked))[0]
+    return verdict(
+        not sure,
+        f"all {total(acked)} acked readings are back; {len(sure)} losses are named as sure, "
+        f"a page's stale_cause is {cause}, and an export exits {code}",
+    )

@@ -1,0 +1,48 @@
+"""Ten devices are moved after a backup. Their last acks are lost as the servers go down, and the cluster is restored.
+
+The move is repeated, as backup.md says. No reading may then be counted twice. The control moves no device.
+"""
+
+import time
+from collections import Counter
+
+from harness import wait_for
+from harness.procedures import back_up, restore_on_new_disks, stop_all
+from harness.tools import export
+
+from ..case import Stage, Wrong, case, need, verdict
+
+
+@case
+def undone_move_doubles_readings(stage: Stage) -> Wrong | None:
+    moved = [] if stage.control else list(range(10))
+    cluster, fleet = stage.started([20, 20])
+    time.sleep(1)
+    backup, start = back_up(cluster), min(fleet.saved[0])
+    if moved:
+        cluster.enrol(moved, 1, 0, "move")
+    time.sleep(6)
+    fleet.collect(5)
+    fleet.muted = cluster.gateway_ports()
+    time.sleep(1)
+    stop_all(cluster)
+    fleet.muted = set()
+    restore_on_new_disks(cluster, backup)
+    fleet.collect(10)
+    if moved:
+        wait_for("the move", lambda: cluster.enrol(moved, 1, 0, "move"))
+    cluster.order("resume")
+    fleet.collect(50)
+    end = max(fleet.saved[0]) - 3000
+
+    rows = export(cluster, "readings", start, end, "--allow-missing")[2]
+    need(rows, "the export is empty")
+    counts = Counter((it["device"], it["window_start"]) for it in rows if it["late"] != "true")
+    twice = [key for key, count in counts.items() if count > 1]
+    regions = cluster.pages("/v1/regions/windows?step=200ms&", "windows", start, end)
+    over = [it for it in regions if it["revision"] > 40]
+    return verdict(
+        not twice and not over,
+        f"the export has {len(twice)} readings twice; {len(over)} windows of the region's 40 devices count up to "
+        f"{max(it['revision'] for it in regions)} readings, and {sum(it['stale'] for it in over)} of those are stale",
+    )

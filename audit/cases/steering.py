@@ -1,0 +1,47 @@
+"""Steps that the cases on limits and dispatches share."""
+
+import statistics
+
+from device import Address
+from harness import Appliance, Deployment, Fleet, Trace
+
+LIMIT_W = 20_000
+
+
+def limit(cluster: Deployment, fleet: Fleet) -> None:
+    """For feeder 0."""
+    cluster.order("feeder-limit", "0", "--watts", str(LIMIT_W), "--force")
+    fleet.collect(25)
+
+
+def dispatch(cluster: Deployment, watts: int) -> None:
+    cluster.order("dispatch", "0", f"--mw={watts / 1e6:.6f}", "--for-s", "600")
+
+
+def mean_given_w(fleet: Fleet) -> int:
+    """Over the next second."""
+    return round(statistics.mean(Trace(fleet.given_w, 1).values))
+
+
+def node_at(cluster: Deployment, address: Address) -> str:
+    return next(name for name, it in cluster.nodes.items() if it.get("public") == f"{address[0]}:{address[1]}")
+
+
+def owner(cluster: Deployment, fleet: Fleet, device: int) -> str:
+    """The gateway to which the device sends its readings."""
+    return node_at(cluster, fleet.devices[device].gateways[0])
+
+
+def batteries(count: int, baseline_w: int = 0) -> list[Appliance]:
+    return [Appliance(baseline_w) for _ in range(count)]
+
+
+class Overstating(Appliance):
+    """A battery of 2 kW whose firmware may state its headroom in mW."""
+
+    def __init__(self, baseline_w: int = 0, *, in_watts: bool) -> None:
+        super().__init__(baseline_w, 2_000, 2_000)
+        self.claim = 2_000 if in_watts else 2_000_000
+
+    def headroom_w(self) -> tuple[int, int, int]:
+        return self.baseline_w, self.claim, self.claim

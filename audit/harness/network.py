@@ -1,0 +1,23 @@
+"""Faults of the network. They are for a test that has a network namespace of its own."""
+
+import subprocess
+from collections.abc import Iterable
+
+from .deployment import Deployment
+
+
+def drop(*matches: str, hook: str = "input") -> None:
+    """Loses the packets that fit one of these matches of nftables."""
+    rules = "".join(f"{match} drop; " for match in matches)
+    table = f"table ip faults {{ chain at_{hook} {{ type filter hook {hook} priority 0; {rules}}}; }}"
+    subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+
+
+def cut(cluster: Deployment, some: Iterable[str], others: Iterable[str], only: str = "") -> None:
+    """Loses the packets between two sets of nodes, both ways. `only` is a further match."""
+    a, b = ("{ " + ", ".join(map(cluster.host, names)) + " }" for names in (some, others))
+    drop(f"ip saddr {a} ip daddr {b} {only}", f"ip saddr {b} ip daddr {a} {only}")
+
+
+def heal() -> None:
+    subprocess.run(["nft", "delete", "table", "ip", "faults"], check=True)
