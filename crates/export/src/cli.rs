@@ -120,10 +120,7 @@ impl Options {
     ) -> Result<()> {
         let output = Output::create(&self.out, table)?;
         let (client, mut selection) = self.source.select(&self.region, &self.feeder)?;
-        if self.source.is_latest() && step == Step::Minute {
-            selection.keep_ended(step);
-        }
-        selection.align(step);
+        selection.prepare_export(step)?;
         selection.settle(&client, &self.region, &self.feeder)?;
 
         let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;

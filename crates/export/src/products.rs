@@ -27,6 +27,8 @@ type Key = (u64, RegionId, Product);
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Sums {
     commanded_ms: f64,
+    /// The part of that under commands that were signed in the quarter. Only those tell what it has sold.
+    own_ms: f64,
     committed: f64,
     up: f64,
     down: f64,
@@ -47,7 +49,7 @@ pub const COLUMNS: Table<Row> = &[
     ("region", Int(|row| row.key.1.into())),
     ("product", Word(|row| row.key.2.name())),
     ("commanded_s", Real(|row| Some(row.sums.commanded_ms / 1e3))),
-    ("committed_mw", Real(|row| Some(row.sums.committed / row.sums.commanded_ms / 1e6))),
+    ("committed_mw", Real(|row| Some(row.sums.committed / row.sums.own_ms / 1e6))),
     ("asked_up_mwh", Real(|row| Some(row.sums.up / WATT_MS_PER_MWH))),
     ("asked_down_mwh", Real(|row| Some(row.sums.down / WATT_MS_PER_MWH))),
     ("region_asked_mwh", Real(|row| Some(row.region?[0] / WATT_MS_PER_MWH))),
@@ -65,11 +67,19 @@ fn add(quarters: &mut BTreeMap<Key, Sums>, command: &Command, next_ms: u64, rang
             let sums = quarters.entry((quarter, command.region, active.product)).or_default();
             let asked = active.asked_w.unwrap_or(0) as f64 * ms;
             sums.commanded_ms += ms;
-            sums.committed += active.committed_w as f64 * ms;
+            if command.time >= quarter {
+                sums.own_ms += ms;
+                sums.committed += active.committed_w as f64 * ms;
+            }
             *(if asked > 0.0 { &mut sums.up } else { &mut sums.down }) += asked.abs();
         }
         from = quarter + QUARTER_MS;
     }
+}
+
+/// Leaves out a product that a quarter has only from the last command of the one before.
+fn commanded(quarters: BTreeMap<Key, Sums>) -> impl Iterator<Item = (Key, Sums)> {
+    quarters.into_iter().filter(|(_, sums)| sums.own_ms > 0.0)
 }
 
 /// Returns its warnings.
@@ -119,29 +129,47 @@ pub fn fetch(client: &Client, selection: &Selection, bar: &ProgressBar) -> Resul
         let region = regions.get(&(quarter, id)).filter(|it| it.0 == time.end - time.start).map(|it| it.1);
         Row { key, sums, time, region }
     };
-    Ok((quarters.into_iter().map(row).collect(), warnings))
+    Ok((commanded(quarters).map(row).collect(), warnings))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn command(time: u64, committed_w: i64, asked_w: i64) -> Command {
+        let products =
+            [serde_json::json!({ "product": "fcr_n", "committed_w": committed_w, "asked_w": asked_w })];
+        let fields = serde_json::json!({
+            "time": time, "region": 3, "controller": 0, "epoch": 1, "seq": 1, "activation": 0, "boost": 0,
+            "basis": "droop", "frequency_hz": 50, "first_feeder": 0, "last_feeder": 9, "limited_feeders": 0,
+            "limits": [], "dispatch": 0, "products": products,
+        });
+        serde_json::from_value(fields).unwrap()
+    }
+
     #[test]
     fn a_command_counts_in_each_quarter_until_the_next_or_the_end_of_its_hold() {
-        let command = |time: u64, asked_w: i64| -> Command {
-            let products = [serde_json::json!({ "product": "fcr_n", "committed_w": 10, "asked_w": asked_w })];
-            let fields = serde_json::json!({
-                "time": time, "region": 3, "controller": 0, "epoch": 1, "seq": 1, "activation": 0, "boost": 0,
-                "basis": "droop", "frequency_hz": 50, "first_feeder": 0, "last_feeder": 9, "limited_feeders": 0,
-                "limits": [], "dispatch": 0, "products": products,
-            });
-            serde_json::from_value(fields).unwrap()
-        };
         let (mut quarters, range) = (BTreeMap::new(), 899_900..1_800_000);
-        add(&mut quarters, &command(899_800, 4), 900_200, &range);
-        add(&mut quarters, &command(900_200, -5), 990_000, &range);
-        let sums = |commanded_ms, up, down| Sums { commanded_ms, committed: 10.0 * commanded_ms, up, down };
-        let expected = [(0, sums(100.0, 400.0, 0.0)), (900_000, sums(2200.0, 800.0, 10_000.0))];
+        add(&mut quarters, &command(899_800, 10, 4), 900_200, &range);
+        add(&mut quarters, &command(900_200, 10, -5), 990_000, &range);
+        let sums = |commanded_ms, own_ms, up, down| Sums {
+            commanded_ms,
+            own_ms,
+            committed: 10.0 * own_ms,
+            up,
+            down,
+        };
+        let expected =
+            [(0, sums(100.0, 100.0, 400.0, 0.0)), (900_000, sums(2200.0, 2000.0, 800.0, 10_000.0))];
         assert_eq!(quarters, expected.map(|(quarter, sums)| ((quarter, 3, Product::FcrN), sums)).into());
+    }
+
+    #[test]
+    fn a_quarter_has_sold_nothing_by_the_last_command_of_the_one_before() {
+        let (mut quarters, range) = (BTreeMap::new(), 0..u64::MAX);
+        add(&mut quarters, &command(899_800, 60, 0), 900_200, &range);
+        add(&mut quarters, &command(1_799_800, 20, 0), 1_800_200, &range);
+        let sold = commanded(quarters).map(|(key, sums)| (key.0, sums.committed / sums.own_ms));
+        assert_eq!(Vec::from_iter(sold), [(0, 60.0), (900_000, 20.0)]);
     }
 }

@@ -21,12 +21,16 @@ pub struct Selection {
     pub feeders: Vec<FeederId>,
     /// What is lacking, or can't be checked, is only a warning.
     pub allow_missing: bool,
+    /// The cluster's time when it was made.
+    pub now_ms: u64,
 }
 
 /// More would make a URL that is too long.
 const MOST_IDS: usize = 8000;
 /// A longer wait is announced.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
+/// An end that is further ahead is more likely a wrong zone or date than a fast clock.
+const MOST_AHEAD_MS: u64 = 300_000;
 
 fn chosen(roster: &Roster, regions: &[RegionId], feeders: &[FeederId]) -> Vec<FeederId> {
     let all = regions.is_empty() && feeders.is_empty();
@@ -37,7 +41,7 @@ fn chosen(roster: &Roster, regions: &[RegionId], feeders: &[FeederId]) -> Vec<Fe
 }
 
 impl Selection {
-    /// The windows that start in `times` and have begun, of `feeders`, of `regions`, or else of all.
+    /// The windows that start in `times`, of `feeders`, of `regions`, or else of all.
     pub fn new(
         roster: Roster,
         now_ms: u64,
@@ -53,7 +57,7 @@ impl Selection {
             moment::text(now_ms)
         );
         ensure!(from < to, "--from ({}) is not before --to ({})", moment::text(from), moment::text(to));
-        let windows = Window(from.div_ceil(WINDOW_MS))..Window(to.min(now_ms).div_ceil(WINDOW_MS));
+        let windows = Window(from.div_ceil(WINDOW_MS))..Window(to.div_ceil(WINDOW_MS));
 
         let rolls = roster.feeders();
         ensure!(!rolls.is_empty(), "the cluster has no feeder");
@@ -64,7 +68,31 @@ impl Selection {
             bail!("no feeder is in region {region}");
         }
         let feeders = chosen(&roster, regions, feeders);
-        Ok(Self { roster, windows, feeders, allow_missing: false })
+        Ok(Self { roster, windows, feeders, allow_missing: false, now_ms })
+    }
+
+    /// Every export's range comes from here, however its times were written. Its end is waited for, so it must be near.
+    pub fn prepare_export(&mut self, step: Step) -> Result<()> {
+        if self.windows.end > Window::of_ms(self.now_ms + MOST_AHEAD_MS) {
+            let doubt = format!(
+                "--to is over {} minutes after the cluster's time ({})",
+                MOST_AHEAD_MS / 60_000,
+                moment::text(self.now_ms)
+            );
+            ensure!(
+                self.allow_missing,
+                "{doubt}. Give an earlier --to, or --allow-missing to end at that time"
+            );
+            eprintln!("warning: {doubt}, so the file ends at that time");
+            self.end_by_now();
+        }
+        self.align(step);
+        Ok(())
+    }
+
+    /// Leaves out the windows that had not begun.
+    pub fn end_by_now(&mut self) {
+        self.windows.end = self.windows.end.min(Window(self.now_ms.div_ceil(WINDOW_MS)));
     }
 
     /// Makes the range that of the windows of `step` that start in it. So adjoining ranges share none and lack none.
@@ -73,26 +101,18 @@ impl Selection {
         self.windows = next(self.windows.start)..next(self.windows.end);
     }
 
-    /// Makes the range that of the windows of `step` that end in it, unless it is shorter than one, so that none is waited for.
-    pub fn keep_ended(&mut self, step: Step) {
-        let start = |window: Window| window.minus(window.0 % step.windows());
-        if self.windows.start.plus(step.windows()) <= self.windows.end {
-            self.windows = start(self.windows.start)..start(self.windows.end);
-        }
-    }
-
     /// Returns once the last window has ended and settled, with the feeders that were enrolled meanwhile.
     pub fn settle(&mut self, client: &Client, regions: &[RegionId], feeders: &[FeederId]) -> Result<()> {
         // The newest readings are still on their way, and the command log names a gap only once it has settled.
         let settled_ms = self.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
-        let wait = Duration::from_millis(settled_ms.saturating_sub(client.nodes()?.time));
+        let wait = Duration::from_millis(settled_ms.saturating_sub(retry(|_| Ok(client.nodes()?))?.time));
         if !self.windows.is_empty() {
             if wait > QUIET_WAIT {
                 eprintln!("Waiting {} s for the last window to end", wait.as_secs());
             }
             std::thread::sleep(wait);
         }
-        let roster = client.roster_without_seats()?;
+        let roster = retry(|_| Ok(client.roster_without_seats()?))?;
         // Another aggregator may have answered, which has yet to hear of the newest.
         if roster.feeders().len() > self.roster.feeders().len() {
             (self.feeders, self.roster) = (chosen(&roster, regions, feeders), roster);
@@ -118,7 +138,7 @@ impl Selection {
 
     /// The range has ended, so these are all the seats that it needs.
     pub fn with_seats(&self, client: &Client) -> Result<Self> {
-        Ok(Self { roster: client.roster(self.feeder_ids())?, ..self.clone() })
+        Ok(Self { roster: retry(|_| Ok(client.roster(self.feeder_ids())?))?, ..self.clone() })
     }
 
     pub fn region_of(&self, feeder: FeederId) -> RegionId {
@@ -154,16 +174,31 @@ mod tests {
     }
 
     #[test]
-    fn the_last_hour_has_sixty_minutes_that_have_ended_and_adjoins_the_hour_before() {
-        let last_hour = |now_ms| {
-            let times = Moment::Ago(3_600_000)..Moment::Ago(0);
+    fn a_range_up_to_now_adjoins_the_one_before_it_and_the_same_range_an_hour_later() {
+        let minutes = |now_ms, times| {
             let mut selection = Selection::new(Roster::numbered(&[1], 1), now_ms, times, &[], &[]).unwrap();
-            selection.keep_ended(Step::Minute);
+            selection.prepare_export(Step::Minute).unwrap();
             selection.windows.start.start_ms()..selection.windows.end.start_ms()
         };
-        let hour = 1_800_000_000_000;
-        assert_eq!(last_hour(hour + 6000), hour - 3_600_000..hour);
-        assert_eq!(last_hour(hour + 3_606_000).start, hour);
+        let (now_ms, hour) = (1_800_000_006_000, 3_600_000);
+        let last_hour = minutes(now_ms, Moment::Ago(hour)..Moment::Ago(0));
+        assert_eq!(last_hour.end - last_hour.start, hour);
+        assert_eq!(minutes(now_ms, Moment::Ago(2 * hour)..Moment::Ago(hour)).end, last_hour.start);
+        assert_eq!(minutes(now_ms + hour, Moment::Ago(hour)..Moment::Ago(0)).start, last_hour.end);
+        assert_eq!(minutes(now_ms + hour, Moment::At(now_ms)..Moment::Ago(0)).start, last_hour.end);
+    }
+
+    #[test]
+    fn an_end_that_is_ahead_is_kept_if_it_is_near_and_else_refused_unless_missing_time_is_allowed() {
+        let now_ms = 1_800_000_000_000;
+        let end = |ahead_ms, allow_missing| {
+            let times = Moment::Ago(5000)..Moment::At(now_ms + ahead_ms);
+            let selection = Selection::new(Roster::numbered(&[1], 1), now_ms, times, &[], &[]).unwrap();
+            let mut selection = Selection { allow_missing, ..selection };
+            selection.prepare_export(Step::Window).ok().map(|()| selection.windows.end.start_ms() - now_ms)
+        };
+        assert_eq!([end(10_000, false), end(10_000, true)], [Some(10_000); 2]);
+        assert_eq!([end(3_600_000, false), end(3_600_000, true)], [None, Some(0)]);
     }
 
     #[test]

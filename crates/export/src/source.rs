@@ -7,6 +7,7 @@ use nordlicht_api::moment::{self, Moment};
 use nordlicht_api::reply::Nodes;
 use nordlicht_wire::{FeederId, RegionId};
 
+use crate::retry::retry;
 use crate::selection::Selection;
 
 #[derive(clap::Args)]
@@ -28,15 +29,10 @@ pub struct Source {
 }
 
 impl Source {
-    /// Whether it is a span up to now, such as the last hour, and names no fixed time.
-    pub fn is_latest(&self) -> bool {
-        matches!((self.from, self.to), (Moment::Ago(_), Moment::Ago(0)))
-    }
-
     pub fn select(&self, regions: &[RegionId], feeders: &[FeederId]) -> Result<(Client, Selection)> {
         let client = self.cluster.client()?;
         let (Nodes { time: now_ms, time_is_behind, .. }, roster) =
-            (client.nodes()?, client.roster_without_seats()?);
+            retry(|_| Ok((client.nodes()?, client.roster_without_seats()?)))?;
         if time_is_behind && self.to.ms(now_ms) >= now_ms {
             let doubt = format!(
                 "cluster time ({}) has gone on from a backup's, and saved readings may be later",

@@ -56,6 +56,7 @@ impl Options {
         };
         ensure!(is_page || !self.products, "--products needs a page; `export products` writes them as CSV");
         let (client, mut selection) = self.source.select(&self.region, &[])?;
+        selection.end_by_now();
         let windows =
             |step: Step| (selection.windows.end.0.saturating_sub(selection.windows.start.0)) / step.windows();
         let usual = Step::ALL.into_iter().find(|step| windows(*step) <= USUAL_WINDOWS);
@@ -63,7 +64,7 @@ impl Options {
         let whole = if self.products { Step::Minute } else { step };
         selection.align(whole);
         // Unlike exports, reports needn't adjoin, so this one doesn't wait for a long window to end.
-        let now = client.nodes()?.time / WINDOW_MS;
+        let now = selection.now_ms / WINDOW_MS;
         selection.windows.end = selection.windows.end.min(Window(now - now % whole.windows()));
         selection.settle(&client, &self.region, &[])?;
         let (regions, mut warnings) = fetch(&client, &selection, step)?;
