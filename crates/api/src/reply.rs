@@ -99,7 +99,8 @@ pub struct Aggregate {
     /// Baseline less power, over the devices that hold a command.
     pub delivered_w: Option<f64>,
     pub class_balance: Option<ByClass<ClassBalance>>,
-    /// For a viewer, every power is rounded to a multiple of this, and those by class are null. Otherwise null.
+    /// For a viewer, every measured power is rounded to a multiple of this, and those by class are null. A region's
+    /// `energy` and its lists of feeders are then withheld. Null for other roles.
     #[serde(with = "only_in_text", default)]
     pub rounded_to_w: Option<u32>,
 }
@@ -641,7 +642,7 @@ pub struct Command {
     pub last_feeder: u16,
     /// How many feeders it held within their load limits.
     pub limited_feeders: u32,
-    /// What each of them was told instead. Empty where the log was stored in format 1.
+    /// What each of them was told instead. Empty for a viewer, and where the log was stored in format 1.
     pub limits: Vec<FeederOrder>,
     /// The part of `activation` that serves a dispatch.
     pub dispatch: f64,

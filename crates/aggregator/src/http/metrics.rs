@@ -30,9 +30,9 @@ async fn metrics(caller: Viewer) -> impl IntoResponse {
     let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[]);
     let (present, copies) = tokio::join!(present, caller.api.calls.confirm(&caller.view));
     of_copies(&caller.view, &copies, &mut families);
-    present.into_iter().for_each(|present| {
-        of_windows(&caller.view, present.seen_with(Sight::of(&caller.token)), &mut families)
-    });
+    present
+        .into_iter()
+        .for_each(|present| of_windows(&caller.view, present, Sight::of(&caller.token), &mut families));
     families.add_reported(&caller.view.nodes());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], families.0.into_values().collect::<String>())
 }
@@ -160,10 +160,15 @@ fn of_copies(view: &View, copies: &Copies, out: &mut Families) {
 }
 
 /// Left out while the aggregator has no current window.
-fn of_windows(view: &View, present: Present, out: &mut Families) {
+fn of_windows(view: &View, present: Present, sight: Sight, out: &mut Families) {
     let partial: usize = present.responses.values().map(|response| response.partial_feeders).sum();
     out.add("feeders_partial", "Feeders with devices whose coverage is below 90%.", "", partial);
-    for region in present.regions(view) {
+    for mut region in present.regions(view, Sight::Exact) {
+        // Alerts need these, and they name no feeder and no amount.
+        let is_low = is_endurance_low(view, &region);
+        let (limited, capped, disagreeing) =
+            (region.limited_feeders.len(), region.capped_feeders.len(), region.disagreeing_feeders.len());
+        sight.blur_regions(std::slice::from_mut(&mut region));
         let (window, at) = (region.window, &format!("{{region=\"{}\"}}", region.window.id));
         out.add("region_epoch", "The epoch of the newest lease.", at, region.epoch);
         out.flag("region_leased", "A controller holds the lease.", at, region.controller.is_some());
@@ -252,25 +257,16 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
             region.not_following,
         );
         if !region.commands_stale {
-            of_products(view, &region, at, out);
+            of_products(&region, at, out);
+            out.flag("region_endurance_low", "What is committed would last under 15 minutes.", at, is_low);
             out.flag(
                 "region_manual",
                 "A setpoint replaces the droop law.",
                 at,
                 region.basis == Some(Basis::Manual),
             );
-            out.add(
-                "region_limited_feeders",
-                "Feeders held within their limits.",
-                at,
-                region.limited_feeders.len(),
-            );
-            out.add(
-                "region_capped_feeders",
-                "Feeders capped for want of a load.",
-                at,
-                region.capped_feeders.len(),
-            );
+            out.add("region_limited_feeders", "Feeders held within their limits.", at, limited);
+            out.add("region_capped_feeders", "Feeders capped for want of a load.", at, capped);
             out.flag(
                 "region_dispatch_missed",
                 "A dispatch is not met within 5%.",
@@ -278,24 +274,22 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
                 region.dispatch_missed,
             );
         }
-        out.add(
-            "region_disagreeing_feeders",
-            "Feeders with a frequency of their own.",
-            at,
-            region.disagreeing_feeders.len(),
-        );
+        out.add("region_disagreeing_feeders", "Feeders with a frequency of their own.", at, disagreeing);
     }
 }
 
-fn of_products(view: &View, region: &Region, at: &str, out: &mut Families) {
+fn is_endurance_low(view: &View, region: &Region) -> bool {
+    let committed = view.committed(region.window.id).lasting();
+    region.energy.is_some_and(|it| {
+        let ways = [(committed.up_w, it.endurance_up_min), (committed.down_w, it.endurance_down_min)];
+        ways.iter().any(|&(watts, minutes)| watts > 0 && minutes < LOW_ENDURANCE_MIN)
+    })
+}
+
+fn of_products(region: &Region, at: &str, out: &mut Families) {
     let schedule = region.schedule.clone().unwrap_or_default();
     let is_short = schedule.next_shortfall.is_some();
     let is_clamped = region.dispatch.is_some_and(|it| it.clamped_to_w.is_some());
-    let committed = view.committed(region.window.id).lasting();
-    let is_low = region.energy.is_some_and(|it| {
-        let ways = [(committed.up_w, it.endurance_up_min), (committed.down_w, it.endurance_down_min)];
-        ways.iter().any(|&(watts, minutes)| watts > 0 && minutes < LOW_ENDURANCE_MIN)
-    });
     out.flag("region_schedule_missed", "What is committed now is not given.", at, schedule.missed);
     out.flag(
         "region_schedule_short",
@@ -303,7 +297,6 @@ fn of_products(view: &View, region: &Region, at: &str, out: &mut Families) {
         at,
         is_short,
     );
-    out.flag("region_endurance_low", "What is committed would last under 15 minutes.", at, is_low);
     out.flag(
         "region_stream_clamped",
         "A stream's setpoint is beyond what the region can spare.",

@@ -188,7 +188,7 @@ fn router(api: Arc<Api>) -> Router {
     let document = Bytes::from(serde_json::to_vec(&document).expect("the document encodes"));
     // One aggregator's console calls the others. No browser sends a token unasked, so any origin may try.
     let [key, given] = ["idempotency-key", GIVEN_AT].map(HeaderName::from_static);
-    let headers = [header::AUTHORIZATION, header::IF_MATCH, key, given];
+    let headers = [header::AUTHORIZATION, header::CONTENT_TYPE, header::IF_MATCH, key, given];
     let origins = CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers);
     let origins = origins.expose_headers([header::ETAG, HeaderName::from_static(CLUSTER_TIME)]);
     router

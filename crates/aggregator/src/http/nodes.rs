@@ -31,7 +31,7 @@ async fn status(caller: Viewer) -> Result<Json<Status>, Failure> {
     let (sight, Viewer { api, view, .. }) = (Sight::of(&caller.token), caller);
     let (present, copies) =
         tokio::join!(Present::of(&api, &view, Scope::Regions, &[]), api.calls.confirm(&view));
-    let regions = present?.seen_with(sight).regions(&view);
+    let regions = present?.regions(&view, sight);
     Ok(Json(Lane::Status.run(move || view.status(&copies, api.url.clone(), regions)).await))
 }
 

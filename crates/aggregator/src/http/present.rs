@@ -77,16 +77,11 @@ impl Present {
         self.failure.take().map_or(Ok(self), Err)
     }
 
-    pub fn seen_with(mut self, sight: Sight) -> Self {
-        sight.blur(&mut self.windows);
-        self
-    }
-
-    pub fn regions(mut self, view: &View) -> Vec<Region> {
-        self.windows
-            .into_iter()
-            .map(|window| view.region(window, self.responses.remove(&window.id)))
-            .collect()
+    pub fn regions(mut self, view: &View, sight: Sight) -> Vec<Region> {
+        let region = |window: Aggregate| view.region(window, self.responses.remove(&window.id));
+        let mut regions = Vec::from_iter(self.windows.into_iter().map(region));
+        sight.blur_regions(&mut regions);
+        regions
     }
 }
 

@@ -23,6 +23,7 @@ use super::auth::{Caller, Operator, Viewer};
 use super::orders::{Outcome, give, json, region, settle};
 use super::plausible::UNKNOWN_W_PER_DEVICE;
 use super::present::Present;
+use super::sight::Sight;
 use super::{Failure, Lane, Routes, query};
 use crate::View;
 
@@ -38,6 +39,7 @@ pub fn routes() -> Routes {
 async fn show_schedule(caller: Viewer) -> Result<axum::response::Response, Failure> {
     caller.api.admission.enter(QUERIES)?;
     let (capacities, view) = (capacities(&caller).await, caller.view.clone());
+    let sight = Sight::of(&caller.token);
     query(false, move || {
         let mut reply = Schedule { settings_stale: view.doubts_settings(), ..Schedule::default() };
         for region in 0..view.region_count() {
@@ -48,6 +50,7 @@ async fn show_schedule(caller: Viewer) -> Result<axum::response::Response, Failu
                 None => reply.unchecked_regions.extend(quarters.first().map(|_| region)),
             }
         }
+        sight.blur_shortfalls(&mut reply.shortfalls);
         Ok(reply)
     })
     .await

@@ -3,9 +3,11 @@
 //! A least size of feeder would not do. A class may have one device, two revisions of a window may differ by one
 //! reading, and a region less its other feeders is the one left. So a viewer gets only the totals of regions, rounded.
 
+use std::slice::from_mut;
+
 use axum::http::StatusCode;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, FeederPlacement};
+use nordlicht_api::reply::{ActiveProduct, Aggregate, Command, FeederPlacement, Region, Shortfall};
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_wire::WINDOW_MS;
 
@@ -58,8 +60,41 @@ impl Sight {
         }
     }
 
+    /// Whatever follows from the reserve would give it away. And a feeder's bound, or only the activation at which it
+    /// has one, shows its demand.
+    pub fn blur_regions(self, regions: &mut [Region]) {
+        for region in regions.iter_mut().filter(|_| self == Self::Rounded) {
+            self.blur(from_mut(&mut region.window));
+            (region.limited_feeders, region.capped_feeders, region.disagreeing_feeders, region.energy) =
+                Default::default();
+            if let Some(dispatch) = &mut region.dispatch {
+                dispatch.clamped_to_w = dispatch.clamped_to_w.map(round_whole);
+            }
+            if let Some(schedule) = &mut region.schedule {
+                schedule.recharge_w = round_whole(schedule.recharge_w);
+                round_products(&mut schedule.products);
+                self.blur_shortfalls(schedule.next_shortfall.as_mut_slice());
+            }
+        }
+    }
+
+    pub fn blur_commands(self, commands: &mut [Command]) {
+        for command in commands.iter_mut().filter(|_| self == Self::Rounded) {
+            command.limits.clear();
+            round_products(&mut command.products);
+        }
+    }
+
+    /// Upwards, so that none looks like no shortfall.
+    pub fn blur_shortfalls(self, shortfalls: &mut [Shortfall]) {
+        for shortfall in shortfalls.iter_mut().filter(|_| self == Self::Rounded) {
+            for watts in [&mut shortfall.up_w, &mut shortfall.down_w] {
+                *watts = watts.unsigned_abs().next_multiple_of(ROUNDED_TO_W.into()).cast_signed();
+            }
+        }
+    }
+
     pub fn blur(self, windows: &mut [Aggregate]) {
-        let round = |watts: f64| (watts / f64::from(ROUNDED_TO_W)).round() * f64::from(ROUNDED_TO_W) + 0.0;
         for window in windows.iter_mut().filter(|_| self == Self::Rounded) {
             let eighths = 8 * (window.window_end - window.window_start) / WINDOW_MS;
             window.power_w = round(window.power_w);
@@ -75,5 +110,19 @@ impl Sight {
             (window.class_power_w, window.class_balance, window.rounded_to_w) =
                 (None, None, Some(ROUNDED_TO_W));
         }
+    }
+}
+
+fn round(watts: f64) -> f64 {
+    (watts / f64::from(ROUNDED_TO_W)).round() * f64::from(ROUNDED_TO_W) + 0.0
+}
+
+fn round_whole(watts: i64) -> i64 {
+    round(watts as f64) as i64
+}
+
+fn round_products(products: &mut [ActiveProduct]) {
+    for product in products {
+        product.asked_w = product.asked_w.map(round_whole);
     }
 }

@@ -80,8 +80,8 @@ struct CommandQuery {
 }
 
 async fn present(caller: &Viewer, scope: Scope, ids: &[u16]) -> Result<Present, Failure> {
-    let sight = Sight::of(&caller.token).allowing(scope, false)?;
-    Present::of(&caller.api, &caller.view, scope, ids).await?.seen_with(sight).known()
+    Sight::of(&caller.token).allowing(scope, false)?;
+    Present::of(&caller.api, &caller.view, scope, ids).await?.known()
 }
 
 /// Every region's part of a page, or else why one is missing.
@@ -104,13 +104,18 @@ async fn parts(caller: &Viewer, selection: &Selection, question: Question) -> Re
 #[utoipa::path(get, path = "/v1/regions", params(Ids), responses((status = OK, body = Regions)))]
 async fn regions(caller: Viewer, Query(query): Query<Ids>) -> Result<Json<Regions>, Failure> {
     let present = present(&caller, Scope::Regions, &params::ids(query.ids.as_deref())?).await?;
-    Ok(Json(Regions { regions: present.regions(&caller.view) }))
+    Ok(Json(Regions { regions: present.regions(&caller.view, Sight::of(&caller.token)) }))
 }
 
 /// One region's current window, epoch and controller.
 #[utoipa::path(get, path = "/v1/regions/{id}", responses((status = OK, body = Region)))]
 async fn region(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Region>, Failure> {
-    Ok(Json(present(&caller, Scope::Regions, &[id]).await?.regions(&caller.view).remove(0)))
+    Ok(Json(
+        present(&caller, Scope::Regions, &[id])
+            .await?
+            .regions(&caller.view, Sight::of(&caller.token))
+            .remove(0),
+    ))
 }
 
 /// Every feeder's current window. Not for viewers.
@@ -198,7 +203,12 @@ async fn commands(
     let _memory = lanes::reserve(limit.min(windows.saturating_mul(4 * selection.count()))).await;
     let (now, limit) = (view.time.window(), limit.div_ceil(selection.count().max(1)));
     let parts = parts(&caller, &selection, Question::Commands { range, now, limit }).await?;
-    let join = move || Ok(join_commands(parts.into_iter().map(|part| part.commands).collect()));
+    let sight = Sight::of(&caller.token);
+    let join = move || {
+        let mut page = join_commands(parts.into_iter().map(|part| part.commands).collect());
+        sight.blur_commands(&mut page.commands);
+        Ok(page)
+    };
     super::query(super::accepts_postcard(&headers), join).await
 }
 

@@ -14,4 +14,5 @@ mod orders;
 mod power;
 mod precedence;
 mod tokens;
+mod viewers;
 mod windows;
