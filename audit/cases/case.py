@@ -104,7 +104,7 @@ class Case:
     needs_its_turns: bool = False
     """Its verdict rests on how long something lasted, so it says nothing if the machine held the devices up."""
     cores: int | None = None
-    """It judges speed on so many idle cores. It runs alone, and only if asked for."""
+    """It judges speed on so many idle cores, or needs an older release. It runs alone, and only if asked for."""
     is_long: bool = False
     """It takes many minutes, so it starts before the others."""
 

@@ -6,10 +6,11 @@ from collections.abc import Iterable
 from .deployment import Deployment
 
 
-def drop(*matches: str, hook: str = "input") -> None:
+def drop(*matches: str, hook: str = "input", heals: bool = True) -> None:
     """Loses the packets that fit one of these matches of nftables."""
     rules = "".join(f"{match} drop; " for match in matches)
-    table = f"table ip faults {{ chain at_{hook} {{ type filter hook {hook} priority 0; {rules}}}; }}"
+    name = "faults" if heals else "lasting"
+    table = f"table ip {name} {{ chain at_{hook} {{ type filter hook {hook} priority 0; {rules}}}; }}"
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 
 

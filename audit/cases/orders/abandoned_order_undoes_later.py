@@ -27,7 +27,7 @@ def abandoned_order_undoes_later(stage: Stage) -> Wrong | None:
     sender.request("POST", "/v1/regions/0/dispatch", json.dumps({"mw": 0.03, "for_s": 60}), headers)
     time.sleep(0.1)
     if not stage.control:
-        drop(f"ip daddr {host} tcp dport {port}")
+        drop(f"ip daddr {host} tcp dport {port}", heals=False)
     time.sleep(2)
     sender.close()
     cluster.api = cluster.apis["aggregator:1"]
