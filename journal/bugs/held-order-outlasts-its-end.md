@@ -12,6 +12,6 @@
 
 **Wrong guesses.** That `Orders::on_sample` hides the lapse from firmware: `Device::order` and `hold_until` give it exactly. And that the record only polled for lapses: it sees each sample, as it did in 0.4, which has the same race.
 
-**Test.** The drill of this name, and `a_hold_that_ends_just_before_a_late_sample_ends_in_the_record_too`.
+**Test.** The drill of this name, which shows it only if the holds end at the right moment, and `crossings-at-ends-of-holds`, which tries six.
 
 **Cost.** None.
