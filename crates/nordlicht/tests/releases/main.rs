@@ -129,10 +129,10 @@ fn sealing_an_old_log_keeps_every_reading_wherever_the_power_fails() {
             block.rows(&mut rows).unwrap();
             all.extend(rows.into_iter().map(|row| (block.feeder(), row)));
         }
-        all.sort_by_key(|(feeder, row)| (*feeder, row.seat, row.time_ms()));
+        all.sort_by_cached_key(|(feeder, row)| (*feeder, row.seat, row.time_ms()));
         all
     };
-    for old in releases().iter().flat_map(|release| release.disks("gateway")) {
+    let check = |old: Arc<MemoryDisk>| {
         let expected = rows(&old);
         for changes in 0.. {
             let disk = Arc::new(MemoryDisk::new());
@@ -151,7 +151,12 @@ fn sealing_an_old_log_keeps_every_reading_wherever_the_power_fails() {
                 break;
             }
         }
-    }
+    };
+    std::thread::scope(|scope| {
+        for old in releases().iter().flat_map(|release| release.disks("gateway")) {
+            scope.spawn(|| check(old));
+        }
+    });
 }
 
 /// Runs an aggregator's history until it has nothing left to do.
