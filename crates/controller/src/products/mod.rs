@@ -24,8 +24,8 @@ pub struct Call {
     pub full_response_w: i64,
     /// The frequency against which devices check the response.
     pub answers_mhz: u16,
-    /// FFR that has fired and still gives.
-    ffr: Option<Activated>,
+    /// What FFR asks, if it has fired and still gives. Its hold may run into a quarter that has sold less of it, or none.
+    ffr_w: Option<i64>,
     /// The dispatch or the stream's setpoint, as far as there is room for it, and the size of the rest.
     dispatch_w: Option<i64>,
     pub withheld_w: i64,
@@ -80,7 +80,7 @@ impl Call {
             response_w,
             full_response_w: if response_w < 0 { committed.response_w(u16::MAX) } else { most_up_w },
             answers_mhz: frequency_mhz.clamp(lowest_mhz, highest_mhz),
-            ffr: ffr.map(|(ffr, _)| ffr),
+            ffr_w: ffr.map(|(ffr, _)| ffr.asked_w),
             dispatch_w,
             withheld_w: (asked_w.unwrap_or(0) - dispatch_w.unwrap_or(0)).abs(),
             is_streamed,
@@ -103,13 +103,15 @@ impl Call {
             Product::AfrrDown => streamed_w.min(0),
             _ => self.committed.asked_w(product, self.frequency_mhz),
         };
-        let others = self.committed.products().filter(|it| it.0 != Product::Ffr || self.ffr.is_none());
+        let others = self.committed.products().filter(|it| it.0 != Product::Ffr || self.ffr_w.is_none());
         let others = others.map(|(product, committed_w)| Activated {
             product,
             committed_w,
             asked_w: asked_w(product),
         });
-        others.chain(self.ffr).collect()
+        let committed_w = self.committed.watts(Product::Ffr);
+        let ffr = self.ffr_w.map(|asked_w| Activated { product: Product::Ffr, committed_w, asked_w });
+        others.chain(ffr).collect()
     }
 }
 

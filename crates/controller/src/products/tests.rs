@@ -72,6 +72,14 @@ fn a_hold_outlasts_its_quarter_beside_the_regions_own_droop_and_not_the_clearing
     assert_eq!(plant.response_mw([49_500]), [0]);
 }
 
+#[test]
+fn a_hold_is_logged_with_what_its_present_quarter_has_sold() {
+    let mut plant = Plant::selling(&[(Product::Ffr, 5)], 1);
+    plant.second = 899;
+    let logged = [(); 2].map(|()| plant.step(49_500).by_product()[0]);
+    assert_eq!(logged.map(|it| (it.committed_w, it.asked_w)), [(5 * MW, 5 * MW), (0, 5 * MW)]);
+}
+
 /// A device drops a response if its meter is over 50 mHz from `answers_mhz`, on the side that asks for less.
 #[test]
 fn true_meters_keep_every_response_and_calm_ones_drop_that_to_a_false_event() {
