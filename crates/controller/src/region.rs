@@ -17,6 +17,7 @@ use nordlicht_wire::{
 use crate::clocks::Clocks;
 use crate::estimator::Estimator;
 use crate::line::Line;
+use crate::loads::Owners;
 use crate::logbook::Logbook;
 use crate::pace::{self, Content, Pace, Reason};
 use crate::products::Call;
@@ -67,6 +68,7 @@ pub struct Region {
     id: RegionId,
     pub estimator: Estimator,
     pub steering: Steering,
+    pub owners: Owners,
     /// Until when the loads that aggregators have sent are fresh.
     pub informed_until: Mono,
     at_ease_until: Mono,
@@ -98,6 +100,7 @@ impl Region {
             id,
             estimator: Estimator::default(),
             steering,
+            owners: Owners::default(),
             informed_until: Mono(0),
             at_ease_until: Mono(0),
             followed: Mono(0),
@@ -118,6 +121,7 @@ impl Region {
     }
 
     pub fn configure(&mut self, now: Mono, roster: &Roster, map: &ClusterMap) {
+        self.owners = Owners::default();
         self.steering.configure(now, self.id, roster, &map.settings);
         let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
         let feeders: Vec<_> = self.steering.feeders().filter_map(with_relays).collect();

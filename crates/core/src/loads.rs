@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_wire::RegionId;
+use serde::{Deserialize, Serialize};
 
 use crate::message::control::{ControlMessage, Load};
 use crate::message::packed::Packed;
@@ -11,17 +12,24 @@ use crate::{Message, NodeId, Outbox};
 /// For each node, its regions in rising order.
 pub type Receivers = BTreeMap<NodeId, Vec<RegionId>>;
 
+/// The trailer of a list of loads: their gateway, and the map by which it owns their feeders. Those of 0.5.0 have none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub map_version: u64,
+    pub gateway: u16,
+}
+
 /// Of `all`, which have their regions, those for a node with these `regions`.
 pub fn of_regions<T: Copy>(all: &[(RegionId, T)], regions: &[RegionId]) -> Vec<T> {
     all.iter().filter(|(region, _)| regions.binary_search(region).is_ok()).map(|(_, it)| *it).collect()
 }
 
-pub fn send_loads(loads: &[(RegionId, Load)], to: &Receivers, out: &mut Outbox) {
+pub fn send_loads(loads: &[(RegionId, Load)], tenure: Tenure, to: &Receivers, out: &mut Outbox) {
     let mut sorted = Vec::from_iter(loads);
     sorted.sort_by_key(|(region, _)| *region);
     for of_region in sorted.chunk_by(|one, next| one.0 == next.0) {
         let region = of_region[0].0;
-        for loads in Packed::lists(of_region.iter().map(|(_, load)| *load)) {
+        for loads in Packed::with_trailer(of_region.iter().map(|(_, load)| *load), &tenure) {
             for (node, _) in to.iter().filter(|(_, regions)| regions.binary_search(&region).is_ok()) {
                 out.send(*node, Message::Control(ControlMessage::Loads { region, loads: loads.clone() }));
             }
@@ -38,7 +46,7 @@ mod tests {
     use crate::message::power::Headroom;
 
     #[test]
-    fn the_largest_loads_fit_a_datagram() {
+    fn the_largest_loads_fit_a_datagram_and_can_be_read_without_their_tenure() {
         // Millions of devices, each at the most that a reading can say.
         let (watts, devices) = (1 << 54, u32::MAX);
         let headroom = Headroom { up_w: watts, down_w: watts };
@@ -64,7 +72,12 @@ mod tests {
                 overdue: devices,
             },
         };
-        for loads in Packed::lists([load; 20]) {
+        let tenure = Tenure { map_version: u64::MAX, gateway: u16::MAX };
+        let lists = Packed::with_trailer([load; 20], &tenure);
+        assert_eq!(Vec::from_iter(lists.iter().flat_map(Packed::iter)), [load; 20]);
+        assert_eq!(Packed::lists([load])[0].unpack::<Tenure>(), (vec![load], None));
+        for loads in lists {
+            assert_eq!(loads.unpack(), (loads.iter().collect(), Some(tenure)));
             let message = Message::Control(ControlMessage::Loads { region: RegionId::MAX, loads });
             assert!(postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES);
         }

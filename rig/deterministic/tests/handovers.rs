@@ -1,17 +1,47 @@
 //! For two seconds after a move, two gateways take a feeder's readings.
 
 use nordlicht_core::Role;
-use nordlicht_deterministic::{Fault, Party, Plan, play};
+use nordlicht_deterministic::{Damage, Fault, Party, Plan, play};
 use nordlicht_wire::Interval;
 use rayon::prelude::*;
 
-/// Controllers take a feeder's latest load, whichever gateway sent it.
 #[test]
 fn a_former_owner_does_not_report_the_devices_that_left_it_as_silent() {
     let (faults, healed) = (vec![(6_000_000..12_000_000, Fault::Drain(Role::Gateway.node(0)))], 12_000_000);
     let silent_loads = |faults| play(Plan { faults, healed, ..Plan::draw(3) }, 1).unwrap().silent_loads;
     assert_eq!(silent_loads(faults), 0);
     assert!(silent_loads(vec![(6_000_000..healed, Fault::DevicesOff(0))]) > 0);
+}
+
+/// The shares of the loads of a dark feeder that are left by these faults: of all, and of those with its devices' reports.
+fn silent_loads_left(faults: impl IntoIterator<Item = (std::ops::Range<u64>, Fault)>) -> [f64; 2] {
+    let count = |mut faults: Vec<_>| {
+        faults.push((5_000_000..30_000_000, Fault::DevicesOff(0)));
+        let tally = play(Plan { faults, healed: 30_000_000, ..Plan::draw(3) }, 1).unwrap();
+        [tally.silent_loads, tally.reported_silent_loads].map(|it| it as f64)
+    };
+    let faults = faults.into_iter().map(|(ms, fault)| (ms.start * 1000..ms.end * 1000, fault));
+    let (left, all) = (count(faults.collect()), count(Vec::new()));
+    [left[0] / all[0], left[1] / all[1]]
+}
+
+#[test]
+fn silent_devices_stay_in_the_loads_while_gateways_are_drained_killed_or_restarted_in_turn() {
+    let kill = |node| Fault::PowerCut(node, Damage::Intact);
+    for (fault, for_ms) in [(Fault::Drain as fn(_) -> _, 2500), (kill, 2500), (kill, 50)] {
+        let in_turn = (0..3).zip([9000, 14_000, 19_000]);
+        let left =
+            silent_loads_left(in_turn.map(|(it, ms)| (ms..ms + for_ms, fault(Role::Gateway.node(it)))));
+        assert!(left.iter().all(|share| *share > 0.8), "{left:.2?} after faults of {for_ms} ms");
+    }
+}
+
+#[test]
+fn and_come_back_from_the_log_if_all_gateways_restart_at_once() {
+    let gateways = Plan::draw(3).nodes.into_iter().filter(|it| it.role == Role::Gateway);
+    let [left, _] =
+        silent_loads_left(gateways.map(|it| (10_000..10_200, Fault::PowerCut(it, Damage::Intact))));
+    assert!(left > 0.75, "{left:.2}");
 }
 
 fn gateway(index: u16) -> Party {

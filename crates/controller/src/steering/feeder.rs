@@ -14,11 +14,9 @@ use super::lasting::Lasting;
 use super::orders::{PATIENT, Recent};
 use super::swing::Swing;
 use super::turnout::{Obeying, Turnout, WHOLE};
-use super::{FULL, LEAST_OBEYING};
+use super::{FULL, LEAST_OBEYING, SIGNS};
 
 pub const UNBOUNDED: [i16; 2] = [-FULL_ACTIVATION, FULL_ACTIVATION];
-/// The limit on drawing, and that on feeding in. Relief has their sign, and a push the other.
-const SIGNS: [f32; 2] = [1.0, -1.0];
 /// A load is the present for this long.
 const FRESH: Duration = Duration::from_secs(3);
 /// Within this time every device has greeted, so the census has newer baselines than a load from before.
@@ -62,7 +60,10 @@ struct Newcomers {
 pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
-    pub limit_w: f32,
+    limit_w: f32,
+    /// The devices that were moved or revoked, and whose demand it still has, and what each added to a default limit.
+    leaving: u32,
+    limit_each_w: f32,
     pub turnout: Turnout,
     heard: Option<Heard>,
     /// Until then its census may be new, and lack devices that run.
@@ -80,6 +81,12 @@ pub struct Feeder {
 impl Feeder {
     pub fn new(id: FeederId) -> Self {
         Self { id, ..Self::default() }
+    }
+
+    pub fn configure(&mut self, enrolled: u32, limit_w: impl Fn(u32) -> f32) {
+        self.leaving = (self.enrolled + self.leaving).saturating_sub(enrolled);
+        (self.enrolled, self.limit_w, self.limit_each_w) =
+            (enrolled, limit_w(enrolled), limit_w(1) - limit_w(0));
     }
 
     /// One without any device, if none is fresh.
@@ -109,6 +116,10 @@ impl Feeder {
     pub fn on_claims(&mut self, now: Mono, claims: Claims, most: Swing) {
         // The first that a controller learns of are not new.
         let before = std::mem::replace(&mut self.turnout.claims, claims);
+        self.turnout.uncounted.on_claims(now, [&before, &claims], self.enrolled);
+        let last = self.heard.as_ref().filter(|heard| now < heard.at + GREETED);
+        let present = claims.seats.max(last.map_or(0, |it| it.load.devices));
+        self.leaving = self.leaving.min(present.saturating_sub(self.enrolled));
         let more = most - std::mem::replace(&mut self.turnout.most, most);
         let more = if before.seats > 0 { more } else { Swing::default() };
         if before.seats == 0 && (1..self.enrolled).contains(&claims.seats) {
@@ -137,6 +148,9 @@ impl Feeder {
             (push < 1.0).then_some(Newcomers { headroom_w, push })
         });
 
+        if self.turnout.is_known(load) {
+            self.turnout.uncounted.on_load(at, load, &self.turnout.claims);
+        }
         let (turnout, last) = (&self.turnout, self.heard.as_ref());
         let (obeying, unheard_w) = (turnout.obeying(load), turnout.unheard_w(load));
         let holding_w = (obeying.current + obeying.unsure).size();
@@ -161,7 +175,8 @@ impl Feeder {
 
     /// What a standby needs to keep its bounds, if a fresh load doesn't tell it all.
     pub fn learned(&self, now: Mono, is_limited: bool) -> Option<Learned> {
-        let &Heard { load, demand_w, .. } = self.heard.as_ref().filter(|heard| now < heard.at + GREETED)?;
+        let counts = |it: &&Heard| now < it.at + GREETED || self.turnout.uncounted.demand_w(now) != [0.0; 2];
+        let &Heard { load, demand_w, .. } = self.heard.as_ref().filter(counts)?;
         (is_limited || self.fresh(now).is_none()).then_some(Learned { load, demand_w })
     }
 
@@ -215,15 +230,17 @@ impl Feeder {
                 let room_w = room_w.min(self.room_for_all_w(now, sign));
                 return -sign * share(room_w, self.turnout.most.towards(-sign)).min(most);
             }
+            // A default limit falls at once, and the demand of those that leave only once they have greeted.
+            let over_w = excess_w[side] - LIMIT_TARGET * self.limit_each_w * self.leaving as f32;
             // A few that can't hold the feeder anyway must not get an order that is too much once the rest are back.
             let (obeying_w, counted_w) = (self.obeying.towards(sign), counted.towards(sign));
-            let is_futile = obeying_w < excess_w[side].min(LEAST_OBEYING * counted_w);
-            let relief_w = excess_w[side].min(-excess_w[1 - side]).max(0.0);
+            let is_futile = obeying_w < over_w.min(LEAST_OBEYING * counted_w);
+            let relief_w = over_w.min(-excess_w[1 - side]).max(0.0);
             sign * share(relief_w, if is_futile { counted_w } else { obeying_w })
         });
         let [low, high] = [(low * FULL).ceil() as i16, (high * FULL).floor() as i16];
         self.bounds = match low > 0 {
-            _ if self.enrolled == 0 => UNBOUNDED,
+            _ if self.enrolled == 0 && self.turnout.most.size() == 0.0 => UNBOUNDED,
             // They cross only by the room that is kept for devices which don't obey. Relief comes before that.
             true => [low, high.max(low)],
             false => [low.min(high), high],
@@ -269,9 +286,11 @@ impl Feeder {
 
     /// Towards each limit. Without loads it is the last that was known, unless the devices' hellos say more.
     fn demand_w(&self, now: Mono) -> [f32; 2] {
-        let claimed_w = SIGNS.map(|sign| sign * self.turnout.claims.baseline_w as f32);
+        let (baseline_w, uncounted_w) =
+            (self.turnout.claims.baseline_w, self.turnout.uncounted.demand_w(now));
+        let claimed_w = [0, 1].map(|side| SIGNS[side] * baseline_w as f32 + uncounted_w[side]);
         match &self.heard {
-            Some(heard) if now < heard.at + FRESH => {
+            Some(heard) if now < heard.at + FRESH && self.turnout.is_known(&heard.load) => {
                 let claimed = self.turnout.claimed(&heard.load, heard.age(now));
                 claimed.map_or(heard.demand_w, |it| {
                     [0, 1].map(|side| it.demand_w(SIGNS[side], heard.demand_w[side]))

@@ -10,6 +10,7 @@ mod lasting;
 mod orders;
 mod swing;
 mod turnout;
+mod uncounted;
 
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ use self::swing::Swing;
 
 const FULL: f32 = FULL_ACTIVATION as f32;
 const HOLD: Duration = Duration::from_millis(MAX_HOLD_MS as u64);
+/// The limit on drawing, and that on feeding in. Relief has their sign, and a push the other.
+const SIGNS: [f32; 2] = [1.0, -1.0];
 /// How often the census is taken in, and the region's headroom added up.
 const STOCKTAKING: Duration = Duration::from_millis(100);
 /// How often the holder passes on what it has learned.
@@ -95,8 +98,7 @@ impl Steering {
         {
             while known.next_if(|feeder| feeder.id < id).is_some() {}
             let mut feeder = known.next_if(|feeder| feeder.id == id).unwrap_or_else(|| Feeder::new(id));
-            (feeder.enrolled, feeder.limit_w) =
-                (roll.open(), settings.feeder_limit_w(id, roll.open()) as f32);
+            feeder.configure(roll.open(), |devices| settings.feeder_limit_w(id, devices) as f32);
             self.feeders.push(feeder);
         }
         (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());

@@ -9,6 +9,7 @@ use nordlicht_wire::{Class, Meter, WINDOW_MS};
 
 use super::lasting::Lasting;
 use super::swing::Swing;
+use super::uncounted::Uncounted;
 
 /// A load stands for its feeder if it has this share of the devices.
 pub const WHOLE: f32 = 0.9;
@@ -52,6 +53,7 @@ pub struct Turnout {
     pub claims: Claims,
     /// No more than this can push. It is more than they claim while the census may have devices twice.
     pub most: Swing,
+    pub uncounted: Uncounted,
     /// Those of which no reading, vote or hello shows that they run. The others that are not heard still get commands.
     stopped: f32,
     /// Those that no load has had for longer than any meter takes.
@@ -138,7 +140,8 @@ impl Turnout {
 
     /// Whether its gateway has heard most of the counted devices, if only some minutes ago.
     pub fn is_known(&self, load: &Load) -> bool {
-        (load.devices + load.silent.devices) as f32 >= WHOLE * self.claims.seats as f32
+        let silent = load.silent.devices.saturating_sub(self.uncounted.silent);
+        (load.devices + silent) as f32 >= WHOLE * self.claims.seats as f32
     }
 
     /// The demand of the devices that a load lacks, towards the limits on drawing and on feeding in.

@@ -11,20 +11,20 @@ use nordlicht_wire::Class;
 use crate::limits::{assert_held, overloaded};
 use crate::model::{ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Moment, Outage, Region, USUAL, make};
 
-const LIMIT_W: f64 = 1e6;
+pub const LIMIT_W: f64 = 1e6;
 
 /// Batteries that can draw three times the limit, in makes of these sizes.
-fn feeder(sizes: &[u32], mishaps: &[(usize, Mishap, std::ops::Range<f64>)]) -> Feeder {
+pub fn feeder(sizes: &[u32], mishaps: &[(usize, Mishap, std::ops::Range<f64>)]) -> Feeder {
     let makes = Vec::from_iter(sizes.iter().map(|&count| Make { count, ..BATTERIES }));
     Feeder { mishaps: mishaps.to_vec(), ..Feeder::of(&makes) }
 }
 
 /// Such feeders get short tickets.
-fn tight(feeders: Vec<Feeder>) -> Region {
+pub fn tight(feeders: Vec<Feeder>) -> Region {
     Region { limit_w: LIMIT_W, ticket_s: 9.0, ..Region::of(feeders) }
 }
 
-fn pushed(feeder: Feeder) -> Region {
+pub fn pushed(feeder: Feeder) -> Region {
     Region { response: vec![(3.0, -1000)], ..tight(vec![feeder]) }
 }
 

@@ -2,6 +2,7 @@
 
 mod counting;
 mod dispatch;
+mod inheriting;
 mod limits;
 mod meters;
 mod mishaps;

@@ -12,6 +12,9 @@ use super::Lane;
 /// The most bytes of one list. The rest of an urgent message is for its kind, a region and the length.
 pub const ROOM: usize = Lane::URGENT_BYTES - 8;
 
+/// No number is encoded so. It therefore ends a list of items that begin with one, and what follows is a trailer.
+const END: [u8; 10] = [0xFF; 10];
+
 /// Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -20,11 +23,20 @@ pub struct Packed<T>(Bytes, PhantomData<T>);
 impl<T: Serialize + DeserializeOwned> Packed<T> {
     /// As many lists as it takes for each to fit the urgent lane. No item may take more than [`ROOM`].
     pub fn lists(items: impl IntoIterator<Item = T>) -> Vec<Self> {
-        let (mut lists, mut bytes, mut used) = (Vec::new(), [0; 2 * ROOM], 0);
-        let list = |bytes: &[u8]| Self(Bytes::copy_from_slice(bytes), PhantomData);
+        Self::ending_in(items, &[])
+    }
+
+    /// The same with a trailer on each, which only [`Self::unpack`] reads. The items must begin with a number of over 8 bits.
+    pub fn with_trailer(items: impl IntoIterator<Item = T>, trailer: &impl Serialize) -> Vec<Self> {
+        Self::ending_in(items, &postcard::to_extend(trailer, END.to_vec()).expect("a vector grows"))
+    }
+
+    fn ending_in(items: impl IntoIterator<Item = T>, end: &[u8]) -> Vec<Self> {
+        let (mut lists, mut bytes, mut used, room) = (Vec::new(), [0; 2 * ROOM], 0, ROOM - end.len());
+        let list = |bytes: &[u8]| Self([bytes, end].concat().into(), PhantomData);
         for item in items {
-            let len = postcard::to_slice(&item, &mut bytes[used..][..ROOM]).expect("an item fits").len();
-            if used + len > ROOM {
+            let len = postcard::to_slice(&item, &mut bytes[used..][..room]).expect("an item fits").len();
+            if used + len > room {
                 lists.push(list(&bytes[..used]));
                 bytes.copy_within(used..used + len, 0);
                 used = 0;
@@ -35,6 +47,13 @@ impl<T: Serialize + DeserializeOwned> Packed<T> {
         lists
     }
 
+    /// Its items, and its trailer if it has one.
+    pub fn unpack<U: DeserializeOwned>(&self) -> (Vec<T>, Option<U>) {
+        let mut rest = &self.0[..];
+        let items = std::iter::from_fn(|| take(&mut rest)).collect();
+        (items, rest.strip_prefix(&END).and_then(|mut trailer| take(&mut trailer)))
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }
@@ -42,12 +61,14 @@ impl<T: Serialize + DeserializeOwned> Packed<T> {
     /// It ends early at an item that can't be decoded, which is then as good as lost on the way.
     pub fn iter(&self) -> impl Iterator<Item = T> {
         let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let item;
-            (item, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(item)
-        })
+        std::iter::from_fn(move || take(&mut rest))
     }
+}
+
+fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Option<T> {
+    let item;
+    (item, *rest) = postcard::take_from_bytes(rest).ok()?;
+    Some(item)
 }
 
 /// A value that is sent again and again, and seldom changes. Comparing it is far cheaper than decoding it.

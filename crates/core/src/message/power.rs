@@ -1,8 +1,8 @@
-//! Headroom and delivered power: from the gateways to the aggregators, and from a holder to its standbys.
+//! Headroom and delivered power: from the gateways to the aggregators and to each other, and from a holder to its standbys.
 
 use std::ops::Range;
 
-use nordlicht_wire::{FeederId, Limit, RegionId, Window};
+use nordlicht_wire::{FeederId, Limit, RegionId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
@@ -21,19 +21,31 @@ pub enum PowerMessage {
     Told(Box<(Told, Activations)>),
     /// The same, a few times a second: what it has learned that a standby which has just started can't know.
     Learned { region: RegionId, feeders: Vec<Learned> },
+    /// Gateway to gateway: all of a feeder's silent seats, for whoever owns it next.
+    Silent { feeder: FeederId, seats: Vec<SilentSeat> },
 }
 
 impl PowerMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Feeders(_) | Self::Repeat { .. } | Self::Repeated { .. } | Self::Learned { .. } => {
-                Lane::Bulk
-            }
+            Self::Feeders(_)
+            | Self::Repeat { .. }
+            | Self::Repeated { .. }
+            | Self::Learned { .. }
+            | Self::Silent { .. } => Lane::Bulk,
             // A limit takes at most 9 bytes, and the rest 90.
             Self::Told(told) if 9 * told.0.limits.len() + 90 > Lane::URGENT_BYTES => Lane::Bulk,
             Self::Told(_) => Lane::Urgent,
         }
     }
+}
+
+/// The last report and reading of a device that is no longer heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SilentSeat {
+    pub seat: SeatId,
+    /// As a gateway packs them for its sums.
+    pub latest: [u32; 4],
 }
 
 /// One feeder's window, from readings that need not be saved yet. Gateways store it in this form.

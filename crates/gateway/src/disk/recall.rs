@@ -1,10 +1,10 @@
-//! Reads from the log what an owner's [summaries](crate::intake::summaries) lack.
+//! Reads from the log what an owner's [summaries](crate::intake::summaries) and [loads](crate::feeder::Heritage) lack.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use nordlicht_store::{Reader, Row, Sought};
-use nordlicht_wire::{FeederId, Stretch};
+use nordlicht_wire::{FeederId, SeatId, Stretch, Window};
 
 use crate::intake::summaries::Sums;
 
@@ -31,6 +31,9 @@ pub struct Recall {
     pub resums: Vec<Resum>,
     /// Sorted by row.
     pub disputes: Vec<Dispute>,
+    /// Seats whose last readings are wanted, in order, each with its window. And those that are found.
+    pub silent: Vec<(SeatId, Window)>,
+    pub last_rows: Vec<Row>,
     /// About how many readings have to be decoded.
     pub readings: u64,
 }
@@ -44,6 +47,10 @@ impl Recall {
             let wanted = &rows[..rows.len().min(*left as usize)];
             resum.sums.add(wanted);
             *left -= wanted.len() as u32;
+        }
+        if !self.silent.is_empty() {
+            let is_last = |row: &&Row| self.silent.binary_search(&(row.seat, window)).is_ok();
+            self.last_rows.extend(rows.iter().filter(is_last));
         }
         let [start, end] = [slot, slot + 1]
             .map(|slot| self.disputes.partition_point(|it| it.row.position() < (window, slot, 0)));
@@ -59,9 +66,10 @@ impl Recall {
 /// Answers as much as the log can show. Damage vouches for nothing.
 pub fn recall(reader: &Reader, all: &mut BTreeMap<FeederId, Recall>) {
     let (mut sought, mut rows) = (Sought::default(), Vec::new());
-    for (&feeder, Recall { resums, disputes, .. }) in &*all {
+    for (&feeder, Recall { resums, disputes, silent, .. }) in &*all {
         resums.iter().for_each(|it| sought.add(feeder, it.stretch.windows()));
         disputes.iter().for_each(|it| sought.add(feeder, it.row.window..it.row.window.plus(1)));
+        silent.iter().for_each(|&(_, window)| sought.add(feeder, window..window.plus(1)));
     }
     let found = reader.find(&sought, |block| {
         rows.clear();

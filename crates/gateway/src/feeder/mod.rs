@@ -3,6 +3,7 @@
 mod agreement;
 mod copy;
 mod entry;
+mod heritage;
 mod intervals;
 mod ledger;
 mod owned;
@@ -13,6 +14,7 @@ use std::io;
 
 use copy::{CatchingUp, Cutoff, Unshared};
 pub use entry::Entry;
+pub use heritage::{Heritage, Search};
 use itertools::Itertools;
 pub use ledger::{Ledger, Merged};
 use nordlicht_core::catalogue::settled_before;
@@ -132,6 +134,7 @@ pub struct Feeder {
     pub cutoff: Cutoff,
     pub unshared: Unshared,
     pub catching_up: CatchingUp,
+    pub heritage: Heritage,
     is_listed: bool,
 }
 
@@ -256,6 +259,9 @@ impl Feeders {
         self.listed.retain(|id| {
             let feeder = &mut self.all[usize::from(*id)];
             feeder.is_listed = !feeder.is_blank(now);
+            if !feeder.is_listed {
+                feeder.heritage = Heritage::default();
+            }
             feeder.is_listed
         });
     }

@@ -9,7 +9,7 @@ use nordlicht_store::Block;
 use nordlicht_wire::{FeederId, Stretch, Window};
 
 use super::agreement::{Agreement, Bulk};
-use super::{Entry, Ledger};
+use super::{Entry, Ledger, Search};
 use crate::intake::Intake;
 use crate::intake::seats::vouching::Vouched;
 use crate::replication::receipts::Receipts;
@@ -39,6 +39,8 @@ pub struct Owned {
     forwarded: Vec<Block>,
     /// Frames since the last report.
     pub offered: u32,
+    /// The next one for the seats that its intake lacks.
+    pub search: Option<Search>,
 }
 
 impl Owned {
@@ -57,6 +59,7 @@ impl Owned {
             copy_is_new: false,
             forwarded: Vec::new(),
             offered: 0,
+            search: Some(Search::Silent),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use nordlicht_core::loads::Tenure;
 use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Key, Kind, LiveBatch, Reading, Route, Seat, Servers, frames};
@@ -163,19 +164,15 @@ impl Gateway {
     /// Tells the controllers, through the aggregators, what the feeders draw now.
     pub(super) fn send_loads(&mut self, time: ClusterTime, out: &mut Outbox) {
         let Some((map, roster)) = &self.view else { return };
-        let loads = self.feeders.taking_roles().filter_map(|role| {
-            let (is_former, owned) = (role.handing_over_since().is_some(), role.taking_mut()?);
+        let loads = self.feeders.all_owned().filter_map(|owned| {
             let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
             let table = roll.table()?;
             let load = owned.intake.headrooms.load(feeder, time, table)?;
             let limit_w = || map.settings.feeder_limit_w(feeder, table.seats() - table.ended_count());
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
-            // Devices that have gone to the new owner would look silent here, and controllers take the later load.
-            let is_deserted =
-                is_former && (load.devices == 0 || u64::from(load.age_ms) > 2 * nordlicht_wire::WINDOW_MS);
-            (!is_deserted).then_some(load)
+            Some(load)
         });
-        self.live.send_loads(loads, out);
+        self.live.send_loads(loads, Tenure { map_version: map.version, gateway: self.me.index }, out);
     }
 
     /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.

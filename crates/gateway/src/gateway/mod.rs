@@ -4,6 +4,7 @@ mod commit;
 mod copy;
 mod enrolment;
 mod frames;
+mod heritage;
 mod placement;
 mod recalls;
 mod report;
@@ -156,6 +157,9 @@ impl Gateway {
             (Role::Aggregator, Message::Power(PowerMessage::Repeat { region, windows })) => {
                 self.live.repeat_power(from, region, windows, out);
             }
+            (Role::Gateway, Message::Power(PowerMessage::Silent { feeder, seats })) => {
+                self.feeders.of(feeder).heritage.told = seats;
+            }
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (_, Message::Enrolment(message)) => self.seating.vouching.on_message(from, message),
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
@@ -292,6 +296,7 @@ impl Gateway {
             self.send_batches(now, out);
         }
         if let Some(phase) = phase {
+            self.pass_heritage(time, out);
             self.send_loads(time, out);
             self.send_power(time, out);
             self.end_handovers(time);

@@ -99,6 +99,7 @@ impl Gateway {
 
     fn place(&mut self, (now, time): (Mono, ClusterTime), id: FeederId, placement: Placement) {
         let feeder = self.feeders.of(id);
+        feeder.heritage.due = 0;
         if let Some((partner, _)) = feeder.role.partner() {
             feeder.cutoff.on_move(now);
             self.offers.withdraw(partner);

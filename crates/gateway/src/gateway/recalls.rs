@@ -1,4 +1,4 @@
-//! Has the log read for the feeders whose summaries want it. One recall runs at a time, for all of them.
+//! Has the log read for the feeders whose summaries or loads want it. One recall runs at a time, for all of them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -8,6 +8,7 @@ use super::Gateway;
 use crate::disk::recall::Recall;
 use crate::disk::{Read, Ticket};
 use crate::feeder::Feeder;
+use crate::live::Latest;
 
 #[derive(Default)]
 pub struct Recalls {
@@ -46,6 +47,7 @@ impl Gateway {
                 all.extend(summaries.start_recall(ledger, &mut compared).map(|recall| (feeder, recall)));
                 summaries.wants_recall()
             });
+            self.search_log(&mut all);
             if !all.is_empty() {
                 self.recalls.state = State::AwaitsLog(self.log.barrier(), all);
             }
@@ -63,6 +65,9 @@ impl Gateway {
         for (feeder, recall) in all {
             self.counters.readings_recalled += recall.readings;
             if let Some(owned) = self.feeders.taking(feeder) {
+                let found = recall.last_rows.iter().map(|row| (row.seat, Latest::from_log(row)));
+                let seats = owned.intake.seats();
+                owned.intake.headrooms.inherit(found, seats);
                 owned.intake.on_recalled(recall, &mut self.counters);
             }
         }

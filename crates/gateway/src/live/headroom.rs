@@ -1,11 +1,11 @@
 //! What each of a feeder's devices has last reported and read, and the sums of that: its load now, and its power in each
 //! window.
 //!
-//! None of it is saved. Devices report again to a new owner.
+//! None of it is saved. Devices report again to a new owner, which [inherits](crate::feeder::Heritage) the silent ones.
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::Load;
-use nordlicht_core::message::power::{self, ClassPower, FeederPower};
+use nordlicht_core::message::power::{self, ClassPower, FeederPower, SilentSeat};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{FeederId, HeadroomReport, Interval, LiveBatch, SeatId, Window};
@@ -84,6 +84,23 @@ impl Headrooms {
         let is_taken = |index: SeatId| table.term(index).is_some_and(|term| term.covers(time.window()));
         let load = Load { feeder, ..latest::load(&self.seats, time, is_taken) };
         (load.devices + load.silent.devices > 0).then_some(load)
+    }
+
+    pub fn silent(&self, time: ClusterTime) -> Vec<SilentSeat> {
+        let silent = (0..).zip(&self.seats).filter(|(_, it)| it.is_silent(time));
+        silent.map(|(seat, it)| SilentSeat { seat, latest: it.words() }).collect()
+    }
+
+    pub fn lacks(&self, seat: SeatId) -> bool {
+        self.seats.get(seat as usize).is_none_or(|it| !it.has_reading())
+    }
+
+    /// See [`Latest::inherit`]. The feeder has so many `seats`.
+    pub fn inherit(&mut self, others: impl Iterator<Item = (SeatId, Latest)>, seats: usize) {
+        let seats = self.seats(seats);
+        for (seat, other) in others {
+            seats.get_mut(seat as usize).into_iter().for_each(|it| it.inherit(other));
+        }
     }
 
     #[inline(always)]

@@ -8,6 +8,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::{Holding, Load};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_runtime::prefetch_all;
+use nordlicht_store::Row;
 use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Meter, Mode, ReadingHead, SeatId, State, Values};
 
 /// A device is heard while its newest reading is younger than this. That leaves a round of control in the 2 s that an
@@ -30,7 +31,7 @@ const HAS_READING: u32 = 1 << 10;
 const POWER_SHIFT: u32 = 11;
 const _: () = assert!(Values::MAX_POWER_W <= i32::MAX >> POWER_SHIFT);
 
-/// One seat's newest report, and its newest reading, however late that came.
+/// One seat's newest report, and its newest reading, however late that came. Gateways send each other these words.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(16))]
 pub struct Latest {
@@ -44,7 +45,39 @@ pub struct Latest {
     time_ms: u32,
 }
 
+#[inline(always)]
+fn packed(values: &Values, edition: u8) -> u32 {
+    let power = values.power_w.cast_unsigned() << POWER_SHIFT;
+    u32::from(values.state.0) | u32::from(edition & 3) << 8 | HAS_READING | power
+}
+
 impl Latest {
+    pub fn from_words([sides, report, reading, time_ms]: [u32; 4]) -> Self {
+        Self { sides, report, reading, time_ms }
+    }
+
+    pub fn words(self) -> [u32; 4] {
+        [self.sides, self.report, self.reading, self.time_ms]
+    }
+
+    /// The log has no reports.
+    pub fn from_log(row: &Row) -> Self {
+        let time_ms = (row.window.start_ms() + u64::from(row.offset_ms)) as u32;
+        Self { reading: packed(&row.values, 0), time_ms, ..Self::default() }
+    }
+
+    /// Takes what an earlier owner had of the seat, as far as it has nothing later.
+    pub fn inherit(&mut self, other: Self) {
+        if !self.has_reading() || self.age_ms(other.time_ms) >= i32::from(other.unit_w() == 0) {
+            let Self { sides, report, .. } = if self.unit_w() == 0 { other } else { *self };
+            *self = Self { sides, report, ..other };
+        }
+    }
+
+    pub fn is_silent(&self, now: ClusterTime) -> bool {
+        (HEARD_MS..SILENT_MS).contains(&self.age_ms(now.ms() as u32)) && self.has_reading()
+    }
+
     pub fn on_report(&mut self, report: &HeadroomReport) {
         let (baseline, [up, down], unit_w) = report.headroom.parts();
         self.sides = u32::from(up) | u32::from(down) << 16;
@@ -58,9 +91,7 @@ impl Latest {
     /// `latest_ms` only if cluster time was set back, and then gives way to any.
     #[inline(always)]
     pub fn on_reading(&mut self, head: &ReadingHead, values: &Values, latest_ms: u64) -> Self {
-        let power = values.power_w.cast_unsigned() << POWER_SHIFT;
-        let reading = u32::from(values.state.0) | u32::from(head.report & 3) << 8 | HAS_READING | power;
-        let time_ms = head.time_ms as u32;
+        let (reading, time_ms) = (packed(values, head.report), head.time_ms as u32);
         if !self.has_reading() || u64::from(self.time_ms.wrapping_sub(time_ms)) + head.time_ms > latest_ms {
             (self.reading, self.time_ms) = (reading, time_ms);
         }
@@ -79,7 +110,7 @@ impl Latest {
     }
 
     #[inline(always)]
-    fn has_reading(&self) -> bool {
+    pub fn has_reading(&self) -> bool {
         self.reading & HAS_READING != 0
     }
 
@@ -173,7 +204,7 @@ pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bo
             continue;
         }
         for (index, seat) in (first..).zip(seats) {
-            if (HEARD_MS..SILENT_MS).contains(&seat.age_ms(now_ms)) && seat.has_reading() && is_taken(index) {
+            if seat.is_silent(time) && is_taken(index) {
                 seat.add_silent(now_ms, &mut load);
             }
         }

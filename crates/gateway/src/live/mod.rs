@@ -9,8 +9,8 @@ pub mod publisher;
 
 use std::ops::Range;
 
-pub use latest::Paired;
-use nordlicht_core::loads::{Receivers, of_regions, send_loads};
+pub use latest::{Latest, Paired};
+use nordlicht_core::loads::{Receivers, Tenure, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role, Roster};
@@ -84,10 +84,10 @@ impl LiveView {
     }
 
     /// Call it ten times a second.
-    pub fn send_loads(&mut self, loads: impl Iterator<Item = Load>, out: &mut Outbox) {
+    pub fn send_loads(&mut self, loads: impl Iterator<Item = Load>, tenure: Tenure, out: &mut Outbox) {
         self.heard.clear();
         let loads = loads.inspect(|load| self.heard.push((load.feeder, load.devices)));
         let placed = loads.filter_map(|load| Some((*self.regions.get(usize::from(load.feeder))?, load)));
-        send_loads(&Vec::from_iter(placed), &self.aggregators, out);
+        send_loads(&Vec::from_iter(placed), tenure, &self.aggregators, out);
     }
 }

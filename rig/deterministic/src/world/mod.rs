@@ -276,8 +276,10 @@ impl World {
             if let Message::Control(ControlMessage::Loads { loads, .. }) = &message
                 && self.network.now < self.plan.healed
             {
-                let silent = loads.iter().filter(|it| it.devices == 0 && it.silent.devices > 0);
-                self.oracle.tally.silent_loads += silent.count() as u64;
+                for load in loads.iter().filter(|it| it.devices == 0 && it.silent.devices > 0) {
+                    self.oracle.tally.silent_loads += 1;
+                    self.oracle.tally.reported_silent_loads += u64::from(load.silent.headroom.up_w > 0);
+                }
             }
             if self.plan.hides_uptime && matches!(message, Message::Member(MemberMessage::Rebooted { .. })) {
                 continue;

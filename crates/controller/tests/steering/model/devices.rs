@@ -272,8 +272,10 @@ impl Group {
         claims.joined += self.joined;
     }
 
-    pub fn forget_readings(&mut self) {
-        self.newest = None;
+    /// For a gateway that has had the feeder `since_s`. False if they were silent by then, and so are handed on.
+    pub fn forget_readings(&mut self, since_s: f64) -> bool {
+        self.newest.take_if(|it| it.second + 1.7 > since_s);
+        self.newest.is_none()
     }
 
     /// Adds their newest readings, which are spread over a window. `noise_w` is the error of the whole feeder's meters.

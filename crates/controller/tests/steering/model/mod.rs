@@ -117,7 +117,7 @@ pub struct Feeder {
     /// When it gets no commands, and when it has no power.
     pub deaf: Range<f64>,
     pub off: Range<f64>,
-    /// When a gateway that knows nothing takes it over.
+    /// When a gateway that knows only its silent devices takes it over.
     pub new_gateway_s: Vec<f64>,
 }
 
@@ -191,6 +191,8 @@ pub struct Region {
     pub limit_w: f64,
     /// From this second on, the limit is this share of that.
     pub new_limit: Option<(f64, f64)>,
+    /// From this second on, each feeder has so many enrolled devices. And whether its limit is the default, which follows them.
+    pub new_roster: Option<(f64, u32, bool)>,
     /// From each of these seconds on.
     pub response: Vec<(f64, i16)>,
     pub holder: Vec<(f64, usize)>,
@@ -217,6 +219,7 @@ impl Region {
             feeders,
             limit_w: 4e6,
             new_limit: None,
+            new_roster: None,
             response: Vec::new(),
             holder: Vec::new(),
             dispatch_w: 0.0,

@@ -99,8 +99,11 @@ impl World<'_> {
         let (region, now) = (self.region, self.clocks().1);
         let share = region.new_limit.filter(|it| ticks(it.0) <= self.tick).map_or(1.0, |it| it.1);
         let limit_w_per_device = (share * region.limit_w / f64::from(DEVICES)) as u32;
-        let settings = Settings { limit_w_per_device, ..Settings::new(1, Droop::default()) };
-        let roster = Roster::numbered(&vec![DEVICES; region.feeders.len()], 1);
+        let mut settings = Settings { limit_w_per_device, ..Settings::new(1, Droop::default()) };
+        let (_, enrolled, is_default) =
+            region.new_roster.filter(|it| ticks(it.0) <= self.tick).unwrap_or((0.0, DEVICES, true));
+        settings.feeder_limits_w.extend((!is_default).then_some((0, region.limit_w as u64)));
+        let roster = Roster::numbered(&vec![enrolled; region.feeders.len()], 1);
         self.controllers[index].configure(now, 0, &roster, &settings);
     }
 
@@ -116,7 +119,8 @@ impl World<'_> {
             if restarts {
                 self.controllers[index] = Steering::default();
             }
-            if restarts || region.new_limit.is_some_and(|it| ticks(it.0) == tick) {
+            let changes_s = [region.new_limit.map(|it| it.0), region.new_roster.map(|it| it.0)];
+            if restarts || changes_s.into_iter().flatten().any(|second| ticks(second) == tick) {
                 self.configure(index);
             }
         }
@@ -236,9 +240,8 @@ impl World<'_> {
             let (mut load, makes) =
                 (Load { feeder: id as u16, time, ..Load::default() }, self.groups[id].len());
             for (index, group) in self.groups[id].iter_mut().enumerate() {
-                if owned_s < 0.3 + 0.6 * index as f64 / makes as f64 {
-                    group.forget_readings();
-                } else {
+                let has_come = owned_s >= 0.3 + 0.6 * index as f64 / makes as f64;
+                if has_come || !group.forget_readings(second - owned_s) {
                     group.add_load(second, owned_s > 1.9, noise_w, &mut load);
                 }
             }

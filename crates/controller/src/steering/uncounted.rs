@@ -1,0 +1,68 @@
+//! A feeder's devices that have no ticket, and may draw all the same. Most have gone offline.
+//!
+//! Loads count them for ten minutes. Where the census has to stand in for a load, it lacks them, so they are added to it.
+
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::census::Claims;
+use nordlicht_core::message::control::Load;
+
+use super::SIGNS;
+
+/// As long as a load has a silent device.
+const KEPT: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Uncounted {
+    /// How many of a load's silent devices they are.
+    pub silent: u32,
+    /// Towards each limit. It is never negative, since they may be off.
+    demand_w: [f32; 2],
+    until: Mono,
+}
+
+impl Uncounted {
+    pub fn demand_w(&self, now: Mono) -> [f32; 2] {
+        if now < self.until { self.demand_w } else { [0.0; 2] }
+    }
+
+    /// Takes a load that has most of the counted devices. Sums don't say which of its silent ones have a ticket, so those
+    /// without have their share by number, or what the claims leave unexplained if that is more.
+    pub fn on_load(&mut self, at: Mono, load: &Load, claims: &Claims) {
+        let Load { devices, silent, .. } = *load;
+        let surplus = (devices + silent.devices).saturating_sub(claims.seats);
+        self.silent = self.silent.max(surplus).min(silent.devices);
+        let silent_w = [silent.draw_w as f32, silent.feed_w as f32];
+        let heard_w = load.power_w + load.quick.delivered_w + load.slow.delivered_w;
+        let unexplained_w = (heard_w - claims.baseline_w) as f32 + silent_w[0] - silent_w[1];
+        self.demand_w = [0, 1].map(|side| {
+            let least_w = silent_w[side] * self.silent as f32 / silent.devices.max(1) as f32;
+            let most_w = match self.silent {
+                _ if devices > claims.seats => f32::INFINITY,
+                0 => 0.0,
+                _ => silent_w[side],
+            };
+            (SIGNS[side] * unexplained_w).min(most_w).max(least_w)
+        });
+        self.until = at + KEPT;
+    }
+
+    /// The demand that leaves the census with a ticket comes here, and goes back with a new one.
+    pub fn on_claims(&mut self, now: Mono, [before, after]: [&Claims; 2], enrolled: u32) {
+        if after.seats == before.seats {
+            return;
+        }
+        let (left_w, known_w) = ((before.baseline_w - after.baseline_w) as f32, self.demand_w(now));
+        self.demand_w = [0, 1].map(|side| (known_w[side] + SIGNS[side] * left_w).max(0.0));
+        self.silent = self.silent.saturating_sub(after.seats.saturating_sub(before.seats));
+        if after.seats == enrolled {
+            *self = Self::default();
+        } else if after.seats > enrolled {
+            // Those that leave are no longer on this feeder.
+            self.demand_w = known_w;
+        } else if after.seats < before.seats {
+            self.until = now + KEPT;
+        }
+    }
+}

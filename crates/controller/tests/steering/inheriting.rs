@@ -1,0 +1,53 @@
+//! What keeps a feeder within its limit outlasts its gateway, its loads and its roster.
+
+use crate::counting::{LIMIT_W, feeder, pushed, tight};
+use crate::limits::assert_held;
+use crate::model::{Feeder, Mishap, Region};
+
+/// So many devices draw half of the limit, and are offline for a while. The others draw a quarter.
+fn with_offline(count: u32, seconds: std::ops::Range<f64>) -> Region {
+    let feeder = feeder(&[count, 1000 - count], &[(0, Mishap::Offline, seconds)]);
+    pushed(Feeder { demand_w: vec![(0.0, 0.75 * LIMIT_W)], first_draws: Some(2.0 / 3.0), ..feeder })
+}
+
+#[test]
+fn offline_devices_count_while_no_load_comes_and_only_once_when_they_are_back() {
+    for (count, cut_s) in [1, 300].into_iter().flat_map(|it| [(it, 5.0), (it, 13.0), (it, 30.0)]) {
+        let region = Region { cut: [cut_s..999.0, cut_s..999.0], ..with_offline(count, 10.0..80.0) };
+        assert_held(&region, 4.0..100.0, 0.0, 0.99);
+        assert_held(&region, 25.0..80.0, 0.95, 0.99);
+        assert_held(&region, 85.0..100.0, 0.95, 0.99);
+    }
+}
+
+#[test]
+fn so_they_do_for_a_holder_that_started_long_after_the_last_load() {
+    let (cut, restarts, holder) = ([30.0..999.0, 30.0..999.0], vec![(70.0, 1)], vec![(75.0, 1)]);
+    assert_held(&Region { cut, restarts, holder, ..with_offline(1, 10.0..999.0) }, 25.0..90.0, 0.95, 0.99);
+}
+
+#[test]
+fn a_new_gateways_silent_devices_do_not_pass_for_those_that_it_has_yet_to_hear() {
+    for count in [1, 300, 600] {
+        let mut region = with_offline(count, 10.0..999.0);
+        region.feeders[0].new_gateway_s = vec![30.0];
+        assert_held(&region, 25.0..40.0, 0.93, 0.99);
+    }
+}
+
+#[test]
+fn revoked_devices_keep_their_feeders_limit_while_they_follow() {
+    let region = Region { new_roster: Some((10.0, 0, false)), ..pushed(feeder(&[1000], &[])) };
+    assert_held(&region, 5.0..15.0, 0.95, 0.98);
+}
+
+#[test]
+fn devices_that_move_away_get_no_others_curtailed_and_make_no_room_for_a_push() {
+    let leaving = feeder(&[750, 250], &[(0, Mishap::Elsewhere, 14.0..99.0)]);
+    let feeder = Feeder { demand_w: vec![(0.0, 0.75 * LIMIT_W)], ..leaving };
+    let region = Region { new_roster: Some((10.0, 250, true)), ..tight(vec![feeder]) };
+    assert!(region.run(20.0).0.iter().all(|moment| moment.orders[0] == 0));
+    let region = Region { response: vec![(3.0, -1000)], ..region };
+    assert_held(&region, 11.0..14.0, 0.74, 0.76);
+    assert_held(&region, 16.0..20.0, 0.23, 0.25);
+}
