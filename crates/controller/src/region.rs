@@ -60,7 +60,8 @@ impl Wanted {
     /// `None` if no class is to act.
     fn asked(self) -> Option<Asked> {
         let is_armed = !matches!(self.basis, Basis::Disarmed | Basis::EmergencyStop);
-        is_armed.then_some(Asked { response: self.response, offset: self.offset })
+        let share = if self.basis == Basis::Manual { self.offset } else { self.call.droop };
+        is_armed.then_some(Asked { response: self.response, offset: self.offset, share })
     }
 }
 

@@ -188,7 +188,7 @@ fn command_for(bench: &mut Bench, seats: u32, up_to: u32) -> Bytes {
     bench.region.steering.on_returns(
         Mono(bench.ms * 1000),
         0,
-        vec![Return { register: 1, round: 0, feeder: 0, claims: claims.into(), covers }],
+        vec![Return { register: 1, round: 100, feeder: 0, claims: claims.into(), covers }],
     );
     bench.run(160, Some(300)).pop().unwrap().1
 }
@@ -272,7 +272,7 @@ fn held_ffr_is_signed_anew_as_the_frequency_recovers_and_a_successor_goes_on_wit
     }
     successor.run(holder.ms - successor.ms, Some(0));
     let (now, time) = (Mono(holder.ms * 1000), ClusterTime(holder.ms * 1000));
-    let told = holder.region.steering.order(now, time, Some(Asked { response: 300, offset: 0 }));
+    let told = holder.region.steering.order(now, time, Some(Asked { response: 300, offset: 0, share: 0 }));
     successor.region.on_told(now, time, &told, holder.region.activations);
     assert!(successor.ms_until(0, 300).is_some_and(|ms| ms <= 30));
 }

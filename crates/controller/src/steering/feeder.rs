@@ -7,7 +7,7 @@ use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Learned;
 use nordlicht_core::settings::LIMIT_TARGET;
-use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
+use nordlicht_wire::{FULL_ACTIVATION, FeederId};
 
 use super::demand::Evidence;
 use super::lasting::Lasting;
@@ -25,6 +25,12 @@ const GREETED: Duration = Duration::from_secs(30);
 const GATHERING: Duration = Duration::from_millis(3600);
 /// A device that has just been counted shows in a load within this time. Until then it is not missed.
 const SHOWING: Duration = Duration::from_millis(600);
+/// One that has started holds no command until its ticket is counted, which may take this long.
+const JOINING: Duration = Duration::from_millis(1600);
+/// A feeder is doubtful once less than this share of its counted headroom shows that it obeys, until that is [`WHOLE`] again.
+const DOUBTFUL: f32 = 0.8;
+/// Such a share of the headroom may return unannounced, and leaves a dispatch within its tolerance.
+const FEW: f32 = 0.04;
 /// From a command to the load that shows what quick devices make of it.
 const ROUND: Duration = Duration::from_millis(400);
 
@@ -68,12 +74,20 @@ pub struct Feeder {
     heard: Option<Heard>,
     /// Until then its census may be new, and lack devices that run.
     gathered: Mono,
-    /// The counted headroom that is not seen to obey.
+    /// Its census is so new that devices which it lacks may still hold a command. They have about this headroom.
+    pub is_young: bool,
+    lingering: Swing,
+    /// The counted headroom that is not seen to obey, and that which is seen not to.
     missing: Lasting<Swing>,
+    refusing: Lasting<Swing>,
     /// Towards each limit.
     newcomers: [Option<Newcomers>; 2],
-    /// The part of the counted headroom that answers an order.
+    /// The headroom of which readings, votes or hellos show that it answers an order, and all that may.
     pub obeying: Swing,
+    pub may_obey: Swing,
+    pub is_doubtful: bool,
+    /// Watts are divided without its counted devices that hold no command, and those are more than [`FEW`].
+    pub is_made_up_for: bool,
     /// The lowest and the highest order.
     pub bounds: [i16; 2],
 }
@@ -129,7 +143,9 @@ impl Feeder {
             let load = *self.load(now);
             self.turnout.follow_abstainers(now, &load);
         }
-        self.missing.lower(claims.joined_since(&before).into());
+        for lasting in [&mut self.missing, &mut self.refusing] {
+            lasting.lower(claims.joined_since(&before).into());
+        }
         for (side, sign) in SIGNS.into_iter().enumerate().filter(|it| more.towards(-it.1) > 0.0) {
             let push = share(self.free_w(self.load(now), sign), more.towards(-sign));
             let earlier = self.newcomers[side].unwrap_or(Newcomers { headroom_w: 0.0, push });
@@ -202,8 +218,28 @@ impl Feeder {
         [holding, unheard.min(counted - holding)]
     }
 
+    /// The counted headroom, less what a load shows not to obey. Silence shows nothing.
+    fn unrefuted(&self, now: Mono) -> Swing {
+        let (load, counted) = (self.load(now), self.counted(now));
+        let holding: Swing = self.seen_obeying(now).into_iter().sum();
+        match self.turnout.unheard(load) {
+            0 => holding,
+            // The idle ones may be devices without a ticket.
+            _ => (counted - load.idle.into()).max(holding + load.silent.headroom.into()).min(counted),
+        }
+    }
+
+    /// The headroom of the devices that have yet to greet, if they are like its others, or like the `usual` one of its
+    /// region. A load may show that they have more.
+    fn ungreeted(&self, now: Mono, usual: Swing) -> Swing {
+        let (Turnout { claims, most, .. }, Load { quick, slow, .. }) = (&self.turnout, self.load(now));
+        let each = self.turnout.counted().each(claims.seats).max(usual);
+        let shown = Swing::from(quick.headroom) + slow.headroom.into() - *most;
+        shown.max(each * self.enrolled.saturating_sub(claims.seats) as f32)
+    }
+
     /// Settles who obeys. While `is_excused`, the region has no commands, and all will obey when it does.
-    pub fn take_stock(&mut self, now: Mono, is_excused: bool) {
+    pub fn take_stock(&mut self, now: Mono, is_excused: bool, usual: Swing) {
         let counted = self.counted(now);
         let seen = if is_excused { counted } else { self.seen_obeying(now).into_iter().sum() };
         let showing = self.fresh(now).map_or(SHOWING, |heard| SHOWING.max(ROUND + heard.age(now)));
@@ -215,10 +251,20 @@ impl Feeder {
             Swing::min,
         );
         self.obeying = counted - lasting.min(counted - seen);
+        let least = if self.is_doubtful { WHOLE } else { DOUBTFUL };
+        self.is_doubtful = self.obeying.size() < least * counted.size();
+
+        let refusing = if is_excused { Swing::default() } else { counted - self.unrefuted(now) };
+        self.lingering = if self.is_young { self.ungreeted(now, usual) } else { Swing::default() };
+        let may_obey = counted - self.refusing.note(now, refusing, JOINING.max(showing), Swing::min);
+        self.is_made_up_for =
+            (counted - may_obey).min(self.load(now).idle.into()).size() > FEW * counted.size();
+        self.may_obey = may_obey + self.lingering;
         self.set_bounds(now);
     }
 
-    /// A push is sized for all devices that are counted, and relief for those that obey.
+    /// A push is sized for all devices that are counted, and relief for those that are seen to obey. But relief
+    /// too stays within the other limit if all obey that may.
     pub fn set_bounds(&mut self, now: Mono) {
         let counted = self.turnout.counted();
         let excess_w = self.demand_w(now).map(|demand_w| demand_w - LIMIT_TARGET * self.limit_w);
@@ -228,15 +274,22 @@ impl Feeder {
                 let most =
                     self.newcomers[side].filter(|_| self.fresh(now).is_some()).map_or(1.0, |it| it.push);
                 let room_w = room_w.min(self.room_for_all_w(now, sign));
-                return -sign * share(room_w, self.turnout.most.towards(-sign)).min(most);
+                return -sign * share(room_w, (self.turnout.most + self.lingering).towards(-sign)).min(most);
             }
             // A default limit falls at once, and the demand of those that leave only once they have greeted.
             let over_w = excess_w[side] - LIMIT_TARGET * self.limit_each_w * self.leaving as f32;
             // A few that can't hold the feeder anyway must not get an order that is too much once the rest are back.
             let (obeying_w, counted_w) = (self.obeying.towards(sign), counted.towards(sign));
             let is_futile = obeying_w < over_w.min(LEAST_OBEYING * counted_w);
-            let relief_w = over_w.min(-excess_w[1 - side]).max(0.0);
-            sign * share(relief_w, if is_futile { counted_w } else { obeying_w })
+            let relief = share(over_w.max(0.0), if is_futile { counted_w } else { obeying_w });
+            let seen: Swing = self.seen_obeying(now).into_iter().sum();
+            let relief = relief.min(share((-excess_w[1 - side]).max(0.0), seen.towards(sign)));
+            // Those that are taken for stopped can obey only if they run, and then they have their demand. The demand
+            // towards each limit lacks that which takes from it, and either may be the one that is too high.
+            let stopped_w = self.turnout.stopped_w(self.load(now));
+            let across_w = excess_w[side] + 2.0 * LIMIT_TARGET * self.limit_w - stopped_w[1 - side];
+            let room_w = across_w.min(stopped_w[side] - excess_w[1 - side]);
+            sign * relief.min(share(room_w.max(0.0), (self.unrefuted(now) + self.lingering).towards(sign)))
         });
         let [low, high] = [(low * FULL).ceil() as i16, (high * FULL).floor() as i16];
         self.bounds = match low > 0 {
@@ -263,12 +316,13 @@ impl Feeder {
         (self.limit_w - sign * load.power_w as f32).max(0.0)
     }
 
-    pub fn bounded(&self, order: i16) -> i16 {
+    fn bounded(&self, order: i16) -> i16 {
         order.clamp(self.bounds[0], self.bounds[1])
     }
 
-    pub fn limit(&self) -> Limit {
-        Limit { feeder: self.id, low: self.bounds[0], high: self.bounds[1] }
+    /// What it is told of an order, if doubtful feeders have this cap.
+    pub fn told(&self, order: i16, cap: Option<i16>) -> i16 {
+        self.bounded(cap.filter(|_| self.is_doubtful).map_or(order, |cap| order.clamp(-cap, cap)))
     }
 
     /// The shares of its headroom that full activation adds each way. Relief is given anyway, and is no part of them.
@@ -278,9 +332,9 @@ impl Feeder {
         Swing { up: high - rest, down: rest - low }
     }
 
-    /// What it gives for an order, beyond any relief that it needs anyway.
-    pub fn gives_w(&self, order: i16) -> f32 {
-        let at = |order| self.obeying.at(f32::from(self.bounded(order)) / FULL);
+    /// What it may give for an order, beyond any relief that it needs anyway.
+    pub fn gives_w(&self, order: i16, cap: Option<i16>) -> f32 {
+        let at = |order| self.may_obey.at(f32::from(self.told(order, cap)) / FULL);
         at(order) - at(0)
     }
 
@@ -330,7 +384,7 @@ mod tests {
             (load.quick.headroom.up_w, load.quick.headroom.down_w) = (3000 * heard, 3000 * heard);
             load.quick.deliver(devices, 2000 * heard, load.power_w);
             feeder.on_load(Mono(at), &load, Recent { prompt: span, patient: span, followed: span });
-            feeder.take_stock(Mono(at), false);
+            feeder.take_stock(Mono(at), false, Swing::default());
             feeder.bounds[0]
         };
         let before = (1..50).fold(0, |_, round| relief_with(round, 100));

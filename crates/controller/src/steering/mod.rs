@@ -3,6 +3,7 @@
 //! It works from what it is told. The census says who can push, loads say what devices draw and would draw, and the
 //! holder tells the standbys every order. `docs/internals/control.md` gives the reasons.
 
+mod allotment;
 mod demand;
 mod dispatch;
 mod feeder;
@@ -22,6 +23,7 @@ use nordlicht_core::products::Energy;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
 
+use self::allotment::Allotment;
 use self::dispatch::{Delivery, Dispatcher};
 use self::feeder::{Feeder, UNBOUNDED};
 use self::orders::Orders;
@@ -43,19 +45,23 @@ const CLOCK_LEAD_US: u64 = 200_000;
 const LEAST_OBEYING: f32 = 0.1;
 /// If less of the headroom that is heard holds a command, the region gets none, as in a stop.
 const NONE_OBEYING: f32 = 0.02;
-/// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
-const MOST_TAKEN: f32 = 0.2;
 
 /// What the law and the operator ask of a region's devices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Asked {
     pub response: i16,
     pub offset: i16,
+    /// The part of the two that is a share of whatever headroom there is, as a droop's. The rest stands for watts.
+    pub share: i16,
 }
 
 impl Asked {
     pub fn activation(self) -> i16 {
         self.response.saturating_add(self.offset).clamp(-FULL_ACTIVATION, FULL_ACTIVATION)
+    }
+
+    fn has_watts(self) -> bool {
+        self.response + self.offset != self.share
     }
 }
 
@@ -65,7 +71,7 @@ impl Asked {
 /// [`Self::offset`], then the [`Self::order`], and sign that with [`Self::census`].
 ///
 /// **Invariant:** if every counted device gives all that it has claimed, no order takes a feeder from within its limit
-/// to beyond it, at the demand that is known.
+/// to beyond it, at the demand that is known. Watts are divided among all devices that may obey, whether or not they are heard.
 #[derive(Default)]
 pub struct Steering {
     region: RegionId,
@@ -76,9 +82,12 @@ pub struct Steering {
     census: Census,
     /// No feeder's bounds are narrower, so most orders need no look at any.
     narrowest: [i16; 2],
-    /// The headroom that is counted, and the part of it that obeys.
+    /// The headroom that is counted, and that which may obey.
     all_counted: Swing,
-    obeying: Swing,
+    may_obey: Swing,
+    has_doubtful_and_sure: bool,
+    /// That of the last [`Allotment`].
+    cap: Option<i16>,
     /// Hardly any of the devices heard hold a command.
     is_ignored: bool,
     /// Until then, loads may be of a time in which there was none to hold.
@@ -177,6 +186,7 @@ impl Steering {
         }
         self.census.settle(now);
         for feeder in &mut self.feeders {
+            feeder.is_young = self.census.is_young(feeder.id);
             feeder.on_claims(now, self.census.once(feeder.id), self.census.of(feeder.id).total().into());
         }
         if let Some(voting) = running {
@@ -208,19 +218,16 @@ impl Steering {
 
     /// Whether any feeder may be unable to follow this.
     pub fn binds(&self, asked: Asked) -> bool {
-        self.binds_at(asked.activation()) || self.binds_at(asked.offset)
+        self.binds_at(asked.activation()) || self.binds_at(asked.offset) || self.spares_feeders(asked)
     }
 
     /// The boost and the limits that go with what is asked, or with `None` for a disarmed region. It takes them to be
     /// ordered now.
     pub fn order(&mut self, now: Mono, time: ClusterTime, asked: Option<Asked>) -> Told {
-        let boost = asked.map_or(0, |asked| self.boost(asked));
+        let Allotment { boost, cap } = asked.map(|asked| self.allot(asked)).unwrap_or_default();
+        self.cap = cap;
         let wanted = asked.map_or([0; 2], |asked| [asked.activation() + boost, asked.offset]);
-        let mut limits = Vec::new();
-        if asked.is_some() && wanted.into_iter().any(|order| self.binds_at(order)) {
-            let limited = self.feeders.iter().filter(|feeder| wanted.map(|it| feeder.bounded(it)) != wanted);
-            limits.extend(limited.map(Feeder::limit));
-        }
+        let limits = asked.map_or_else(Vec::new, |asked| self.limits(asked, wanted, cap));
         let (is_armed, dispatching) = (asked.is_some(), self.dispatcher.state);
         let told = Told { region: self.region, time, wanted, is_armed, boost, limits, dispatching };
         self.note(now, &told);
@@ -292,9 +299,12 @@ impl Steering {
         }
         self.is_ignored = holding < NONE_OBEYING * heard;
         let is_excused = self.is_ignored || now < self.excused_until;
-        self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, is_excused));
         self.all_counted = self.feeders.iter().map(|feeder| feeder.turnout.counted()).sum();
-        self.obeying = self.feeders.iter().map(|feeder| feeder.obeying).sum();
+        let usual = self.all_counted.each(self.feeders.iter().map(|it| it.turnout.claims.seats).sum());
+        self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, is_excused, usual));
+        self.may_obey = self.feeders.iter().map(|feeder| feeder.may_obey).sum();
+        self.has_doubtful_and_sure = self.feeders.iter().any(|it| it.is_doubtful)
+            && self.feeders.iter().any(|it| !it.is_doubtful && it.obeying.size() > 0.0);
         self.narrowest = self.feeders.iter().fold(UNBOUNDED, narrower);
     }
 
@@ -303,7 +313,11 @@ impl Steering {
         let aims = self.told.map_or([0; 2], |(_, wanted)| wanted.map(|order| order - lead));
         let mut delivery = Delivery::default();
         for feeder in &self.feeders {
-            delivery.add(feeder, feeder.load(now), aims.map(|aim| f32::from(feeder.bounded(aim)) / FULL));
+            delivery.add(
+                feeder,
+                feeder.load(now),
+                aims.map(|aim| f32::from(feeder.told(aim, self.cap)) / FULL),
+            );
         }
         delivery
     }
@@ -311,41 +325,12 @@ impl Steering {
     /// The order that gives these watts by the devices' word, before limits. It may be beyond the full one. Where next
     /// to nothing obeys, it is that for all, since a higher one would be too much once the rest are back.
     fn order_for(&self, watts: f32) -> f32 {
-        let [obeying_w, counted_w] = [self.obeying, self.all_counted].map(|swing| swing.towards(watts));
+        let [obeying_w, counted_w] = [self.may_obey, self.all_counted].map(|swing| swing.towards(watts));
         watts / (if obeying_w < LEAST_OBEYING * counted_w { counted_w } else { obeying_w }).max(1.0)
     }
 
     fn binds_at(&self, order: i16) -> bool {
         !(self.narrowest[0]..=self.narrowest[1]).contains(&order)
-    }
-
-    /// The least boost with which the region gives the watts of the response and those of the offset. Beside limited
-    /// feeders, it makes up for unequal headroom up and down where the two are opposed.
-    fn boost(&self, asked: Asked) -> i16 {
-        let (activation, are_opposed) =
-            (asked.activation(), asked.response.signum() * asked.offset.signum() < 0);
-        if !are_opposed && (activation == 0 || !(self.binds_at(activation) || self.binds_at(0))) {
-            return 0;
-        }
-        let given_w = |order: i16| self.feeders.iter().map(|feeder| feeder.gives_w(order)).sum::<f32>();
-        let free_w = |order: i16| self.obeying.at(f32::from(order) / FULL);
-        let (wanted_w, least) = if are_opposed {
-            let (response_w, sign) = (free_w(asked.response), asked.offset.signum());
-            let most_w = given_w(sign * FULL_ACTIVATION).abs() + MOST_TAKEN * response_w.abs();
-            (response_w + free_w(asked.offset).clamp(-most_w, most_w), 0)
-        } else {
-            (free_w(activation), activation.abs())
-        };
-        let sign = match (are_opposed, wanted_w) {
-            (true, 0.0) => return 0,
-            (true, _) => wanted_w.signum() as i16,
-            (false, _) => activation.signum(),
-        };
-        // Half a step short is near enough, so that rounding causes no boost.
-        let enough_w = wanted_w.abs() - free_w(sign).abs() / 2.0;
-        let sizes: Vec<i16> = (least..FULL_ACTIVATION).collect();
-        let size = least + sizes.partition_point(|&size| given_w(sign * size).abs() < enough_w) as i16;
-        sign * size - activation
     }
 }
 

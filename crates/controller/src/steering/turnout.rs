@@ -115,7 +115,9 @@ impl Turnout {
     /// Those that run without voting: all but the overdue ones, unless their hellos say that they lack acks.
     pub fn running_abstainers(&self, load: &Load) -> f32 {
         let abstaining_seats = self.claims.abstaining_seats;
-        let in_time = abstaining_seats.saturating_sub(load.silent.overdue + self.strangers);
+        // A load keeps them long after their tickets have ended.
+        let overdue = load.silent.overdue.min(self.unheard(load).saturating_sub(load.silent.awaited));
+        let in_time = abstaining_seats.saturating_sub(overdue + self.strangers);
         abstaining_seats.min(in_time + self.unacked_abstainers) as f32
     }
 
@@ -148,6 +150,12 @@ impl Turnout {
     pub fn unheard_w(&self, load: &Load) -> [f32; 2] {
         let ([draw_w, feed_w], strangers_w) = (self.told_or_last_w(load), self.strangers_w(load));
         [draw_w + strangers_w, feed_w - strangers_w]
+    }
+
+    /// What those that are taken for stopped last drew, and fed in.
+    pub fn stopped_w(&self, load: &Load) -> [f32; 2] {
+        let share = (self.stopped / load.silent.devices.max(1) as f32).min(1.0);
+        [load.silent.draw_w, load.silent.feed_w].map(|watts| share * watts as f32)
     }
 
     /// Of the last few that run, and that a new gateway has yet to hear. They may be unlike the others, and hellos may be

@@ -141,7 +141,7 @@ fn a_feeder_that_all_devices_have_left_is_not_limited() {
         let roster = Roster::numbered(&[enrolled, DEVICES], 1);
         steering.configure(now, 0, &roster, &Settings::new(1, Droop::default()));
         steering.on_load(now, time, &Load { time, devices: DEVICES, power_w: 50_000_000, ..Load::default() });
-        let told = steering.order(now, time, Some(Asked { response: 300, offset: 0 }));
+        let told = steering.order(now, time, Some(Asked { response: 300, offset: 0, share: 300 }));
         assert_eq!(told.limits.len(), usize::from(enrolled > 0));
     }
 }
@@ -175,7 +175,10 @@ fn devices_that_return_do_not_add_to_a_dispatch() {
     for mishap in [Mishap::Off, Mishap::Offline, Mishap::Empty] {
         let feeders = vec![feeder(&[500, 500], &[(0, mishap, 10.0..30.0)]); 2];
         let trace = Region { limit_w: 4e7, dispatch_w: 1e6, ..tight(feeders) }.run(50.0);
-        assert!(trace.miss(15.0..50.0, 1e6) < 0.05, "{mishap:?}");
+        // Silent ones are made up for once their tickets have ended.
+        let from_s = if mishap == Mishap::Empty { 15.0 } else { 19.5 };
+        let most = trace.span(0.0..50.0, |it| it.given_w / 1e6).1;
+        assert!(trace.miss(from_s..50.0, 1e6) < 0.05 && most < 1.05, "{mishap:?}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! What keeps a feeder within its limit outlasts its gateway, its loads and its roster.
+//! What keeps a feeder within its limit outlasts its gateway, its loads, its relays and its roster.
 
 use crate::counting::{LIMIT_W, feeder, pushed, tight};
 use crate::limits::assert_held;
@@ -50,4 +50,17 @@ fn devices_that_move_away_get_no_others_curtailed_and_make_no_room_for_a_push() 
     let region = Region { response: vec![(3.0, -1000)], ..region };
     assert_held(&region, 11.0..14.0, 0.74, 0.76);
     assert_held(&region, 16.0..20.0, 0.23, 0.25);
+}
+
+#[test]
+fn new_relays_and_controllers_allow_for_devices_that_still_hold_an_older_command() {
+    for (apart_s, cut) in [0.2, 0.4].into_iter().flat_map(|it| [(it, 0.0..0.0), (it, 9.0..99.0)]) {
+        let (all_restart, cut) = (Some((10.0, apart_s)), [cut.clone(), cut]);
+        let region = Region { all_restart, cut, ..pushed(feeder(&[250; 4], &[])) };
+        assert_held(&region, 4.0..20.0, 0.0, 0.99);
+        assert_held(&region, 15.0..20.0, 0.95, 0.99);
+        let trace = Region { limit_w: 4e7, response: vec![], dispatch_w: 5e5, ..region }.run(20.0);
+        let (most, miss) = (trace.span(0.0..20.0, |it| it.given_w / 5e5).1, trace.miss(13.0..20.0, 5e5));
+        assert!(most < 1.05 && miss < 0.02, "{apart_s} s apart: up to {most:.2}, then off by {miss:.2}");
+    }
 }

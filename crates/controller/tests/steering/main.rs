@@ -9,4 +9,5 @@ mod mishaps;
 mod model;
 mod outages;
 mod seeded;
+mod silence;
 mod slowness;

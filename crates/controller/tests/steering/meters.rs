@@ -65,12 +65,21 @@ fn and_so_does_a_relief_even_if_the_slow_ones_feed_in() {
 }
 
 #[test]
-fn those_that_stop_are_made_up_for_once_their_silence_shows_it() {
+fn those_that_stop_leave_the_reserve_once_their_silence_shows_it_and_are_made_up_for_with_their_tickets() {
     for (gap_s, within_s) in [(1.0, 4.0), (2.5, 5.0)] {
         for makes in [SLOW, 11..12] {
-            let region = with(dispatching(gap_s, true), Mishap::Off, makes.clone(), (10.0, 99.0));
-            let miss = region.run(25.0).miss(10.0 + within_s..25.0, DISPATCH_W);
+            let trace = with(dispatching(gap_s, true), Mishap::Off, makes.clone(), (10.0, 99.0)).run(80.0);
+            let left_w = if makes == SLOW { 3e6 } else { 5.4e6 };
+            let miss =
+                trace.miss(70.0..80.0, DISPATCH_W).max(trace.reserve_miss(10.0 + within_s..80.0, left_w));
             assert!(miss < 0.02, "{miss:.3} with gaps of {gap_s} s, if {makes:?} are off");
         }
     }
+}
+
+#[test]
+fn those_whose_tickets_have_ended_make_no_others_look_stopped() {
+    let trace = with(dispatching(2.5, true), Mishap::Off, 0..5, (10.0, 999.0)).run(90.0);
+    assert!(trace.miss(65.0..90.0, DISPATCH_W) < 0.02);
+    assert!(trace.reserve_miss(65.0..90.0, 4.5e6) < 0.02);
 }

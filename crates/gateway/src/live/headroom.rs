@@ -245,7 +245,7 @@ mod tests {
     }
 
     #[test]
-    fn only_devices_that_are_heard_sound_and_charged_offer_headroom_and_only_a_command_delivers() {
+    fn only_devices_that_are_heard_and_sound_offer_headroom_at_any_charge_and_only_a_command_delivers() {
         let mut headrooms = Headrooms::default();
         (0..8).for_each(|seat| assert!(report(&mut headrooms, seat, (1, 1), 3000)));
         let following = |seat, charge| row(NOW, seat, Mode::Following, charge);
@@ -265,10 +265,10 @@ mod tests {
         let [feeder] = sums(&mut headrooms, &rows, NOW)[..] else { panic!("not one window") };
         let devices = |count: i64| power::Headroom { up_w: 3000 * count, down_w: 2000 * count };
         assert_eq!(feeder.known_eighths, 6 * 8);
-        assert_eq!(feeder.classes[0], ClassPower { offered: devices(4), delivered_w: 4 * 1500 });
+        assert_eq!(feeder.classes[0], ClassPower { offered: devices(5), delivered_w: 4 * 1500 });
 
         assert_eq!(sums(&mut headrooms, &[], NOW.plus(1)), []);
-        assert_eq!(sums(&mut headrooms, &[following(7, 7)], NOW.plus(1))[0].classes[0].offered, devices(5));
+        assert_eq!(sums(&mut headrooms, &[following(7, 7)], NOW.plus(1))[0].classes[0].offered, devices(6));
     }
 
     #[test]

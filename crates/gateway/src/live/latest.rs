@@ -171,12 +171,13 @@ impl Latest {
         self.baseline_w().wrapping_sub(self.power_w())
     }
 
-    /// What the report offers up and down, in the reading's state. The report may be older than the charge.
+    /// What the report offers up and down, in the reading's state. An outdated one may be older than the charge. A current
+    /// one is believed, since a battery within a fifteenth of its end can still have all its headroom.
     #[inline(always)]
     pub fn offered_w(&self) -> [i32; 2] {
         let side = |units: u32, limit| {
             let is_spent = self.is(CLASS_AND_CHARGE, State::new(Class::Battery, false, limit));
-            only_if(!is_spent, units.cast_signed().wrapping_mul(self.unit_w()))
+            only_if(!is_spent | self.is_current(), units.cast_signed().wrapping_mul(self.unit_w()))
         };
         [side(self.sides & 0xFFFF, EMPTY), side(self.sides >> 16, FULL)]
     }
@@ -392,7 +393,8 @@ mod tests {
         load.unsure += u32::from(state.holds_command() && (report.is_none() || !is_named));
         let Some(report) = report else { return };
         let side = |watts: u32, limit| {
-            if (state.class(), state.charge()) == (Class::Battery, limit) { 0 } else { watts.into() }
+            let is_spent = !is_named && (state.class(), state.charge()) == (Class::Battery, limit);
+            if is_spent { 0 } else { watts.into() }
         };
         let offered = Headroom { up_w: side(report.up_w, EMPTY), down_w: side(report.down_w, FULL) };
         let is_slow = matches!(state.class(), Class::HeatPump | Class::Charger);

@@ -11,6 +11,7 @@ use super::run::ticks;
 use super::{Feeder, Make, Mishap, TICK_S};
 
 const CUT_OFF: [Mishap; 3] = [Mishap::Offline, Mishap::Off, Mishap::Elsewhere];
+const SILENT: [Mishap; 4] = [Mishap::Offline, Mishap::Off, Mishap::Elsewhere, Mishap::Mute];
 const ABSENT: [Mishap; 2] = [Mishap::Off, Mishap::Elsewhere];
 
 /// What they say together, in a hello or a report.
@@ -54,6 +55,8 @@ pub struct Group {
     hears_until: f64,
     back_s: Option<f64>,
     joined: Headroom,
+    /// Until then no relay knows them.
+    stranded_s: f64,
     /// When they last had an ack, and whether their last hello said that they are steady.
     acked_s: f64,
     is_steady: bool,
@@ -91,6 +94,7 @@ impl Group {
                 acked_s: 0.0,
                 is_steady: false,
                 joined: Headroom::default(),
+                stranded_s: 0.0,
                 past: Vec::new(),
                 claim: None,
                 newest: None,
@@ -126,7 +130,9 @@ impl Group {
 
     /// A vote counts for 700 ms, and the first comes a window after a boot.
     pub fn voters(&self, second: f64) -> f64 {
-        let runs = [0.2, 0.7].iter().any(|ago_s| !self.has(&CUT_OFF, second - ago_s));
+        let runs = [0.2, 0.7].iter().any(|ago_s| {
+            !self.has(&SILENT, second - ago_s) && !self.has(&[Mishap::Voteless], second - ago_s)
+        });
         self.count * f64::from(runs && self.make.votes)
     }
 
@@ -139,7 +145,8 @@ impl Group {
         counted: u32,
         ticket_s: f64,
     ) {
-        if self.has(&CUT_OFF, second) || self.has(&[Mishap::Deaf], second) || !self.make.obeys {
+        let is_deaf = self.has(&[Mishap::Deaf], second) || second < self.stranded_s;
+        if self.has(&CUT_OFF, second) || is_deaf || !self.make.obeys {
             return;
         }
         if second >= std::mem::replace(&mut self.hears_until, second + 2.0) && relieves {
@@ -184,8 +191,9 @@ impl Group {
             && self.rested_s <= second + 4.8
             && ticks(second).is_multiple_of(if last.lacks_acks { 80 } else { 40 });
         // They greet in their next window.
-        let may_greet =
-            !self.has(&CUT_OFF, second) && self.back_s.is_none_or(|back_s| second >= back_s + 0.2);
+        let may_greet = !self.has(&SILENT, second)
+            && second >= self.stranded_s
+            && self.back_s.is_none_or(|back_s| second >= back_s + 0.2);
         if may_greet && (tells_change || self.is_hello_due(&word, ticket_s)) {
             self.rested_s = self.rested_s.clamp(second, second + 6.4) + 1.6;
             if self.back_s.take().is_some() {
@@ -272,6 +280,12 @@ impl Group {
         claims.joined += self.joined;
     }
 
+    /// They keep the command that they hold, and greet the new relays at this second.
+    pub fn lose_relays(&mut self, greet_s: f64) {
+        (self.claim, self.stranded_s) = (None, greet_s);
+        self.tickets.clear();
+    }
+
     /// For a gateway that has had the feeder `since_s`. False if they were silent by then, and so are handed on.
     pub fn forget_readings(&mut self, since_s: f64) -> bool {
         self.newest.take_if(|it| it.second + 1.7 > since_s);
@@ -283,7 +297,7 @@ impl Group {
         let end = self.past.len().saturating_sub(ticks(self.make.late_s));
         let end = end.saturating_sub(self.unread_ticks(end.saturating_sub(1)));
         let window = &self.past[end.saturating_sub(20)..end];
-        if let Some(last) = window.last().filter(|it| !self.has(&CUT_OFF, it.second))
+        if let Some(last) = window.last().filter(|it| !self.has(&SILENT, it.second))
             && !self.has(&[Mishap::Unheard], last.second)
             && !self.has(&[Mishap::Elsewhere], second)
         {

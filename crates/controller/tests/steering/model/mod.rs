@@ -84,6 +84,10 @@ pub enum Mishap {
     Offline,
     /// Only their readings are lost.
     Unheard,
+    /// Nothing that they send arrives, and they still get commands.
+    Mute,
+    /// Only their votes are lost, or late.
+    Voteless,
     /// They get no commands.
     Deaf,
     /// They have no headroom, and say so.
@@ -208,6 +212,8 @@ pub struct Region {
     pub cut: [Range<f64>; 2],
     pub restarts: Vec<(f64, usize)>,
     pub outage: (Outage, Range<f64>),
+    /// When the relays and controllers start afresh together. Each make then greets so much later than the one before.
+    pub all_restart: Option<(f64, f64)>,
     /// The life of a ticket.
     pub ticket_s: f64,
 }
@@ -231,6 +237,7 @@ impl Region {
             cut: [NEVER, NEVER],
             restarts: Vec::new(),
             outage: (Outage::Idle, NEVER),
+            all_restart: None,
             ticket_s: 60.0,
         }
     }
@@ -276,6 +283,12 @@ impl Trace {
     /// The largest share by which these watts are missed.
     pub fn miss(&self, seconds: Range<f64>, watts: f64) -> f64 {
         self.span(seconds, |moment| (moment.given_w / watts - 1.0).abs()).1
+    }
+
+    /// The same for the reserve up.
+    pub fn reserve_miss(&self, seconds: Range<f64>, watts: f64) -> f64 {
+        let up_w = |moment: &Moment| moment.standing.reserve.iter().map(|it| it.up_w as f64).sum::<f64>();
+        self.span(seconds, |moment| (up_w(moment) / watts - 1.0).abs()).1
     }
 
     /// The longest time that the first feeder stayed 2% beyond its limit without the full order.

@@ -31,6 +31,8 @@ struct World<'a> {
     /// By feeder.
     groups: Vec<Vec<Group>>,
     tickets: u32,
+    /// The rounds of returns since the relays started.
+    rounds: u32,
     controllers: [Steering; 2],
     /// By the tick of its arrival, and what waits for paused controllers.
     mail: BTreeMap<usize, Vec<Mail>>,
@@ -60,6 +62,7 @@ impl Region {
             tick: 0,
             groups: self.feeders.iter().map(Group::all_of).collect(),
             tickets: 0,
+            rounds: 0,
             controllers: Default::default(),
             mail: BTreeMap::new(),
             waiting: Vec::new(),
@@ -113,8 +116,17 @@ impl World<'_> {
         let (outage, seconds) = &region.outage;
         let stand_still = seconds.contains(&second) && *outage != Outage::Idle;
         let is_waking = stand_still && !seconds.contains(&(second + TICK_S));
+        let all_restart = region.all_restart.filter(|it| ticks(it.0) == tick);
+        if let Some((_, apart_s)) = all_restart {
+            self.rounds = 0;
+            self.mail.clear();
+            for (turn, group) in self.groups.iter_mut().flat_map(|groups| (1..).zip(groups)) {
+                group.lose_relays(second + apart_s * f64::from(turn));
+            }
+        }
         for index in 0..2 {
             let restarts = region.restarts.iter().any(|it| (ticks(it.0), it.1) == (tick, index))
+                || all_restart.is_some()
                 || is_waking && *outage == Outage::Dead;
             if restarts {
                 self.controllers[index] = Steering::default();
@@ -153,8 +165,8 @@ impl World<'_> {
         let (running, dispatch_w) = (self.groups.iter().map(voters).sum(), region.dispatch_w(second, time));
         let asked = self.controllers.each_mut().map(|steering| {
             steering.follow(now, Some(running), |id| [voters(&self.groups[usize::from(id)]); 2]);
-            let asked =
-                || Asked { response: at(&region.response, second), offset: steering.offset(dispatch_w) };
+            let response = at(&region.response, second);
+            let asked = || Asked { response, offset: steering.offset(dispatch_w), share: response };
             (!region.stop.contains(&second)).then(asked)
         });
         // A new holder's first command comes 230 ms after the old one's last.
@@ -219,12 +231,19 @@ impl World<'_> {
     }
 
     fn send_returns(&mut self) {
+        self.rounds += 1;
         let (feeders, life_ms) = (self.groups.len() as u16, (1000.0 * self.region.ticket_s) as u32);
         let covers = [Cover { roll: 1, feeders, up_to: self.tickets, life_ms }];
         let return_of = |(feeder, groups): (u16, &Vec<Group>)| {
             let mut claims = Claims::default();
             groups.iter().for_each(|group| group.add_claim(&mut claims));
-            Return { register: 1, round: 0, feeder, claims: claims.into(), covers: covers[..].into() }
+            Return {
+                register: 1,
+                round: self.rounds,
+                feeder,
+                claims: claims.into(),
+                covers: covers[..].into(),
+            }
         };
         let returns = (0..).zip(&self.groups).map(return_of).collect();
         self.send(1, Mail::Returns(returns));

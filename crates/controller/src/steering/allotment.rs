@@ -1,0 +1,86 @@
+//! Which feeders give what a region is asked for.
+//!
+//! Dead devices and mute ones look alike, and the mute ones obey. So an order is sized for both, and falls short by the
+//! dead. Where they are many of one feeder's, the same command takes that feeder's part away and gives it to the others.
+
+use nordlicht_wire::{FULL_ACTIVATION, Limit};
+
+use super::feeder::UNBOUNDED;
+use super::swing::Swing;
+use super::{Asked, FULL, Steering};
+
+/// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
+const MOST_TAKEN: f32 = 0.2;
+
+#[derive(Clone, Copy, Default)]
+pub struct Allotment {
+    pub boost: i16,
+    /// The most that doubtful feeders are told either way, but for relief.
+    pub cap: Option<i16>,
+}
+
+impl Steering {
+    /// Whether watts are asked which some feeders are surer to give than others.
+    pub(super) fn spares_feeders(&self, asked: Asked) -> bool {
+        asked.has_watts() && self.has_doubtful_and_sure
+    }
+
+    /// The least boost with which the region gives the watts of the response and those of the offset. Beside limited
+    /// feeders, it makes up for unequal headroom up and down where the two are opposed. Doubtful feeders get what is left.
+    pub(super) fn allot(&self, asked: Asked) -> Allotment {
+        let (activation, are_opposed) =
+            (asked.activation(), asked.response.signum() * asked.offset.signum() < 0);
+        let cap = self.spares_feeders(asked).then_some(0);
+        let is_bound = cap.is_some() || self.binds_at(activation) || self.binds_at(0);
+        if !are_opposed && (activation == 0 || !is_bound) {
+            return Allotment::default();
+        }
+        let given_w = |order, cap| self.feeders.iter().map(|it| it.gives_w(order, cap)).sum::<f32>().abs();
+        let free_w = |order: i16| self.may_obey.at(f32::from(order) / FULL);
+        let (wanted_w, least) = if are_opposed {
+            let (response_w, sign) = (free_w(asked.response), asked.offset.signum());
+            let most_w = given_w(sign * FULL_ACTIVATION, None) + MOST_TAKEN * response_w.abs();
+            (response_w + free_w(asked.offset).clamp(-most_w, most_w), 0)
+        } else {
+            (free_w(activation), activation.abs())
+        };
+        // A share of the headroom is asked only of the devices that run.
+        let spared = self.feeders.iter().filter(|it| cap.is_some() && it.is_doubtful);
+        let unseen: Swing = spared.map(|it| it.may_obey - it.obeying).sum();
+        let wanted_w = wanted_w - unseen.at(f32::from(asked.share) / FULL);
+        let sign = match (are_opposed, wanted_w) {
+            (true, 0.0) => return Allotment::default(),
+            (true, _) => wanted_w.signum() as i16,
+            (false, _) => activation.signum(),
+        };
+        // Half a step short is near enough, so that rounding causes no boost.
+        let enough_w = wanted_w.abs() - free_w(sign).abs() / 2.0;
+        let size = least_size(least, |size| given_w(sign * size, cap) >= enough_w);
+        let cap = cap.map(|_| least_size(0, |cap| given_w(sign * size, Some(cap)) >= enough_w));
+        Allotment { boost: sign * size - activation, cap }
+    }
+
+    /// Those that a command with these two orders needs.
+    pub(super) fn limits(&self, asked: Asked, wanted: [i16; 2], cap: Option<i16>) -> Vec<Limit> {
+        if !asked.has_watts() && !wanted.into_iter().any(|order| self.binds_at(order)) {
+            return Vec::new();
+        }
+        let limits = self.feeders.iter().filter_map(|feeder| {
+            let [told, [mut low, mut high]] = [wanted, UNBOUNDED].map(|it| it.map(|it| feeder.told(it, cap)));
+            // Under a limit that rules out 0, a device that has held no command says that it is back before it pushes.
+            match told[0] {
+                1.. if asked.has_watts() && feeder.is_made_up_for => low = low.max(1),
+                ..=-1 if asked.has_watts() && feeder.is_made_up_for => high = high.min(-1),
+                _ if told == wanted => return None,
+                _ => {}
+            }
+            Some(Limit { feeder: feeder.id, low, high })
+        });
+        limits.collect()
+    }
+}
+
+/// The least order from `least` on that is enough, or the full one.
+fn least_size(least: i16, is_enough: impl Fn(i16) -> bool) -> i16 {
+    least + Vec::from_iter(least..FULL_ACTIVATION).partition_point(|&size| !is_enough(size)) as i16
+}
