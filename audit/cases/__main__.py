@@ -51,7 +51,7 @@ def play_here(case: Case, stage: Stage) -> tuple[Outcome, str]:
     except Exception as error:
         return Outcome.BROKEN, traceback.format_exc() + str(getattr(error, "stderr", None) or "")
     if not wrong and known.always_shows(case):
-        return Outcome.FIXED, "Make it an ordinary test, and take it off docs/known-issues.md."
+        return Outcome.FIXED, "Make it an ordinary test, and take it off the README."
     if not wrong:
         return Outcome.RIGHT if worst is None else Outcome.NOT_SHOWN, ""
     if worst is not None and wrong.size <= worst:

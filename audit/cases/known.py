@@ -1,4 +1,4 @@
-"""The cases that are expected to fail, and their agreement with docs/known-issues.md."""
+"""The cases that are expected to fail: those of the bugs and assumptions that the manual lists."""
 
 import math
 import re
@@ -7,22 +7,29 @@ from .case import CASES, ROOT, Case
 from .rust import TESTS
 
 WORST = {
-    "dark-late-half": 1,
-    "dark-waiters-back": 1,
     "seal-not-saved": 22,
     "site-split-quarter": 200,
     "torn-tail-unnoticed": 10,
     "worst-day-eighth": 0.5,
 }
-"""For each, the largest `Wrong.size` that the known issue explains. Every other case must be right."""
+"""The largest `Wrong.size` that the known issue explains, where that is not 1."""
 
-PAGE = ROOT / "docs/known-issues.md"
-UNTESTED = "It has no test."
+PAGES = "README.md", "docs/known-issues.md"
+UNTESTED = "It has no test"
+
+LISTED = {
+    name: line
+    for page in PAGES
+    for line in (ROOT / page).read_text().splitlines()
+    for name in re.findall(r"\[([a-z0-9-]+)\]\([./]*journal/bugs/\1\.md\)", line)
+}
 
 
 def worst(case: Case) -> float | None:
-    """A Rust test asserts its own bound, before the assertion that is expected to fail."""
-    return math.inf if case in TESTS else WORST.get(case.name)
+    """None if it must be right. A Rust test asserts its own bound, before the assertion that is expected to fail."""
+    if case in TESTS:
+        return math.inf
+    return WORST.get(case.name, 1) if case.issue in LISTED else None
 
 
 def always_shows(case: Case) -> bool:
@@ -30,16 +37,20 @@ def always_shows(case: Case) -> bool:
     return case in TESTS
 
 
+def of_console() -> set[str]:
+    """The issues whose tests run in the browser."""
+    tests = (ROOT / "crates/aggregator/console/test").glob("*.test.js")
+    return {name for path in tests for name in re.findall(r'todo: "([a-z0-9-]+)"', path.read_text())}
+
+
 def disagreements() -> list[str]:
-    """Between the page, the journal, the cases and audit/scenarios/limits."""
-    entries = re.finditer(r"(?m)^.*\[([a-z0-9-]+)\]\(\.\./journal/bugs/\1\.md\).*", PAGE.read_text())
-    listed = {entry[1]: entry[0] for entry in entries}
-    expected = {name for name, line in listed.items() if UNTESTED not in line}
-    failing, names = {case.issue for case in CASES if worst(case) is not None}, {case.name for case in CASES}
+    """Between the pages, the journal, the tests and audit/scenarios/limits."""
+    expected = {name for name, line in LISTED.items() if UNTESTED not in line}
+    failing = {case.issue for case in CASES if worst(case) is not None} | of_console()
     limits = {path.stem for path in (ROOT / "audit/scenarios/limits").glob("*.toml")}
     return [
-        *(f"{name} is in {PAGE.name}, and no case is expected to fail for it" for name in expected - failing),
-        *(f"{name} is expected to fail, and {PAGE.name} doesn't list it as tested" for name in failing - expected),
-        *(f"{name} has no journal entry" for name in listed if not (ROOT / f"journal/bugs/{name}.md").exists()),
-        *(f"{name} is no case" for name in (limits | WORST.keys()) - names),
+        *(f"{name} is a known issue, and no test is expected to fail for it" for name in expected - failing),
+        *(f"{name} is expected to fail, and the README doesn't list it as tested" for name in failing - expected),
+        *(f"{name} has no journal entry" for name in LISTED if not (ROOT / f"journal/bugs/{name}.md").exists()),
+        *(f"{name} is no case" for name in (limits | WORST.keys()) - {case.name for case in CASES}),
     ]
