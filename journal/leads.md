@@ -149,3 +149,33 @@ Not tried: the systemd units, TLS and `rotate api`, the master keys, a real S3 s
 - If one moved device stays off and the others leave again, a second batch may stay awaited for 10 minutes. Read. See controller/src/steering/arrivals.rs.
 
 Not tried: a stand-in's retention with drains or a full disk, streams across leaps of time, regions of over 5,000, liars beside a dead relay, and `site_losses` while a coordinator is added or drained.
+
+## The core, at 3783b093
+
+- When demand and headroom appear together, as when cars plug in, relief overshoots. The feeder was under 80% of its limit for 1.3 to 1.8 s, in 4 of 4 tries. Not traced.
+- A feeder was at 121% for 0.3 s when all gateways returned. Seen once.
+- Commands stopped for 5 s after both controllers were paused for 0.5 s. Seen once, in a stalled run.
+
+A record of 708,573 acked readings, 364 orders and 181 faults lost and doubled none. Its faults included cuts of only TCP or UDP, whole roles paused or killed, stutters and wiped disks.
+Not tried: a stale holder's too high limit, a deposed gateway that curtails, and a drained controller as the only survivor.
+
+## Clients and connectors, at 3783b093
+
+- A stream's retry got another `power_w` and `clamped` than its first answer, after the schedule had changed. A schedule that was refused with 400 acted on a retry. Each was seen once.
+- From reading: the IEC 104 station confirms an old link's command on the new link, ignores the time of a `C_SE_TC_1`, and sends a viewer's rounded values as good.
+- From reading: Ctrl-C leaves a test of `prequalify` running, the agent holds a charging baseline beyond 96.7%, an added relay strands tunnelled devices, and `token --regions` takes a region that doesn't exist.
+
+Not tried: variants of enrolment files and point lists, and TLS on the API and the station.
+
+## The operator's tools, at 3783b093
+
+Each was seen once.
+
+- `cannot_spare` is empty while a gateway or relay has missed `rotate devices`.
+- A drained relay or aggregator doesn't stand in when all others die.
+- A rehearsed restore keeps the gateways' write key, and uploads into the real archive.
+- `init` takes a mistyped archive `url` for a running cluster. Once that is mended, the files of the meantime are named as lost.
+- After a restore and a repeated enrolment, those devices' `stale` pages lack the readings of the undone time.
+- A cluster's first, partial minute was not `final` 7 minutes after the next one was.
+
+Not tried: `deploy/machines` under systemd, `rotate api` over TLS, `history_bytes`, and cuts during a restore.
