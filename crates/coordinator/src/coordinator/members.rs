@@ -94,6 +94,7 @@ impl<B: Background> Coordinator<B> {
             }
             (MemberMessage::Peer(bytes), _) => match PeerMessage::decode(&bytes) {
                 Some(PeerMessage::Gossip(gossip)) => self.on_gossip(now, from, gossip, out),
+                Some(PeerMessage::Knows { boot, format }) => self.peers.hear_format(from.index, boot, format),
                 Some(PeerMessage::Propose(command)) if self.leader == Some(self.me.index) => {
                     self.proposals.push(command)
                 }
@@ -174,12 +175,17 @@ impl<B: Background> Coordinator<B> {
             drafted,
             opinion,
         };
-        let message = PeerMessage::Gossip(gossip.clone()).encode();
+        let (boot, format) = (self.boot, Format::NEWEST);
+        let knows = (self.state.format < format).then_some(PeerMessage::Knows { boot, format });
+        let messages = knows.into_iter().chain([PeerMessage::Gossip(gossip.clone())]).map(|it| it.encode());
         let others: Vec<NodeId> = match self.state.cluster.as_ref().filter(|_| self.knows_voters()) {
             Some(cluster) => cluster.map.with_role(Role::Coordinator).map(|(node, _)| node).collect(),
             None => self.first_voters.members().map(|index| Role::Coordinator.node(index)).collect(),
         };
-        others.into_iter().filter(|node| *node != self.me).for_each(|node| out.send(node, message.clone()));
+        for message in messages {
+            others.iter().filter(|node| **node != self.me).for_each(|node| out.send(*node, message.clone()));
+        }
+        self.peers.hear_format(self.me.index, boot, format);
         self.peers.hear(now, self.me.index, gossip);
         self.next_gossip = now + HEARTBEAT;
     }

@@ -3,6 +3,7 @@
 mod answers;
 pub mod background;
 mod enrolment;
+mod formats;
 mod lineage;
 mod members;
 mod node_changes;
@@ -200,6 +201,9 @@ impl<B: Background> Coordinator<B> {
         let maps = old.cluster.as_ref().zip(state.cluster.as_ref()).map(|(old, new)| (&old.map, &new.map));
         if maps.is_none_or(|(old, new)| old.version != new.version && !answers::only_streams(old, new)) {
             self.routing_version = state.map_version();
+        }
+        if old.cluster.is_some() && old.format < state.format {
+            tracing::info!("the log has gone on to format {}", state.format.number());
         }
         self.shown.on_state(&state);
         self.node_changes.on_state(&state);
@@ -428,12 +432,13 @@ impl<B: Background> Coordinator<B> {
 
     /// Puts this boot in the log. If the log then shows no cluster, the leader founds it.
     fn join(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
+        let first_format = self.first_format(now);
         let command = match &self.founding {
             _ if !caught_up => Command::Boot {
                 coordinator: self.me.index,
                 boot: self.boot,
                 at,
-                format: Format::V4,
+                format: if self.start.restore.is_some() { first_format } else { Format::SHARED },
                 restored_to: None,
                 beginning: self.start.begins.then(|| self.beginning(now, at, self.start.restore.clone())),
             },
@@ -449,7 +454,11 @@ impl<B: Background> Coordinator<B> {
                     return;
                 }
                 let follows = self.may_follow || founding.archived.is_some() || self.shown.seen.ever > 0;
-                Command::Found { founding: founding.clone(), at, follows }
+                let found = Command::Found { founding: founding.clone(), at, follows };
+                if first_format > self.state.format {
+                    self.insist(now, self.term, Command::Upgrade(first_format), out);
+                }
+                found
             }
             _ => return,
         };
@@ -459,6 +468,7 @@ impl<B: Background> Coordinator<B> {
     }
 
     fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters, out: &mut Outbox) {
+        self.upgrade(now, cluster, out);
         if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers) {
             self.insist(now, voters.version, step, out);
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::time::Guess;
 use crate::placement::watch::Opinion;
-use crate::state::Command;
+use crate::state::{Command, Format};
 
 const GOSSIP_LIFE: Duration = Duration::from_millis(300);
 
@@ -20,6 +20,8 @@ pub enum PeerMessage {
     Gossip(Gossip),
     /// To the leader, for the log.
     Propose(Command),
+    /// Before each gossip, until the log has this format. Releases that know only [`Format::SHARED`] send none.
+    Knows { boot: u64, format: Format },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,29 +62,49 @@ impl PeerMessage {
 
 /// The latest gossip of each coordinator, this one included.
 #[derive(Debug, Default)]
-pub struct Peers(BTreeMap<u16, (Mono, Gossip)>);
+pub struct Peers {
+    gossip: BTreeMap<u16, (Mono, Gossip)>,
+    /// Each with the boot that knows it.
+    formats: BTreeMap<u16, (u64, Format)>,
+}
 
 impl Peers {
     pub fn hear(&mut self, now: Mono, from: u16, gossip: Gossip) {
-        self.0.insert(from, (now, gossip));
+        self.gossip.insert(from, (now, gossip));
+    }
+
+    pub fn hear_format(&mut self, from: u16, boot: u64, format: Format) {
+        self.formats.insert(from, (boot, format));
+    }
+
+    /// The newest that a coordinator knows, if it is heard.
+    pub fn format(&self, now: Mono, coordinator: u16) -> Option<Format> {
+        let running = self.recent(now, coordinator)?.boot;
+        let told = self.formats.get(&coordinator).filter(|(boot, _)| *boot == running);
+        Some(told.map_or(Format::SHARED, |(_, format)| *format))
+    }
+
+    /// The newest that all know who are heard.
+    pub fn least_format(&self, now: Mono) -> Option<Format> {
+        self.gossip.keys().filter_map(|coordinator| self.format(now, *coordinator)).min()
     }
 
     /// The newest map that any coordinator has named.
     pub fn map_version(&self) -> u64 {
-        self.0.values().map(|(_, gossip)| gossip.map_version).max().unwrap_or(0)
+        self.gossip.values().map(|(_, gossip)| gossip.map_version).max().unwrap_or(0)
     }
 
     /// One that has said so, however long ago.
     pub fn rebuilder(&self) -> Option<u16> {
-        self.0.iter().find(|(_, (_, gossip))| gossip.would_rebuild).map(|(index, _)| *index)
+        self.gossip.iter().find(|(_, (_, gossip))| gossip.would_rebuild).map(|(index, _)| *index)
     }
 
     pub fn has_heard(&self, now: Mono, coordinator: u16, within: Duration) -> bool {
-        self.0.get(&coordinator).is_some_and(|(heard, _)| now.since(*heard) < within)
+        self.gossip.get(&coordinator).is_some_and(|(heard, _)| now.since(*heard) < within)
     }
 
     pub fn recent(&self, now: Mono, coordinator: u16) -> Option<&Gossip> {
-        self.0
+        self.gossip
             .get(&coordinator)
             .filter(|(heard, _)| now.since(*heard) < GOSSIP_LIFE)
             .map(|(_, gossip)| gossip)

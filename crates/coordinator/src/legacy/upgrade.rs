@@ -1,7 +1,7 @@
 //! What a state that was built from an earlier format still lacks, and what entries of format 2 did otherwise.
 //!
 //! Coordinators took their snapshots at different entries, so each has replayed a different part of the old log by
-//! today's rules. They agree again because this runs at the same entry on all: the first boot of a later release.
+//! today's rules. They agree again because this runs at the same entry on all: the first of a later format.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use nordlicht_core::{ClusterTime, NodeId, Owners, Role, Settings};
 
 use crate::state::{Command, Format, Plan, State};
 
-/// A coordinator has booted whose release writes `format`. That entry has this `version`.
+/// The entry of this `version` takes the log to `format`, unless it has that or a later one.
 pub fn upgrade(state: &mut State, version: u64, format: Format) {
     let from = state.format;
     state.format = from.max(format);
@@ -20,7 +20,12 @@ pub fn upgrade(state: &mut State, version: u64, format: Format) {
     if from < Format::V4 && format >= Format::V4 {
         to_format_4(state);
     }
+    if from < Format::V5 && format >= Format::V5 {
+        to_format_5(state, version);
+    }
 }
+
+fn to_format_5(_state: &mut State, _version: u64) {}
 
 fn to_format_4(state: &mut State) {
     // The upgrade has restarted every aggregator, and none keeps a map on its disk.

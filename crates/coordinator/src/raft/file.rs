@@ -14,9 +14,12 @@ use super::origin::{Copied, Home};
 use super::record::{HEAD, NAME, Origin, Record};
 use super::{Entry, Index, LogId, SnapshotMeta, Vote};
 use crate::legacy;
+use crate::state::Format;
 use crate::time::TimeMark;
 
-const FORMAT: u32 = 4;
+/// Since this format, records have only gained new kinds.
+const PLAIN: u32 = Format::V4.number();
+const NEWEST: u32 = Format::NEWEST.number();
 const SECTOR: usize = 4096;
 const SMALLEST_SECTOR: usize = 512;
 
@@ -34,6 +37,8 @@ pub enum Ending {
 /// What the records add up to.
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
+    /// The highest that a record has named.
+    pub format: u32,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
     pub vote: Option<Vote>,
     pub purged: Option<LogId>,
@@ -93,7 +98,7 @@ impl Contents {
 
     pub fn take(&mut self, record: Record) {
         match record {
-            Record::Format(_) => {}
+            Record::Format(format) => self.format = self.format.max(format),
             Record::Snapshot(meta, data) => {
                 self.purged = meta.last_log_id;
                 self.snapshot = Some((meta, data));
@@ -123,7 +128,7 @@ impl Contents {
         let mut out = Vec::new();
         let covered = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
         let head = [
-            Some(Record::Format(FORMAT)),
+            Some(Record::Format(self.format.max(PLAIN))),
             self.cluster.map(Record::Cluster),
             self.origin.map(Record::Origin),
             self.home.map(Record::Home),
@@ -150,21 +155,21 @@ impl Contents {
 
     /// Fails only for a file of another format, which must not be overwritten.
     pub fn decode(mut bytes: &[u8]) -> io::Result<(Self, Ending)> {
-        let (mut contents, mut format) = (Self::default(), FORMAT);
+        let (mut contents, mut format) = (Self::default(), PLAIN);
         // A file system may extend a file before it writes the data.
         let written = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
         let unwritten = bytes.len().saturating_sub(written.next_multiple_of(SMALLEST_SECTOR));
         let ending = loop {
             let record = match split_record(&mut bytes, unwritten) {
-                Ok(body) if format < FORMAT => legacy::read(format, body).transpose()?.ok_or(Ending::Damaged),
+                Ok(body) if format < PLAIN => legacy::read(format, body).transpose()?.ok_or(Ending::Damaged),
                 Ok(body) => postcard::from_bytes(body).map_err(|_| Ending::Damaged),
                 Err(ending) => Err(ending),
             };
             match record {
-                Ok(Record::Format(known @ 1..=FORMAT)) => format = known,
+                Ok(Record::Format(known @ 1..=NEWEST)) => (format, contents.format) = (known, known),
                 Ok(Record::Format(format)) => {
                     return Err(io::Error::other(format!(
-                        "{NAME} has format {format}, and this release reads 1 to {FORMAT}"
+                        "{NAME} has format {format}, and this release reads 1 to {NEWEST}"
                     )));
                 }
                 Ok(Record::Entry(entry))

@@ -124,7 +124,8 @@ impl RaftStateMachine<Types> for Machine {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
         let bytes = data.clone();
         let state = spawn_blocking(move || State::decode(&bytes).inspect(State::index_roster));
-        let state = state.await?.map_err(io::Error::other)?;
+        let state = state.await??;
+        self.store.raise_format(state.format);
         self.note_base(&state);
         if self.store.read(|saved| saved.snapshot.as_ref().is_none_or(|(saved, _)| saved != meta)) {
             self.store.save_snapshot(meta.clone(), data).await?;

@@ -17,7 +17,7 @@ pub const HEAD: usize = 12;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
-    /// Always the first.
+    /// The first, and again before any entry of a later format, so that a release which lacks that refuses the file.
     Format(u32),
     Snapshot(SnapshotMeta, Bytes),
     Vote(Vote),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_wire::Epoch;
 use openraft::StorageError;
-use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
 use openraft::testing::log::{StoreBuilder, Suite};
 use proptest::prelude::*;
 use tokio::sync::watch;
@@ -17,7 +17,7 @@ use super::record::{NAME, Record};
 use super::rpc::Packet;
 use super::{Entry, LogId, Provenance, SnapshotMeta, Store, Types, Vote};
 use crate::coordinator::peers::PeerMessage;
-use crate::state::Command;
+use crate::state::{Command, Format, State};
 
 struct Closer(Store);
 
@@ -150,9 +150,39 @@ fn a_last_write_of_which_only_the_first_sectors_arrived_is_torn_and_no_damage() 
 
 #[test]
 fn a_file_of_a_later_release_is_refused() {
-    let mut bytes = Vec::new();
-    Record::Format(5).write(&mut bytes);
-    assert!(Contents::decode(&bytes).unwrap_err().to_string().starts_with(&format!("{NAME} has format 5")));
+    let (mut bytes, later) = (Vec::new(), Format::NEWEST.number() + 1);
+    Record::Format(later).write(&mut bytes);
+    assert!(
+        Contents::decode(&bytes).unwrap_err().to_string().starts_with(&format!("{NAME} has format {later}"))
+    );
+}
+
+#[tokio::test]
+async fn the_file_names_a_later_format_before_its_first_entry_or_snapshot_and_no_sooner() {
+    let upgrade = Command::Upgrade(Format::NEWEST);
+    for is_snapshot in [false, true] {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut store = Store::open(disk.clone(), true, &Provenance::default()).unwrap();
+        store.blocking_append([entry(1, 0)]).await.unwrap();
+        assert_eq!(Contents::load(&*disk).unwrap().0.format, 4);
+        let next = Entry { payload: openraft::EntryPayload::Normal(upgrade.clone()), ..entry(1, 1) };
+        if is_snapshot {
+            let mut state = State::default();
+            state.apply(1, &upgrade);
+            let meta = SnapshotMeta { last_log_id: Some(next.log_id), ..SnapshotMeta::default() };
+            let mut machine = Machine::new(store.clone(), watch::channel(Arc::default()).0);
+            machine.install_snapshot(&meta, state.encode(Vec::new()).into()).await.unwrap();
+        } else {
+            store.blocking_append([next.clone()]).await.unwrap();
+        }
+        store.close();
+        let file = disk.open(NAME).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_exact_at(&mut bytes, 0).unwrap();
+        let cuts = (0..=bytes.len()).map(|len| Contents::decode(&bytes[..len]).unwrap().0);
+        let formats = cuts.filter(|it| it.last_log_id() == Some(next.log_id)).map(|it| it.format);
+        assert_eq!(formats.min(), Some(Format::NEWEST.number()));
+    }
 }
 
 proptest! {

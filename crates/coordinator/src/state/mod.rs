@@ -2,6 +2,7 @@
 
 mod enrolment;
 mod epochs;
+mod format;
 mod history;
 mod orders;
 mod precedence;
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use epochs::Epochs;
+pub use format::{Additions, Format};
 pub use history::{Beginning, History};
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
 use nordlicht_core::message::admin::{
@@ -40,16 +42,6 @@ const STREAM_OUTCOMES_KEPT: usize = 1024;
 const AUDIT_KEPT: usize = 100_000;
 
 type Outcome = Result<Reply, Refusal>;
-
-/// A format of the log, and with it the rules by which its entries were applied.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Format {
-    #[default]
-    V1,
-    V2,
-    V3,
-    V4,
-}
 
 /// An entry of the log. Applying one twice, or late, does no harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -153,6 +145,8 @@ pub enum Command {
         at: ClusterTime,
         are_sure: bool,
     },
+    /// The coordinators all know this format, so its rules hold from here on.
+    Upgrade(Format),
 }
 
 impl Command {
@@ -169,6 +163,14 @@ impl Command {
                 Self::ForcedRemoval { id, at, token, who, gateway: node.index, precondition }
             }
             order => Self::Order { id, at, token, who, order, precondition },
+        }
+    }
+
+    /// The least [`State::format`] from this entry on, if it is applied.
+    pub fn format(&self) -> Format {
+        match *self {
+            Self::Boot { format, .. } | Self::Upgrade(format) => format,
+            _ => Format::default(),
         }
     }
 
@@ -256,6 +258,9 @@ pub struct State {
     /// Those of streamed setpoints, which would soon push out all others.
     #[serde(default)]
     stream_outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
+    /// The fields above are stored by position, so all further ones go here. See [`Self::encode`].
+    #[serde(skip)]
+    pub additions: Additions,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -291,6 +296,7 @@ impl State {
                 }
                 beginning.iter().for_each(|beginning| history::begin(self, position, beginning));
             }
+            Command::Upgrade(format) => upgrade::upgrade(self, index, format),
             Command::Begin(ref beginning) => history::begin(self, position, beginning),
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
@@ -395,15 +401,6 @@ impl State {
             true => push_bounded(&mut self.stream_outcomes, (id, Arc::new(outcome)), STREAM_OUTCOMES_KEPT),
             false => self.remember(id, outcome),
         }
-    }
-
-    /// As a snapshot has it.
-    pub fn encode<W: std::io::Write>(&self, out: W) -> W {
-        postcard::to_io(self, out).expect("plain data always encodes")
-    }
-
-    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(bytes)
     }
 
     /// What became of an operator's request.

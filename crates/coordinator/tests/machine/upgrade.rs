@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, Format, Founding, Plan, State};
+use nordlicht_coordinator::state::{Command, Format, Founding, Plan, Restore, State};
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::admin::{Order, Precondition};
 use nordlicht_core::message::member::MemberMessage;
@@ -92,4 +92,72 @@ fn a_removal_that_0_3_has_confirmed_stands() {
     assert!([old.owner, old.copy].contains(&node.index));
     log.confirmed(Order::DrainNode { node });
     log.confirmed(Order::RemoveNode { node });
+}
+
+#[test]
+fn a_new_cluster_is_founded_by_the_newest_rules_though_a_founder_is_away() {
+    let founding = founding(3, 2, 3, 2);
+    let mut world = World::start(founding.clone());
+    founding.nodes.keys().for_each(|node| world.kill(*node));
+    (world.state, world.marks) = Default::default();
+    founding
+        .nodes
+        .keys()
+        .filter(|node| **node != Role::Coordinator.node(2))
+        .for_each(|node| world.boot(*node));
+    world.run(8000);
+    assert!(world.state.cluster.is_some());
+    assert_eq!(world.state.format, Format::NEWEST);
+}
+
+/// Two coordinators of this release start on a log of format 4.
+fn two_upgraded(restore: Option<Restore>) -> World {
+    let founding = founding(3, 2, 3, 2);
+    let mut world = World::start(founding.clone());
+    founding.nodes.keys().for_each(|node| world.kill(*node));
+    world.state = Arc::default();
+    world.commit(&Command::Upgrade(Format::V4));
+    world.commit(&Command::Found { founding: founding.clone(), at: ClusterTime(WALL_US), follows: false });
+    founding
+        .nodes
+        .keys()
+        .filter(|node| **node != Role::Coordinator.node(2))
+        .for_each(|node| world.boot(*node));
+    world.coordinators.values_mut().for_each(|it| it.start.restore.clone_from(&restore));
+    world.run(8000);
+    assert!(world.coordinators.values().all(|it| it.cluster().is_some()));
+    world
+}
+
+#[test]
+fn the_new_rules_wait_until_every_coordinator_runs_and_knows_them() {
+    let mut world = two_upgraded(None);
+    assert_eq!(world.state.format, Format::V4);
+    world.of_0_5.insert(2);
+    world.boot(Role::Coordinator.node(2));
+    world.run(3000);
+    assert_eq!(world.state.format, Format::V4);
+    assert_eq!(world.state.encode(Vec::new()), postcard::to_stdvec(&*world.state).unwrap());
+    world.of_0_5.clear();
+    world.boot(Role::Coordinator.node(2));
+    world.run(1000);
+    assert_eq!(world.state.format, Format::NEWEST);
+    let snapshot = world.state.encode(Vec::new());
+    assert_eq!(State::decode(&snapshot).unwrap().encode(Vec::new()), snapshot);
+}
+
+#[test]
+fn the_new_rules_wait_no_longer_for_a_coordinator_that_is_removed() {
+    let (mut world, node) = (two_upgraded(None), Role::Coordinator.node(2));
+    world.order(Order::DrainNode { node }).unwrap();
+    world.run(5000);
+    world.order(Order::RemoveNode { node }).unwrap();
+    world.run(1000);
+    assert_eq!(world.state.format, Format::NEWEST);
+}
+
+#[test]
+fn an_old_backup_is_restored_by_the_new_rules_without_those_that_are_gone() {
+    let restore = Restore { ends: ClusterTime(WALL_US), last_index: 2, coordinators: None };
+    assert_eq!(two_upgraded(Some(restore)).state.format, Format::NEWEST);
 }

@@ -81,6 +81,8 @@ pub struct World {
     pub cut_off: BTreeSet<u16>,
     /// Coordinators that apply no entry.
     pub lagging: BTreeSet<u16>,
+    /// Coordinators that send the others only the two kinds of message that release 0.5.0 has.
+    pub of_0_5: BTreeSet<u16>,
     /// All that aggregators have been told of requests.
     pub replies: Vec<Result<Reply, Refusal>>,
     /// The map versions that nodes say they had before their start.
@@ -123,6 +125,7 @@ impl World {
             members: BTreeMap::new(),
             cut_off: BTreeSet::new(),
             lagging: BTreeSet::new(),
+            of_0_5: BTreeSet::new(),
             replies: Vec::new(),
             saved_versions: BTreeMap::new(),
             wall_steps_s: [0; 3],
@@ -342,6 +345,11 @@ impl World {
         for (to, mut message) in out.0 {
             if let Message::Member(MemberMessage::Heartbeat(beat)) = &mut message {
                 beat.saved_version = self.saved_versions.get(&from).copied().unwrap_or(0);
+            }
+            if matches!(&message, Message::Member(MemberMessage::Peer(bytes)) if bytes[0] > 1)
+                && self.of_0_5.contains(&from.index)
+            {
+                continue;
             }
             let (now, mut replies) = (Mono(self.now), Outbox::default());
             match (self.members.get_mut(&to), self.coordinators.get_mut(&to.index), message) {

@@ -20,7 +20,7 @@ use super::file::{Contents, Ending};
 use super::origin::{Home, Provenance, REMEDY};
 use super::record::{NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
-use crate::state::Command;
+use crate::state::{Command, Format};
 use crate::time::TimeMark;
 
 pub const SET_ASIDE: &str = "raft.set-aside";
@@ -47,6 +47,19 @@ pub struct Inner {
     /// Nothing is written until the log is known to be this cluster's, and others can make good what it lacks.
     pub held: bool,
     pub closed: bool,
+}
+
+impl Inner {
+    fn record(&mut self, record: Record) {
+        record.write(&mut self.unwritten);
+        self.contents.take(record);
+    }
+
+    fn raise_format(&mut self, format: Format) {
+        if format > Format::SHARED && format.number() > self.contents.format {
+            self.record(Record::Format(format.number()));
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -99,10 +112,12 @@ impl Store {
 
     /// Takes effect at once, and reaches the disk in order.
     pub fn record(&self, record: Record) {
-        self.change(|inner| {
-            record.write(&mut inner.unwritten);
-            inner.contents.take(record);
-        });
+        self.change(|inner| inner.record(record));
+    }
+
+    /// Before a snapshot of that format is saved.
+    pub fn raise_format(&self, format: Format) {
+        self.change(|inner| inner.raise_format(format));
     }
 
     /// Only the newest is written, so a stalled disk piles up none.
@@ -238,9 +253,11 @@ impl RaftLogStorage<Types> for Store {
         flushed: IOFlushed<Types>,
     ) -> io::Result<()> {
         self.change(|inner| {
-            for record in entries.into_iter().map(Record::Entry) {
-                record.write(&mut inner.unwritten);
-                inner.contents.take(record);
+            for entry in entries {
+                if let EntryPayload::Normal(command) = &entry.payload {
+                    inner.raise_format(command.format());
+                }
+                inner.record(Record::Entry(entry));
             }
             inner.waiting.push(flushed);
         });

@@ -1,0 +1,29 @@
+//! When the log goes on to a newer [`Format`]. A coordinator can't read the entries of one that it doesn't know.
+
+use nordlicht_core::{Mono, Outbox, Role};
+
+use super::background::Background;
+use super::{COMPLAIN_EVERY, Coordinator};
+use crate::state::{Cluster, Command, Format};
+
+impl<B: Background> Coordinator<B> {
+    /// That of a founding or a restore. It goes by those that take part, since the others may be gone for good.
+    pub(super) fn first_format(&self, now: Mono) -> Format {
+        self.peers.least_format(now).filter(|_| self.hears_majority(now)).unwrap_or(Format::SHARED)
+    }
+
+    /// A running cluster waits for all. One that is away may come back with its old release, and be needed.
+    pub(super) fn upgrade(&mut self, now: Mono, cluster: &Cluster, out: &mut Outbox) {
+        let coordinators = cluster.map.with_role(Role::Coordinator);
+        match coordinators.map(|(node, _)| (self.peers.format(now, node.index), node)).min() {
+            Some((Some(format), _)) if format > self.state.format => {
+                self.insist(now, self.term, Command::Upgrade(format), out)
+            }
+            Some((None, node)) if self.state.format < Format::NEWEST && now >= self.next_complaint => {
+                self.next_complaint = now + COMPLAIN_EVERY;
+                tracing::warn!("the rules of this release wait for {node}; start it, or remove it");
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The formats of the log, and the state as a snapshot has it.
+
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+/// A format of the log, and with it the rules by which its entries are applied.
+///
+/// A release that changes a rule, adds a kind of entry or adds to the state needs one of its own. Coordinators of two
+/// releases keep to the older's, and go on to the newer's by an entry of the log once all of them know it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Format {
+    #[default]
+    V1,
+    V2,
+    V3,
+    V4,
+    V5,
+}
+
+impl Format {
+    pub const NEWEST: Self = Self::V5;
+    /// That of the oldest release that can run beside this one.
+    pub const SHARED: Self = Self::V4;
+
+    pub const fn number(self) -> u32 {
+        self as u32 + 1
+    }
+}
+
+/// What the state has gained since format 4. It is stored by name, so a snapshot that lacks a field gives its default.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Additions {}
+
+impl State {
+    /// As a snapshot has it. Replicas compare these bytes, so in format 4 they are those of release 0.5.0.
+    pub fn encode<W: Write>(&self, out: W) -> W {
+        let mut out = postcard::to_io(self, out).expect("plain data always encodes");
+        if self.format >= Format::V5 {
+            ciborium::into_writer(&self.additions, &mut out).expect("plain data always encodes");
+        }
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes).map_err(io::Error::other)?;
+        if state.format >= Format::V5 {
+            state.additions = ciborium::from_reader(rest).map_err(io::Error::other)?;
+        }
+        Ok(state)
+    }
+}
