@@ -1,14 +1,13 @@
 # empty-key-swallows-orders
 
-**Found by** following a tester's suspicion that tokens without a name share their idempotency keys.
+**Found by** a tester who checked a record of clients' requests, in 0.5.0.
 
-**Showed:** a stop with an empty `Idempotency-Key`, a resume, and another such stop. The second got 200 and stopped nothing.
+**Showed:** a second stop with `Idempotency-Key: ""` got 200, and stopped nothing.
 
-**Cause:** an empty header counted as a key, so the second stop was a retry of the first.
+**Cause:** a key of no bytes was ignored. But the header's standard form is a quoted string, so an unset variable gives two quotes.
 
-**Fix:** an empty key is none (`aggregator/src/http/auth.rs`).
+**Fix:** a key of only quotes and blanks is no key.
 
-**Test:** `a_stop_is_no_retry_if_its_key_is_empty_or_was_used_under_another_name`.
+**Tests:** `a_stop_is_no_retry_if_its_key_is_empty_or_was_used_under_another_name`.
 
-**Left:** tokens of one name do share their keys, and those made without `--name` have the local user's. Two clients are mistaken for each other only if they send the same order with the same key, and api.md asks for random keys, as the subcommands and the console send.
-Such clients can't be told from one that [retries with a renewed token](retry-with-renewed-token-acts-twice.md).
+**Left:** any other constant key still makes the second stop a retry of the first. The two requests are the same, byte for byte, and a retry must not act twice.

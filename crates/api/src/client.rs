@@ -55,6 +55,7 @@ pub struct Client {
     urls: Arc<[String]>,
     first: Arc<AtomicUsize>,
     bearer: Arc<Bearer>,
+    dates: Arc<order::Dates>,
 }
 
 impl Client {
@@ -95,6 +96,7 @@ impl Client {
             urls: urls.into(),
             first: Arc::default(),
             bearer: bearer.into(),
+            dates: Arc::default(),
         })
     }
 

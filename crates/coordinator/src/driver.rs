@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use nordlicht_core::member::{HEARTBEAT, REPORT};
+use nordlicht_core::message::admin::LOG_FORMAT;
 use nordlicht_core::message::member::{MemberMessage, Report, RosterHeld, SettingsHeld};
 use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
 use nordlicht_runtime::{Initial, Node, NodeConfig};
@@ -221,6 +222,7 @@ impl Driver {
             ("cluster_time_tentative", self.coordinator.is_tentative(self.node.now()).into()),
             ("coordinator_enrolments_waiting", self.enrolments_waiting as u64),
             ("coordinator_map_version", cluster.map.version),
+            (LOG_FORMAT, self.coordinator.format().number().into()),
             ("coordinator_disk_failed", self.coordinator.disk_failed.into()),
             ("coordinator_state_differs", self.replica.differs().into()),
         ];

@@ -101,6 +101,18 @@ impl Settings {
         known.max(held.min(known.saturating_add(LONGEST_LEAP_US)).saturating_add(1))
     }
 
+    /// The setting that rules out any dispatch, stream or test in a region, in words.
+    pub fn obstacle(&self, id: RegionId, time: ClusterTime) -> Option<String> {
+        let region = self.regions.get(usize::from(id))?;
+        if !region.armed || self.emergency_stop {
+            return Some(format!(
+                "region {id} is disarmed or stopped, so it has no reserve; arm it or resume first"
+            ));
+        }
+        region.manual.filter(|manual| time < manual.until)?;
+        Some(format!("a setpoint fixes the activation of region {id}; clear it first"))
+    }
+
     /// See [`RegionSettings::batches`].
     pub fn batches(&self, region: RegionId) -> bool {
         self.regions.get(usize::from(region)).is_some_and(|it| it.batches)

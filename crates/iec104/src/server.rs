@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{self, SocketAddr};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,7 +29,8 @@ const QUEUE: usize = 64;
 
 enum Event {
     Opened(Peer),
-    Bytes(Vec<u8>),
+    /// With when they arrived.
+    Bytes(Vec<u8>, Instant),
     Closed(io::Error),
 }
 
@@ -58,7 +60,8 @@ pub async fn run(listener: TcpListener, tls: Option<TlsAcceptor>, station: Stati
 }
 
 fn now() -> Now {
-    Now { steady: Instant::now(), wall_ms: jiff::Timestamp::now().as_millisecond() as u64 }
+    let steady = Instant::now();
+    Now { steady, arrived: steady, wall_ms: jiff::Timestamp::now().as_millisecond() as u64 }
 }
 
 struct Server {
@@ -78,9 +81,10 @@ impl Server {
                 self.station.open(now(), id);
             }
             _ if !self.peers.contains_key(&id) => {}
-            Event::Bytes(bytes) => {
-                self.station.receive(now(), id, &bytes).unwrap_or_else(|cause| self.close(id, cause))
-            }
+            Event::Bytes(bytes, arrived) => self
+                .station
+                .receive(Now { arrived, ..now() }, id, &bytes)
+                .unwrap_or_else(|cause| self.close(id, cause)),
             Event::Closed(cause) => self.close(id, cause),
         }
     }
@@ -124,7 +128,7 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, events: Sender<
             let stream = timeout(HANDSHAKE, secure(tcp, tls)).await.map_err(io::Error::from).flatten();
             drop(permit);
             match stream {
-                Ok(stream) => carry(stream, id, address, events).await,
+                Ok((stream, socket)) => carry(stream, socket, id, address, events).await,
                 Err(error) => tracing::warn!("refused {address}: {error}"),
             }
         });
@@ -134,23 +138,31 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, events: Sender<
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
-async fn secure(tcp: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn Stream>> {
+/// Also returns the socket beneath the stream.
+async fn secure(tcp: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<(Box<dyn Stream>, net::TcpStream)> {
     tcp.set_nodelay(true)?;
+    let socket = tcp.as_fd().try_clone_to_owned()?.into();
     Ok(match tls {
-        Some(tls) => Box::new(tls.accept(tcp).await?),
-        None => Box::new(tcp),
+        Some(tls) => (Box::new(tls.accept(tcp).await?), socket),
+        None => (Box::new(tcp), socket),
     })
 }
 
 /// Moves one connection's bytes, until either side is done with it.
+///
+/// If the station stalls, a command waits in the socket while the control room may give a newer one elsewhere. So bytes
+/// are dated by when the socket was last seen empty. The kernel knows only when the last of them came.
 async fn carry(
     mut stream: Box<dyn Stream>,
+    socket: net::TcpStream,
     id: LinkId,
     address: SocketAddr,
     events: Sender<(LinkId, Event)>,
 ) {
     let ((output, mut outputs), mut buffer) = (mpsc::channel::<Vec<u8>>(QUEUE), [0; 4096]);
     let post = async |event| events.send((id, event)).await.map_err(|_| io::ErrorKind::BrokenPipe);
+    let (mut empty_at, mut looks) = (Instant::now(), interval(TICK));
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let carried = async {
         post(Event::Opened(Peer { address, output })).await?;
         loop {
@@ -163,12 +175,44 @@ async fn carry(
                 }
                 read = stream.read(&mut buffer) => match read? {
                     0 => return Err(io::Error::other("it has hung up")),
-                    length => post(Event::Bytes(buffer[..length].to_vec())).await?,
+                    length => {
+                        let arrived = Instant::now().min(empty_at + TICK);
+                        post(Event::Bytes(buffer[..length].to_vec(), arrived)).await?
+                    }
                 },
+                _ = looks.tick() => {
+                    let looked = Instant::now();
+                    if socket.peek(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock) {
+                        empty_at = looked;
+                    }
+                }
             }
         }
     };
     if let Err(cause) = carried.await {
         post(Event::Closed(cause)).await.ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn bytes_that_have_waited_through_a_stall_are_dated_by_its_start() {
+        let (listener, (post, mut events)) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::channel(QUEUE));
+        let mut room = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        tokio::spawn(accept(listener, None, post));
+        let _link = events.recv().await;
+        // The station has only this thread.
+        room.write_all(b"a command").unwrap();
+        let sent = Instant::now();
+        std::thread::sleep(3 * TICK);
+        room.write_all(b"a later frame").unwrap();
+        let Some((_, Event::Bytes(_, arrived))) = events.recv().await else { panic!("no bytes") };
+        assert!(arrived <= sent + TICK);
     }
 }

@@ -20,6 +20,7 @@ mod memory;
 mod node;
 mod provision;
 mod reload;
+mod tcp;
 mod udp;
 mod wake;
 
@@ -39,6 +40,7 @@ pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, RotationStep, provision};
+pub use tcp::since_last_data;
 pub use udp::{DeviceSocket, RecvBatch, SendBatch, XdpConfig};
 pub use wake::{Waker, wait_readable};
 

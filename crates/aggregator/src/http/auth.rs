@@ -5,12 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
-use nordlicht_api::request::{GIVEN_AT, TOKEN_TIME};
+use axum::http::{StatusCode, header};
+use nordlicht_api::request::TOKEN_TIME;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::token::{Token, TokenError, TokenRole};
 
 use super::connection::Connection;
+use super::precedence::Precedence;
 use super::strict::Forced;
 use super::{Api, Failure, admission};
 use crate::View;
@@ -26,12 +27,7 @@ pub struct Caller<const ROLE: usize> {
     pub token: Token,
     /// The token as it was sent, for the coordinators to check again.
     pub bearer: String,
-    /// Requests with the same key, content and token's name take effect once.
-    pub key: Option<Vec<u8>>,
-    /// An order is void if another on its subject has been given since this map version.
-    pub seen: Option<u64>,
-    /// A resume or an arming is void if a stop or a disarming has come since, and a stream's setpoint if another has.
-    pub given: Option<ClusterTime>,
+    pub precedence: Precedence,
     /// An order is carried out even if it looks like a mistake.
     pub force: bool,
     pub connection: Connection,
@@ -42,6 +38,8 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
         api.requests.fetch_add(1, Relaxed);
+        let connection = request.extensions.get::<Connection>().expect("the server adds it").clone();
+        let (read, waited) = (api.node.now(), connection.waited().map_err(Failure::unavailable)?);
         let sent = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let sent =
             sent.and_then(|value| value.split_once(' ')).filter(|(s, _)| s.eq_ignore_ascii_case("bearer"));
@@ -67,43 +65,16 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         };
         api.admission.admit(token.id, room).await?;
         let view = if request.method.is_safe() { api.fresh_view().await? } else { api.view()? };
-        // An empty one, as from a variable that was never set, would make each repeated order a retry.
-        let key = request.headers.get("idempotency-key").filter(|key| !key.is_empty());
-        let key = key.map(|key| key.as_bytes().to_vec());
-        let seen = request.headers.get(header::IF_MATCH).map(map_version).transpose()?;
+        let now = api.node.now();
+        let arrived = view.time_at(now).0.saturating_sub((waited + now.since(read)).as_micros() as u64);
+        let precedence = Precedence::of(&request.headers, ClusterTime(arrived))?;
         let force = request.extensions.get::<Forced>().is_some();
-        let connection = request.extensions.get::<Connection>().expect("the server adds it").clone();
-        let given = request.headers.get(GIVEN_AT).map(time).transpose()?;
         let bearer = bearer.trim().to_owned();
-        Ok(Self { api: api.clone(), view, token, bearer, key, seen, given, force, connection })
+        Ok(Self { api: api.clone(), view, token, bearer, precedence, force, connection })
     }
 }
 
 impl<const ROLE: usize> Caller<ROLE> {
-    /// Refuses a resume, an arming or a stream's setpoint that could undo any order at all. Only its sender knows when it
-    /// was decided: it may have waited in a proxy, or be the retry of a request that never arrived.
-    pub async fn says_what_it_follows(&self) -> Result<(), Failure> {
-        if self.seen.is_none() && self.given.is_none() {
-            let advice = "this order must say what it lifts or replaces: send `If-Match` with the `map_version` of \
-                          the reply that you decided on, or `Given-At` with the `Cluster-Time` of that reply";
-            return Err(Failure::new(StatusCode::PRECONDITION_REQUIRED, advice));
-        }
-        // Another aggregator may have told the caller of a version or a time that is a moment ahead of this one.
-        let is_past = |view: &View| {
-            self.seen <= Some(view.map.version) && self.given <= Some(view.time_at(self.api.node.now()))
-        };
-        self.see(is_past).await;
-        match self.api.view()? {
-            view if is_past(&view) => Ok(()),
-            view if view.doubts_settings() => {
-                Err(Failure::unavailable("this aggregator may lack the last orders"))
-            }
-            _ => {
-                Err(Failure::invalid("`If-Match` or `Given-At` lies in the future, and would undo any order"))
-            }
-        }
-    }
-
     /// Returns once the token has expired or been revoked.
     pub async fn dishonoured(&self) -> Failure {
         let mut views = self.api.views.clone();
@@ -114,17 +85,6 @@ impl<const ROLE: usize> Caller<ROLE> {
         }
         Failure::unavailable("this aggregator is stopping")
     }
-}
-
-fn map_version(tag: &HeaderValue) -> Result<u64, Failure> {
-    let version = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
-    version.ok_or_else(|| Failure::invalid("`If-Match` takes a `map_version`, such as \"41\""))
-}
-
-fn time(ms: &HeaderValue) -> Result<ClusterTime, Failure> {
-    let us = ms.to_str().ok().and_then(|ms| ms.parse::<u64>().ok()?.checked_mul(1000));
-    us.map(ClusterTime)
-        .ok_or_else(|| Failure::invalid("`Given-At` takes milliseconds of cluster time since 1970"))
 }
 
 impl Api {

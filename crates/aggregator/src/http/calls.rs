@@ -7,7 +7,9 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use nordlicht_core::message::admin::{AdminMessage, FORCED_TWIN, Precondition, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{
+    AdminMessage, Date, FORCED_TWIN, Precondition, Refusal, Reply, Request,
+};
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Role, lock};
@@ -137,7 +139,7 @@ impl Drop for Call<'_> {
 impl<const ROLE: usize> Caller<ROLE> {
     /// An id that is the same on every aggregator if the caller has sent a key, and random if not.
     pub fn id_for(&self, content: &[u8]) -> u64 {
-        let Some(key) = &self.key else { return rand::random() };
+        let Some(key) = &self.precedence.key else { return rand::random() };
         let mut hash = blake3::Hasher::new_keyed(blake3::hash(key).as_bytes());
         // Not the token's id, since a retry may come with a renewed one.
         let hash =
@@ -179,13 +181,13 @@ impl<const ROLE: usize> Caller<ROLE> {
         while let Some(&coordinator) = coordinators.peek() {
             // The version is read first. If the client waits after that, any order that it gives next is newer.
             let view = self.api.view()?;
-            let seen = self.seen.unwrap_or(view.map.version.max(heard_of));
+            let seen = self.precedence.seen.unwrap_or(view.map.version.max(heard_of));
             if !self.connection.is_open() {
                 return Err(Failure::unavailable("the client has stopped waiting"));
             }
             let reply = self.ask_one(&mut call, coordinator, &request, (&view, seen)).await;
             match reply {
-                Some(Err(Refusal::Superseded { map_version })) if self.seen.is_none() => {
+                Some(Err(Refusal::Superseded { map_version })) if self.precedence.seen.is_none() => {
                     heard_of = heard_of.max(map_version);
                 }
                 // While the token key is being replaced, some coordinators have another than this aggregator.
@@ -253,7 +255,8 @@ impl<const ROLE: usize> Caller<ROLE> {
     ) -> Option<Result<Reply, Refusal>> {
         let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
         let held = view.held(None).map(|it| it.stamp).max().unwrap_or(0);
-        let precondition = Precondition { seen, until, force: self.force, given: self.given, held };
+        let given = self.precedence.date(view.time_at(self.api.node.now())).map(Date::packed);
+        let precondition = Precondition { seen, until, force: self.force, given, held };
         let (id, token, request) = (call.id, self.bearer.clone(), request.clone());
         let message = Message::Admin(AdminMessage::Request { id, token, request, precondition });
         match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await? {

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::TcpStream;
@@ -20,6 +21,11 @@ impl Connection {
     pub fn is_open(&self) -> bool {
         let mut socket = [PollFd::new(&*self.0, PollFlags::RDHUP)];
         rustix::io::retry_on_intr(|| poll(&mut socket, Some(&Timespec::default()))) == Ok(0)
+    }
+
+    /// How long the request has lain unread, as while the process was paused.
+    pub fn waited(&self) -> io::Result<Duration> {
+        nordlicht_runtime::since_last_data(&*self.0)
     }
 
     /// Waits until the kernel has sent all that it was given, which it does once the client has room for it.

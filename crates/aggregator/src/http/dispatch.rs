@@ -11,7 +11,7 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Dispatched, Done, Granted};
 use nordlicht_api::request::{Dispatch, Stream, Test};
-use nordlicht_core::message::admin::{Order, Refusal, Request};
+use nordlicht_core::message::admin::{LOG_FORMAT, Order, Refusal, Request};
 use nordlicht_core::products::{Capacity, Product, Trial};
 use nordlicht_wire::RegionId;
 use tokio::time::timeout;
@@ -19,6 +19,7 @@ use utoipa_axum::routes;
 
 use super::auth::Operator;
 use super::orders::{Outcome, give, json, region, settle};
+use super::precedence::may_lack_orders;
 use super::present::Present;
 use super::{Failure, Routes};
 use crate::View;
@@ -62,16 +63,16 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
     // The outer refusal is for a setting, and the inner one for the reserve.
     let check = async |view: &Arc<View>| {
         let present = Present::of(&caller.api, view, Scope::Regions, &[region]).await?.known()?;
-        if let Some(cause) = obstacle(view, region) {
+        if let Some(cause) = obstacle(&caller, view, region)? {
             return Ok::<_, Failure>(Err(cause));
         }
         let capacity = capacity(&present, region).ok_or_else(|| unknown(region))?;
         Ok(Ok(free_w(view, region, &capacity, power_w, for_s.saturating_add(ramp_s))
             .map(|free_w| (free_w, capacity))))
     };
-    // Another aggregator may just have taken an order, and the coordinators check none of those settings.
-    let arrived = caller.view.time_at(caller.api.node.now());
-    caller.see(|view| view.copies.current_at >= arrived).await;
+    // Another aggregator may just have taken an order, and the coordinators don't know the reserve that it leaves.
+    let arrived = caller.precedence.arrived;
+    caller.see(|view| caller.is_current(view)).await;
     let view = caller.api.view()?;
     let mut checked = check(&view).await?;
     // A refusal is remembered, so it must not rest on a window from before an arming or a resume that has just
@@ -101,23 +102,28 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
     responses((status = OK, body = Granted)))]
 async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result<Json<Granted>, Failure> {
     let (region, Stream { mw, hold_s }) = (one_region(&id)?, json(&body)?);
-    caller.says_what_it_follows().await?;
     let (asked_w, order) = ((mw * 1e6).round() as i64, |power_w| Order::Stream { region, power_w, hold_s });
     let (id, api) = (caller.id_of(&Request::Order(order(asked_w))), caller.api.clone());
-    let arrived = caller.view.time_at(api.node.now());
-    // Another aggregator may just have taken the order that lifts an obstacle.
-    caller.see(|view| obstacle(view, region).is_none() || view.copies.current_at >= arrived).await;
-    let view = api.view()?;
-    if let Some(cause) = obstacle(&view, region).filter(|_| asked_w != 0) {
-        let id = caller.id_of(&Request::Order(order(0)));
-        settle(caller, id, Ok(order(0))).await.map(drop)?;
-        return Err(Failure::from(cause).if_refused("The setpoint before this one has ended"));
+    // In an upgrade, until the coordinators look for obstacles themselves.
+    if has_log_of_format_4(&caller.view) && asked_w != 0 {
+        caller.see(|view| caller.is_current(view)).await;
+        if let Some(cause) = obstacle(&caller, &*api.view()?, region)? {
+            let id = caller.id_of(&Request::Order(order(0)));
+            settle(caller, id, Ok(order(0))).await.map(drop)?;
+            return Err(Failure::from(cause).if_refused("The setpoint before this one has ended"));
+        }
     }
     // The order doesn't wait for the reserve, which only the reply needs.
-    let ids = [region];
+    let (ids, view) = ([region], api.view()?);
     let (done, present) =
         tokio::join!(settle(caller, id, Ok(order(asked_w))), Present::of(&api, &view, Scope::Regions, &ids));
-    let capacity = present.ok().and_then(|present| capacity(&present, region));
+    // A reserve from before a resume, a controller's return or a new limit says nothing of what is given now.
+    let view = api.view()?;
+    let is_telling = |it: &Capacity| {
+        it.reserve != Default::default() && view.current > view.limits_since.plus(SIGNED_WITHIN)
+            || asked_w == 0
+    };
+    let capacity = present.ok().and_then(|present| capacity(&present, region)).filter(is_telling);
     let power_w = capacity.map(|it| it.for_stream(&view.committed(region)).clamp(asked_w));
     Ok(Json(Granted {
         map_version: done?.map_version,
@@ -131,11 +137,12 @@ async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result
 #[utoipa::path(post, path = "/v1/regions/{id}/test", request_body = Test, responses((status = OK, body = Done)))]
 async fn test(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
     let (region, Test { product, mw, period_s, hold_s }) = (one_region(&id)?, json(&body)?);
-    let (capacity_w, view) = ((mw * 1e6).round() as i64, caller.view.clone());
+    caller.see(|view| caller.is_current(view)).await;
+    let (capacity_w, view) = ((mw * 1e6).round() as i64, caller.api.view()?);
     let order = Order::Test { region, capacity_w, trial: Trial { product, period_s, hold_s } };
     let id = caller.id_of(&Request::Order(order.clone()));
     let present = Present::of(&caller.api, &view, Scope::Regions, &[region]).await?.known()?;
-    if let Some(cause) = obstacle(&view, region) {
+    if let Some(cause) = obstacle(&caller, &view, region)? {
         return settle(caller, id, Err(cause)).await;
     }
     let capacity = capacity(&present, region).ok_or_else(|| unknown(region))?;
@@ -156,15 +163,16 @@ fn one_region(id: &str) -> Result<RegionId, Failure> {
 }
 
 /// The setting that rules out any dispatch, if one does.
-fn obstacle(view: &View, id: RegionId) -> Option<Refusal> {
-    let region = view.map.settings.regions.get(usize::from(id))?;
-    let cause = if !region.armed || view.map.settings.emergency_stop {
-        format!("region {id} is disarmed or stopped, so it has no reserve; arm it or resume first")
-    } else {
-        region.manual.filter(|manual| view.time < manual.until)?;
-        format!("a setpoint fixes the activation of region {id}; clear it first")
-    };
-    Some(Refusal::Conflict(cause))
+fn obstacle(caller: &Operator, view: &View, id: RegionId) -> Result<Option<Refusal>, Failure> {
+    match view.map.settings.obstacle(id, view.time) {
+        Some(_) if !caller.is_current(view) => Err(may_lack_orders()),
+        cause => Ok(cause.map(Refusal::Conflict)),
+    }
+}
+
+fn has_log_of_format_4(view: &View) -> bool {
+    let reports = view.coordinators().into_iter().filter_map(|node| view.report(node));
+    reports.map(|it| it.gauges.get(LOG_FORMAT).is_none_or(|format| *format <= 4.0)).min() == Some(true)
 }
 
 fn capacity(present: &Present, region: RegionId) -> Option<Capacity> {

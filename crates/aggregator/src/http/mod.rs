@@ -19,6 +19,7 @@ mod owners;
 mod params;
 mod peers;
 mod plausible;
+mod precedence;
 mod present;
 mod readings;
 mod roster;

@@ -43,9 +43,6 @@ pub fn routes() -> Routes {
 }
 
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
-    if order.lifts() {
-        caller.says_what_it_follows().await?;
-    }
     let id = caller.id_of(&Request::Order(order.clone()));
     let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await? };
     settle(caller, id, checked.map(|()| order)).await
@@ -57,10 +54,14 @@ pub async fn settle<const ROLE: usize>(
     id: u64,
     checked: Result<Order, Refusal>,
 ) -> Outcome {
+    let checked = match checked {
+        Ok(order) => caller.says_what_it_follows(&order).await?.map(|()| order),
+        refusal => refusal,
+    };
     let request = match checked {
         Ok(order) => Request::Order(order),
         // It may be a retry of an order that was in order then.
-        Err(refusal) if caller.key.is_some() => Request::Object(refusal),
+        Err(refusal) if caller.precedence.key.is_some() => Request::Object(refusal),
         Err(refusal) => return Err(refusal.into()),
     };
     match caller.ask_coordinators_as(id, request, PATIENCE).await?? {

@@ -1,8 +1,11 @@
 //! Gives an order so that it acts once, and undoes nothing that came after it.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use nordlicht_core::lock;
 use serde::de::DeserializeOwned;
 use ureq::Body;
 use ureq::http::{Method, Response};
@@ -19,9 +22,30 @@ const DATINGS: usize = 5;
 struct Late {
     /// Unless the order was overtaken.
     map_version: Option<u64>,
-    /// The earliest cluster time at which the order can have been given, in milliseconds.
-    given: u64,
+    given: Span,
     refusal: Error,
+}
+
+/// The cluster times at which an order can have been given, in milliseconds.
+type Span = RangeInclusive<u64>;
+
+/// For each path, the latest order's ticket and the date that was named for it.
+#[derive(Default)]
+pub(super) struct Dates(Mutex<HashMap<String, (Ticket, u64)>>);
+
+impl Dates {
+    /// The earliest of the span that follows the order before. A reply dates less finely than orders can be decided.
+    fn choose(&self, path: &str, ticket: &Ticket, span: &Span) -> u64 {
+        let mut dates = lock(&self.0);
+        let date = match dates.get(path) {
+            Some((later, _)) if later.decided > ticket.decided => return *span.start(),
+            Some((earlier, date)) => Some(date + u64::from(earlier.key != ticket.key)),
+            None => None,
+        };
+        let date = date.filter(|date| span.contains(date)).unwrap_or(*span.start());
+        dates.insert(path.to_owned(), (ticket.clone(), date));
+        date
+    }
 }
 
 /// What makes several calls one order: its idempotency key, and when it was decided. Make it when the order comes in,
@@ -42,6 +66,11 @@ impl Ticket {
     pub fn with_key(key: impl Into<String>) -> Self {
         Self { key: key.into(), decided: Instant::now() }
     }
+
+    /// For an order that was decided earlier, and has waited since.
+    pub fn at(decided: Instant) -> Self {
+        Self { decided, ..Self::now() }
+    }
 }
 
 impl Client {
@@ -56,9 +85,8 @@ impl Client {
     }
 
     /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
-    /// no copy of the request that is still on its way can undo a later order. A resume or an arming is refused if a
-    /// stop or a disarming has come since the ticket was made, however long either was held up. So is a stream's setpoint,
-    /// if one with a later ticket has come first.
+    /// no copy of the request that is still on its way can undo a later order. It is refused if another on its subject, or a stop
+    /// that it yields to, has come since the ticket was made, however long either was held up.
     pub fn post_as<T: DeserializeOwned + Send + 'static>(
         &self,
         ticket: &Ticket,
@@ -91,13 +119,15 @@ impl Client {
     ) -> Result<T, Error> {
         let (body, is_file) = (Arc::<[u8]>::from(body), media_type == "text/csv");
         let (began, patience) = (Instant::now(), if is_file { 4 * SLOW } else { SLOW / 2 });
-        // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
-        let mut seen = if is_file && after.is_none() { self.map_version()? } else { after.unwrap_or(0) };
-        let (mut given, mut datings) = (0, 0);
+        // A refusal tells the version and the time too, and needs no room among the readers. But a file should go only once.
+        let (version, span) = if is_file { self.present(ticket.decided)? } else { (0, 0..=0) };
+        let (mut seen, mut given, mut datings) = (after.unwrap_or(version), *span.start(), 0);
+        let choose = |span: &Span| self.dates.choose(path, ticket, span);
         while began.elapsed() < patience {
             let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
             let Ticket { key, decided } = ticket.clone();
             let send = move |client: &Self, url: &str| {
+                let asked = Instant::now();
                 let response = client.bearer.authorise((Method::POST, &path), patience, |bearer| {
                     let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
                     let request = request
@@ -108,7 +138,7 @@ impl Client {
                     request.config().timeout_global(Some(patience)).build().send(&body[..])
                 });
                 match response {
-                    Ok(response) if response.status() == 412 => Ok(Err(Late::of(response, decided))),
+                    Ok(response) if response.status() == 412 => Ok(Err(Late::of(response, decided, asked))),
                     response => decode(checked(response)?).map(Ok),
                 }
             };
@@ -120,16 +150,18 @@ impl Client {
             if datings > DATINGS || after.is_some() && late.map_version.is_some() {
                 return Err(late.refusal);
             }
-            (seen, given) = (late.map_version.unwrap_or(seen), given.max(late.given));
+            (seen, given) = (late.map_version.unwrap_or(seen), given.max(choose(&late.given)));
         }
         Err(unavailable("other orders on the same subject kept coming first"))
     }
 
-    /// Even an aggregator that has no room for the request tells it.
-    fn map_version(&self) -> Result<u64, Error> {
-        let call = |client: &Self, url: &str| {
+    /// The map's version, and the date of an order. Even an aggregator that has no room for the request tells them.
+    fn present(&self, decided: Instant) -> Result<(u64, Span), Error> {
+        let call = move |client: &Self, url: &str| {
+            let asked = Instant::now();
             let response = client.fetch(url, "/v1/token", SLOW).map_err(unavailable)?;
-            number(&response, MAP_VERSION).ok_or_else(|| super::refusal(response))
+            let given = span(&response, decided, asked);
+            Ok((number(&response, MAP_VERSION).ok_or_else(|| super::refusal(response))?, given))
         };
         self.ask(Self::pulse, |_| false, call)
     }
@@ -147,14 +179,38 @@ impl Client {
 }
 
 impl Late {
-    /// The reply's time was read before now, so going back from it errs on the early side.
-    fn of(response: Response<Body>, decided: Instant) -> Self {
-        let given =
-            number(&response, CLUSTER_TIME).unwrap_or(0).saturating_sub(decided.elapsed().as_millis() as u64);
+    fn of(response: Response<Body>, decided: Instant, asked: Instant) -> Self {
+        let given = span(&response, decided, asked);
         Self { map_version: number(&response, "etag"), given, refusal: super::refusal(response) }
     }
 }
 
+/// The reply's time was read between `asked` and now, and rounded down.
+fn span(response: &Response<Body>, decided: Instant, asked: Instant) -> Span {
+    let time = number(response, CLUSTER_TIME).unwrap_or(0);
+    let back_from = |read: Instant| time.saturating_sub((read - decided).as_millis() as u64);
+    back_from(Instant::now())..=back_from(asked) + 2
+}
+
 fn number(response: &Response<Body>, header: &str) -> Option<u64> {
     response.headers().get(header)?.to_str().ok()?.trim_matches('"').parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn orders_that_were_decided_within_a_millisecond_get_rising_dates_but_none_outside_its_span() {
+        let (dates, start) = (Dates::default(), Instant::now());
+        let [before, first, second, third] =
+            [0, 1, 2, 3].map(|us| Ticket::at(start + Duration::from_micros(us)));
+        assert_eq!(dates.choose("a", &first, &(100..=103)), 100);
+        assert_eq!(dates.choose("a", &second, &(98..=103)), 101);
+        assert_eq!(dates.choose("a", &second, &(99..=103)), 101);
+        assert_eq!(dates.choose("a", &before, &(99..=103)), 99);
+        assert_eq!(dates.choose("a", &third, &(50..=53)), 50);
+    }
 }

@@ -7,6 +7,10 @@ use super::{COMPLAIN_EVERY, Coordinator};
 use crate::state::{Cluster, Command, Format};
 
 impl<B: Background> Coordinator<B> {
+    pub fn format(&self) -> Format {
+        self.state.format
+    }
+
     /// That of a founding or a restore. It goes by those that take part, since the others may be gone for good.
     pub(super) fn first_format(&self, now: Mono) -> Format {
         self.peers.least_format(now).filter(|_| self.hears_majority(now)).unwrap_or(Format::SHARED)

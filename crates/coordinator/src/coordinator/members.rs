@@ -95,6 +95,8 @@ impl<B: Background> Coordinator<B> {
             (MemberMessage::Peer(bytes), _) => match PeerMessage::decode(&bytes) {
                 Some(PeerMessage::Gossip(gossip)) => self.on_gossip(now, from, gossip, out),
                 Some(PeerMessage::Knows { boot, format }) => self.peers.hear_format(from.index, boot, format),
+                Some(PeerMessage::UnsavedStop(stop)) => self.on_unsaved_stop(now, from, stop, out),
+                Some(PeerMessage::StopSettled(stop)) => self.unsaved_stop.on_settled(stop),
                 Some(PeerMessage::Propose(command)) if self.leader == Some(self.me.index) => {
                     self.proposals.push(command)
                 }

@@ -14,6 +14,7 @@ mod requests;
 mod shown;
 mod succession;
 pub mod time;
+mod unsaved_stop;
 
 use std::collections::HashMap;
 use std::mem::{Discriminant, discriminant};
@@ -40,6 +41,7 @@ pub use self::shown::Seen;
 use self::shown::Shown;
 use self::succession::Succession;
 use self::time::{TimeMark, Timekeeper};
+use self::unsaved_stop::UnsavedStop;
 use crate::catalogue::Thresholds;
 use crate::placement::watch::{Liveness, Opinion};
 use crate::proposals::ProposalGate;
@@ -123,6 +125,7 @@ pub struct Coordinator<B = Worker> {
     node_changes: NodeChanges,
     peers: Peers,
     requests: Requests,
+    unsaved_stop: UnsavedStop,
     succession: Succession,
     /// One for each kind of command that it [insists](Self::insist) on.
     gates: HashMap<Discriminant<Command>, ProposalGate>,
@@ -182,6 +185,7 @@ impl<B: Background> Coordinator<B> {
             background,
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
+            unsaved_stop: UnsavedStop::default(),
             succession: Succession::default(),
             gates: HashMap::new(),
             enrolment_gate: ProposalGate::default(),
@@ -208,6 +212,7 @@ impl<B: Background> Coordinator<B> {
         self.shown.on_state(&state);
         self.node_changes.on_state(&state);
         self.requests.on_state(&self.state);
+        self.unsaved_stop.on_state(&state);
         self.answer_requests(now, out);
         self.run(now, Job::KeepMap(state.clone()), out);
         if let Some((old, new)) =
@@ -253,6 +258,7 @@ impl<B: Background> Coordinator<B> {
                 self.on_replaced(restored)
             }
             _ if self.is_replaced() => {}
+            Message::Lease(_) if self.unsaved_stop.withholds_leases() => {}
             Message::Lease(LeaseMessage::Request(request)) => self.on_lease_request(now, from, &request, out),
             Message::Member(message) => self.on_member(now, from, message, out),
             Message::Sealed(SealedMessage::ArchiveHad(version)) if from.role == Role::Aggregator => {
@@ -274,6 +280,8 @@ impl<B: Background> Coordinator<B> {
                     token_time: self.timekeeper.likely_time(now).unwrap_or(time),
                     has_leader: self.leader.is_some(),
                     is_current,
+                    is_tentative: self.tentative.is_some(),
+                    unsaved_stop: &mut self.unsaved_stop,
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
                     parting_relays,
                     absences: &self.absences,
@@ -303,6 +311,7 @@ impl<B: Background> Coordinator<B> {
             return self.join(now, time, caught_up, out);
         };
         self.keep_history(now, time, out);
+        self.press_stop(now, time, cluster, out);
         if voters.majority(|voter| self.peers.recent(now, voter).map(|gossip| gossip.caught_up)) == Some(true)
         {
             self.timekeeper.in_majority = time;

@@ -9,6 +9,7 @@ use nordlicht_wire::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::time::Guess;
+use super::unsaved_stop::Stop;
 use crate::placement::watch::Opinion;
 use crate::state::{Command, Format};
 
@@ -22,6 +23,10 @@ pub enum PeerMessage {
     Propose(Command),
     /// Before each gossip, until the log has this format. Releases that know only [`Format::SHARED`] send none.
     Knows { boot: u64, format: Format },
+    /// To all the others, while the log doesn't take it.
+    UnsavedStop(Stop),
+    /// The answer of one whose state has that stop, or a resume since.
+    StopSettled(Stop),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

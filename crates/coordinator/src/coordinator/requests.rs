@@ -12,6 +12,7 @@ use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
 use super::removals::Absences;
+use super::unsaved_stop::{Stop, UnsavedStop};
 use crate::state::{Command, State, check_archived, check_machines, check_strays};
 
 /// More are refused as unavailable, except for as many emergency stops again.
@@ -27,6 +28,8 @@ pub struct Context<'a> {
     pub has_leader: bool,
     /// No majority of coordinators has a newer map.
     pub is_current: bool,
+    pub is_tentative: bool,
+    pub unsaved_stop: &'a mut UnsavedStop,
     pub lease_holders: Vec<NodeId>,
     /// Running relays that lost a feeder too lately for all of its devices to know.
     pub parting_relays: Vec<NodeId>,
@@ -42,7 +45,8 @@ pub struct Requests {
 #[derive(Debug)]
 struct Waiting {
     since: Mono,
-    order: Option<(Order, Precondition)>,
+    /// With its sender's name.
+    order: Option<(Order, String, Precondition)>,
     /// The version at which an enrolment had last been put off when it came.
     put_off: Option<u64>,
     /// The reply, and what must hold before it is given.
@@ -73,13 +77,19 @@ impl Waiting {
                 Some((Spread { settings: 0, map: state.map_version() }, done.clone()))
             }
             (Some(outcome), _) => Some((Spread::default(), outcome.clone())),
-            (None, Some((order, precondition))) => {
-                let why = state.voids(order, precondition).or(put_off.map(|it| it.refusal.clone()));
+            (None, Some((order, who, precondition))) => {
+                let why = unlogged_refusal(state, order, who, precondition)
+                    .or(put_off.map(|it| it.refusal.clone()));
                 why.map(|why| (Spread::default(), Err(why)))
             }
             (None, None) => None,
         };
     }
+}
+
+/// Why the order is void, unless the log must remember that first.
+fn unlogged_refusal(state: &State, order: &Order, who: &str, precondition: &Precondition) -> Option<Refusal> {
+    state.voids(order, who, precondition).filter(|refusal| !State::remembers(refusal, precondition))
 }
 
 enum Step {
@@ -108,17 +118,18 @@ impl Requests {
             return None;
         }
         self.waiting.retain(|_, waiting| now.since(waiting.since) < WAIT);
-        let order =
-            if let Request::Order(order) = &request { Some((order.clone(), precondition)) } else { None };
+        let order = if let Request::Order(order) = &request { Some(order.clone()) } else { None };
         let state = context.as_ref().map(|context| context.state);
-        let step = context
-            .ok_or(Refusal::Unavailable)
-            .and_then(|context| self.judge(now, id, &token, request, precondition, context));
+        let step = context.ok_or(Refusal::Unavailable).and_then(|context| {
+            let token = self.authorise(id, &token, &request, &context)?;
+            Ok((token.name.clone(), self.judge(now, id, token, request, precondition, context)?))
+        });
         let reply = match step {
-            Ok(Step::Answer(reply)) => Ok(reply),
+            Ok((_, Step::Answer(reply))) => Ok(reply),
             Err(refusal) => Err(refusal),
-            Ok(step) => {
+            Ok((who, step)) => {
                 let put_off = state.and_then(State::put_off_version);
+                let order = order.map(|order| (order, who, precondition));
                 let mut waiting = Waiting { since: now, order, put_off, fate: None };
                 state.inspect(|state| waiting.follow(id, state));
                 self.waiting.insert((id, from), waiting);
@@ -145,16 +156,14 @@ impl Requests {
         });
     }
 
-    fn judge(
+    fn authorise(
         &self,
-        now: Mono,
         id: u64,
         token: &str,
-        request: Request,
-        precondition: Precondition,
-        context: Context,
-    ) -> Result<Step, Refusal> {
-        let Context { state, time: at, .. } = context;
+        request: &Request,
+        context: &Context,
+    ) -> Result<Token, Refusal> {
+        let state = context.state;
         let cluster = state.cluster.as_ref().ok_or(Refusal::Unavailable)?;
         let settings = &cluster.map.settings;
         // A token that revokes itself still hears the answer to that.
@@ -163,13 +172,33 @@ impl Requests {
             .and_then(|token| token.valid_at(context.token_time).map(|()| token))
             .map_err(|error| Refusal::Unauthenticated(error.to_string()))?;
         token.require(request.needs()).map_err(|error| Refusal::Forbidden(error.to_string()))?;
-        if let Request::Order(order) = &request {
+        if let Request::Order(order) = request {
             let mut regions = order.regions(&cluster.roster).into_iter();
             regions
                 .try_for_each(|it| token.require_region(it))
                 .map_err(|it| Refusal::Forbidden(it.to_string()))?;
         }
+        Ok(token)
+    }
+
+    fn judge(
+        &self,
+        now: Mono,
+        id: u64,
+        token: Token,
+        request: Request,
+        precondition: Precondition,
+        context: Context,
+    ) -> Result<Step, Refusal> {
+        let Context { state, time: at, .. } = context;
+        let cluster = state.cluster.as_ref().ok_or(Refusal::Unavailable)?;
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
+        if is_stop {
+            let stop = Stop { id, token: token.id, who: token.name.clone(), seen: precondition.seen };
+            context.unsaved_stop.keep(now, stop, state);
+        }
+        // The time has stepped, and the dates of the state have yet to follow.
+        let is_redating = state.history.tentative_since.is_some() && !context.is_tentative;
         match request {
             Request::Audit { .. }
                 if !context.is_current
@@ -188,7 +217,14 @@ impl Requests {
             }
             _ if self.waiting.len() >= MAX_WAITING * if is_stop { 2 } else { 1 } => Err(Refusal::Unavailable),
             _ if state.outcome(id).is_some() => Ok(Step::Wait),
-            Request::Order(order) if state.voids(&order, &precondition).is_some() => Ok(Step::Wait),
+            Request::Order(order) if is_redating && precondition.given.is_some() && !order.halts() => {
+                Err(Refusal::Unavailable)
+            }
+            Request::Order(order)
+                if unlogged_refusal(state, &order, &token.name, &precondition).is_some() =>
+            {
+                Ok(Step::Wait)
+            }
             _ if !context.has_leader || at > precondition.until => Err(Refusal::Unavailable),
             Request::Object(refusal) => Ok(Step::Propose(Command::Refuse { id, refusal })),
             Request::Stage { rows, .. } if rows.len() > MAX_ROWS_PER_PART => {

@@ -6,6 +6,7 @@
 //! What needs the whole state belongs in [`upgrade`].
 
 pub mod holders;
+pub mod precedence;
 pub mod upgrade;
 mod v1;
 mod v2;

@@ -21,6 +21,7 @@ pub fn upgrade(state: &mut State, version: u64, format: Format) {
         to_format_4(state);
     }
     if from < Format::V5 && format >= Format::V5 {
+        state.date_earlier_orders();
         to_format_5(state, version);
     }
 }

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::dates::Dates;
 
 /// A format of the log, and with it the rules by which its entries are applied.
 ///
@@ -33,7 +34,9 @@ impl Format {
 /// What the state has gained since format 4. It is stored by name, so a snapshot that lacks a field gives its default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Additions {}
+pub struct Additions {
+    pub(super) dates: Dates,
+}
 
 impl State {
     /// As a snapshot has it. Replicas compare these bytes, so in format 4 they are those of release 0.5.0.

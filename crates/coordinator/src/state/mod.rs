@@ -1,5 +1,6 @@
 //! What the coordinators agree on through Raft, and the commands that change it.
 
+mod dates;
 mod enrolment;
 mod epochs;
 mod format;
@@ -38,7 +39,7 @@ use crate::placement;
 
 /// How many requests are remembered, so that a retry takes no second effect.
 const OUTCOMES_KEPT: usize = 4096;
-const STREAM_OUTCOMES_KEPT: usize = 1024;
+const V4_STREAM_OUTCOMES_KEPT: usize = 1024;
 const AUDIT_KEPT: usize = 100_000;
 
 type Outcome = Result<Reply, Refusal>;
@@ -294,10 +295,10 @@ impl State {
                 if let Some(restored_to) = restored_to.filter(|_| restored_to != entered) {
                     restore::stop(self, index, at, restored_to);
                 }
-                beginning.iter().for_each(|beginning| history::begin(self, position, beginning));
+                beginning.iter().for_each(|beginning| self.begin(position, beginning));
             }
             Command::Upgrade(format) => upgrade::upgrade(self, index, format),
-            Command::Begin(ref beginning) => history::begin(self, position, beginning),
+            Command::Begin(ref beginning) => self.begin(position, beginning),
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
@@ -362,6 +363,7 @@ impl State {
         }
         if let Some((_, complete_until)) = founding.archived {
             restore::stop(self, version, at, complete_until);
+            self.note_restore_since(0);
         }
     }
 
@@ -372,19 +374,24 @@ impl State {
         Signed { id, token, who, mut order, precondition }: Signed,
         always_keeps_sites: bool,
     ) {
-        // It is not remembered, since its sender may try again.
-        if self.voids(&order, &precondition).is_some() {
+        if let Some(refusal) = self.voids(&order, &who, &precondition) {
+            if Self::remembers(&refusal, &precondition) && self.format >= Format::V5 {
+                self.remember(id, Err(refusal));
+            }
             return;
         }
-        let outcome = orders::obey(
-            self,
-            index,
-            self.history.step.correct(at),
-            token,
-            &order,
-            precondition,
-            always_keeps_sites,
-        );
+        let true_time = self.history.step.correct(at);
+        let obstacle = orders::obstacle(self, &order, true_time);
+        match (&obstacle, &mut order) {
+            // It still ends the one before it.
+            (Some(_), Order::Stream { power_w, .. }) => *power_w = 0,
+            (Some(obstacle), _) => return self.remember(id, Err(obstacle.clone())),
+            (None, _) => {}
+        }
+        let outcome = orders::obey(self, index, true_time, token, &order, precondition, always_keeps_sites);
+        if outcome.is_ok() {
+            self.note_date(&order, &who, &precondition, true_time);
+        }
         let is_streamed = order.is_streamed();
         if let Ok((_, note)) = &outcome
             && !self.continues_stream(&order, &who, at)
@@ -396,9 +403,10 @@ impl State {
             let note = note.trim_matches([';', ' ']).to_owned();
             self.enter(AuditEntry { number: 0, at, token, who, order, version: index, note });
         }
-        let outcome = outcome.map(|(reply, _)| reply);
+        let outcome = outcome.and_then(|(reply, _)| obstacle.map_or(Ok(reply), Err));
+        let streams_kept = if self.format >= Format::V5 { OUTCOMES_KEPT } else { V4_STREAM_OUTCOMES_KEPT };
         match is_streamed {
-            true => push_bounded(&mut self.stream_outcomes, (id, Arc::new(outcome)), STREAM_OUTCOMES_KEPT),
+            true => push_bounded(&mut self.stream_outcomes, (id, Arc::new(outcome)), streams_kept),
             false => self.remember(id, outcome),
         }
     }

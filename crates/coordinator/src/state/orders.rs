@@ -1,5 +1,6 @@
 //! Operators' orders, checked against the state and carried out whole or not at all.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Precondition, Refusal, Reply};
@@ -14,6 +15,18 @@ use super::{Cluster, Format, State, enrolment, redundancy, stops};
 
 const MAX_NODES: usize = 4096;
 const MAX_REVOKED_TOKENS: usize = 10_000;
+
+/// Why a region can't take this order of power now, if so. Up to format 4, only the aggregators asked that.
+pub fn obstacle(state: &State, order: &Order, at: ClusterTime) -> Option<Refusal> {
+    let settings = &state.cluster.as_ref().filter(|_| state.format >= Format::V5)?.map.settings;
+    Some(Refusal::Conflict(match *order {
+        Order::Dispatch { region, .. } | Order::Test { region, .. } => settings.obstacle(region, at)?,
+        Order::Stream { region, power_w, .. } if power_w != 0 => {
+            format!("{}. The setpoint before this one has ended", settings.obstacle(region, at)?)
+        }
+        _ => return None,
+    }))
+}
 
 /// Returns the reply, and a note for the audit log.
 pub fn obey(
@@ -70,6 +83,11 @@ pub fn obey(
             change_settings(map, at, order, precondition.given)?;
             if let Order::Schedule { bookings } = order {
                 done.1 = format!("{} in all", bookings.len());
+                if state.format >= Format::V5 {
+                    done.1.extend(
+                        end_tests(&mut map.settings, at).map(|it| format!("; ends the test of region {it}")),
+                    );
+                }
             }
             if let Some(before) = state.cluster.as_ref().filter(|_| state.format >= Format::V4) {
                 stops::stamp(&before.map.settings, &mut map.settings, order, at, precondition.held);
@@ -153,11 +171,7 @@ fn change_settings(
             trial.check().map_err(Refusal::Invalid)?;
             require((1..1 << 40).contains(&capacity_w), || "a test's capacity must be over 0".into())?;
             let until = ClusterTime(at.0 + u64::from(trial.length_s()) * 1_000_000);
-            if settings
-                .schedules
-                .from(region, at)
-                .any(|(it, sold)| it.start_ms() < until.ms() && sold.products().next().is_some())
-            {
+            if has_sold(settings, region, at..until) {
                 return Err(Refusal::Conflict(format!(
                     "region {region} has committed its reserve during the test"
                 )));
@@ -229,6 +243,21 @@ fn change_settings(
         Order::Enrol { .. } | Order::AddNode { .. } | Order::DrainNode { .. } | Order::RemoveNode { .. } => {}
     }
     Ok(())
+}
+
+fn has_sold(settings: &Settings, region: RegionId, during: Range<ClusterTime>) -> bool {
+    let mut quarters = settings.schedules.from(region, during.start);
+    quarters.any(|(it, sold)| it.start_ms() < during.end.ms() && sold.products().next().is_some())
+}
+
+/// Ends those that would run into a sale, and returns their regions.
+fn end_tests(settings: &mut Settings, at: ClusterTime) -> impl Iterator<Item = RegionId> {
+    (0..settings.regions.len() as RegionId).filter(move |&id| {
+        let test =
+            settings.regions[usize::from(id)].dispatch.filter(|it| it.trial.is_some() && at < it.until);
+        let ends = test.is_some_and(|test| has_sold(settings, id, at..test.until));
+        settings.regions[usize::from(id)].dispatch.take_if(|_| ends).is_some()
+    })
 }
 
 fn regions(

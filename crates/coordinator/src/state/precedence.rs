@@ -1,39 +1,109 @@
-//! What the audit log shows to have come when: orders that are too late, and the removal of controllers.
+//! What has come when: orders that are too late, and the removal of controllers.
 
-use nordlicht_core::message::admin::{AuditEntry, Order, Precondition, Refusal};
+use nordlicht_core::message::admin::{AuditEntry, Date, Order, Precondition, Refusal};
 use nordlicht_core::{ClusterTime, Role};
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
-use super::State;
+use super::dates::Given;
+use super::{Beginning, Format, State, history};
+use crate::legacy;
 
 /// No lease outlasts its holder's removal by as long.
 const LAST_LEASE_WINDOWS: u64 = 5;
 
 impl State {
-    /// Why `order` must no longer be carried out, if so.
-    pub fn voids(&self, order: &Order, precondition: &Precondition) -> Option<Refusal> {
+    /// Why `order` must no longer be carried out, if so. `who` is its sender.
+    pub fn voids(&self, order: &Order, who: &str, precondition: &Precondition) -> Option<Refusal> {
         if self.supersedes(order, precondition.seen) {
-            return Some(Refusal::Superseded { map_version: self.map_version() });
-        } else if self.outdates(order, precondition) {
-            return Some(Refusal::Outdated);
+            Some(Refusal::Superseded { map_version: self.map_version() })
+        } else if self.format < Format::V5 {
+            legacy::precedence::refuse_by_date(self, order, precondition)
+        } else {
+            self.additions.dates.refuse(Given { order, regions: self.regions(), who, precondition })
         }
-        precondition.given.filter(|given| self.overtakes(order, *given)).map(|_| Refusal::Overtaken)
     }
 
-    /// Whether an order that `order` overlaps may have been carried out after map version `seen`.
+    /// Whether that is the request's outcome. A retry would arrive later, and so pass. Any other retry is void too, unless
+    /// its sender has learned the version or the time, and names them anew.
+    pub fn remembers(refusal: &Refusal, precondition: &Precondition) -> bool {
+        matches!(precondition.date(), Some(Date::Arrival(_)))
+            && !matches!(refusal, Refusal::Superseded { .. })
+    }
+
+    /// Whether an order that supersedes `order` may have been carried out after map version `seen`.
     pub(super) fn supersedes(&self, order: &Order, seen: u64) -> bool {
         let mut since = self.audit.iter().rev().take_while(|entry| entry.version > seen);
+        let is_undone = seen < self.additions.dates.restored() || self.history.has_skipped(seen);
         self.oldest_of_many().is_some_and(|oldest| oldest.version > seen)
-            || since.any(|entry| entry.order.overlaps(order))
             || self.has_streamed_since(order, seen)
+            || match self.format >= Format::V5 {
+                true => {
+                    is_undone && !order.halts() || since.any(|entry| order.is_superseded_by(&entry.order))
+                }
+                false => since.any(|entry| entry.order.overlaps(order)),
+            }
     }
 
-    /// Whether an order that `order` yields to may have been given since `given`.
-    fn overtakes(&self, order: &Order, given: ClusterTime) -> bool {
-        // Entries are dated by the coordinator that proposed them, so their times are not quite in order.
-        order.lifts()
-            && (self.oldest_of_many().is_some_and(|oldest| oldest.at >= given)
-                || self.audit.iter().any(|entry| entry.at >= given && order.yields_to(&entry.order)))
+    /// The order has been carried out.
+    pub(super) fn note_date(
+        &mut self,
+        order: &Order,
+        who: &str,
+        precondition: &Precondition,
+        at: ClusterTime,
+    ) {
+        if self.format >= Format::V5 {
+            // It may have arrived just before a tentative time ended.
+            let given = match precondition.date() {
+                Some(Date::Arrival(time)) => Some(Date::Arrival(self.history.step.correct(time)).packed()),
+                _ => precondition.given,
+            };
+            let (precondition, version) = (&Precondition { given, ..*precondition }, self.map_version());
+            let given = Given { order, regions: self.regions(), who, precondition };
+            self.additions.dates.note(given, version, at);
+        }
+    }
+
+    /// Takes up those of format 4.
+    pub(crate) fn date_earlier_orders(&mut self) {
+        let (regions, precondition) = (self.regions(), &Precondition::default());
+        let all = (0..).zip(self.cluster.iter().flat_map(|it| &it.map.settings.regions));
+        let streams = all.filter_map(|(region, settings)| {
+            let setpoint = settings.dispatch?;
+            Some((Order::ClearDispatch { region: Some(region) }, setpoint.streamed?, setpoint.from))
+        });
+        if let Some(&AuditEntry { version, at, .. }) = self.oldest_of_many() {
+            self.additions.dates.note_restore(version, at);
+        }
+        for (order, version, at) in
+            self.audit.iter().map(|it| (it.order.clone(), it.version, it.at)).chain(streams)
+        {
+            self.additions.dates.note(Given { order: &order, regions, who: "", precondition }, version, at);
+        }
+    }
+
+    /// Begins a history, and keeps the orders' dates in step with it.
+    pub(super) fn begin(&mut self, position: u64, beginning: &Beginning) {
+        let (tentative_since, version) = (self.history.tentative_since, self.map_version());
+        history::begin(self, position, beginning);
+        if let Some(since) = tentative_since.filter(|_| self.history.tentative_since.is_none()) {
+            // Unless a coordinator has seen the time step, only the wall clocks could tell how far it was behind.
+            let true_time =
+                |at| beginning.step.map_or(beginning.at, |step| step.correct(at).min(beginning.at));
+            self.additions.dates.redate(since, true_time);
+        }
+        self.note_restore_since(version);
+    }
+
+    /// The only order that a beginning or a founding enters is a restore's stop.
+    pub(super) fn note_restore_since(&mut self, version: u64) {
+        if let Some(stop) = self.audit.back().filter(|it| it.version > version && self.format >= Format::V5) {
+            self.additions.dates.note_restore(stop.version, stop.at);
+        }
+    }
+
+    fn regions(&self) -> RegionId {
+        self.cluster.as_ref().map_or(0, |cluster| cluster.map.settings.regions.len() as RegionId)
     }
 
     /// The window from which the map has every controller that may have signed, as far back as logs are recalled.
@@ -51,7 +121,7 @@ impl State {
     }
 
     /// The oldest entry of the audit log, if earlier ones have been forgotten.
-    fn oldest_of_many(&self) -> Option<&AuditEntry> {
+    pub(crate) fn oldest_of_many(&self) -> Option<&AuditEntry> {
         self.audit.front().map(|oldest| &**oldest).filter(|oldest| oldest.number > 1)
     }
 }

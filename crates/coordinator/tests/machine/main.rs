@@ -7,6 +7,7 @@ mod full_disks;
 mod history;
 mod logs;
 mod missing;
+mod order_model;
 mod owners;
 mod pairs;
 mod partners;

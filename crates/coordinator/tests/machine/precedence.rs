@@ -6,14 +6,19 @@ use nordlicht_coordinator::state::{Beginning, Command, Restore, State};
 use nordlicht_core::message::admin::{
     AdminMessage, FORCED_TWIN, Order, Precondition, Refusal, Reply, Request,
 };
+use nordlicht_core::message::lease::{self, Ask, LeaseMessage};
 use nordlicht_core::token::{Token, TokenRole, dated_id};
-use nordlicht_core::{ClusterTime, Message, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, Outbox, Role};
 use nordlicht_wire::SigningKey;
 
 use crate::world::{WALL_US, World, founding, info};
 
 const STOP: Order = Order::EmergencyStop { stop: true };
 const RESUME: Order = Order::EmergencyStop { stop: false };
+
+fn stream(power_w: i64) -> Order {
+    Order::Stream { region: 0, power_w, hold_s: 60 }
+}
 
 fn founded() -> State {
     let mut world = World::start(founding(3, 2, 4, 2));
@@ -42,6 +47,8 @@ fn only_what_would_lift_a_later_halt_is_void() {
         (arm(Some(0), true), arm(Some(0), false), false),
         (Order::ClearManual { region: None }, arm(Some(0), true), false),
         (arm(None, false), RESUME, false),
+        (STOP, stream(0), true),
+        (arm(None, false), stream(0), true),
     ] {
         let mut state = founded();
         assert!(give(&mut state, 1, first.clone(), 19, 20));
@@ -197,4 +204,94 @@ fn a_gateway_that_was_added_by_mistake_on_another_machine_can_go_again() {
         world.run(1000);
     }
     assert!(matches!(world.replies[..], [Ok(_), Ok(_), Ok(_)]), "{:?}", world.replies);
+}
+
+#[test]
+fn a_setpoint_is_judged_once_and_by_the_settings_of_the_log() {
+    let power_w =
+        |state: &State| state.cluster.as_ref().unwrap().map.settings.regions[0].dispatch.unwrap().power_w;
+    let mut state = founded();
+    assert!(give(&mut state, 1, stream(29), 10, 10) && give(&mut state, 2, STOP, 20, 20));
+    assert!(give(&mut state, 1, stream(29), 10, 30) && power_w(&state) == 29, "a retry changes nothing");
+    assert!(!give(&mut state, 3, stream(30), 40, 40) && power_w(&state) == 0);
+    assert!(give(&mut state, 4, RESUME, 50, 50));
+    assert!(!give(&mut state, 3, stream(30), 40, 60) && power_w(&state) == 0);
+    assert!(matches!(state.outcome(3), Some(Err(Refusal::Conflict(_)))));
+}
+
+#[test]
+fn a_version_refuses_what_would_end_or_release_an_order_that_its_sender_has_not_seen() {
+    let manual = Order::Manual { region: Some(0), activation: 1000, for_s: 60 };
+    let (end, arm) = (Order::ClearManual { region: Some(0) }, Order::Arm { region: Some(0), armed: true });
+    let limit = Order::DefaultLimit { w_per_device: 9000 };
+    for (unseen, late, is_void) in [
+        (&manual, &RESUME, true),
+        (&manual, &arm, true),
+        (&manual, &end, true),
+        (&stream(5), &Order::ClearDispatch { region: Some(0) }, true),
+        (&STOP, &stream(0), true),
+        (&stream(5), &RESUME, false),
+        (&stream(5), &arm, false),
+        (&stream(5), &end, false),
+        (&limit, &end, false),
+        (&manual, &Order::Arm { region: None, armed: false }, false),
+    ] {
+        let mut state = founded();
+        give(&mut state, 1, STOP, 10, 10);
+        let seen = Precondition { seen: state.map_version(), ..Precondition::default() };
+        give(&mut state, 2, unseen.clone(), 20, 20);
+        assert_eq!(state.voids(late, "", &seen).is_some(), is_void, "{late:?} after {unseen:?}");
+    }
+}
+
+/// Whether each coordinator answers a controller.
+fn grantors(world: &mut World) -> [bool; 3] {
+    [0, 1, 2].map(|index| {
+        let (now, mut out) = (Mono(world.now), Outbox::default());
+        let request =
+            lease::Request { boot: 1, sent: now, asks: vec![(0, Ask::Watch)], ..Default::default() };
+        let message = Message::Lease(LeaseMessage::Request(request));
+        world.coordinators.get_mut(&index).unwrap().on_message(
+            now,
+            Role::Controller.node(0),
+            message,
+            &mut out,
+        );
+        !out.0.is_empty()
+    })
+}
+
+fn with_a_controller() -> World {
+    let mut founding = founding(2, 2, 4, 1);
+    Arc::make_mut(&mut founding).nodes.insert(Role::Controller.node(0), info(99, 0));
+    World::start(founding)
+}
+
+#[test]
+fn a_stop_that_the_log_does_not_take_ends_all_leases_until_it_does() {
+    let mut world = with_a_controller();
+    world.elect(None);
+    world.run(2000);
+    assert_eq!(grantors(&mut world), [true; 3]);
+    request(&mut world, STOP);
+    for ms in [2500, 60_000] {
+        world.run(ms);
+        assert_eq!(grantors(&mut world), [false; 3]);
+    }
+    world.elect(Some(1));
+    world.run(500);
+    assert_eq!((world.map().settings.emergency_stop, world.state.audit.len()), (true, 1));
+    assert_eq!(grantors(&mut world), [true; 3]);
+}
+
+#[test]
+fn a_coordinator_that_lags_grants_leases_though_it_never_sees_the_stop_saved() {
+    let mut world = with_a_controller();
+    world.elect(Some(1));
+    world.run(100);
+    world.lagging = [0].into();
+    request(&mut world, STOP);
+    world.run(2000);
+    assert!(world.map().settings.emergency_stop);
+    assert_eq!(grantors(&mut world), [true; 3]);
 }

@@ -4,7 +4,7 @@ use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AUDITED_BOOKINGS, Order, Precondition, Refusal};
 use nordlicht_core::message::power::Headroom;
-use nordlicht_core::products::{Booking, Product, Quarter};
+use nordlicht_core::products::{Booking, Product, Quarter, Trial};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterTime, Role};
 
@@ -61,7 +61,7 @@ fn a_setpoint_that_was_held_up_replaces_no_later_one_and_a_stream_holds_up_no_ot
     give(&mut state, "scada", 4, stream(0, 2));
     let disarm = Order::Arm { region: Some(0), armed: false };
     let late = [stream(0, 3), Order::ClearDispatch { region: None }, stream(1, 3), disarm];
-    assert_eq!(late.map(|order| state.voids(&order, &seen).is_some()), [true, true, false, false]);
+    assert_eq!(late.map(|order| state.voids(&order, "scada", &seen).is_some()), [true, true, false, false]);
 }
 
 #[test]
@@ -72,14 +72,18 @@ fn a_setpoint_that_is_tried_again_with_the_newest_version_replaces_none_that_was
         let (index, at) = (state.map_version() + 1, ClusterTime(20_000_000));
         state.apply(index, &Command::of_order(index, at, (1, "scada".into()), stream(0, 1), dated(given_ms)));
     };
-    let is_late =
-        |state: &State, region, ms| state.voids(&stream(region, 2), &dated(ms)) == Some(Refusal::Outdated);
+    let is_late = |state: &State, region, ms| {
+        state.voids(&stream(region, 2), "scada", &dated(ms)) == Some(Refusal::Outdated)
+    };
     // It was slow itself, and still holds up none that was decided after it.
     take(&mut state, 14_000);
-    assert_eq!([10_000, 13_990, 18_000].map(|ms| is_late(&state, 0, ms)), [true, false, false]);
+    assert_eq!(
+        [10_000, 13_990, 14_000, 14_001, 18_000].map(|ms| is_late(&state, 0, ms)),
+        [true, true, true, false, false]
+    );
     assert!(!is_late(&state, 1, 10_000));
     let after_a_step_back = Precondition { until: ClusterTime(6_000_000), ..dated(1000) };
-    assert_eq!(state.voids(&stream(0, 2), &after_a_step_back), None);
+    assert_eq!(state.voids(&stream(0, 2), "scada", &after_a_step_back), None);
     take(&mut state, 99_000);
     assert!(!is_late(&state, 0, 21_000), "a sender's clock that is ahead holds up nobody");
     give(&mut state, "anna", 30, Order::ClearDispatch { region: None });
@@ -172,7 +176,7 @@ fn a_setpoint_from_before_a_rebuild_holds_up_no_new_one() {
     });
     let state = World::start(rebuilt).state.clone();
     let seen = Precondition { seen: state.map_version(), ..Precondition::default() };
-    assert_eq!(state.voids(&stream(0, 2), &seen), None);
+    assert_eq!(state.voids(&stream(0, 2), "scada", &seen), None);
 }
 
 #[test]
@@ -195,7 +199,30 @@ fn gateways_and_relays_fetch_no_map_for_a_streamed_setpoint_and_stay_up() {
     assert!(world.moves == moves && world.map().version > before);
 
     world.order(Order::Arm { region: None, armed: false }).unwrap();
-    world.order(stream(1, 7)).unwrap();
+    world.order(stream(1, 0)).unwrap();
     world.run(500);
     assert!(world.members.values().all(|it| !it.map().unwrap().settings.regions[0].armed));
+}
+
+#[test]
+fn a_stream_is_entered_again_after_a_stop_and_its_retries_are_known_as_long_as_any() {
+    let mut state = (*World::start(founding(2, 2, 4, 2)).state).clone();
+    give(&mut state, "scada", 0, stream(0, 1));
+    let first = state.map_version();
+    [true, false].into_iter().for_each(|stop| give(&mut state, "anna", 1, Order::EmergencyStop { stop }));
+    (0..4000).for_each(|_| give(&mut state, "scada", 2, stream(0, 50)));
+    assert_eq!((state.audit.len(), &state.audit.back().unwrap().order), (4, &stream(0, 50)));
+    assert!(state.outcome(first).is_some());
+}
+
+#[test]
+fn a_sale_ends_the_test_that_would_run_into_it_and_no_other() {
+    let mut world = World::start(founding(2, 2, 4, 2));
+    let trial = Trial { product: Product::FcrN, period_s: Some(10), hold_s: 60 };
+    (0..2).for_each(|region| _ = world.order(Order::Test { region, capacity_w: 1000, trial }).unwrap());
+    let bookings = days(&world.state);
+    for (sold, runs_on) in [(&bookings[8..], true), (&bookings[..], false)] {
+        world.order(Order::Schedule { bookings: sold.into() }).unwrap();
+        assert_eq!([0, 1].map(|it| world.map().settings.regions[it].dispatch.is_some()), [true, runs_on]);
+    }
 }

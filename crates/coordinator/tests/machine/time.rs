@@ -284,8 +284,8 @@ fn orders_that_were_given_at_a_tentative_time_last_as_long_as_they_say() {
         let (who, precondition) = (String::new(), Default::default());
         world.commit(&Command::Order { id, at, token: 1, who, order, precondition });
     };
-    give(&mut world, 1001, setpoint(1));
-    give(&mut world, 1002, dispatch);
+    give(&mut world, 1001, dispatch);
+    give(&mut world, 1002, setpoint(1));
     world.devices = Devices::Running;
     world.run(400);
     // It was on its way while the time stepped.

@@ -65,20 +65,46 @@ impl Request {
 /// What keeps an order that its sender has given up on from undoing a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Precondition {
-    /// A map version that existed while the sender was still waiting. The order is void if one that it
-    /// [overlaps](Order::overlaps) has been carried out since.
+    /// A map version that existed while the sender was still waiting. The order is void if one that
+    /// [supersedes](Order::is_superseded_by) it has been carried out since.
     pub seen: u64,
     /// No coordinator proposes it after this.
     pub until: ClusterTime,
     /// Carry it out even if it looks like a mistake.
     pub force: bool,
-    /// Its sender gave it no earlier. It is void if an order that it [yields to](Order::yields_to) is as new, and
-    /// a stream's setpoint is if its region's power has been ordered later.
+    /// See [`Self::date`].
     #[serde(default)]
     pub given: Option<ClusterTime>,
     /// The stamp of the latest stop that devices were seen to hold, or 0. A resume or an arming outranks it.
     #[serde(default)]
     pub held: u64,
+}
+
+/// When an order was given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Date {
+    /// No earlier than this, by its sender's word.
+    Named(ClusterTime),
+    /// Its sender has named none, and it reached an aggregator then.
+    Arrival(ClusterTime),
+}
+
+impl Date {
+    /// For [`Precondition::given`], which has no room for the kind. Senders name whole milliseconds, so arrivals take
+    /// odd microseconds.
+    pub fn packed(self) -> ClusterTime {
+        match self {
+            Self::Named(time) => ClusterTime(time.0 & !1),
+            Self::Arrival(time) => ClusterTime(time.0 | 1),
+        }
+    }
+}
+
+impl Precondition {
+    /// The order is void unless this shows it to follow the last on its subject.
+    pub fn date(&self) -> Option<Date> {
+        self.given.map(|time| if time.0 % 2 == 0 { Date::Named(time) } else { Date::Arrival(time) })
+    }
 }
 
 impl Default for Precondition {
@@ -89,6 +115,8 @@ impl Default for Precondition {
 
 /// The ids of a request and of the same with `force` differ by this bit. If either has succeeded, so has the other.
 pub const FORCED_TWIN: u64 = 1 << 63;
+/// The gauge in which a coordinator reports the format of its log.
+pub const LOG_FORMAT: &str = "coordinator_log_format";
 pub const MAX_ROWS_PER_PART: usize = 50_000;
 pub const MAX_ROWS_PER_ENROLMENT: usize = 20_000_000;
 pub const MAX_AUDIT_PAGE: u32 = 1000;
@@ -220,12 +248,31 @@ impl Order {
         matches!(self, Self::EmergencyStop { stop: false } | Self::Arm { armed: true, .. })
     }
 
-    /// Whether `other` wins over this order, if it was given later: a stop over a resume, and disarming over arming.
-    pub fn yields_to(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::EmergencyStop { stop: false }, Self::EmergencyStop { stop: true }) => true,
-            (Self::Arm { armed: true, .. }, Self::Arm { armed: false, .. }) => self.overlaps(other),
-            _ => false,
+    /// Whether it is a stop or a disarming.
+    pub fn halts(&self) -> bool {
+        matches!(self, Self::EmergencyStop { stop: true } | Self::Arm { armed: false, .. })
+    }
+
+    fn asks_power(&self) -> bool {
+        matches!(self, Self::Manual { .. } | Self::Dispatch { .. } | Self::Stream { .. } | Self::Test { .. })
+    }
+
+    /// Whether its sender must decide again, if `later` has come since the map that it decided on.
+    pub fn is_superseded_by(&self, later: &Self) -> bool {
+        use Order::*;
+        match (self, later) {
+            _ if self.halts() => later.lifts() && self.overlaps(later),
+            _ if self.asks_power() => self.overlaps(later) || *later == EmergencyStop { stop: true },
+            (ClearDispatch { .. }, Dispatch { .. } | Stream { .. } | Test { .. }) => self.overlaps(later),
+            // A stream goes on while it is refused, and holds up nothing else. Nor does a limit.
+            (_, Stream { .. }) => false,
+            (_, DefaultLimit { .. }) => matches!(self, DefaultLimit { .. }),
+            // What it would set going.
+            (EmergencyStop { .. }, Schedule { .. } | Arm { armed: true, .. }) => true,
+            (EmergencyStop { .. }, _) if later.asks_power() => true,
+            // The audit log doesn't name all of a schedule's regions.
+            (Arm { .. }, Schedule { .. }) => true,
+            _ => self.overlaps(later),
         }
     }
 
@@ -330,15 +377,13 @@ pub enum Refusal {
     /// It looks like a mistake.
     #[error("{0}; if you mean it, repeat the order with --force, or with ?force=true in the API")]
     NeedsForce(String),
-    /// It [yields to](Order::yields_to) an order that was carried out after it was given.
+    /// A stop, a disarming or a restore was carried out after its [`Date`].
     #[error("an order to stop or disarm came after this one was given, and stands; nothing was changed")]
     Overtaken,
     /// Nodes that the order needs don't answer. It is not remembered, so the same request can be tried again.
     #[error("{0}")]
     Unheard(String),
-    #[error(
-        "an order for the region's power came after this setpoint was given, and stands; nothing was changed"
-    )]
+    #[error("an order on the same subject came after this one was given, and stands; nothing was changed")]
     Outdated,
 }
 

@@ -83,13 +83,17 @@ impl Commands {
                 return refuse("its time is not the present, in UTC");
             }
             _ if is_select => {
-                self.selections
-                    .insert(point.address, Selection { value, at: now.steady, ticket: Ticket::now() });
+                self.selections.insert(
+                    point.address,
+                    Selection { value, at: now.steady, ticket: Ticket::at(now.arrived) },
+                );
                 return Ok(vec![request.answer(Cot::ActivationConfirmation, true)]);
             }
             Some(selection) if selection.value == value => selection.ticket,
             Some(_) => return refuse("another value was selected"),
-            None if control == Control::Setpoint && self.direct_setpoints => Ticket::now(),
+            None if control == Control::Setpoint && self.direct_setpoints => {
+                Ticket::at(now.date(time_ms.flatten()))
+            }
             None => return refuse("it was not selected, or too long ago"),
         };
         let subject = (control, point.region);

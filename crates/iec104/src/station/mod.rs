@@ -29,11 +29,19 @@ pub type LinkId = u64;
 #[derive(Clone, Copy)]
 pub struct Now {
     pub steady: Instant,
+    /// When the bytes at hand reached this machine.
+    pub arrived: Instant,
     /// Only to hold against the times in requests.
     pub wall_ms: u64,
 }
 
 impl Now {
+    /// When a command was given: at the time that it carries, or else when it arrived.
+    fn date(self, time_ms: Option<u64>) -> Instant {
+        let age = Duration::from_millis(time_ms.map_or(0, |it| self.wall_ms.saturating_sub(it)));
+        self.arrived.min(self.steady - age)
+    }
+
     fn agrees_with(self, time_ms: Option<u64>) -> bool {
         time_ms.is_some_and(|it| it.abs_diff(self.wall_ms) <= CLOCK_TOLERANCE_MS)
     }

@@ -34,7 +34,7 @@ struct Bench {
 impl Bench {
     /// Links 0 and 1 are open, and 0 is started.
     fn with(points: Points, direct_setpoints: bool) -> Self {
-        let now = Now { steady: Instant::now(), wall_ms: NOON_MS };
+        let now = Now { arrived: Instant::now(), steady: Instant::now(), wall_ms: NOON_MS };
         let mut bench =
             Self { station: Station::new(1, points, direct_setpoints), now, counts: BTreeMap::new() };
         for id in [0, 1] {
@@ -51,8 +51,11 @@ impl Bench {
     }
 
     fn wait(&mut self, time: Duration) {
-        self.now =
-            Now { steady: self.now.steady + time, wall_ms: self.now.wall_ms + time.as_millis() as u64 };
+        self.now = Now {
+            steady: self.now.steady + time,
+            arrived: self.now.arrived + time,
+            wall_ms: self.now.wall_ms + time.as_millis() as u64,
+        };
     }
 
     fn write(&mut self, id: LinkId, control: [u16; 2], asdu: &[u8]) -> Result<(), Broken> {

@@ -97,6 +97,30 @@ fn a_stop_wins_over_a_request_that_waits_at_a_paused_aggregator() {
 }
 
 #[test]
+fn an_order_without_a_date_takes_its_place_when_it_reaches_a_paused_aggregator() {
+    let cluster = Cluster::start();
+    let (token, order) = (cluster.token("operator"), "regions/1/setpoint/clear");
+    let paused = cluster.pause(Role::Aggregator.node(0));
+    let (mut waiting, mut reply) = (cluster.send(&format!("POST /v1/{order}"), &token), String::new());
+    std::thread::sleep(MOMENT);
+    give(&cluster.client.only(1), order);
+    drop(paused);
+    waiting.read_to_string(&mut reply).unwrap();
+    // After a long pause it honours no token.
+    assert!(["412", "503"].contains(&&reply[9..12]), "{reply}");
+}
+
+#[test]
+fn an_aggregator_that_has_just_lost_the_coordinators_calls_no_version_future() {
+    let cluster = Cluster::start();
+    let token = cluster.token("operator");
+    let next = eventually("a status", || cluster.client.status().ok()).map_version + 1000;
+    let _paused = [0, 1, 2].map(|index| cluster.pause(Role::Coordinator.node(index)));
+    std::thread::sleep(MOMENT);
+    assert_eq!(cluster.http(&format!("POST /v1/resume\r\nIf-Match: \"{next}\""), &token).0, 503);
+}
+
+#[test]
 fn a_stop_wins_over_a_subcommand_that_a_proxy_holds_up() {
     let cluster = Cluster::start();
     let token = cluster.token("operator");
@@ -166,7 +190,8 @@ fn a_retry_gets_the_first_answer_and_changes_nothing() {
 #[test]
 fn a_stop_is_no_retry_if_its_key_is_empty_or_was_used_under_another_name() {
     let cluster = Cluster::start();
-    for (role, key) in [("operator", ""), ("operator", ""), ("operator", "1"), ("admin", "1")] {
+    let keys = ["", "", r#""""#, r#""""#, "1"].map(|key| ("operator", key));
+    for (role, key) in keys.into_iter().chain([("admin", "1")]) {
         let stop = || post(&cluster, &cluster.token(role), "emergency-stop", key, "");
         eventually("a stop", || (stop() == 200).then_some(()));
         eventually("its effect", || (!follows(&cluster)).then_some(()));

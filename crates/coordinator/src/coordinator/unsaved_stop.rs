@@ -1,0 +1,98 @@
+//! An emergency stop that the log doesn't take, as when most disks are full or no leader can be elected.
+//!
+//! Leases need no log, so the fleet would push on. A coordinator therefore keeps such a stop, passes it to the others,
+//! and grants no lease until it is saved. Without commands, the devices stop by themselves.
+
+use std::time::Duration;
+
+use nordlicht_core::message::admin::{Order, Precondition};
+use nordlicht_core::{ClusterTime, Mono, NodeId, Outbox, Role};
+use serde::{Deserialize, Serialize};
+
+use super::Coordinator;
+use super::background::Background;
+use super::peers::PeerMessage;
+use crate::proposals::ProposalGate;
+use crate::state::{Cluster, Command, State};
+
+/// An election takes less, and a stop that is saved reaches the devices sooner than their commands lapse.
+const PATIENCE: Duration = Duration::from_secs(1);
+const STOP: Order = Order::EmergencyStop { stop: true };
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stop {
+    pub id: u64,
+    pub token: u64,
+    pub who: String,
+    /// A resume after this map version has lifted it.
+    pub seen: u64,
+}
+
+impl Stop {
+    fn precondition(&self) -> Precondition {
+        Precondition { seen: self.seen, ..Precondition::default() }
+    }
+
+    fn is_settled(&self, state: &State) -> bool {
+        state.outcome(self.id).is_some() || state.voids(&STOP, &self.who, &self.precondition()).is_some()
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct UnsavedStop {
+    /// The latest, and since when one has been waiting.
+    waiting: Option<(Stop, Mono)>,
+    /// By the state of another coordinator. This one may lag for as long as its disk is full.
+    settled: Option<Stop>,
+    is_overdue: bool,
+    repeats: ProposalGate,
+}
+
+impl UnsavedStop {
+    pub fn withholds_leases(&self) -> bool {
+        self.is_overdue && self.waiting.is_some()
+    }
+
+    pub fn keep(&mut self, now: Mono, stop: Stop, state: &State) {
+        let is_latest = self.waiting.as_ref().is_none_or(|(kept, _)| kept.seen < stop.seen);
+        if is_latest && self.settled.as_ref() != Some(&stop) && !stop.is_settled(state) {
+            self.waiting = Some((stop, self.waiting.as_ref().map_or(now, |(_, since)| *since)));
+        }
+    }
+
+    pub fn on_state(&mut self, state: &State) {
+        self.waiting.take_if(|(stop, _)| stop.is_settled(state));
+    }
+
+    pub fn on_settled(&mut self, settled: Stop) {
+        if self.waiting.take_if(|(stop, _)| *stop == settled).is_some() {
+            self.settled = Some(settled);
+        }
+    }
+}
+
+impl<B: Background> Coordinator<B> {
+    pub(super) fn on_unsaved_stop(&mut self, now: Mono, from: NodeId, stop: Stop, out: &mut Outbox) {
+        if stop.is_settled(&self.state) {
+            out.send(from, PeerMessage::StopSettled(stop).encode());
+        } else if self.floor.is_some() {
+            self.unsaved_stop.keep(now, stop, &self.state);
+        }
+    }
+
+    pub(super) fn press_stop(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, out: &mut Outbox) {
+        let UnsavedStop { waiting, is_overdue, repeats, .. } = &mut self.unsaved_stop;
+        let overdue = waiting.as_ref().filter(|(_, since)| now.since(*since) >= PATIENCE);
+        if !std::mem::replace(is_overdue, overdue.is_some()) && *is_overdue {
+            tracing::error!(
+                "an emergency stop can't be saved, so this coordinator grants no lease until it is"
+            );
+        }
+        let Some((stop, _)) = overdue.filter(|(stop, _)| repeats.take(now, stop.id)).cloned() else { return };
+        for (node, _) in cluster.map.with_role(Role::Coordinator).filter(|(node, _)| *node != self.me) {
+            out.send(node, PeerMessage::UnsavedStop(stop.clone()).encode());
+        }
+        let precondition = stop.precondition();
+        self.propose(Command::of_order(stop.id, time, (stop.token, stop.who), STOP, precondition), out);
+    }
+}

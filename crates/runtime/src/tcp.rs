@@ -1,0 +1,26 @@
+//! What the kernel knows of a TCP connection.
+
+#![allow(unsafe_code)]
+
+use std::io;
+use std::mem::{MaybeUninit, size_of};
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+use nix::libc;
+
+/// The kernel counts in ticks, which are at most this long.
+const TICK: Duration = Duration::from_millis(10);
+
+/// At least how long ago the newest data arrived, whether or not it has been read.
+pub fn since_last_data(socket: impl AsFd) -> io::Result<Duration> {
+    let (mut info, mut length) = (MaybeUninit::<libc::tcp_info>::zeroed(), size_of::<libc::tcp_info>() as _);
+    let (socket, place) = (socket.as_fd().as_raw_fd(), info.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `length` bytes to `place`.
+    if unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // SAFETY: it began as zeros, and holds only integers.
+    let ms = unsafe { info.assume_init() }.tcpi_last_data_recv;
+    Ok(Duration::from_millis(ms.into()).saturating_sub(TICK))
+}
