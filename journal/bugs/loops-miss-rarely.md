@@ -29,3 +29,5 @@ Of 10,000 regions, 11 miss a dispatch by 5 to 7%, or once by 11%, which is about
 In 12 an overload outlasts its allowance, by up to 0.6 s. That allowance is now longer for a demand that rises against a push or while readings are lost, so this is worse than the 1 in 5,000 before. No feeder gets too much relief or swings.
 
 After the [second reading](../feed-forward.md#a-second-reading), 4 of 10,000 miss a dispatch, by up to 6%. The allowance against a push is 2.4 s in place of 3, and 20 overloads outlast theirs, by up to 0.8 s.
+
+A tolerance is no fix. `known_loops_miss_rarely` plays seeds 1,000 to 9,999 until one misses its dispatch, as 3217 did by 5.7%. The overloads are [overload-ends-late-rarely](overload-ends-late-rarely.md).

@@ -51,29 +51,31 @@ fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
     assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
 }
 
+fn overload(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
+    let (mut region, sign) = (region(seed, rng), if rng.random() { 1.0 } else { -1.0 });
+    region.response = vec![(rng.random_range(0.0..20.0), rng.random_range(-1000..=0) * sign as i16)];
+    let feeder = &mut region.feeders[0];
+    let excess_w = rng.random_range(0.1..0.7) * feeder.headroom_w(sign);
+    feeder.demand_w = vec![(0.0, 0.3 * sign * LIMIT_W), (3.0, sign * (0.97 * LIMIT_W + excess_w))];
+    feeder.rise_s = rng.random_range(0.1..4.0);
+    feeder.unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..0.9));
+    feeder.overrules = rng.random_range(0.0..2.0 * END_S)..END_S;
+    // Unheard devices tell their demand once they miss their acks. And ending a push takes a round of its own.
+    let is_unseen = feeder.unheard.0.start < 3.0 + feeder.rise_s + 5.0;
+    let is_pushed = region.response[0].0 < 3.0 + feeder.rise_s;
+    let most_s = region.late_s[0] + 2.0 + 0.4 * f64::from(is_pushed || is_unseen);
+    let trace = region.run(END_S);
+    let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
+    let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
+    let is_right = over_s < most_s && high < 1.0 && fall < 0.05 && low > 0.8;
+    is_right.then_some(()).ok_or(format!(
+        "over for {over_s:.2} s of {most_s:.2}, and then at {low:.3} to {high:.3}, falling by {fall:.3}"
+    ))
+}
+
 #[test]
 fn a_feeder_that_can_be_held_is_held_without_oscillating() {
-    for_seeds(|seed, rng| {
-        let (mut region, sign) = (region(seed, rng), if rng.random() { 1.0 } else { -1.0 });
-        region.response = vec![(rng.random_range(0.0..20.0), rng.random_range(-1000..=0) * sign as i16)];
-        let feeder = &mut region.feeders[0];
-        let excess_w = rng.random_range(0.1..0.7) * feeder.headroom_w(sign);
-        feeder.demand_w = vec![(0.0, 0.3 * sign * LIMIT_W), (3.0, sign * (0.97 * LIMIT_W + excess_w))];
-        feeder.rise_s = rng.random_range(0.1..4.0);
-        feeder.unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..0.9));
-        feeder.overrules = rng.random_range(0.0..2.0 * END_S)..END_S;
-        // Unheard devices tell their demand once they miss their acks. And ending a push takes a round of its own.
-        let is_unseen = feeder.unheard.0.start < 3.0 + feeder.rise_s + 5.0;
-        let is_pushed = region.response[0].0 < 3.0 + feeder.rise_s;
-        let most_s = region.late_s[0] + 2.0 + 0.4 * f64::from(is_pushed || is_unseen);
-        let trace = region.run(END_S);
-        let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
-        let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
-        let is_right = over_s < most_s && high < 1.0 && fall < 0.05 && low > 0.8;
-        is_right.then_some(()).ok_or(format!(
-            "over for {over_s:.2} s of {most_s:.2}, and then at {low:.3} to {high:.3}, falling by {fall:.3}"
-        ))
-    });
+    for_seeds(overload);
 }
 
 #[test]
@@ -148,4 +150,24 @@ fn and_on_the_seeds_that_a_model_of_lags_once_missed() {
     for seed in [1317, 3805, 4404, 4784] {
         dispatch(seed, &mut SmallRng::seed_from_u64(seed)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
+}
+
+/// Which seeds fail changes with any change of timing, so it looks for the first.
+fn for_further_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
+    for seed in 1000..10_000 {
+        play(seed, &mut SmallRng::seed_from_u64(seed))
+            .unwrap_or_else(|why| panic!("known issue: seed {seed}: {why}"));
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_overload_ends_late_rarely() {
+    for_further_seeds(overload);
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_loops_miss_rarely() {
+    for_further_seeds(dispatch);
 }

@@ -1,0 +1,15 @@
+# dialogs-untrue
+
+**Open. Found by** a tester of the console.
+
+**Shows:**
+
+- Loading or clearing a schedule says "It replaces any such order before it". Rows that a corrected file leaves out stay sold.
+- A setpoint under a stop answers "Done", though it is suspended. No dialog says what an order suspends, or what starts again at its end.
+- "Done" stays after the order has ended, and a ramp is shown nowhere.
+- Refusals are headed NOT CONFIRMED, like orders that may still act, and use the API's units.
+- A refused CSV doesn't name its bad lines. Sending the mended file says that no aggregator answers.
+
+**Cause:** `order-form.js` has one text for every kind of order, whatever is in force. `api.js` drops a refusal's lines.
+
+**Tests:** clearing a schedule, and the setpoint under a stop, in `crates/aggregator/console/test/known.test.js`.

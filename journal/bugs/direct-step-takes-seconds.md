@@ -1,0 +1,7 @@
+# direct-step-takes-seconds
+
+**Open, and not traced. Found by** `drills/direct-large.toml`.
+
+**Shows:** with 160,000 direct devices, [a step after a site's loss took 5.2 s](../direct-devices.md#the-targets). That was one run, and it [did not recur](../slowest-steps.md).
+
+**Test:** the case `direct-large`, on 30 cores, which allows a step 1 s. It runs only by name, and has not been played as a case yet.
