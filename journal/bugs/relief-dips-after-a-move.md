@@ -1,6 +1,6 @@
 # relief-dips-after-a-move
 
-**Found by** the outside check, which drained a limited feeder's owner ten times.
+**Open. Found by** the outside check, which drained a limited feeder's owner ten times.
 
 **Showed:** half a second after three of the moves, the order of 63 devices fell from 214 to as little as 183. The feeder drew up to 103% of its limit, and was over it for 0.4 to 1 s.
 
@@ -12,3 +12,5 @@ At worst, relief thus lacks a tenth of the feeder's demand. It lasts until they 
 **Test:** `relief_holds_while_a_new_gateway_has_yet_to_hear_a_few`, where five of 100 devices are lacking and the order fell from 214 to 181.
 
 It is not wholly gone. At ca552d25, `handovers` with seed 10223 was over the limit in one window on a crowded machine, and in four on reserved cores, by up to 7%. The cause was not traced.
+
+The case `relief-dips-after-a-move` plays that plan, which broke the limit on 0.5.0 too, at first by 2%. Two smaller cases, with 63 plain batteries, a steady demand and ten drains each, never showed it.
