@@ -489,7 +489,7 @@ pub struct Nodes {
     /// The cluster time at which the aggregator made this reply.
     pub time: u64,
     pub nodes: Vec<Node>,
-    /// That time has gone on from a backup's, and no device has corrected it yet. Saved readings may be later.
+    /// That time has gone on from where the coordinators stopped, and no device has corrected it yet. Saved readings may be later.
     #[serde(default)]
     pub time_is_behind: bool,
 }

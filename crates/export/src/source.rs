@@ -35,7 +35,7 @@ impl Source {
             retry(|_| Ok((client.nodes()?, client.roster_without_seats()?)))?;
         if time_is_behind && self.to.ms(now_ms) >= now_ms {
             let doubt = format!(
-                "cluster time ({}) has gone on from a backup's, and saved readings may be later",
+                "cluster time ({}) has gone on from where it stopped, and saved readings may be later",
                 moment::text(now_ms)
             );
             ensure!(

@@ -108,6 +108,11 @@ impl Copies {
         self.replica.catalogue()
     }
 
+    /// Whether the catalogue has feeders that the map has yet to bring.
+    pub fn lacks_feeders(&self) -> bool {
+        self.catalogue().is_some_and(|it| it.tenures.len() > self.map.placements.len())
+    }
+
     pub fn holdings(&self) -> Option<&Holdings> {
         self.replica.holdings()
     }
@@ -360,7 +365,8 @@ impl Copies {
     }
 
     /// Whether a restore may have undone an enrolment that counted in `windows`, or the addition of a gateway. The
-    /// operator repeats such orders before resuming, and `is_repeated` tells whether one was, after an undone time.
+    /// operator repeats such orders before resuming, and `is_repeated` tells whether one may have been, after an undone
+    /// time of which no memo has told.
     pub fn may_have_undone(
         &self,
         windows: &Range<Window>,
@@ -369,7 +375,8 @@ impl Copies {
         let mut undone =
             self.catalogue().into_iter().flat_map(Catalogue::undone).filter(|it| overlap(it, windows));
         undone.any(|it| {
-            self.map.settings.restored_to.is_some_and(|ends| ends.window() <= it.start) || is_repeated(it)
+            self.map.settings.restored_to.is_some_and(|ends| ends.window() <= it.start)
+                || self.catalogue().is_some_and(|known| !known.recalled.tells_of(it)) && is_repeated(it)
         })
     }
 
@@ -380,8 +387,9 @@ impl Copies {
         windows: &Range<Window>,
         started: Window,
     ) -> Option<impl Fn(FeederId) -> Option<StaleCause>> {
-        let is_away =
-            self.catalogue().is_some_and(|it| self.lacks_untracked(it, windows, |it| !self.is_present(it)));
+        let is_away = self.catalogue().is_some_and(|it| {
+            it.relies_on_strays(windows) || self.lacks_untracked(it, windows, |it| !self.is_present(it))
+        });
         let untracked = self.catalogue().into_iter().flat_map(|it| it.untracked_logs(windows));
         let untracked = Vec::from_iter(untracked.filter(|it| self.is_present(*it)));
         let has_lone_holders = self.holdings()?.sets().any(|set| set.len() == 1);
@@ -402,7 +410,7 @@ impl Copies {
     }
 }
 
-/// An enrolment within a day after a restore is taken for one that it had undone.
+/// Without a memo, an enrolment within a day after a restore is taken for one that it had undone.
 const REPEATED_WITHIN_WINDOWS: u64 = 86_400_000 / WINDOW_MS;
 
 /// The time in which an enrolment counts as the repeat of one from the `undone` time.

@@ -246,7 +246,9 @@ impl Recount {
         files: &RegionFiles,
         out: &mut Outbox,
     ) -> Counted {
-        let (mut counted, copies) = (Counted::default(), self.copies.clone());
+        // A new feeder may be this region's.
+        let (mut counted, copies) =
+            (Counted::default(), self.copies.clone().filter(|it| !it.lacks_feeders()));
         let Some((copies, catalogue)) = copies.as_deref().and_then(|it| Some((it, it.catalogue()?))) else {
             return counted;
         };
@@ -281,7 +283,7 @@ impl Recount {
         self.counts.retain(|count| count.chunk.key.number >= self.round.start);
         self.counts.iter_mut().for_each(|count| count.ask(now, out));
         if self.counts.iter().all(|count| count.awaited.is_empty()) {
-            self.close(now, files, &mut counted);
+            self.close(now, catalogue, files, &mut counted);
         }
         let has_seen_all = self.next_from == self.until && self.until >= number(settled_before(window));
         if !self.is_counting() && self.left_stale.is_none() && has_seen_all {
@@ -416,7 +418,7 @@ impl Recount {
     }
 
     /// Every count has its answers.
-    fn close(&mut self, now: Mono, files: &RegionFiles, counted: &mut Counted) {
+    fn close(&mut self, now: Mono, catalogue: &Catalogue, files: &RegionFiles, counted: &mut Counted) {
         self.rest(now);
         for Count { chunk, grade, retry_after, .. } in std::mem::take(&mut self.counts) {
             if let Some(pause) = retry_after {
@@ -425,11 +427,17 @@ impl Recount {
                 continue;
             }
             let stored = files.summary(chunk.key).unwrap_or_default();
-            let is_held = chunk.key.windows().start >= self.held_from;
+            let windows = chunk.key.windows();
+            let is_held = windows.start >= self.held_from;
+            // A loss elsewhere in its period keeps it from becoming final, but can give it no reading.
+            let is_settled = || {
+                !catalogue.awaits(&windows)
+                    && self.feeders.iter().all(|it| catalogue.is_sealed(*it, &windows))
+            };
             if chunk.summary().readings + stored.readings + stored.grades > 0 || is_held {
                 counted.chunks.push(chunk);
-            } else if grade == Grade::Final {
-                counted.off.push(chunk.key.windows());
+            } else if grade == Grade::Final || grade == Grade::Open && is_settled() {
+                counted.off.push(windows);
             }
         }
     }

@@ -39,7 +39,7 @@ async fn status(caller: Viewer) -> Result<Json<Status>, Failure> {
 #[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = Nodes)))]
 async fn nodes(caller: Viewer) -> Json<Nodes> {
     let view = caller.view;
-    Json(Nodes { time: view.time.ms(), nodes: view.nodes(), time_is_behind: view.time_is_behind() })
+    Json(Nodes { time: view.time.ms(), nodes: view.nodes(), time_is_behind: view.is_tentative })
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -169,7 +169,7 @@ async fn windows(
     let most = range.end.0.min(now.0).saturating_sub(range.start.0).min(rows as u64) as usize;
     let _memory = lanes::reserve(most.max(1) * selection.count()).await;
     let later = now.minus(now.0 % step.windows()).max(range.start).start_ms()..range.end.start_ms();
-    let regions = selection.regions.keys().filter(|_| view.time_is_behind() && !later.is_empty());
+    let regions = selection.regions.keys().filter(|_| view.is_tentative && !later.is_empty());
     let unknown = Vec::from_iter(regions.map(|&region| Gap {
         region,
         from: later.start,

@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, StaleCause};
-use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
 use nordlicht_wire::{LiveBatch, RegionId, Window};
 
@@ -34,7 +33,7 @@ pub struct View {
     pub current: Window,
     pub(crate) cluster: Cluster,
     pub copies: Copies,
-    /// Cluster time may be far behind, since no device has been heard after a blackout.
+    /// Cluster time may be far behind, even behind saved readings, since no device has been heard after a blackout.
     pub is_tentative: bool,
     /// From then on, a token may have been revoked without this aggregator knowing.
     pub tokens_until: Mono,
@@ -67,13 +66,6 @@ impl View {
     /// Cluster time at `now`, which may be long after the snapshot.
     pub fn time_at(&self, now: Mono) -> ClusterTime {
         ClusterTime(self.time.0 + now.since(self.now).as_micros() as u64)
-    }
-
-    /// Whether saved readings may be later than its time, which has gone on from a backup's.
-    pub fn time_is_behind(&self) -> bool {
-        let is_undated =
-            |catalogue: &Catalogue| catalogue.undone().last().is_some_and(|it| it.end == Window::NEVER);
-        self.is_tentative && self.copies.catalogue().is_some_and(is_undated)
     }
 
     pub fn region_count(&self) -> RegionId {

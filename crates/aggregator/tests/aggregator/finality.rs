@@ -211,6 +211,11 @@ fn windows_that_a_restore_has_undone_are_stale_until_the_resume_and_for_good_whe
     (world.roster, world.gateways_roster) = (Roster::new(2, rolls), 2);
     Arc::make_mut(&mut world.map).roster_version = 2;
     assert_eq!(stale(&mut world, None), [1]);
+
+    let none = Miscount { windows: world.catalogue.undone()[0].clone(), ..Miscount::default() };
+    Arc::make_mut(&mut world.catalogue.recalled).miscounts.push(none);
+    world.catalogue.version += 1;
+    assert_eq!(stale(&mut world, None), [0u16; 0], "the memos say that it was no repeat");
 }
 
 #[test]
@@ -455,4 +460,16 @@ fn no_window_is_final_while_sealing_is_held_up() {
     assert!(
         world.read(0, Step::Second, World::span(1, 90)).unwrap().iter().all(|it| !it.is_final && !it.stale)
     );
+}
+
+#[test]
+fn nothing_becomes_final_while_the_catalogue_has_a_feeder_that_the_map_lacks() {
+    let mut world = World::with_short_periods(600.0);
+    let tenures = world.catalogue.tenures.clone();
+    Arc::make_mut(&mut world.catalogue.tenures).resize(5, Vec::new());
+    world.run_s(110.0);
+    assert!(!at(&world, 42).is_final);
+    (world.catalogue.tenures, world.catalogue.version) = (tenures, world.catalogue.version + 1);
+    world.run_s(5.0);
+    assert!(at(&world, 42).is_final);
 }

@@ -9,7 +9,7 @@ use nordlicht_aggregator::history::Retention;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::GapCause::{self, Deleted, Off};
 use nordlicht_api::reply::{Aggregate, Step};
-use nordlicht_core::catalogue::Unvouched;
+use nordlicht_core::catalogue::{Change, Loss, Unvouched};
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::message::member::{GatewayReport, MemberMessage, Report};
 use nordlicht_core::ranges::merged;
@@ -451,4 +451,31 @@ fn after_a_restore_new_windows_are_stale_while_two_gateways_of_one_site_have_not
         let read = world.read(0, Step::Window, World::span(30, 31)).unwrap();
         assert!(!read.is_empty() && read.iter().all(|window| window.stale == (away.len() == 2)));
     }
+}
+
+#[test]
+fn after_a_restore_recent_windows_are_stale_while_one_log_is_gone_and_another_is_unheard() {
+    for log_is_whole in [true, false] {
+        let mut world = World::after(20.0);
+        world.catalogue.disks.extend([8, 9].map(|it| (it, Default::default())));
+        let ends = ClusterTime(World::span(5, 5).start.start_ms() * 1000);
+        world.catalogue.undo(ends, world.window(), [8, 9].map(|it| (it, "far".to_owned())).into());
+        let (stamp, log_saved, log_from, files, log) = Default::default();
+        world.edit(Change::Checked { gateway: 8, stamp, log_is_whole, log_saved, log_from, files, log });
+        world.start(0);
+        world.run_s(5.0);
+        let read = world.read(0, Step::Window, World::span(10, 11)).unwrap();
+        assert!(!read.is_empty() && read.iter().all(|window| window.stale != log_is_whole));
+    }
+}
+
+#[test]
+fn an_outage_is_off_though_its_period_has_a_loss() {
+    let mut world = World::after(60.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.catalogue.losses.push(Loss::new(ClusterTime(0), [(1, World::span(10, 11))]));
+    world.now = world.now + Duration::from_secs(3600);
+    (0..2).for_each(|index| world.start(index));
+    world.run_s(40.0);
+    assert_eq!(causes(&world, 0, Step::Window, World::span(100, 500)), [Off]);
 }

@@ -228,8 +228,13 @@ impl Gateways {
         self.all.entry(gateway).and_modify(|gateway| gateway.inventory = Some((stamp, files)));
     }
 
-    /// What the catalogue has yet to learn of the disks.
-    pub fn changes(&mut self, at: ClusterTime, cluster: &Cluster) -> Vec<Change> {
+    /// What the catalogue has yet to learn of the disks. `was_refilled` is asked of a gateway and a run of its log.
+    pub fn changes(
+        &mut self,
+        at: ClusterTime,
+        cluster: &Cluster,
+        was_refilled: impl Fn(u16, u64) -> bool,
+    ) -> Vec<Change> {
         let (mut changes, mut saved) = (Vec::new(), Vec::new());
         let mut is_due = at.0 >= self.saved_at.0 + SAVED_EVERY_US;
         for (&gateway, Gateway { heard, inventory, .. }) in &self.all {
@@ -248,9 +253,11 @@ impl Gateways {
                 }
             } else if let Some((_, files)) = inventory.clone().filter(|(listed, _)| *listed == stamp) {
                 let start = start.clone().filter(|_| disk.is_none_or(|disk| disk.stamp.boot != stamp.boot));
-                // Only later coordinators can have had it trimmed so far. What a backup says of it is out of date.
-                let has_gone_on =
-                    (cluster.catalogue.cut_until.plus(1)..=settled_before(at.window())).contains(&log_from);
+                // Only later coordinators can have had it trimmed so far. If they have also made up for all that the
+                // gateway had lost, what a backup says of it is out of date.
+                let has_gone_on = (cluster.catalogue.cut_until.plus(1)..=settled_before(at.window()))
+                    .contains(&log_from)
+                    && was_refilled(gateway, run);
                 let log_is_whole = has_gone_on || start.as_ref().is_none_or(|start| !start.is_short);
                 let log = CheckedLog { run, open_from, restart: start.map(|start| start.restart) };
                 changes.push(Change::Checked {

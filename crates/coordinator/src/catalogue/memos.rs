@@ -1,8 +1,8 @@
 //! The memos that gateways keep for the coordinators, so that a restore knows what it has undone.
 //!
 //! A memo has what a backup can't know, and readers need: when each feeder's devices last changed, which gateways have
-//! readings, what was lost, and how far files have gone to an archive. Each history has a memo of its own, which replaces
-//! none of an earlier one. So the same backup can be restored twice.
+//! readings, which of their disks lack nothing, what was lost, which tokens were revoked, and how far files have gone to an
+//! archive. Each history has a memo of its own, which replaces none of an earlier one. So the same backup can be restored twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,11 +15,12 @@ use nordlicht_core::catalogue::{
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
 use nordlicht_core::roster::{Roll, Term};
+use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterTime, Role, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Cluster, State};
+use crate::state::{Cluster, Command, Format, Seatings, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
 pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
@@ -46,6 +47,13 @@ struct Contents {
     archived: Vec<FileId>,
     #[serde(default)]
     late: BTreeSet<FileId>,
+    /// By gateway: a run of the log that it had when all readings last had two copies.
+    #[serde(default)]
+    refilled: BTreeMap<u16, u64>,
+    #[serde(default)]
+    revoked_tokens: BTreeSet<u64>,
+    #[serde(default)]
+    seatings: Arc<Seatings>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,12 +64,17 @@ struct Heading {
 }
 
 impl Heading {
-    /// Whether it may know more of the `undone` time than the log. A history that began in that time and is in the log
-    /// has run on the restored state, at a tentative time or before a rollback was noticed.
+    /// Whether it may know more of the `undone` time than the log.
     fn tells_of(&self, undone: &Range<Window>, state: &State) -> bool {
+        self.at.window() >= undone.start.minus(LAG_WINDOWS) && self.precedes_restore(undone, state)
+    }
+
+    /// A history that began in the `undone` time and is in the log has run on the restored state, at a tentative time or
+    /// before a rollback was noticed.
+    fn precedes_restore(&self, undone: &Range<Window>, state: &State) -> bool {
         let is_lost = |version| version > state.map_version() || state.history.has_skipped(version);
         let is_backups = self.id.history <= undone.start.end_ms() * 1000;
-        (undone.start.minus(LAG_WINDOWS)..undone.end).contains(&self.at.window())
+        self.at.window() < undone.end
             && self.id.history != state.history.began()
             && (is_backups || is_lost(self.id.history) || is_lost(self.map_version))
     }
@@ -74,12 +87,15 @@ pub struct Memos {
     searched: ClusterTime,
     /// Those that gateways have handed back.
     told: BTreeMap<u16, Vec<(Heading, Contents)>>,
+    /// Those of all of them.
+    revoked_tokens: BTreeSet<u64>,
 }
 
 impl Memos {
     pub fn on_inventory(&mut self, gateway: u16, memos: &[Bytes]) {
         let read = |bytes: &Bytes| ciborium::from_reader(crate::checksummed::body(bytes)?).ok();
         self.told.insert(gateway, memos.iter().filter_map(read).collect());
+        self.revoked_tokens.extend(self.told[&gateway].iter().flat_map(|(_, it)| &it.revoked_tokens));
     }
 
     /// What a gateway is to save, if it `has` another.
@@ -91,9 +107,12 @@ impl Memos {
     pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
         let Cluster { map, roster, catalogue, stocked, .. } = cluster;
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
-        let feeders = match last.filter(|(_, version, _)| *version == roster.version) {
-            Some((.., last)) => last.feeders.clone(),
-            None => Arc::new(last_changes(roster)),
+        let (feeders, seatings) = match last.filter(|(_, version, _)| *version == roster.version) {
+            Some((.., last)) => (last.feeders.clone(), last.seatings.clone()),
+            None => {
+                let known = last.map(|(.., last)| last.seatings.clone()).unwrap_or_default();
+                (Arc::new(last_changes(roster)), Arc::new(Seatings::of(roster, &known)))
+            }
         };
         let staying = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.had_left(it.index));
         let gateways = staying.map(|(it, info)| (it.index, (info.site.clone(), stocked.contains(&it.index))));
@@ -106,7 +125,14 @@ impl Memos {
             }
             None => Vec::new(),
         };
+        let refilled = match catalogue.has_lone_copies() {
+            true => last.map(|(.., last)| last.refilled.clone()).unwrap_or_default(),
+            false => catalogue.disks.iter().map(|(gateway, disk)| (*gateway, disk.log_run)).collect(),
+        };
         let contents = Contents {
+            refilled,
+            seatings,
+            revoked_tokens: map.settings.revoked_tokens.clone(),
             archived,
             late: catalogue.late.clone(),
             founded: catalogue.founded,
@@ -136,6 +162,30 @@ impl Memos {
             }
         };
         self.own = Some((memo, roster.version, contents));
+    }
+
+    /// Whether the gateway's memos show that nothing was left with one copy at some time since it has had this log.
+    pub fn was_refilled(&self, gateway: u16, run: u64) -> bool {
+        let memos = self.told.get(&gateway).into_iter().flatten();
+        memos.filter_map(|(_, it)| it.refilled.get(&gateway)).any(|it| LogMark::are_of_one_log(*it, run))
+    }
+
+    /// What the state has yet to learn of the revocations and enrolments of other histories.
+    pub fn undone_orders(&self, at: ClusterTime, state: &State, cluster: &Cluster) -> Option<Command> {
+        if state.format < Format::V5 {
+            return None;
+        }
+        let revived = self.revoked_tokens.difference(&cluster.map.settings.revoked_tokens);
+        let tokens = Vec::from_iter(revived.copied().filter(|id| !has_expired(*id, at)));
+        if !tokens.is_empty() {
+            return Some(Command::Revoked { at, tokens });
+        }
+        let (memos, known) =
+            (self.of_undone_times(state, &cluster.catalogue), &state.additions.undone_seatings);
+        memos.keys().find(|version| !cluster.catalogue.recalled.memos.contains(version))?;
+        let mut all = Seatings::clone(known);
+        memos.values().for_each(|(contents, _)| all.add_undone(&contents.seatings, &cluster.roster));
+        (all != **known).then(|| Command::UndoneSeatings(all.into()))
     }
 
     /// By their versions, each with the time that it tells of.
@@ -176,7 +226,19 @@ impl Memos {
             catalogue.lacking_undone(earlier).map(Change::Undone).into_iter().chain([recalled])
         });
         let first = (!catalogue.recalled.is_kept).then_some(Change::KeepsMemos);
-        first.into_iter().chain(changes).collect()
+        first.into_iter().chain(changes).chain(self.nothing_undone(state, cluster)).collect()
+    }
+
+    /// Says that the last restore has undone no enrolment, if the memos have told of none by the time of its `resume`.
+    fn nothing_undone(&self, state: &State, Cluster { map, catalogue, .. }: &Cluster) -> Option<Change> {
+        let undone = catalogue.undone().last().filter(|it| !catalogue.recalled.tells_of(it))?;
+        let is_due =
+            state.format >= Format::V5 && map.settings.restored_to.is_none() && !catalogue.awaits_memos();
+        let mut own = self.told.values().flatten().filter(|(_, it)| it.founded == catalogue.founded);
+        (is_due && own.any(|(heading, _)| heading.precedes_restore(undone, state))).then(|| {
+            let miscounts = vec![Miscount { windows: undone.clone(), ..Miscount::default() }];
+            Change::Undone(Undone { times: Vec::new(), miscounts })
+        })
     }
 }
 

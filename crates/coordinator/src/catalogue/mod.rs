@@ -31,7 +31,7 @@ use retention::{LEAST_AGE, Retention};
 use sealing::Sealing;
 
 use crate::proposals::ProposalGate;
-use crate::state::{Cluster, State};
+use crate::state::{Cluster, Command, State};
 
 /// Of one gateway's unlisted files at a time.
 const MOST_DESCRIBED: usize = 500;
@@ -158,15 +158,16 @@ impl History {
         }
     }
 
-    /// Call it at every tick of the leader. Returns what to propose.
+    /// Call it at every tick of the leader. Returns what to propose. `past_readings` is later than `at` if that is
+    /// tentative, and a gateway has later readings.
     pub fn lead(
         &mut self,
         now: Mono,
-        at: ClusterTime,
+        (at, past_readings): (ClusterTime, ClusterTime),
         term: u64,
         (state, cluster): (&State, &Cluster),
         out: &mut Outbox,
-    ) -> Option<Edit> {
+    ) -> Option<Command> {
         if now < self.next_round {
             return None;
         }
@@ -175,14 +176,19 @@ impl History {
             (self.sealing, self.repair, self.mending) = Default::default();
             self.retention.start_term();
         }
+        // Before the check of the gateway that has told of them, since orders wait for that.
+        if let Some(command) = self.memos.undone_orders(at, state, cluster) {
+            return Some(command);
+        }
         let catalogue = &cluster.catalogue;
         self.memos.update(at, state, cluster, self.thresholds.limits.archive_after.is_some());
         let mut changes = self.memos.changes(state, cluster);
-        changes.extend(self.gateways.changes(at, cluster));
+        changes
+            .extend(self.gateways.changes(at, cluster, |gateway, run| self.memos.was_refilled(gateway, run)));
         self.inventories.add_to(at.window(), catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         tenures::end_parted(cluster, &states, &mut changes);
-        tenures::plan(at, cluster, &states, &mut changes);
+        tenures::plan(past_readings, cluster, &states, &mut changes);
         sealing::adopt_unlisted(catalogue, &states, &mut changes);
         self.sealing.plan(at, self.thresholds, cluster, &states, &mut changes);
         if self.sealing.is_hurried(at, catalogue) {
@@ -202,13 +208,14 @@ impl History {
         changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
         for (gateway, state) in states.running() {
             let (disk, compared) = (catalogue.disks.get(&gateway), self.sealing.copies(gateway));
+            let unlisted = disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied();
             let mut jobs = Jobs {
                 version: catalogue.version,
                 checked: disk.map(|disk| disk.stamp),
                 kept_from: catalogue.kept_from,
                 cut_until: catalogue.cut_until,
                 trimmable: catalogue.trimmable(gateway),
-                unlisted: disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied().collect(),
+                unlisted: unlisted.chain(catalogue.misfits(gateway)).collect(),
                 abandoned: catalogue.abandoned_by(gateway),
                 seals: self.sealing.jobs(at, gateway, catalogue),
                 copies: if compared.is_empty() { self.repair.copies(gateway) } else { compared },
@@ -224,6 +231,6 @@ impl History {
         }
         // Each change is worked out afresh in every round, so one that is not proposed now is not forgotten.
         let is_due = !changes.is_empty() && self.pace.take(now, catalogue.version);
-        is_due.then_some(Edit { basis: catalogue.version, at, changes })
+        is_due.then_some(Command::Catalogue(Edit { basis: catalogue.version, at, changes }))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::catalogue::{Change, SPAN_WINDOWS, settled_before};
+use nordlicht_core::catalogue::{Change, SPAN_WINDOWS, is_undated, settled_before};
 use nordlicht_core::ranges::hull;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
@@ -14,6 +14,7 @@ use crate::state::Cluster;
 /// How far a gateway's clock may be ahead of this one's.
 const AHEAD_WINDOWS: u64 = 10;
 
+/// `at` is after every reading of the gateways that run, since their ledgers reach back only a horizon from their last.
 pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut Vec<Change>) {
     let (catalogue, from) = (&cluster.catalogue, settled_before(at.window().plus(AHEAD_WINDOWS)));
     let mut gathered = BTreeMap::<Vec<u16>, Vec<FeederId>>::new();
@@ -41,8 +42,9 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
             return;
         }
         for tenure in ended() {
+            let earliest_end = if is_undated(&tenure.windows) { from } else { tenure.windows.end };
             let windows =
-                from.max(tenure.windows.end.minus(HORIZON_WINDOWS + 2 * SPAN_WINDOWS))..tenure.windows.end;
+                from.max(earliest_end.minus(HORIZON_WINDOWS + 2 * SPAN_WINDOWS))..tenure.windows.end;
             for &gateway in
                 tenure.holders.iter().filter(|it| states.present(**it).is_none() || is_unheard(it))
             {

@@ -489,7 +489,9 @@ impl<B: Background> Coordinator<B> {
         }
         let agreed = Opinion::agreed(voters, |voter| Some(&self.peers.recent(now, voter)?.opinion));
         let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
-        let round = Round { time, term: self.term, agreed, unheard: unheard.copied().collect() };
+        let past_readings = self.timekeeper.past_readings(now).unwrap_or(time);
+        let round =
+            Round { time, past_readings, term: self.term, agreed, unheard: unheard.copied().collect() };
         self.run(now, Job::Plan(Input::Lead(round)), out);
     }
 

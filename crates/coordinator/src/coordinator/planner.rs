@@ -22,6 +22,8 @@ pub enum Input {
 /// What the leader knows from heartbeats.
 pub struct Round {
     pub time: ClusterTime,
+    /// The same, unless that is tentative and a gateway has told of later readings.
+    pub past_readings: ClusterTime,
     pub term: u64,
     pub agreed: Opinion,
     /// Those that have not been ready since they or this coordinator last started.
@@ -70,7 +72,7 @@ impl Planner {
                 }
             }
             Input::Sealed(from, message) => self.history.on_message(from, *message, cluster, out),
-            Input::Lead(Round { time, term, mut agreed, unheard }) => {
+            Input::Lead(Round { time, past_readings, term, mut agreed, unheard }) => {
                 // Opinions lag behind the map.
                 agreed.changes.retain(|(node, running)| {
                     cluster
@@ -85,8 +87,13 @@ impl Planner {
                     self.pace.take(now, cluster.map.version);
                     proposals.push(Command::Plan(plan));
                 }
-                let edit = self.history.lead(now, time, term, (&self.state, cluster), out);
-                proposals.extend(edit.map(Command::Catalogue));
+                proposals.extend(self.history.lead(
+                    now,
+                    (time, past_readings),
+                    term,
+                    (&self.state, cluster),
+                    out,
+                ));
             }
         }
     }

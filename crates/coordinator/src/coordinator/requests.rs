@@ -199,6 +199,7 @@ impl Requests {
         }
         // The time has stepped, and the dates of the state have yet to follow.
         let is_redating = state.history.tentative_since.is_some() && !context.is_tentative;
+        let awaits_memos = cluster.map.settings.restored_to.is_some() && cluster.catalogue.awaits_memos();
         match request {
             Request::Audit { .. }
                 if !context.is_current
@@ -226,6 +227,19 @@ impl Requests {
                 Ok(Step::Wait)
             }
             _ if !context.has_leader || at > precondition.until => Err(Refusal::Unavailable),
+            // An errand's token has just been made with the admin key.
+            _ if awaits_memos && token.errand.is_none() && !is_stop => Err(Refusal::Unheard(
+                "the gateways have yet to tell which tokens were revoked after the backup; start them, or \
+                 give the order with --dir"
+                    .into(),
+            )),
+            Request::Order(Order::Enrol { .. }) if awaits_memos && !precondition.force => {
+                Err(Refusal::Unheard(
+                    "the gateways have yet to tell which enrolments the restore has undone; start or \
+                 remove them"
+                        .into(),
+                ))
+            }
             Request::Object(refusal) => Ok(Step::Propose(Command::Refuse { id, refusal })),
             Request::Stage { rows, .. } if rows.len() > MAX_ROWS_PER_PART => {
                 Err(Refusal::Invalid(format!("a part of an enrolment has at most {MAX_ROWS_PER_PART} rows")))

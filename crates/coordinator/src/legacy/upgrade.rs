@@ -26,7 +26,10 @@ pub fn upgrade(state: &mut State, version: u64, format: Format) {
     }
 }
 
-fn to_format_5(_state: &mut State, _version: u64) {}
+fn to_format_5(state: &mut State, _version: u64) {
+    state.cluster.iter_mut().for_each(|it| Arc::make_mut(&mut it.catalogue).upgrade_to_format_5());
+    state.tell_catalogue_of_time();
+}
 
 fn to_format_4(state: &mut State) {
     // The upgrade has restarted every aggregator, and none keeps a map on its disk.

@@ -1,11 +1,15 @@
 //! The formats of the log, and the state as a snapshot has it.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::sync::Arc;
 
+use nordlicht_core::{ClusterTime, catalogue};
+use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
-use super::State;
 use super::dates::Dates;
+use super::{Seatings, State};
 
 /// A format of the log, and with it the rules by which its entries are applied.
 ///
@@ -36,6 +40,11 @@ impl Format {
 #[serde(default)]
 pub struct Additions {
     pub(super) dates: Dates,
+    /// Only in a snapshot. At other times the catalogue has them.
+    catalogue: Option<catalogue::Additions>,
+    /// By region: when the last setpoint was streamed since the time has been tentative. The audit log has only the first.
+    pub(super) undated_setpoints: BTreeMap<RegionId, ClusterTime>,
+    pub(crate) undone_seatings: Arc<Seatings>,
 }
 
 impl State {
@@ -43,7 +52,9 @@ impl State {
     pub fn encode<W: Write>(&self, out: W) -> W {
         let mut out = postcard::to_io(self, out).expect("plain data always encodes");
         if self.format >= Format::V5 {
-            ciborium::into_writer(&self.additions, &mut out).expect("plain data always encodes");
+            let catalogue = self.cluster.as_ref().and_then(|it| it.catalogue.additions.clone());
+            ciborium::into_writer(&Additions { catalogue, ..self.additions.clone() }, &mut out)
+                .expect("plain data always encodes");
         }
         out
     }
@@ -52,6 +63,9 @@ impl State {
         let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes).map_err(io::Error::other)?;
         if state.format >= Format::V5 {
             state.additions = ciborium::from_reader(rest).map_err(io::Error::other)?;
+            if let Some(cluster) = &mut state.cluster {
+                Arc::make_mut(&mut cluster.catalogue).additions = state.additions.catalogue.take();
+            }
         }
         Ok(state)
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::restore::{self, Restore};
-use super::step::Step;
+use super::step::{self, Step};
 
 /// How many beginnings are remembered.
 const KEPT: usize = 1024;
@@ -98,6 +98,7 @@ impl State {
     /// Whether orders have been given at a tentative time, and have yet to be dated anew.
     pub fn has_undated_orders(&self) -> bool {
         self.history.tentative_since.zip(self.audit.back()).is_some_and(|(since, last)| last.version > since)
+            || !self.additions.undated_setpoints.is_empty()
     }
 }
 
@@ -113,6 +114,8 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     };
     let restore = restore.as_ref().filter(|restore| !is_entered(restore));
     let version = history.leap(index, map.version, beginning.base());
+    // No lease counts for a controller that has the settings of another history.
+    (map.version, map.settings.version) = (version, version);
     let mut is_dated = false;
     if is_tentative {
         history.tentative_since.get_or_insert(version);
@@ -120,7 +123,7 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
         history.behind_us.drain(..history.behind_us.len().saturating_sub(KEPT));
     } else if let Some(since) = history.tentative_since.take() {
         let behind = std::mem::take(&mut history.behind_us);
-        let behind_at = |version| behind.iter().rfind(|it| it.0 < version).map_or(0, |it| it.1);
+        let behind_at = |version| behind.iter().rfind(|it| it.0 <= version).map_or(0, |it| it.1);
         // A coordinator that has started since has not seen the time step.
         let by_us = behind_at(version);
         let step = step.unwrap_or(Step { from: ClusterTime(at.0.saturating_sub(by_us)), by_us });
@@ -134,12 +137,12 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
             let enrolled = later.filter(|it| matches!(it.order, Order::Enrol { .. })).map(|it| it.at).min();
             catalogue.date_restore(step.from, at, enrolled);
         }
-        let orders = state.audit.iter().rev().take_while(|entry| entry.version > since);
         // Each further power cut has set the time back by more.
-        step.redate(&mut map.settings, orders.map(|it| (&**it, by_us.saturating_sub(behind_at(it.version)))));
+        let later_us = |version| by_us.saturating_sub(behind_at(version));
+        let date = |version, at| ClusterTime(step.correct(at).0.saturating_sub(later_us(version))).max(at);
+        step::date_all(state, since..version, at, date);
     }
-    // No lease counts for a controller that has the settings of another history.
-    (map.version, map.settings.version) = (version, version);
+    state.tell_catalogue_of_time();
     if restore.is_some() || has_lost {
         let last_order = state.audit.back().map(|entry| entry.at).or(state.epochs.founded());
         let ends = restore.map(|restore| restore.ends).or(last_order).unwrap_or_default();

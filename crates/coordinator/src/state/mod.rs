@@ -9,6 +9,7 @@ mod orders;
 mod precedence;
 mod redundancy;
 mod restore;
+mod seatings;
 mod step;
 mod stops;
 mod streams;
@@ -31,6 +32,7 @@ use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
 pub use redundancy::{check_archived, check_machines, check_strays, runs, strays};
 pub use restore::Restore;
+pub use seatings::Seatings;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
 
@@ -148,6 +150,13 @@ pub enum Command {
     },
     /// The coordinators all know this format, so its rules hold from here on.
     Upgrade(Format),
+    /// These tokens were revoked in a history that a restore has undone. Since format 5.
+    Revoked {
+        at: ClusterTime,
+        tokens: Vec<u64>,
+    },
+    /// All that restores are known to have undone. Since format 5.
+    UndoneSeatings(Arc<Seatings>),
 }
 
 impl Command {
@@ -300,6 +309,8 @@ impl State {
             Command::Upgrade(format) => upgrade::upgrade(self, index, format),
             Command::Begin(ref beginning) => self.begin(position, beginning),
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
+            Command::Revoked { at, ref tokens } => restore::revoke_again(self, index, at, tokens),
+            Command::UndoneSeatings(ref all) => self.additions.undone_seatings = all.clone(),
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
             Command::Dates { at, are_sure } => step::mark_dates(self, index, at.window(), are_sure),
@@ -391,8 +402,11 @@ impl State {
         let outcome = orders::obey(self, index, true_time, token, &order, precondition, always_keeps_sites);
         if outcome.is_ok() {
             self.note_date(&order, &who, &precondition, true_time);
+            self.note_undated_setpoint(&order, true_time);
         }
         let is_streamed = order.is_streamed();
+        // It may have been on its way while the time stepped.
+        let at = if self.format >= Format::V5 { true_time } else { at };
         if let Ok((_, note)) = &outcome
             && !self.continues_stream(&order, &who, at)
         {
@@ -477,6 +491,9 @@ impl Cluster {
         }
         catalogue.follow(version, at, &map.placements);
         catalogue.founded = at;
+        if format >= Format::V5 {
+            catalogue.upgrade_to_format_5();
+        }
         Self {
             map: Arc::new(map),
             roster: Arc::new(roster),

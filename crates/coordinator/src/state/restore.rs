@@ -14,6 +14,8 @@ use super::{History, State};
 
 /// How many former places of coordinators are remembered.
 const FORMER_KEPT: usize = 16;
+/// In the audit log.
+const WHO: &str = "the coordinators";
 
 /// What the coordinators know of the copies that they start from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,10 +83,32 @@ pub fn stop(state: &mut State, version: u64, at: ClusterTime, restored_to: Clust
     let sites = map.with_role(Role::Gateway).map(|(node, info)| (node.index, info.site.clone()));
     let until = if state.history.tentative_since.is_some() { Window::NEVER } else { at.window() };
     catalogue.undo(restored_to, until, sites.collect());
-    let note = format!(
+    let (order, note) = (Order::EmergencyStop { stop: true }, note(at, restored_to));
+    state.enter(AuditEntry { number: 0, at, token: 0, who: WHO.to_owned(), order, version, note });
+}
+
+pub fn is_stop(entry: &AuditEntry) -> bool {
+    (entry.token, entry.who.as_str()) == (0, WHO) && matches!(entry.order, Order::EmergencyStop { .. })
+}
+
+/// That of its stop.
+pub fn note(at: ClusterTime, restored_to: ClusterTime) -> String {
+    format!(
         "restored from a backup that ends {} s earlier; later orders, enrolments and revocations are undone",
         at.ms().saturating_sub(restored_to.ms()) / 1000
-    );
-    let (who, order) = ("the coordinators".to_owned(), Order::EmergencyStop { stop: true });
-    state.enter(AuditEntry { number: 0, at, token: 0, who, order, version, note });
+    )
+}
+
+pub fn revoke_again(state: &mut State, version: u64, at: ClusterTime, tokens: &[u64]) {
+    for &id in tokens {
+        let Some(cluster) = state.cluster.as_mut().filter(|it| !it.map.settings.revoked_tokens.contains(&id))
+        else {
+            continue;
+        };
+        let map = Arc::make_mut(&mut cluster.map);
+        (map.version, map.settings.version) = (version, version);
+        map.settings.revoked_tokens.insert(id);
+        let (order, note) = (Order::RevokeToken { id }, "it had been revoked after the backup".to_owned());
+        state.enter(AuditEntry { number: 0, at, token: 0, who: WHO.to_owned(), order, version, note });
+    }
 }

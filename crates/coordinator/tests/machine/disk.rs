@@ -57,7 +57,7 @@ pub struct Disk {
     saved_memo: Option<MemoId>,
     /// All that it has ever owned or copied.
     pub feeders: BTreeSet<FeederId>,
-    trimmed: Window,
+    pub trimmed: Window,
     log_found: u64,
     log_saved: u64,
     unrecorded: BTreeSet<FileId>,
@@ -168,6 +168,7 @@ impl Disk {
         let is_silent = self.silent_from.is_some_and(|from| from <= jobs.trimmable);
         let log_from = if is_silent { Window::NEVER } else { Window::of_ms(WALL_US / 1000) };
         let describe = |&id: &FileId| File { id, feeders: vec![0].into(), ..File::default() };
+        let misfits = jobs.unlisted.iter().filter(|id| id.until > jobs.trimmable);
         SealedMessage::Progress(Box::new(Progress {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },
@@ -176,10 +177,14 @@ impl Disk {
                 trimmable: jobs.trimmable,
                 log_from,
                 until: jobs.cut_until,
-                logged: vec![(
-                    log_from.max(self.trimmed)..jobs.cut_until.min(self.silent_from.unwrap_or(Window::NEVER)),
-                    self.feeders.iter().copied().collect(),
-                )],
+                logged: misfits
+                    .map(|id| (id.windows(), vec![0]))
+                    .chain([(
+                        log_from.max(self.trimmed)
+                            ..jobs.cut_until.min(self.silent_from.unwrap_or(Window::NEVER)),
+                        self.feeders.iter().copied().collect(),
+                    )])
+                    .collect(),
                 unlisted: self
                     .files
                     .iter()

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use nordlicht_coordinator::Limits;
 use nordlicht_coordinator::state::{Beginning, Command, Founding, Restore, State};
 use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, Edit, Loss, Miscount, settled_before};
-use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Outbox, Role};
 use nordlicht_wire::Window;
 
 use crate::enrolment::{enrol, stage};
 use crate::placement::gateway;
+use crate::precedence::request_with;
 use crate::sealing::{archiving, catalogue, is_removed, restore_tentatively, world};
 use crate::world::{Devices, WALL_US, World, founding, info};
 
@@ -451,5 +452,93 @@ fn the_archive_shows_a_rollback_of_every_server_and_no_power_cut() {
             assert_eq!(world.map().settings.restored_to.is_some(), is_stopped);
             world.order(Order::EmergencyStop { stop: false }).unwrap();
         }
+    }
+}
+
+#[test]
+fn a_disk_that_is_new_since_the_backup_counts_as_whole_only_if_it_was_refilled() {
+    for was_refilled in [false, true] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.run(60_000);
+        world.members.retain(|node, _| was_refilled || *node != gateway(1));
+        world.disks.remove(&0);
+        world.ailment = Box::new(|gateway, _, report| {
+            let marks = report.log.found.iter_mut().chain([&mut report.log.saved]);
+            marks.filter(|_| gateway == 0).for_each(|mark| mark.run = 7 << 32);
+        });
+        world.boot(gateway(0));
+        world.run(13 * 60_000);
+        backup.restore(&mut world, &[gateway(1)]);
+        remove(&mut world, 1);
+        assert_eq!((0..12).any(|feeder| catalogue(&world).has_lost(feeder, &backup.after())), !was_refilled);
+    }
+}
+
+#[test]
+fn a_token_that_was_revoked_after_the_backup_gives_no_order_before_or_after_the_gateways_start() {
+    for is_revoked in [true, false] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.order(Order::RevokeToken { id: if is_revoked { 1 } else { 2 } }).unwrap();
+        world.run(1000);
+        backup.restore(&mut world, &[0, 1, 2].map(gateway));
+        let give = |world: &mut World| {
+            request_with(world, Order::DefaultLimit { w_per_device: 7 }, false);
+            world.run(1000);
+            world.replies.pop().unwrap()
+        };
+        assert!(matches!(give(&mut world), Err(Refusal::Unheard(_))));
+        [0, 1].into_iter().for_each(|index| world.boot(gateway(index)));
+        world.run(3000);
+        let reply = give(&mut world);
+        assert_eq!(
+            [matches!(reply, Err(Refusal::Unauthenticated(_))), reply.is_ok()],
+            [is_revoked, !is_revoked]
+        );
+    }
+}
+
+#[test]
+fn a_memo_of_any_age_shows_that_a_restore_has_undone_no_enrolment() {
+    for has_memos in [true, false] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.disks.values_mut().for_each(|disk| disk.memos.retain(|_, _| has_memos));
+        backup.restore(&mut world, &[]);
+        world.order(Order::EmergencyStop { stop: false }).unwrap();
+        world.run(1000);
+        assert_eq!(catalogue(&world).recalled.tells_of(&catalogue(&world).undone()[0]), has_memos);
+    }
+}
+
+#[test]
+fn a_disk_that_was_lost_at_one_restore_and_refilled_makes_no_loss_at_the_next() {
+    let mut world = world(3, Limits::default());
+    for lost in [0, 1] {
+        let backup = Backup::of(&mut world);
+        world.disks.remove(&lost);
+        backup.restore(&mut world, &[]);
+        world.order(Order::EmergencyStop { stop: false }).unwrap();
+        world.run(30_000);
+    }
+    assert_eq!((catalogue(&world).undone().len(), &catalogue(&world).losses[..]), (2, &[][..]));
+}
+
+#[test]
+fn undone_enrolments_are_repeated_only_in_their_order() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    let give = |world: &mut World, device, feeder| {
+        world.run(1000);
+        let order = stage(world, world.now, &[Row::Enrol { device, feeder, region: None }]);
+        world.order_with(order, Precondition { seen: world.map().version, ..Precondition::default() })
+    };
+    [900_001, 900_002].into_iter().for_each(|device| _ = give(&mut world, device, 7).unwrap());
+    world.run(1000);
+    backup.restore(&mut world, &[]);
+    assert!(matches!(give(&mut world, 900_002, 7), Err(Refusal::NeedsForce(_))));
+    for (device, feeder) in [(900_003, 8), (900_001, 7), (900_002, 7), (900_004, 7)] {
+        give(&mut world, device, feeder).unwrap();
     }
 }

@@ -1,6 +1,6 @@
 //! Closing sealed time, after which its totals can't change.
 //!
-//! A feeder's time is closed once it is sealed and no log or file is known that may add to it. That is never taken back. A
+//! A feeder's time is closed once it is sealed, no log or file is known that may add to it, and none of it is lost. A
 //! file that turns up for closed time all the same is kept, and is *late*: readers get its readings, and no total does.
 
 use std::collections::BTreeMap;
@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, File, Loss};
 use crate::ClusterTime;
-use crate::ranges::{contains, hull, merged, without};
+use crate::ranges::{contains, hull, merged, overlap, without};
 
 /// As [`merged`] makes them.
 type Times = Vec<(Window, Window)>;
 
-/// Each feeder's closed times, which only grow.
+/// Each feeder's closed times.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Closed {
     times: Times,
@@ -38,8 +38,25 @@ impl Catalogue {
         contains(&self.closed.of(feeders), windows)
     }
 
-    /// Whether the feeder's totals of `windows` are those of its [counted files](Self::counted_files) for good. What is
-    /// lost may yet turn up, and then counts, so a loss keeps its whole period open for its feeders.
+    /// Whether a new file of the feeder's `windows` is late. In format 4, time was closed in spite of a loss.
+    pub fn is_late(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        if self.additions.is_some() {
+            self.is_closed(&[feeder], windows)
+        } else {
+            self.is_final(feeder, windows)
+        }
+    }
+
+    /// Whether the file has both closed and open time of its feeders.
+    pub(super) fn is_partly_closed(&self, file: &File) -> bool {
+        let windows = file.id.windows();
+        let has_closed =
+            |it: &FeederId| self.closed.of(&[*it]).iter().any(|it| overlap(&(it.0..it.1), &windows));
+        !self.is_closed(&file.feeders, &windows) && file.feeders.iter().any(has_closed)
+    }
+
+    /// Whether its [counted files](Self::counted_files) give the feeder's lasting totals of `windows`: that time is
+    /// closed, and no file of it has been lost since.
     pub fn is_final(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
         self.is_closed(&[feeder], windows) && !self.has_lost(feeder, &self.whole_periods(windows))
     }
@@ -56,40 +73,70 @@ impl Catalogue {
         if self.has_unlisted() {
             return Closed::clone(&self.closed);
         }
-        let periods = |all: &mut dyn Iterator<Item = Range<Window>>| {
-            let cut = all.map(|it| it.start..it.end.min(self.cut_until)).filter(|it| !it.is_empty());
-            merged(cut.map(|it| self.whole_periods(&it)).map(|it| (it.start, it.end)))
-        };
         let outside = [Window(0)..within.start, within.end..Window::NEVER];
         let in_doubt = self.untracked.windows().chain(&self.unasked).chain([&self.unaudited]).chain(&outside);
         let for_all = self.awaited.values().filter(|it| it.feeders.is_none()).map(|it| it.windows());
-        let sure =
-            without(&merged([(Window(0), self.cut_until)]), &periods(&mut in_doubt.cloned().chain(for_all)));
+        let sure = without(
+            &merged([(Window(0), self.cut_until)]),
+            &self.cut_periods(in_doubt.cloned().chain(for_all)),
+        );
         let times = merged(sure.iter().chain(&self.closed.times).copied());
         if times == self.closed.times && self.closed.open.is_empty() {
             return Closed { times, open: Vec::new() };
         }
-        let mut open = BTreeMap::<Times, Vec<FeederId>>::new();
-        for (feeder, tenures) in (0..=FeederId::MAX).zip(self.tenures.iter()) {
+        let losses = self.named_losses().filter(|_| self.additions.is_some());
+        let losses = Vec::from_iter(losses.map(|loss| (&loss.feeders, self.lost_periods(loss))));
+        self.close(times.clone(), |feeder| {
             let awaited = self.awaited.values().filter(|it| it.has_feeder(feeder)).map(|it| it.windows());
             let unvouched = self.unvouched.iter().filter(|it| it.feeders.binary_search(&feeder).is_ok());
-            let logged = tenures.iter().map(|it| &it.windows).chain(unvouched.map(|it| &it.windows));
-            let due = without(&sure, &periods(&mut logged.cloned().chain(awaited)));
-            let left = without(&without(&times, &self.closed.of(&[feeder])), &due);
-            if !left.is_empty() {
-                open.entry(left).or_default().push(feeder);
-            }
-        }
+            let logged =
+                self.tenures(feeder).iter().map(|it| &it.windows).chain(unvouched.map(|it| &it.windows));
+            let due = without(&sure, &self.cut_periods(logged.cloned().chain(awaited)));
+            let lost = losses.iter().filter(|(feeders, _)| feeders.binary_search(&feeder).is_ok());
+            let due = lost.fold(due, |due, (_, periods)| without(&due, periods));
+            without(&without(&times, &self.closed.of(&[feeder])), &due)
+        })
+    }
+
+    /// These `times`, but for what is `left` open of each feeder.
+    fn close(&self, times: Times, left: impl Fn(FeederId) -> Times) -> Closed {
+        let mut open = BTreeMap::<Times, Vec<FeederId>>::new();
+        self.feeders().for_each(|feeder| open.entry(left(feeder)).or_default().push(feeder));
+        open.remove(&Times::new());
         Closed { times, open: Vec::from_iter(open) }
+    }
+
+    /// For time that was closed without the readings of this loss: in format 4, or before a restored catalogue was told
+    /// of it. They count if they turn up.
+    pub(super) fn reopen(&mut self, loss: &Loss) {
+        if self.additions.is_none() || loss.is_proven() {
+            return;
+        }
+        let (times, lost) = (&self.closed.times, self.lost_periods(loss));
+        let left = |feeder| {
+            let lost = if loss.feeders.binary_search(&feeder).is_ok() { &lost[..] } else { &[] };
+            without(times, &without(&self.closed.of(&[feeder]), lost))
+        };
+        self.closed = self.close(times.clone(), left).into();
+    }
+
+    fn lost_periods(&self, loss: &Loss) -> Times {
+        self.cut_periods(loss.ranges().into_iter().map(|(start, end)| start.max(self.kept_from)..end))
+    }
+
+    /// The periods that are cut, and have any of these windows.
+    fn cut_periods(&self, all: impl Iterator<Item = Range<Window>>) -> Times {
+        let cut = all.map(|it| it.start..it.end.min(self.cut_until)).filter(|it| !it.is_empty());
+        merged(cut.map(|it| self.whole_periods(&it)).map(|it| (it.start, it.end)))
     }
 
     /// Lists a file that may have new readings, and changes no final total.
     ///
-    /// A file is late for all of its feeders or for none. Sealing keeps the two kinds apart, but a file that other
-    /// coordinators had sealed can have both. It is late then, so the totals of its open feeders may lack readings.
+    /// A file is late for all of its feeders or for none. Sealing keeps the two kinds apart, but a file from the
+    /// archive can have both. It is late then, so the totals of its open feeders may lack readings.
     pub(super) fn adopt(&mut self, at: ClusterTime, file: &File) {
         let windows = file.id.windows();
-        let open = Vec::from_iter(file.feeders.iter().copied().filter(|it| !self.is_final(*it, &windows)));
+        let open = Vec::from_iter(file.feeders.iter().copied().filter(|it| !self.is_late(*it, &windows)));
         if self.list(file) && open.len() < file.feeders.len() && self.late.insert(file.id) {
             self.add_loss(Loss::new(at, open.into_iter().map(|feeder| (feeder, windows.clone()))));
         }

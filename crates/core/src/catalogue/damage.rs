@@ -73,18 +73,28 @@ impl Catalogue {
     }
 
     /// Finds the period's lost files of which later files have every reading. Fingerprints add up, so they prove it.
+    /// Those files then count as the lost one did, since they change no total.
     pub(super) fn note_made_up(&mut self, period: &Range<Window>) {
         let made_up = |lost: &File| {
             let is_part = |it: &&File| {
                 it.id > lost.id && !it.holders.is_empty() && it.feeders.iter().all(|it| lost.has_feeder(*it))
             };
-            let File { id, seal, .. } =
-                *last_of_sum(&Vec::from_iter(self.files_in(period).filter(is_part)), lost.seal)?;
-            Some((lost.id, Remains { id, seal, ..Remains::default() }))
+            let parts = adding_up(&Vec::from_iter(self.files_in(period).filter(is_part)), lost.seal)?;
+            let File { id, seal, .. } = **parts.last()?;
+            Some((
+                lost.id,
+                Vec::from_iter(parts.iter().map(|it| it.id)),
+                Remains { id, seal, ..Remains::default() },
+            ))
         };
         let found =
             Vec::from_iter(self.files_in(period).filter(|it| it.holders.is_empty()).filter_map(made_up));
-        self.damage.salvaged.extend(found);
+        for (lost, parts, remains) in found {
+            if self.additions.is_some() && !self.late.contains(&lost) {
+                self.late.retain(|id| !parts.contains(id));
+            }
+            self.damage.salvaged.insert(lost, remains);
+        }
         self.review_losses();
     }
 
@@ -147,14 +157,14 @@ impl Catalogue {
     }
 }
 
-/// The last of some `parts` that add up to `whole`. Others may have late readings, or be an earlier salvage.
-fn last_of_sum<'a>(parts: &[&'a File], whole: Seal) -> Option<&'a File> {
+/// Some `parts` that add up to `whole`. Others may have late readings, or be an earlier salvage.
+fn adding_up<'a>(parts: &[&'a File], whole: Seal) -> Option<Vec<&'a File>> {
     (0..1u32 << parts.len().min(OPTIONAL_PARTS)).find_map(|left_out| {
         let chosen =
             parts.iter().enumerate().filter(|(at, _)| *at >= OPTIONAL_PARTS || left_out >> at & 1 == 0);
-        let (sum, last) = chosen.fold(((0, 0u64), None), |((readings, fingerprint), _), (_, file)| {
-            ((readings + file.seal.readings, fingerprint.wrapping_add(file.seal.fingerprint)), Some(*file))
+        let sum = chosen.clone().fold((0, 0u64), |(readings, fingerprint), (_, file)| {
+            (readings + file.seal.readings, fingerprint.wrapping_add(file.seal.fingerprint))
         });
-        last.filter(|_| sum == (whole.readings, whole.fingerprint))
+        (sum == (whole.readings, whole.fingerprint)).then(|| chosen.map(|(_, file)| *file).collect())
     })
 }

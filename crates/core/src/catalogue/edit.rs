@@ -203,6 +203,7 @@ impl Catalogue {
         if edit.basis == self.version {
             self.version = version;
             edit.changes.iter().for_each(|change| self.change(edit, change));
+            self.sort_brought();
             self.forget_vouched();
             self.spare_needed(None);
             self.tidy_damage();
@@ -212,7 +213,7 @@ impl Catalogue {
     }
 
     fn change(&mut self, edit: &Edit, change: &Change) {
-        let at = edit.at;
+        let (at, latest) = (edit.at, self.latest(edit.at));
         match *change {
             Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, ref files, ref log } => {
                 if !log_is_whole {
@@ -275,11 +276,10 @@ impl Catalogue {
                     id.until <= log_from
                         && !contains(&agreed, &id.windows())
                         && self.file(*id).is_none()
-                        && self.can_adopt(*id)
                         && !surplus.contains(id)
                 };
                 let unlisted = files.iter().copied().filter(is_unlisted).collect();
-                self.disks.entry(gateway).or_default().unlisted = unlisted;
+                self.note_brought(at, gateway, unlisted);
             }
             Change::Gathered { from, ref gateways, ref feeders } => {
                 let tenures = Arc::make_mut(&mut self.tenures);
@@ -289,7 +289,7 @@ impl Catalogue {
                 let tenures = Arc::make_mut(&mut self.tenures);
                 feeders
                     .iter()
-                    .for_each(|&feeder| part(&mut tenures[usize::from(feeder)], at, |it| it == holders));
+                    .for_each(|&feeder| part(&mut tenures[usize::from(feeder)], latest, |it| it == holders));
             }
             Change::Awaited { gateway, ref windows, ref feeders } => {
                 self.await_gateway(gateway, windows, feeders.as_deref())
@@ -315,12 +315,7 @@ impl Catalogue {
             }
             Change::Trimmable { gateway, until } => self.advance(gateway, until),
             Change::Adopted { gateway, ref asked, ref files } => {
-                for file in files {
-                    self.adopt(at, file);
-                    self.set_holder(file.id, gateway, true);
-                }
-                self.disks.entry(gateway).and_modify(|disk| disk.unlisted.retain(|id| !asked.contains(id)));
-                self.review_losses();
+                self.take_described(at, gateway, asked, files)
             }
             Change::Saved(ref logs) => {
                 for &SavedLog { gateway, position, run, open_from } in logs {
@@ -345,7 +340,7 @@ impl Catalogue {
                 self.shed(file, gateway);
             }
             Change::Contested(ref found) => self.contest(at, found),
-            Change::Untracked { gateway } => self.untrack(gateway, Window(0), at.window()),
+            Change::Untracked { gateway } => self.untrack(gateway, Window(0), latest),
             Change::Damaged { gateway, ref files } => self.note_damaged(gateway, files),
             Change::Salvaged { gateway, damaged, ref remains } => self.salvage(gateway, damaged, remains),
             Change::Deleted { gateway, ref files } => {
@@ -371,8 +366,9 @@ impl Catalogue {
                         self.unaudited.start.max(unaudited.start)..self.unaudited.end.min(unaudited.end);
                 }
                 for loss in losses {
-                    if !self.has_named(loss) {
-                        self.add_told_loss(loss.clone());
+                    let loss = loss.clone().dated(self.undone().last().map_or(latest, |it| it.end));
+                    if !self.has_named(&loss) {
+                        self.add_told_loss(loss);
                     }
                 }
                 unlisted.iter().for_each(|file| self.adopt(at, file));
@@ -387,7 +383,7 @@ impl Catalogue {
             Change::AuditPutOff => {
                 let from = self.unasked.as_ref().map_or(self.cut_until, |it| it.start);
                 let has_had_one = self.has_had_an_archive();
-                self.unasked = Some(from..if has_had_one { at.window() } else { from });
+                self.unasked = Some(from..if has_had_one { latest } else { from });
                 self.unaudited = Range::default();
             }
             Change::Holes { .. } => {}
@@ -456,7 +452,7 @@ impl Catalogue {
 
     /// Ends the tenure of every former pair, with no word from it.
     pub fn part_all(&mut self, at: ClusterTime) {
-        Arc::make_mut(&mut self.tenures).iter_mut().for_each(|tenures| part(tenures, at, |_| true));
+        Arc::make_mut(&mut self.tenures).iter_mut().for_each(|tenures| part(tenures, at.window(), |_| true));
     }
 
     /// The gateway has left the cluster, with its disk.
@@ -470,6 +466,7 @@ impl Catalogue {
         self.note_checked(gateway);
         self.disks.remove(&gateway);
         self.awaited.remove(&gateway);
+        self.sort_brought();
         self.spare_needed(None);
         self.tidy_damage();
         self.forget_tracked();
@@ -492,7 +489,7 @@ impl Catalogue {
         true
     }
 
-    fn set_holder(&mut self, id: FileId, gateway: u16, holds: bool) {
+    pub(super) fn set_holder(&mut self, id: FileId, gateway: u16, holds: bool) {
         if self.file(id).is_some() {
             self.set_holder_of_listed(id, gateway, holds);
         }
@@ -546,16 +543,16 @@ impl Catalogue {
     ) -> Vec<(FeederId, Tenure)> {
         let former = former.filter(|it| it.end.position > 0);
         let mut lost = self.lose_witness(gateway, former, holes.is_some());
-        let has_handed_on = self.has_handed_on(gateway);
-        self.untrack_strays(gateway, at.window());
+        let (has_handed_on, latest) = (self.has_handed_on(gateway), self.latest(at));
+        self.untrack_strays(gateway, latest);
         lost.extend(self.lose_untracked(gateway, former));
         let mut handed_on = Window::NEVER;
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
-            part(tenures, at, |holders| holders.contains(&gateway));
+            part(tenures, latest, |holders| holders.contains(&gateway));
             // It stays in office, and has whatever is acked from now on.
             let in_office = tenures.last().filter(|last| last.holders.contains(&gateway)).cloned();
             if in_office.is_some() {
-                end_last(tenures, at);
+                end_last(tenures, latest);
             }
             for mut tenure in std::mem::take(tenures) {
                 if let Some(holes) = holes.filter(|_| tenure.holders.contains(&gateway)) {
@@ -596,16 +593,16 @@ impl Catalogue {
 }
 
 /// Ends the open tenures of the former holders that are `chosen`.
-fn part(tenures: &mut Vec<Tenure>, at: ClusterTime, chosen: impl Fn(&[u16]) -> bool) {
+fn part(tenures: &mut Vec<Tenure>, now: Window, chosen: impl Fn(&[u16]) -> bool) {
     let former =
         tenures.iter_mut().rev().skip(1).filter(|it| it.windows.end == Window::NEVER && chosen(&it.holders));
-    former.for_each(|it| it.windows.end = at.window().plus(PARTING_WINDOWS));
+    former.for_each(|it| it.windows.end = now.plus(PARTING_WINDOWS));
     tenures.retain(|it| !it.windows.is_empty());
 }
 
-fn end_last(tenures: &mut Vec<Tenure>, at: ClusterTime) {
+fn end_last(tenures: &mut Vec<Tenure>, now: Window) {
     if let Some(last) = tenures.last_mut() {
-        last.windows.end = last.windows.end.min(at.window().plus(PARTING_WINDOWS));
+        last.windows.end = last.windows.end.min(now.plus(PARTING_WINDOWS));
     }
     tenures.retain(|it| !it.windows.is_empty());
 }

@@ -17,6 +17,12 @@ impl Catalogue {
         self.losses.iter_mut().for_each(|loss| loss.sound.clear());
     }
 
+    /// From here on, entries are applied by the rules of format 5.
+    pub fn upgrade_to_format_5(&mut self) {
+        self.additions.get_or_insert_default();
+        self.losses.clone().iter().for_each(|loss| self.reopen(loss));
+    }
+
     pub(super) fn begin_attempt(&mut self, attempt: Option<u64>) {
         self.abandoned.extend(std::mem::replace(&mut self.attempt, attempt));
         self.abandoned.drain(..self.abandoned.len().saturating_sub(ABANDONED_KEPT));

@@ -168,7 +168,7 @@ impl Catalogue {
     /// A log has come back as long as it was known to be. Nobody knows whether it was longer.
     pub(super) fn doubt_log(&mut self, at: ClusterTime, gateway: u16, restart: &Restart) {
         let Restart { open_from, is_torn, .. } = *restart;
-        let (doubted, mut lost) = (open_from..at.window().plus(AHEAD_WINDOWS + 1), Vec::new());
+        let (doubted, mut lost) = (open_from..self.latest(at).plus(AHEAD_WINDOWS + 1), Vec::new());
         let others = self.unvouched.iter().filter(|it| it.gateway != gateway);
         for other in others.filter(|it| is_torn && it.is_torn && it.witness == gateway) {
             lost.extend(other.lost(common(&other.windows, &doubted), None));
@@ -337,7 +337,7 @@ impl Catalogue {
             loss.tenures.retain(|it| !it.1.windows.is_empty());
             loss.restate();
         }
-        self.await_regained(at.window(), &regained);
+        self.await_regained(self.latest(at), &regained);
         if self.tenures.iter().flatten().any(has_back) {
             for tenure in Arc::make_mut(&mut self.tenures).iter_mut().flatten().filter(|it| has_back(it)) {
                 tenure.formers.retain(|it| !is_back(it));

@@ -3,6 +3,7 @@
 //! Readings are in sealed [`File`]s or in the gateways' logs, and each feeder's [`Tenure`]s say in whose. The
 //! coordinators agree on it through Raft, and aggregators keep a [`Replica`].
 
+mod brought;
 mod closing;
 mod damage;
 mod edit;
@@ -15,6 +16,7 @@ mod periods;
 mod recalled;
 mod replica;
 mod sealing;
+mod undated;
 mod untracked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -34,6 +36,7 @@ pub use recalled::{ListNews, Miscount, Recalled, Recollection, Undone};
 pub use replica::{Cursor, Replica, Update};
 pub use sealing::{Awaited, Cuts};
 use serde::{Deserialize, Serialize};
+pub use undated::is_undated;
 pub use untracked::Untracked;
 
 use crate::ClusterTime;
@@ -110,6 +113,19 @@ pub struct Catalogue {
     pub losses: Vec<Loss>,
     #[serde(default)]
     pub recalled: Arc<Recalled>,
+    /// None in a replica, and while entries are applied by the rules of format 4.
+    #[serde(skip)]
+    pub additions: Option<Additions>,
+}
+
+/// What the coordinators' catalogue has gained with format 5. Their snapshots store it by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Additions {
+    /// Cluster time may be behind saved readings.
+    pub is_tentative: bool,
+    /// By gateway.
+    brought: BTreeMap<u16, brought::Brought>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -225,6 +241,10 @@ impl Catalogue {
         self.periods.held().map(|held| held.bytes).sum()
     }
 
+    fn feeders(&self) -> impl Iterator<Item = FeederId> + use<> {
+        (0..=FeederId::MAX).take(self.tenures.len())
+    }
+
     pub fn tenures(&self, feeder: FeederId) -> &[Tenure] {
         self.tenures.get(usize::from(feeder)).map_or(&[], Vec::as_slice)
     }
@@ -251,6 +271,15 @@ impl Catalogue {
     /// See [`CheckedDisk::seal_due`].
     pub fn is_uncompared(&self, gateway: u16) -> bool {
         self.disks.get(&gateway).is_some_and(|disk| disk.seal_due > self.trimmable(gateway))
+    }
+
+    /// Whether a gateway has the last copy of some readings.
+    pub fn has_lone_copies(&self) -> bool {
+        let sealed = self.periods.held().map(|held| &held.holders);
+        let mut all = sealed.chain(self.tenures.iter().flatten().map(|tenure| &tenure.holders));
+        all.any(|holders| holders.len() == 1 && !has_archive(holders))
+            || self.unvouched.iter().any(|doubt| doubt.is_torn)
+            || self.relies_on_strays(&all_time())
     }
 
     /// Whether files have gone to an archive.

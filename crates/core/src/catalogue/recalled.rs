@@ -44,7 +44,7 @@ pub struct ListNews {
     pub whole: Vec<String>,
 }
 
-/// In `windows`, other devices were enrolled than the roster says.
+/// In `windows`, other devices were enrolled than the roster says. One without feeders says that the memos know of none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Miscount {
     pub windows: Range<Window>,
@@ -82,7 +82,12 @@ pub struct Recollection {
 
 impl Recalled {
     pub fn miscounts(&self, windows: &Range<Window>) -> impl Iterator<Item = &Miscount> {
-        self.miscounts.iter().filter(move |it| overlap(&it.windows, windows))
+        self.miscounts.iter().filter(move |it| overlap(&it.windows, windows) && !it.feeders.is_empty())
+    }
+
+    /// Whether memos have told which enrolments were made in this undone time.
+    pub fn tells_of(&self, undone: &Range<Window>) -> bool {
+        self.covers(&Miscount { windows: undone.clone(), ..Miscount::default() })
     }
 
     fn covers(&self, new: &Miscount) -> bool {
@@ -128,7 +133,13 @@ impl Catalogue {
     pub(super) fn take_undone(&mut self, told: &Undone) {
         let Undone { times, miscounts } = self.lacking_undone(told.clone()).unwrap_or_default();
         self.untracked.add_earlier(times);
-        miscounts.into_iter().for_each(|it| Arc::make_mut(&mut self.recalled).add_miscount(it));
+        let recalled = Arc::make_mut(&mut self.recalled);
+        for miscount in miscounts {
+            match miscount.feeders.is_empty() && self.additions.is_some() {
+                true => recalled.miscounts.push(miscount),
+                false => recalled.add_miscount(miscount),
+            }
+        }
     }
 
     pub(super) fn recall(&mut self, at: ClusterTime, told: &Recollection) {
@@ -153,7 +164,7 @@ impl Catalogue {
             if !self.has_named(loss) {
                 Arc::make_mut(&mut self.recalled).losses.push(loss.at);
                 // An earlier restore may have left it open, at a tentative time.
-                let mut loss = loss.clone();
+                let mut loss = loss.clone().dated(told.miscount.windows.end);
                 let all = loss.tenures.iter_mut().map(|it| &mut it.1.windows).chain([&mut loss.windows]);
                 all.filter(|it| it.end == Window::NEVER).for_each(|it| it.end = told.miscount.windows.end);
                 self.add_told_loss(loss);
@@ -167,6 +178,7 @@ impl Catalogue {
         if self.undone().iter().any(|it| it.end == Window::NEVER) && loss.windows.end != Window::NEVER {
             Arc::make_mut(&mut self.recalled).dated.insert(loss.at);
         }
+        self.reopen(&loss);
         self.add_loss(loss);
     }
 

@@ -41,6 +41,11 @@ impl Untracked {
         self.logs.values()
     }
 
+    /// The same, and those of the logs that are gone.
+    pub(super) fn windows_mut(&mut self) -> impl Iterator<Item = &mut Range<Window>> {
+        self.logs.values_mut().chain(self.lost.values_mut().map(|it| &mut it.0))
+    }
+
     pub(super) fn is_unchecked(&self, gateway: u16) -> bool {
         self.unchecked.contains(&gateway)
     }
@@ -63,6 +68,10 @@ impl Catalogue {
     /// is tentative, that window is [`Window::NEVER`].
     pub fn undo(&mut self, ends: ClusterTime, at: Window, mut sites: BTreeMap<u16, String>) {
         sites.extend(self.unknown_logs().map(|(gateway, site)| (gateway, site.to_owned())));
+        // What an earlier restore found lost has been made up for.
+        if self.additions.is_some() && !self.has_lone_copies() {
+            self.untracked.lost.clear();
+        }
         self.untracked.unchecked = sites.keys().copied().collect();
         self.untracked.sites = sites;
         self.untracked.partly_sealed_from = Some(self.sealed_until()).filter(|it| *it < self.cut_until);
@@ -112,7 +121,8 @@ impl Catalogue {
 
     /// It is losing its disk. If that has files which are yet to be taken over, it is as if it had never shown it.
     pub(super) fn take_back_check(&mut self, gateway: u16) {
-        let has_files = self.disks.get(&gateway).is_some_and(|it| it.log_sealed_until > self.cut_until);
+        let has_files = self.disks.get(&gateway).is_some_and(|it| it.log_sealed_until > self.cut_until)
+            || self.brought(gateway).is_some();
         if self.recalled.is_kept && has_files && self.untracked.sites.contains_key(&gateway) {
             self.untracked.unchecked.insert(gateway);
             // It has served again, so its leaving no longer says that it has handed everything on.
@@ -260,6 +270,13 @@ impl Catalogue {
     pub fn strays(&self, windows: &Range<Window>) -> impl Iterator<Item = u16> {
         let logs = self.untracked.logs.iter().filter(move |(_, own)| own.start < windows.end);
         logs.map(|(gateway, _)| *gateway).filter(|it| self.is_unchecked(*it) && !self.had_left(*it))
+    }
+
+    /// Whether more gateways are unheard since a restore than have come back with their memos.
+    pub fn awaits_memos(&self) -> bool {
+        let Untracked { lost, unchecked, .. } = &self.untracked;
+        let back = self.disks.keys().filter(|it| !unchecked.contains(it) && !lost.contains_key(it));
+        self.strays(&(Window(0)..Window::NEVER)).count() > back.count()
     }
 
     /// Whether it is late after a restore, and another gateway is, with which it may have acked until `now`.

@@ -68,7 +68,7 @@ pub struct Jobs {
     pub cut_until: Window,
     /// All that its log has before this window is in listed files.
     pub trimmable: Window,
-    /// Files to describe in its survey.
+    /// Files to describe in its survey. Those that reach beyond `trimmable` count as a part of its log.
     pub unlisted: Vec<FileId>,
     /// The tags of files that will never be listed.
     pub abandoned: Vec<Range<u64>>,

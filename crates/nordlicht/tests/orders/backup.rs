@@ -158,7 +158,7 @@ fn no_export_passes_for_whole_without_a_feeder_that_a_restore_has_undone() {
         cluster.client().placement_of(&range).ok().filter(|it| it.undone_regions == [2])
     });
     // Its number goes to a feeder of another region.
-    cluster.run(cluster.enrol("1000001,4,0,"));
+    cluster.run(&format!("{} --force", cluster.enrol("1000001,4,0,")));
     eventually("the feeder", || {
         cluster.client().roster_without_seats().ok().filter(|it| it.feeders().len() == 5)
     });
@@ -189,9 +189,21 @@ fn no_export_or_page_of_windows_ends_in_silence_at_the_tentative_time_of_a_resto
     let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
     cluster.kill_devices();
     restore(&mut cluster, &backup);
+    start_and_expect_no_silent_end(&mut cluster);
+}
+
+#[test]
+fn a_tentative_time_is_behind_without_any_restore() {
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    cluster.kill_devices();
+    cluster.kill_all();
+    start_and_expect_no_silent_end(&mut cluster);
+}
+
+fn start_and_expect_no_silent_end(cluster: &mut Cluster) {
     cluster.start_all();
     let is_behind = |cluster: &Cluster| cluster.client().nodes().ok().map(|nodes| nodes.time_is_behind);
-    eventually("a tentative time", || is_behind(&cluster).filter(|is_behind| *is_behind));
+    eventually("a tentative time", || is_behind(cluster).filter(|is_behind| *is_behind));
     assert!(
         cluster.refused("export readings --from -1s --out all.csv").contains("saved readings may be later")
     );
@@ -199,7 +211,7 @@ fn no_export_or_page_of_windows_ends_in_silence_at_the_tentative_time_of_a_resto
     let path = format!("/v1/regions/windows?from={}&to={}", now + 600_000, now + 601_000);
     assert!(!eventually("a page", || cluster.client().get::<WindowPage>(&path).ok()).is_whole());
     cluster.spawn_devices();
-    eventually("a sure time", || is_behind(&cluster).filter(|is_behind| !is_behind));
+    eventually("a sure time", || is_behind(cluster).filter(|is_behind| !is_behind));
 }
 
 #[test]

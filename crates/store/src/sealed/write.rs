@@ -1,5 +1,6 @@
 //! Writing a sealed file, span by span.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_core::catalogue::{FileId, Seal};
@@ -83,6 +84,7 @@ pub struct Sealer {
     /// The feeders of `span` that are still to do, with their counts of readings, the next last.
     left: Vec<(FeederId, u64)>,
     folder: Sealed,
+    with: Vec<SealedFile>,
     without: Vec<SealedFile>,
 }
 
@@ -94,8 +96,14 @@ impl Sealer {
             log,
             left: Vec::new(),
             folder,
+            with: Vec::new(),
             without: Vec::new(),
         }
+    }
+
+    /// Takes the readings of these files too, as if the log had them.
+    pub fn with(self, with: Vec<SealedFile>) -> Self {
+        Self { with, ..self }
     }
 
     /// Leaves out the readings of these files.
@@ -118,12 +126,18 @@ impl Sealer {
     pub fn step(&mut self) -> io::Result<bool> {
         let Index { id, feeders, .. } = &self.writer.index;
         if self.left.is_empty() {
-            match self.log.first_span(self.span)? {
+            let filed =
+                self.with.iter().filter_map(|file| Some(entries_from(file, self.span).first()?.key.0));
+            match filed.chain(self.log.first_span(self.span)?).min() {
                 Some(span) if span < Span::of(id.until) && !feeders.is_empty() => self.span = span,
                 _ => return Ok(false),
             }
             let summaries = self.log.summarize(feeders, self.span..self.span.next())?;
-            self.left = summaries.iter().rev().map(|summary| (summary.feeder, summary.readings)).collect();
+            let mut left = BTreeMap::from_iter(summaries.iter().map(|it| (it.feeder, it.readings)));
+            for entry in self.with.iter().flat_map(|file| entries_of(file, self.span, feeders)) {
+                *left.entry(entry.key.1).or_default() += u64::from(entry.readings);
+            }
+            self.left = left.into_iter().rev().collect();
         }
         let (mut chosen, mut readings) = (Vec::new(), 0);
         while let Some((feeder, count)) = self.left.pop_if(|_| readings < READINGS_IN_A_STEP) {
@@ -131,7 +145,8 @@ impl Sealer {
             readings += count;
         }
         if !chosen.is_empty() {
-            let blocks = self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks;
+            let mut blocks = self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks;
+            blocks.extend(self.blocks_of(&self.with, &chosen)?);
             let blocks = if self.without.is_empty() { blocks } else { self.subtract(&chosen, blocks)? };
             self.writer.push(blocks)?.iter().try_for_each(|block| self.log.discard(block))?;
         }
@@ -144,15 +159,22 @@ impl Sealer {
     /// What `blocks` have beyond the files that are left out. They are of these `feeders`, which are in rising order.
     fn subtract(&self, feeders: &[FeederId], blocks: Vec<Block>) -> io::Result<Vec<Block>> {
         let mut sealed = Union::default();
-        for file in &self.without {
-            let is_wanted = |it: &Entry| it.key.0 == self.span && feeders.binary_search(&it.key.1).is_ok();
-            let wanted: Vec<_> = file.index.entries.iter().copied().filter(is_wanted).collect();
-            for bytes in self.folder.watch(file.id(), file.blocks(&wanted))? {
-                sealed.add_new(&Block::parse(bytes)?)?;
-            }
+        for block in self.blocks_of(&self.without, feeders)? {
+            sealed.add_new(&block)?;
         }
         // A block that doesn't decode is passed on, for the writer to find.
         Ok(blocks.into_iter().filter_map(|block| sealed.add_new(&block).unwrap_or(Some(block))).collect())
+    }
+
+    /// What these files have of the current span of `feeders`, which are in rising order.
+    fn blocks_of(&self, files: &[SealedFile], feeders: &[FeederId]) -> io::Result<Vec<Block>> {
+        let mut blocks = Vec::new();
+        for file in files {
+            for bytes in self.folder.watch(file.id(), file.blocks(&entries_of(file, self.span, feeders)))? {
+                blocks.push(Block::parse(bytes)?);
+            }
+        }
+        Ok(blocks)
     }
 
     /// Does the steps that are left, and then as [`SealedWriter::finish`].
@@ -160,6 +182,15 @@ impl Sealer {
         while self.step()? {}
         self.writer.finish()
     }
+}
+
+fn entries_from(file: &SealedFile, span: Span) -> &[Entry] {
+    &file.index.entries[file.index.entries.partition_point(|it| it.key.0 < span)..]
+}
+
+fn entries_of(file: &SealedFile, span: Span, feeders: &[FeederId]) -> Vec<Entry> {
+    let own = entries_from(file, span).iter().take_while(|it| it.key.0 == span);
+    own.filter(|it| feeders.binary_search(&it.key.1).is_ok()).copied().collect()
 }
 
 impl Sealed {

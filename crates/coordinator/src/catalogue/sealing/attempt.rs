@@ -119,7 +119,7 @@ impl Attempt {
             return Standing::Failed(None);
         }
         // A file is late for all its feeders or for none.
-        let is_late = |feeder: &FeederId| catalogue.is_final(*feeder, &self.id.windows());
+        let is_late = |feeder: &FeederId| catalogue.is_late(*feeder, &self.id.windows());
         if seals[0].is_some() && self.feeders.iter().any(is_late) != self.feeders.iter().all(is_late) {
             return Standing::Failed(None);
         }

@@ -99,7 +99,7 @@ fn adopt(surveys: &Surveys) -> Option<Vec<Change>> {
     }
     let (mut periods, mut last) = (BTreeMap::<Window, Vec<File>>::new(), Window(0)..Window(0));
     for file in files.into_values() {
-        // Only files of another cluster overlap without being of the same period. They stay where they are.
+        // Files of two histories can overlap without being of the same period. The later ones become misfits.
         if file.id.windows() == last || file.id.from >= last.end {
             last = file.id.windows();
             periods.entry(last.end).or_default().push(file);
@@ -116,8 +116,11 @@ pub fn adopt_unlisted(catalogue: &Catalogue, states: &States, changes: &mut Vec<
         else {
             continue;
         };
-        if asked.first().is_some_and(|first| catalogue.disks[&gateway].unlisted.contains(first)) {
-            changes.push(Change::Adopted { gateway, asked: asked.clone(), files: files.clone() });
+        let unlisted = &catalogue.disks[&gateway].unlisted;
+        let asked = Vec::from_iter(asked.iter().copied().filter(|id| unlisted.contains(id)));
+        if !asked.is_empty() {
+            let files = files.iter().filter(|file| unlisted.contains(&file.id)).cloned().collect();
+            changes.push(Change::Adopted { gateway, asked, files });
         }
     }
 }

@@ -144,6 +144,16 @@ impl Sealing {
         let until = catalogue.cut_until.min(settled_before(at.window()));
         // The files that a gateway has yet to list may have what its log had.
         surveys.retain(|gateway, _| catalogue.disks[gateway].unlisted.is_empty());
+        // Nothing that was found or done without a misfit speaks for all that its gateway has.
+        let lacks_a_misfit = |gateway: &u16, survey: &mut &Survey| {
+            let (asked, logged) = (&survey.described.0, &survey.logged);
+            !catalogue
+                .misfits(*gateway)
+                .all(|id| asked.contains(&id) && logged.iter().any(|it| it.0 == id.windows()))
+        };
+        for (gateway, _) in surveys.extract_if(.., lacks_a_misfit) {
+            self.taken.retain(|(of, ..), _| *of != gateway);
+        }
         let mut current = surveys.clone();
         current.retain(|_, it| it.after == catalogue.cut_until && it.until >= until);
         let expected = self.expected(at, &current, states);

@@ -52,7 +52,7 @@ impl Choice<'_> {
             let files = Vec::from_iter(files.map(|file| file.id));
             let chosen = if files.is_empty() { self.first(feeder, gateways) } else { self.alone(gateways) };
             let Some((sealers, sources)) = chosen else { continue };
-            let is_late = catalogue.is_final(feeder, &self.windows);
+            let is_late = catalogue.is_late(feeder, &self.windows);
             let group = groups.entry(Kind { sealers, files, is_late }).or_default();
             group.0.push(feeder);
             group.1.extend(sources);
@@ -83,6 +83,12 @@ impl Choice<'_> {
         self.has_surveyed(gateway) && self.states.present(*gateway).is_some_and(|it| !it.disk_failed)
     }
 
+    /// Whether misfits stand for its log here, which then can neither give readings to another nor take any.
+    fn has_misfits(&self, gateway: &u16) -> bool {
+        self.cluster.catalogue.misfits(*gateway).next().is_some()
+            && self.states.present(*gateway).is_none_or(|it| self.windows.start < it.log_from)
+    }
+
     /// One of the `gateways` seals what its own log has beyond the listed files. Repair makes the second copy.
     fn alone(&self, gateways: &[u16]) -> Option<(Vec<u16>, BTreeSet<u16>)> {
         let able = gateways.iter().filter(|it| self.can_write(it) && !self.paused.contains_key(it));
@@ -96,7 +102,7 @@ impl Choice<'_> {
         let all = tenures().flat_map(|it| &it.holders).chain(gateways).copied();
         let (mut sources, away): (BTreeSet<_>, _) = all.partition(|it| self.has_surveyed(it));
         // A holder that has trimmed under other coordinators can't speak for its tenure.
-        sources.retain(|it| catalogue.trimmable(*it) < self.windows.end);
+        sources.retain(|it| catalogue.trimmable(*it) < self.windows.end && !self.has_misfits(it));
         // A stand-in has to fetch the whole period, and the holder then has to compare it.
         let may_return = away.iter().any(|it| !self.states.is_lost(*it));
         if !away.is_disjoint(self.expected) || may_return && self.at < self.due(&[feeder], &sources) {
@@ -111,7 +117,11 @@ impl Choice<'_> {
         if sources.is_empty() {
             return self.alone(gateways);
         }
-        let is_fit = |it: &&u16| catalogue.trimmable(**it) <= self.windows.start && !self.ailing.contains(it);
+        let is_fit = |it: &&u16| {
+            catalogue.trimmable(**it) <= self.windows.start
+                && !self.ailing.contains(it)
+                && !self.has_misfits(it)
+        };
         let is_safe = |pair: &Vec<u16>| self.states.are_safe(pair.iter().copied());
         let among_sources = self.pair(feeder, &sources, sources.iter().filter(is_fit)).filter(is_safe);
         match among_sources.or_else(|| self.pair(feeder, &sources, self.surveys.keys().filter(is_fit))) {

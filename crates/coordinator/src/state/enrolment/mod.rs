@@ -178,6 +178,9 @@ pub fn enrol(
         });
         let map = Arc::make_mut(&mut cluster.map);
         cluster.roster = Arc::new(Roster::indexed(map.version, rolls.collect(), draft.index.clone()));
+        if !force {
+            state.additions.undone_seatings.check(&old, &cluster.roster)?;
+        }
         map.roster_version = map.version;
         add_regions(&mut map.settings, draft.regions);
         if state.format > Format::V1 && old.feeders().iter().all(|roll| roll.seats() == 0) {

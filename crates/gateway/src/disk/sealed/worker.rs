@@ -12,6 +12,7 @@ use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{File, FileId, Holes, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{ArchiveJob, Memo, MemoId, SalvageJob, SealJob, Survey};
+use nordlicht_core::ranges::overlap;
 use nordlicht_store::{
     Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
@@ -127,6 +128,8 @@ pub struct Worker {
     archive: Option<Archive>,
     scrub: Scrub,
     sealing: BTreeMap<FileId, (SealJob, Stage)>,
+    /// The files that count as a part of the log.
+    misfits: Vec<FileId>,
     verifying: Option<(FileId, Option<Box<Verifier>>)>,
     bad_object: Option<FileId>,
     incoming: BTreeMap<FileId, Incoming>,
@@ -141,6 +144,7 @@ impl Worker {
             log,
             archive,
             sealing: BTreeMap::new(),
+            misfits: Vec::new(),
             verifying: None,
             bad_object: None,
             incoming: BTreeMap::new(),
@@ -274,7 +278,9 @@ impl Worker {
             Stage::Due => {
                 let without =
                     job.without.iter().map(|(id, seal)| self.open(*id, seal)).collect::<io::Result<_>>()?;
-                let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?.without(without);
+                let misfits = self.misfits.iter().filter(|id| overlap(&id.windows(), &job.id.windows()));
+                let with = misfits.map(|id| self.sealed.file(*id)).collect::<io::Result<_>>()?;
+                let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?.with(with).without(without);
                 Err(Stage::Writing(if job.decode { sealer.checked() } else { sealer }.into()))
             }
             Stage::Writing(mut sealer) => match sealer.step()? {
@@ -315,6 +321,7 @@ impl Worker {
 
     /// Deletes the files that have expired or were never accepted, and looks for readings that aren't sealed.
     fn tidy(&mut self, tidy: &Tidy, settled: Window) -> io::Result<Survey> {
+        self.misfits = tidy.unlisted.iter().copied().filter(|id| id.until > tidy.trimmable).collect();
         let (trimmed, mut intact) = (self.log.trimmed(), self.sealed.list()?);
         // Whatever the log was trimmed for was accepted, even if coordinators restored from a backup don't know.
         let is_rubbish = |id: &FileId| {
@@ -337,7 +344,10 @@ impl Worker {
             Ok(File { id, feeders: file.feeders().to_vec().into(), seal: file.seal(), ..File::default() })
         };
         let described = tidy.unlisted.iter().filter(|id| !is_rubbish(id) && intact.binary_search(id).is_ok());
-        let described = (tidy.unlisted.clone(), described.map(describe).collect::<io::Result<_>>()?);
+        let described = (tidy.unlisted.clone(), described.map(describe).collect::<io::Result<Vec<_>>>()?);
+        let mut logged = self.stretches(tidy.trimmable..tidy.until)?;
+        let misfits = described.1.iter().filter(|file| self.misfits.contains(&file.id));
+        logged.extend(misfits.map(|file| (file.id.windows(), file.feeders.to_vec())));
         intact.retain(|id| !is_rubbish(id) && id.from >= tidy.cut_until && id.until <= trimmed);
         let last = intact.get(UNLISTED_IN_A_SURVEY).map_or(Window::NEVER, |id| id.from);
         let has_more = intact.last().is_some_and(|id| id.from > last);
@@ -349,7 +359,7 @@ impl Worker {
             trimmable: tidy.trimmable,
             log_from,
             until: tidy.until,
-            logged: self.stretches(tidy.trimmable..tidy.until)?,
+            logged,
             described,
             has_more,
             unlisted: unlisted.collect::<io::Result<_>>()?,
@@ -377,9 +387,43 @@ fn logged<T>(verb: &str, outcome: io::Result<T>) -> Option<T> {
 #[cfg(test)]
 mod tests {
     use nordlicht_core::disk::MemoryDisk;
-    use nordlicht_store::Store;
+    use nordlicht_store::{Block, Encoder, Row, Store};
 
     use super::*;
+
+    #[test]
+    fn a_supplement_has_what_the_log_and_a_misfit_have_of_its_period_beyond_the_listed_files() {
+        let disk = Arc::new(MemoryDisk::new());
+        let (sealed, mut store) = (Sealed::new(disk.clone()), Store::open(disk.clone()).unwrap());
+        let block = |window: &u64| -> Block {
+            Encoder::default().encode(3, &[Row { window: Window(*window), ..Row::default() }])
+        };
+        let file = |windows: Range<u64>, attempt, readings: &[u64]| {
+            let id = FileId::new(Window(windows.start)..Window(windows.end), attempt, 0);
+            let mut writer = sealed.create(id, &[3]).unwrap();
+            writer.push(readings.iter().map(block).collect()).unwrap();
+            (id, writer.finish().unwrap().unwrap())
+        };
+        let misfits = [file(0..200, 1, &[10, 110, 120, 160]).0, file(150..200, 1, &[160]).0];
+        let listed = file(100..300, 2, &[120, 280]);
+        store.append(block(&250));
+        store.commit().unwrap();
+        let mut worker = Worker::new(disk, sealed.clone(), store.reader(), None);
+        let [kept_from, trimmable, cut_until, until] = [0, 0, 300, 300].map(Window);
+        let tidy =
+            Tidy { kept_from, cut_until, trimmable, until, unlisted: misfits.into(), abandoned: Vec::new() };
+        assert!(worker.tidy(&tidy, until).unwrap().logged.contains(&(misfits[0].windows(), vec![3])));
+        for (attempt, without, expected) in
+            [(3, vec![listed], &[110, 160, 250][..]), (4, vec![], &[110, 120, 160, 250])]
+        {
+            let (id, feeders) = (FileId::new(listed.0.windows(), attempt, 0), vec![3].into());
+            worker.perform(Task::Seal(SealJob { id, feeders, reach: until, without, ..SealJob::default() }));
+            while worker.step().is_none() {}
+            let (file, mut found) = (sealed.file(id).unwrap(), Vec::new());
+            file.for_each_block(|_, rows| found.extend(rows.iter().map(|row| row.window.0))).unwrap();
+            assert_eq!(found, expected);
+        }
+    }
 
     #[test]
     fn a_note_of_retention_goes_unless_the_coordinators_have_followed_it_as_far_as_they_can() {

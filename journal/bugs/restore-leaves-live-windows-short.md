@@ -1,0 +1,13 @@
+# restore-leaves-live-windows-short
+
+**Found by** a tester of saved readings, in 0.5.0.
+
+**Showed:** a feeder had moved since the backup. At the restore one of its gateways had a new disk, and the other was down. After `resume`, 73 windows lacked 582 acked readings, and were not `stale`.
+
+**Cause:** history asks whether an unheard log may have the last copy of a lost one's readings. The windows in memory did not.
+
+**Fix:** they ask too.
+
+**Test:** `after_a_restore_recent_windows_are_stale_while_one_log_is_gone_and_another_is_unheard`.
+
+**Cost:** none.
