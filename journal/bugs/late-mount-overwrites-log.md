@@ -12,3 +12,5 @@ Every role had the same flaw.
 **Tests.** `nothing_touches_a_disk_that_is_mounted_late` and the two after it, in the runtime's `folder.rs`.
 
 **Cost.** Two `stat` calls every 2 s, and one for each file that is opened.
+
+**What failed.** The watching thread took its first look while a test was already restarting the node, and so kept the folder locked for a moment. The start now takes that look itself.

@@ -45,8 +45,9 @@ impl RealDisk {
     }
 
     /// The names are written before the next file is, and again if they have been deleted.
-    pub(crate) fn named(self, owner: String, format: Option<String>) -> Self {
-        Self { owner: Some(owner), format, ..self }
+    pub(crate) fn named(mut self, owner: String, format: Option<String>) -> Self {
+        (self.owner, self.format) = (Some(owner), format);
+        self
     }
 
     pub(crate) fn write_names(&self) -> io::Result<()> {
@@ -85,6 +86,13 @@ impl RealDisk {
             .map_err(|error| {
                 io::Error::new(error.kind(), format!("{}: {error}", self.path.join(name).display()))
             })
+    }
+}
+
+impl Drop for RealDisk {
+    /// A child process that is being started shares the handle, and would keep the lock.
+    fn drop(&mut self) {
+        _ = self.folder.unlock();
     }
 }
 

@@ -45,9 +45,11 @@ impl FolderWatch {
             }
             Some(())
         };
+        look();
         std::thread::Builder::new().name("folder".into()).spawn(move || {
-            while look().is_some() {
+            loop {
                 std::thread::sleep(EVERY);
+                let Some(()) = look() else { break };
             }
         })?;
         Ok(watch)
