@@ -90,6 +90,9 @@ impl Command {
                     Some(seconds) => status::await_spare(&cluster.client()?, seconds)?,
                     None => status::fetch(&cluster.client()?)?,
                 };
+                if cluster.api.is_empty() {
+                    ClusterDir::note_formed(&cluster.dir);
+                }
                 match json {
                     true => serde_json::to_string_pretty(&status)?,
                     false => status::render(&status) + &forgotten::remark(&status, &cluster),

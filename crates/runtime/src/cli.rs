@@ -85,7 +85,7 @@ impl Command {
         match self {
             Self::Init { cluster_file, dir, force } => {
                 let spec = ClusterSpec::load(&cluster_file)?;
-                let old = ClusterDir::open(&dir).ok();
+                let old = ClusterDir::open_former(&dir);
                 if !force {
                     refuse_mistakes(&spec, None, Some(&dir))?;
                     old.iter().try_for_each(ClusterDir::require_same_master_keys)?;
@@ -151,7 +151,7 @@ fn print_changes(before: &BTreeMap<PathBuf, toml::Table>, cluster: &ClusterDir) 
 
 /// Compares a node with the config that it has so far.
 fn readdressed(dir: &Path, node: &NodeSpec) -> Option<String> {
-    let old = NodeConfig::load(&ClusterDir::open(dir).ok()?.config_path(node.id)).ok()?.info();
+    let old = NodeConfig::load(&ClusterDir::open_former(dir)?.config_path(node.id)).ok()?.info();
     let (id, new) = (node.id, node.info());
     (old != new).then(|| {
         format!(

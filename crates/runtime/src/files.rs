@@ -26,6 +26,10 @@ impl<'a> Source<'a> {
         Ok(Self { path, text })
     }
 
+    pub(crate) fn text(&self) -> &str {
+        &self.text
+    }
+
     /// An error quotes no line of the file, and no text in it that may be a key.
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
         toml::from_str(&self.text).map_err(|error| match error.message().trim() {

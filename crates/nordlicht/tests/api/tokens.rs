@@ -78,7 +78,8 @@ fn the_token_that_a_subcommand_presents_is_good_for_nothing_else() {
     let address = cluster.client.urls()[0].trim_start_matches("http://");
     let file = file.replace(address, &stand_in.local_addr().unwrap().to_string());
     std::fs::write(copy.path().join("cluster.toml"), file).unwrap();
-    std::os::unix::fs::symlink(cluster.dir().join("admin"), copy.path().join("admin")).unwrap();
+    std::fs::create_dir(copy.path().join("admin")).unwrap();
+    std::fs::copy(cluster.dir().join("admin/keys.toml"), copy.path().join("admin/keys.toml")).unwrap();
     let mut disarm = nordlicht();
     let _disarm = Running(
         disarm.args(["disarm", "1", "--dir"]).arg(copy.path()).stdout(Stdio::null()).spawn().unwrap(),

@@ -16,7 +16,7 @@ const MOST_FLEET_BYTES: usize = 900_000;
 
 /// Only those that the configs in `dir` don't have yet.
 pub fn refuse_mistakes(spec: &ClusterSpec, devices: Option<u64>, dir: Option<&Path>) -> Result<()> {
-    let cluster = dir.and_then(|dir| ClusterDir::open(dir).ok());
+    let cluster = dir.and_then(ClusterDir::open_former);
     let config = |cluster: ClusterDir| {
         cluster.spec.nodes.iter().find_map(|node| NodeConfig::load(&cluster.config_path(node.id)).ok())
     };

@@ -19,5 +19,5 @@ pub use loopback::{Counts, free_port};
 pub(crate) use mistakes::refuse_mistakes;
 pub use node::{Coordinator, DrillConfig, Initial, NodeConfig};
 pub use secrets::{ApiTls, ElderKey, Key32, LinkGeneration, LinkSecrets, OPERATOR, Secrets};
-pub(crate) use secrets::{dns_name, read_private};
+pub(crate) use secrets::{dns_name, read_private, write_private};
 pub use tunnel::{TUNNEL_NAME, TunnelConfig, TunnelSpec};

@@ -15,10 +15,13 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 
 use super::ArchiveKey;
-use crate::files::{Source, node_id};
+use crate::files::{OWNER_ONLY, Source, node_id, replace};
 
 /// The name by which an operator calls a coordinator. No node may have it.
 pub const OPERATOR: NodeId = Role::Aggregator.node(u16::MAX);
+
+const ENDS_SO: &str = "Its last line marks its end.";
+const LAST_LINE: &str = "# The end.";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Key32(#[serde(with = "hex")] pub [u8; 32]);
@@ -217,13 +220,26 @@ impl fmt::Debug for Secrets {
     }
 }
 
-/// Refuses a file of keys that other users can read.
+/// TOML that is cut between two lines is still TOML. So the first line says that there is a last one, in comments, which
+/// releases up to 0.5.0 pass over.
+pub(crate) fn write_private(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
+    replace(path, &format!("# {comment} {ENDS_SO}\n\n{}\n{LAST_LINE}", toml::to_string(value)?), OWNER_ONLY)
+}
+
+/// Refuses a file of keys that other users can read, or that is cut short.
 pub(crate) fn read_private(path: &Path) -> Result<Source<'_>> {
     let source = Source::read(path)?;
     let metadata = path.metadata()?;
     // systemd's credentials belong to root and reach the service by an ACL, which shows as group access.
     let others = if metadata.uid() == 0 && metadata.gid() == 0 { 0o007 } else { 0o077 };
     ensure!(metadata.mode() & others == 0, "other users can read {0}; run chmod 600 {0}", path.display());
+    let mut lines = source.text().lines();
+    let has_end = lines.next().is_some_and(|first| first.ends_with(ENDS_SO));
+    ensure!(
+        !has_end || lines.any(|line| line == LAST_LINE),
+        "{} is cut short; copy it again",
+        path.display()
+    );
     Ok(source)
 }
 

@@ -15,8 +15,9 @@ mod keys;
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use keys::{FactoryKeys, RotationStep};
@@ -24,7 +25,7 @@ use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
 
 use self::keys::RootKeys;
-use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes};
+use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes, write_private};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
 use crate::{
     ApiTls, ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets, TunnelConfig,
@@ -37,6 +38,7 @@ const CLUSTER: &str = "cluster.toml";
 const KEYS: &str = "admin/keys.toml";
 const INITIAL: &str = "admin/initial.toml";
 const IN_FORCE: &str = "admin/cluster.toml";
+const PERMIT: &str = "never-installed";
 const MADE: &str = "Made by `nordlicht init`, which overwrites it.";
 
 /// Writes every node's config and secrets under `dir`. Keys that exist are kept.
@@ -70,15 +72,27 @@ impl ClusterDir {
         dir.join(CLUSTER).exists() && dir.join(KEYS).exists()
     }
 
-    /// A faulty edit of the cluster file keeps no order from being given.
+    /// It goes by the file that `init` last ran on, so no edit or loss of the cluster file keeps an order from being given.
     pub fn open(dir: &Path) -> Result<Self> {
         Self::open_with(dir, |path| {
-            ClusterSpec::load(path).or_else(|fault| {
-                let Ok(spec) = ClusterSpec::load(&dir.join(IN_FORCE)) else { return Err(fault) };
-                crate::eprintln!("warning: {fault:#}; going by the file that `init` last ran on");
-                Ok(spec)
-            })
+            let edited = ClusterSpec::load(path);
+            let Ok(in_force) = ClusterSpec::load(&dir.join(IN_FORCE)) else { return edited };
+            let fault = match edited {
+                Ok(spec) if spec == in_force => return Ok(spec),
+                Ok(_) => anyhow!("{} has been edited", path.display()),
+                Err(fault) => fault,
+            };
+            crate::eprintln!("warning: {fault:#}; going by the file that `init` last ran on");
+            Ok(in_force)
         })
+    }
+
+    /// The same without a warning, for whoever is taking up an edit.
+    pub(crate) fn open_former(dir: &Path) -> Option<Self> {
+        Self::open_with(dir, |path| {
+            ClusterSpec::load(&dir.join(IN_FORCE)).or_else(|_| ClusterSpec::load(path))
+        })
+        .ok()
     }
 
     /// For whoever writes the configs anew, and so takes up an edit of the cluster file. It refuses what `init` would.
@@ -91,7 +105,7 @@ impl ClusterDir {
 
     fn open_with(dir: &Path, load: impl Fn(&Path) -> Result<ClusterSpec>) -> Result<Self> {
         ensure!(
-            Self::exists(dir),
+            dir.join(KEYS).exists(),
             "{} holds no cluster; make one with `nordlicht init` or `up`",
             dir.display()
         );
@@ -122,6 +136,13 @@ impl ClusterDir {
     /// Takes the next of the two steps that replace the API's authority and certificates.
     pub fn rotate_api(dir: &Path) -> Result<RotationStep> {
         Self::rotate(dir, "api", RootKeys::rotate_api)
+    }
+
+    /// For whoever has seen the cluster run, however it was installed. No later install forms another.
+    pub fn note_formed(dir: &Path) {
+        for node in fs::read_dir(dir.join("nodes")).into_iter().flatten().flatten() {
+            _ = fs::remove_file(node.path().join(PERMIT));
+        }
     }
 
     /// The folder with a node's config and secrets.
@@ -278,7 +299,7 @@ impl ClusterDir {
     }
 
     fn write_keys(&self) -> Result<()> {
-        write_toml(&self.path.join(KEYS), "The cluster's root keys. Back them up.", &self.keys, OWNER_ONLY)
+        write_private(&self.path.join(KEYS), "The cluster's root keys. Back them up.", &self.keys)
     }
 
     /// The root keys go first, so that nothing made from them exists without them.
@@ -293,7 +314,7 @@ impl ClusterDir {
             private_folder(&folder)?;
             let mut secrets = self.keys.secrets(node.id)?;
             secrets.api_own_tls = own_certificate.clone().filter(|_| node.id.role == Role::Aggregator);
-            write_toml(&folder.join(&config.secrets_file), MADE, &secrets, OWNER_ONLY)?;
+            write_private(&folder.join(&config.secrets_file), MADE, &secrets)?;
             write_toml(&self.config_path(node.id), MADE, &config, PUBLIC)?;
         }
         for concentrator in &self.spec.concentrators {
@@ -308,7 +329,7 @@ impl ClusterDir {
                 tls: self.keys.tunnel_tls()?.1,
             };
             private_folder(&self.path.join("tunnels"))?;
-            write_toml(&self.tunnel_path(&tunnel.name), MADE, &config, OWNER_ONLY)?;
+            write_private(&self.tunnel_path(&tunnel.name), MADE, &config)?;
         }
         write_toml(&self.path.join(IN_FORCE), MADE, &self.spec, PUBLIC)?;
         // The operator may keep the cluster file here, with comments.
@@ -323,7 +344,9 @@ impl ClusterDir {
     fn initial(&self) -> Result<Initial> {
         let (path, spec) = (self.path.join(INITIAL), &self.spec);
         if !path.exists() {
-            // Under `data_root` the folders are on other machines, and the operator makes the file.
+            for node in spec.with_role(Role::Coordinator) {
+                write_permit(&self.node_path(node.id))?;
+            }
             for node in spec.nodes.iter().filter(|_| spec.data_root.is_none()) {
                 let (data, cluster) = (self.data_path(node.id), self.keys.secrets(node.id)?.cluster());
                 private_folder(&data)?;
@@ -375,6 +398,15 @@ impl ClusterDir {
 
 fn folder_name(id: NodeId) -> String {
     format!("{}-{}", id.role.name(), id.index)
+}
+
+/// Lets `deploy/machines` make the coordinator's [`FORM_CLUSTER`] on its machine, once. No backup may bring it back, so it
+/// is not in `admin/`, and names its folder as `stat -c '%i %W'` does.
+fn write_permit(folder: &Path) -> Result<()> {
+    private_folder(folder)?;
+    let made = folder.metadata()?;
+    let born = made.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    replace(&folder.join(PERMIT), &format!("{} {}\n", made.ino(), born.as_secs()), OWNER_ONLY)
 }
 
 fn private_folder(path: &Path) -> Result<()> {

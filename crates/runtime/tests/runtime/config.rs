@@ -176,3 +176,34 @@ fn a_folder_from_before_key_lists_opens_and_gains_a_root_key_with_no_other_chang
     assert_eq!(list.verify(&root), Ok([dir.command_public_key(); 2]));
     assert!(!secrets.contains("key_list") && fs::read_to_string(&relay).unwrap() == secrets);
 }
+
+#[test]
+fn orders_need_no_cluster_file() {
+    let cluster = Cluster::new();
+    let file = cluster.dir.path.join("cluster.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("127.0.0.1", "127.0.0.2")).unwrap();
+    assert_ne!(ClusterSpec::load(&file).unwrap(), cluster.dir.spec);
+    assert_eq!(ClusterDir::open(&cluster.dir.path).unwrap().spec, cluster.dir.spec);
+    fs::remove_file(file).unwrap();
+    assert_eq!(ClusterDir::open(&cluster.dir.path).unwrap().spec, cluster.dir.spec);
+    assert!(ClusterDir::open_edited(&cluster.dir.path).is_err());
+}
+
+#[test]
+fn a_file_of_keys_that_is_cut_at_any_byte_is_refused() {
+    let cluster = Cluster::new();
+    let loads = || NodeConfig::load(&cluster.dir.config_path(CONTROLLER)).is_ok();
+    let opens = || ClusterDir::open(&cluster.dir.path).is_ok();
+    let (secrets, keys) = (cluster.config(CONTROLLER).secrets_file, cluster.dir.path.join("admin/keys.toml"));
+    for (path, is_taken) in [(secrets, &loads as &dyn Fn() -> bool), (keys, &opens)] {
+        let (whole, file) =
+            (fs::read_to_string(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+        for len in (0..whole.len()).rev() {
+            file.set_len(len as u64).unwrap();
+            assert!(!is_taken(), "{len} of the {} bytes of {}", whole.len(), path.display());
+        }
+        // Without the comments, as earlier releases read and write it.
+        fs::write(&path, whole.parse::<toml::Table>().unwrap().to_string()).unwrap();
+        assert!(is_taken());
+    }
+}

@@ -4,6 +4,7 @@ mod config;
 mod disk;
 mod faults;
 mod folder;
+mod install;
 mod links;
 mod neighbours;
 mod udp;
