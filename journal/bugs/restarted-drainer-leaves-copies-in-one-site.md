@@ -16,4 +16,16 @@ That also holds while the gateway restarts during its drain, unless the order is
 
 **Cost:** the removal waits for the neighbour, for at most `repair_after_s`, even if this log has none of those readings. A coordinator that restarts begins that wait anew.
 
-**Left:** a gateway that has been down since before its drain counts as dead, and goes once everything has one other copy. `site_losses` shows that those are in one site.
+## Again, with sealed files
+
+**Found by** a tester of saved readings, in 0.5.0.
+
+**Showed:** a removal waited, since the gateway's neighbour had no room for its files. The gateway restarted for 3 s, and the removal said `Done`. The other site's loss then took 208 of 416 acked readings.
+
+**Cause:** the fix above covered only the log. For sealed files, a gateway that was down needed just one other copy.
+
+**Fix:** [one test of what is left](../one-test-for-a-removal.md), which replaces that fix and its timer.
+
+**Tests:** `a_gateway_that_is_down_goes_only_once_its_site_has_its_files`, and the others in the coordinator's `machine/removals.rs`.
+
+**Cost:** a dead gateway's removal waits for its files to be copied, unless it is forced.

@@ -35,7 +35,7 @@ pub use self::lineage::TOGETHER;
 use self::node_changes::NodeChanges;
 use self::peers::{Gossip, PeerMessage, Peers};
 use self::planner::{Input, Round};
-use self::removals::{Absences, Partings};
+use self::removals::Partings;
 use self::requests::{Context, Requests, Spread};
 pub use self::shown::Seen;
 use self::shown::Shown;
@@ -118,7 +118,6 @@ pub struct Coordinator<B = Worker> {
     promised: Promised,
     timekeeper: Timekeeper,
     liveness: Liveness,
-    absences: Absences,
     partings: Partings,
     notices: Notices,
     warnings: Warnings,
@@ -177,7 +176,6 @@ impl<B: Background> Coordinator<B> {
             promised: Promised::new(now),
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
-            absences: Absences::new(setup.thresholds.repair_after),
             partings: Partings::default(),
             notices: Notices::default(),
             warnings: Warnings::default(),
@@ -228,7 +226,6 @@ impl<B: Background> Coordinator<B> {
         }
         if let Some(cluster) = state.cluster.as_ref().filter(|_| self.floor.is_some()) {
             self.founding = None;
-            self.absences.on_cluster(now, cluster);
             self.run(now, Job::Plan(Input::State(state.clone())), out);
             let map_version = cluster.map.version;
             let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
@@ -284,7 +281,6 @@ impl<B: Background> Coordinator<B> {
                     unsaved_stop: &mut self.unsaved_stop,
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
                     parting_relays,
-                    absences: &self.absences,
                 });
                 if let Some(command) = self.requests.on_message(now, from, message, context, out) {
                     self.propose(command, out);

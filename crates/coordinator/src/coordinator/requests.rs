@@ -11,9 +11,8 @@ use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
-use super::removals::Absences;
 use super::unsaved_stop::{Stop, UnsavedStop};
-use crate::state::{Command, State, check_archived, check_machines, check_strays};
+use crate::state::{Command, State, judge_drain, judge_removal};
 
 /// More are refused as unavailable, except for as many emergency stops again.
 const MAX_WAITING: usize = 1024;
@@ -33,7 +32,6 @@ pub struct Context<'a> {
     pub lease_holders: Vec<NodeId>,
     /// Running relays that lost a feeder too lately for all of its devices to know.
     pub parting_relays: Vec<NodeId>,
-    pub absences: &'a Absences,
 }
 
 #[derive(Debug)]
@@ -256,13 +254,9 @@ impl Requests {
             Request::Order(order) => {
                 // Logs have such orders that were accepted, so these are no rules of the state.
                 match order {
-                    Order::DrainNode { node } => check_machines(cluster, node)?,
+                    Order::DrainNode { node } => judge_drain(cluster, node, precondition.force)?,
                     Order::RemoveNode { node } if node.role == Role::Gateway => {
-                        check_archived(cluster, node)?;
-                        if !precondition.force {
-                            check_strays(cluster, node)?;
-                        }
-                        context.absences.check_removal(now, cluster, node, precondition.force)?
+                        judge_removal(cluster, node, precondition.force)?
                     }
                     _ => {}
                 }

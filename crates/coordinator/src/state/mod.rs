@@ -30,7 +30,7 @@ use nordlicht_core::{
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
-pub use redundancy::{check_archived, check_machines, check_strays, runs, strays};
+pub use redundancy::{judge_drain, judge_removal, runs, strays};
 pub use restore::Restore;
 pub use seatings::Seatings;
 use serde::{Deserialize, Serialize};

@@ -14,6 +14,7 @@ mod partners;
 mod placement;
 mod precedence;
 mod products;
+mod removals;
 mod rest;
 mod restores;
 mod retention;

@@ -633,10 +633,12 @@ fn a_gateway_that_holds_no_tenure_is_not_removed_with_the_only_log_in_a_second_s
 }
 
 #[test]
-fn such_a_removal_waits_for_no_neighbour_that_is_lost_or_drained_nor_if_forced_on_a_gateway_that_is_down() {
+fn such_a_removal_waits_for_no_neighbour_that_is_drained_nor_if_forced_on_a_gateway_that_is_down() {
     let mut world = drained_after_losing_its_tenures(false);
     world.run(8 * MINUTE_MS);
-    assert!(!is_removed(&mut world, false) && (0..20).any(|_| is_removed(&mut world, false)));
+    assert!(!(0..21).any(|_| is_removed(&mut world, false)));
+    world.order(Order::DrainNode { node: gateway(3) }).unwrap();
+    assert!(is_removed(&mut world, false));
 
     let mut world = drained_after_losing_its_tenures(false);
     world.order(Order::DrainNode { node: gateway(3) }).unwrap();

@@ -60,14 +60,14 @@ impl Shedding {
     }
 }
 
-/// The holders that are present and stay without `going`, if they are two or more, and that gives up no site that stays.
+/// The holders that are present and stay without `going`, if they are two or more, and that leaves them in two sites if the file is.
 fn without(going: u16, file: &File, states: &States) -> Option<Vec<u16>> {
     let is_present = |holder: &u16| states.present(*holder).is_some();
     let is_spread = |holders: &[u16]| holders.iter().any(|it| states.site(*it) != states.site(holders[0]));
     let all: Vec<u16> = file.holders.iter().copied().filter(|holder| !states.is_lost(*holder)).collect();
     let rest: Vec<u16> =
         all.iter().copied().filter(|it| *it != going && states.stays(*it) && is_present(it)).collect();
-    let keeps_sites = states.are_safe(rest.iter().copied()) || !is_spread(&all);
+    let keeps_sites = is_spread(&rest) || !is_spread(&all);
     let is_held = file.holders.contains(&going) && is_present(&going);
     (is_held && rest.len() >= 2 && keeps_sites).then_some(rest)
 }
