@@ -75,11 +75,15 @@ const ALONE_MS = 2000;
  * @param {Order} order
  * @param {{ everywhere: boolean, givenAt: number, withdrawn: AbortSignal }} how
  */
-export async function post({ path, body }, { everywhere, givenAt, withdrawn }) {
+export async function post({ path, body, seen }, { everywhere, givenAt, withdrawn }) {
   if (!token()) throw new ApiError(401, "you are signed out");
   const [first, over] = [current, new AbortController()];
   const signal = AbortSignal.any([over.signal, withdrawn, AbortSignal.timeout(12_000)]);
-  const headers = { "idempotency-key": crypto.randomUUID(), "given-at": String(givenAt) };
+  const headers = {
+    "idempotency-key": crypto.randomUUID(),
+    "given-at": String(givenAt),
+    ...(seen !== undefined && { "if-match": `"${seen}"` }),
+  };
   /** A stop is worth every aggregator's try, whatever one says. @param {string} origin */
   const ask = (origin) =>
     call(origin, path, { method: "POST", headers, body, signal }).then(

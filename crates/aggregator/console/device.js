@@ -2,10 +2,11 @@
 
 import { get } from "./api.js";
 import { byId, date, make } from "./dom.js";
+import { readId } from "./numbers.js";
 
 /** @param {string} id @returns {Promise<string[][]>} */
 async function facts(id) {
-  const it = await get(`devices/${id}`, 10_000);
+  const it = await get(`devices/${readId("Device", id)}`, 10_000);
   const none = `none since ${date(it.watched_since)}`;
   return [
     ["State", it.state],

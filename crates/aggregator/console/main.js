@@ -158,9 +158,10 @@ async function fetchLoadsAndSettings() {
     (/** @type {Error} */ error) => error,
   );
   const [askedAt, origin] = [performance.now(), aggregator()];
+  const seen = origin === state.statusFrom ? (picture.status?.map_version ?? 0) : 0;
   // An aggregator that may have missed an order refuses its settings, and the banner says so.
   /** @type {Settings | null} */
-  const fetched = picture.status?.settings_stale ? null : await get("settings");
+  const fetched = picture.status?.settings_stale ? null : { seen, ...(await get("settings")) };
   const [{ status }, settings] = [picture, fetched ?? picture.settings];
   const isLive = askedAt - (state.heard.status ?? 0) < FRESH_MS && origin === state.statusFrom;
   if (fetched && isLive && status?.nodes.some((node) => node.leader)) orders.compare(fetched, askedAt);
@@ -226,7 +227,7 @@ document.addEventListener("click", ({ target }) => {
     drawSchedule();
   }
   if (order) orders.give(switching(order, region, picture), picture);
-  if (end) orders.give(ending(end), picture);
+  if (end) orders.give(ending(end, picture), picture);
   state.worstBy = by ?? state.worstBy;
   draw();
 });
@@ -237,7 +238,12 @@ byId("login").addEventListener("submit", (event) => {
 });
 byId("dismiss").onclick = () => orders.dismissFailed();
 byId("sign-out").onclick = () => signOut("");
-byId("move").onclick = () => location.assign(`${aggregator()}/#token=${token()}`);
+byId("move").onclick = () => {
+  const link = `${aggregator()}/#token=${token()}`;
+  // A sign-out over there can't reach what this origin has stored.
+  signOut("");
+  location.assign(link);
+};
 offerOrders((order) => orders.give(order, picture));
 offerSearch();
 addEventListener("hashchange", () => adoptLinkedToken() && location.reload());

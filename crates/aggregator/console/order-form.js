@@ -1,6 +1,7 @@
 // The form for orders that have values.
 
 import { byId, make } from "./dom.js";
+import { readId, readNumber } from "./numbers.js";
 
 /** @typedef {Record<string, number>} Values */
 /** @typedef {{ name: string, fields: Record<string, string>, order: (values: Values) => [string, string, object] }} Kind */
@@ -68,7 +69,7 @@ const field = (label, properties) =>
 function fieldsOf(kind) {
   if (kind in KINDS)
     return Object.entries(KINDS[kind].fields).map(([name, label]) =>
-      field(label, { name, type: "number", step: "any" }),
+      field(label, { name, className: "number", autocomplete: "off" }),
     );
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
   return [field("CSV", { name: "file", type: "file" }), field("Time zone", { name: "zone", value: zone })];
@@ -77,7 +78,10 @@ function fieldsOf(kind) {
 /** @param {string} kind @param {FormData} form @returns {[string, string, BodyInit]} */
 function read(kind, form) {
   if (kind in KINDS) {
-    const values = Object.keys(KINDS[kind].fields).map((name) => [name, Number(form.get(name))]);
+    const values = Object.entries(KINDS[kind].fields).map(([name, label]) => [
+      name,
+      (name === "id" ? readId : readNumber)(label, String(form.get(name))),
+    ]);
     const [what, path, body] = KINDS[kind].order(Object.fromEntries(values));
     return [what, path, JSON.stringify(body)];
   }
@@ -103,8 +107,7 @@ export function offerOrders(give) {
   const showFields = () => byId("fields").replaceChildren(...fieldsOf(kind.value));
   kind.onchange = showFields;
   showFields();
-  form.onsubmit = async (event) => {
-    event.preventDefault();
+  const submit = async () => {
     const data = new FormData(form);
     const [what, plain, body] = read(kind.value, data);
     const path = force.checked ? `${plain}${plain.includes("?") ? "&" : "?"}force=true` : plain;
@@ -121,5 +124,11 @@ export function offerOrders(give) {
     const empty =
       typeof reply?.runs_out_in_s === "number" ? ` THE ENERGY RUNS OUT after ${reply.runs_out_in_s} s.` : "";
     if (reply) byId("granted").textContent = `Done: ${what}.${empty}`;
+  };
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    submit().catch((error) =>
+      byId("granted").replaceChildren(make("span", "bad", `Not given. ${error.message}.`)),
+    );
   };
 }

@@ -52,6 +52,7 @@ export const switching = (name, region, picture) => ({
   what: `${VERBS[name]} ${region ? `region ${region}` : "the whole fleet"}`,
   consequence: consequence(name, region, picture),
   path: region ? `regions/${region}/${name}` : name,
+  seen: ["arm", "resume"].includes(name) ? (picture.status?.map_version ?? 0) : undefined,
 });
 
 /** @typedef {{ verb: string, what: string, text: string }} Open */

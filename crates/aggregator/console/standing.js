@@ -1,6 +1,7 @@
 // The orders in force, each with its value, end and author.
 
 import { byId, count, date, fillTable, make, share, signed } from "./dom.js";
+import { dispatchOf, setpointOf } from "./orders.js";
 
 /** A button's `data-end` names what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {boolean} mayOrder */
 export function drawStanding({ status, settings }, audit, mayOrder) {
@@ -52,20 +53,33 @@ export function drawStanding({ status, settings }, audit, mayOrder) {
   fillTable(byId("standing"), rows);
 }
 
-/** @param {string} subject @returns {Order} */
-export function ending(subject) {
+/** It names the order that it ends, and ends no other. @param {string} subject @param {Picture} picture @returns {Order} */
+export function ending(subject, { status, settings }) {
   const [kind, id] = subject.split("/");
-  const order = {
+  if (kind === "limit") {
+    const watts = settings?.feeder_limits_w[id];
+    return {
+      subject,
+      verb: "End",
+      what: `End the limit of feeder ${id}`,
+      consequence: `It returns${watts === undefined ? "" : ` from ${count(watts / 1e3)} kW`} to the default limit.`,
+      path: `feeders/${id}/limit`,
+      body: '{"limit_w":null}',
+      seen: settings?.seen ?? 0,
+    };
+  }
+  const region = status?.regions[Number(id)];
+  const value = region && (kind === "setpoint" ? setpointOf : dispatchOf)(region);
+  // A stream's next setpoint is always on its way, and is the same order to whoever ends it.
+  const isStream = kind === "dispatch" && region?.dispatch?.streamed;
+  return {
     subject,
     verb: "End",
-    what: `End the ${kind} of ${kind === "limit" ? "feeder" : "region"} ${id}`,
+    what: `End the ${kind} of region ${id}`,
+    consequence: isStream
+      ? "Whatever dispatch it has by then ends at once, until the stream's next setpoint."
+      : `${value ? `It is ${value}, and` : "It"} ends at once, without a ramp.`,
+    path: `regions/${id}/${kind}/clear`,
+    seen: isStream ? undefined : (status?.map_version ?? 0),
   };
-  return kind === "limit"
-    ? {
-        ...order,
-        path: `feeders/${id}/limit`,
-        body: '{"limit_w":null}',
-        consequence: "It returns to the default limit.",
-      }
-    : { ...order, path: `regions/${id}/${kind}/clear`, consequence: "It ends at once, without a ramp." };
 }

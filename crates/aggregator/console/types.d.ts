@@ -74,6 +74,8 @@ interface Gap {
 }
 
 interface Settings {
+  /** They have every order up to this map version. */
+  seen: number;
   emergency_stop: boolean;
   regions: { id: number; armed: boolean; droop: { deadband_mhz: number; full_mhz: number } }[];
   limit_w_per_device: number;
@@ -142,6 +144,8 @@ interface Order {
   consequence: string;
   path: string;
   body?: BodyInit;
+  /** The map version that its words go by. It is refused if they no longer hold. */
+  seen?: number;
 }
 
 interface AuditEntry {

@@ -8,7 +8,7 @@ import { run, status, whilePaused } from "./cluster.js";
 async function give(page, kind, fields) {
   await page.getByLabel("Kind of order").selectOption({ label: kind });
   for (const [label, value] of Object.entries(fields))
-    await page.locator("#fields").getByLabel(label).fill(String(value));
+    await page.locator("#fields").getByLabel(label).pressSequentially(String(value));
   await click(page, "Give order", "Give");
 }
 
@@ -73,4 +73,31 @@ test("under a stop a region can be held back, and a resume gets past a paused ag
   await click(page, "Sign out");
   assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), "");
   await finish(page, "phone");
+});
+
+test("the form takes a number as it was meant, or says why not", async () => {
+  const page = await openAs("operator");
+  await give(page, "Setpoint", { Region: 5, Activation: "−2,5", "For, s": 600 });
+  await page.getByText("Done: Hold region 5").waitFor();
+  assert.equal(status().regions[5].setpoint.activation, -0.025);
+  await page.locator("#fields").getByLabel("For, s").fill("1,500");
+  await click(page, "Give order");
+  await page.getByText('Not given. For, s: for "1,500", write 1.5 or 1500.').waitFor();
+  run("clear-setpoint", "5");
+  await finish(page, "numbers");
+});
+
+test("going back after a move to another aggregator doesn't undo a sign-out", async () => {
+  const page = await openAs("operator");
+  await whilePaused(
+    (node) => api.endsWith(node.public),
+    () => click(page, "Open it there"),
+  );
+  await page.waitForURL((url) => url.origin !== api);
+  await click(page, "Sign out");
+  await page.goBack();
+  await page.waitForURL((url) => url.origin === api);
+  assert.equal(await page.evaluate(() => sessionStorage.getItem("token")), "");
+  await page.getByRole("heading", { name: "Sign in" }).waitFor();
+  await finish(page, "back");
 });

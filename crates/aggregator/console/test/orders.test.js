@@ -155,3 +155,35 @@ test("a failed stop pushes no red alarm out of view", async () => {
   assert.ok(last.y + last.height <= banner.y + banner.height + 1);
   await finish(page, "crowded");
 });
+
+/** Confirms the open dialog, and gives the status of the order's reply. */
+async function confirm(page, verb) {
+  const reply = page.waitForResponse((it) => it.request().method() === "POST");
+  await click(page, verb);
+  return (await reply).status();
+}
+
+test("an open dialog ends no order that it has not shown", async () => {
+  const page = await openAs("operator");
+  run("setpoint", "6", "--activation", "0.1", "--for-s", "600");
+  await click(page, "End the setpoint of region 6");
+  run("setpoint", "6", "--activation=-0.8", "--for-s", "600");
+  assert.equal(await confirm(page, "End"), 412);
+  assert.equal(status().regions[6].setpoint.activation, -0.8);
+  await page.locator("#standing tr", { hasText: "−80%" }).waitFor();
+  await click(page, "End the setpoint of region 6");
+  assert.equal(await confirm(page, "End"), 200);
+  await finish(page, "changed-order");
+});
+
+test("an open dialog releases no order that it has not shown", async () => {
+  const page = await openAs("operator");
+  run("emergency-stop");
+  await click(page, "Resume");
+  run("setpoint", "7", "--activation", "1", "--for-s", "600");
+  assert.equal(await confirm(page, "Resume"), 412);
+  assert.equal(status().emergency_stop, true);
+  run("clear-setpoint", "7");
+  run("resume");
+  await finish(page, "unseen-order");
+});

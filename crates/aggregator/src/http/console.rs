@@ -20,6 +20,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "audit.js",
         "charts.js",
         "device.js",
+        "numbers.js",
         "order-form.js",
         "schedule.js",
         "standing.js",
