@@ -1,6 +1,6 @@
 # own-setpoint-taken-for-anothers
 
-**Open.** A regression from the fix of [standing-limit-erased](standing-limit-erased.md): 0.5.0 passes the case.
+A regression from the fix of [standing-limit-erased](standing-limit-erased.md): 0.5.0 passes the case.
 
 **Found by** a tester of the agent.
 
@@ -13,3 +13,7 @@ The inverter is a mock. It is not known which real ones forget only the timer.
 **Cause.** Across a restart, only the timer of 3 s in the inverter marks a model as borrowed (`Tenancy::on_connected`). `borrowed` and `written` are in memory alone, and the record doesn't say whether the model was given back.
 
 **Wrong guesses.** None.
+
+**Fix.** The saved words of a model now also say that the agent may have left a setpoint there. It forgets them when it ends in order, or sees somebody else's setting.
+
+**Cost.** After a crash, a battery's setpoint that another controller wrote in the meantime is ended once. Saving a flag at every release would avoid that, and wear a memory card out.

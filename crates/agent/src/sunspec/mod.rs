@@ -17,7 +17,7 @@ use serde::Deserialize;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use self::control::Control;
-use self::layout::{Kind, TIMER_S};
+use self::layout::{Kind, LAYOUTS, TIMER_S};
 use self::map::{Map, Passing, Refused, refusal, unless_refused_for_good};
 use self::points::{CHARGE_PERCENT, METERS, MOST_W, Meter, WATCHED};
 pub use self::record::Record;
@@ -129,6 +129,9 @@ impl<'a> Inverter<'a> {
         for id in charge.into_iter().chain(due.map(|place| others[place])) {
             self.map.refresh(id).await?;
         }
+        if LAYOUTS.iter().any(|it| self.tenancy.is_anothers(it, self.map.last(it.model))) {
+            self.tenancy.disown().await?;
+        }
         self.has_shown_charge |= self.map.figure(CHARGE_PERCENT).is_some();
         Ok(())
     }
@@ -197,7 +200,7 @@ impl<'a> Inverter<'a> {
         loop {
             tokio::select! {
                 write = port.due(), if !must_poll => {
-                    let Some(write) = write else { return Ok(()) };
+                    let Some(write) = write else { return self.tenancy.disown().await };
                     self.write(write).await?;
                     must_poll = write == Write::Release && self.tenancy.is_borrowing();
                     releasing = must_poll.then(|| releasing.unwrap_or_else(now));

@@ -6,7 +6,7 @@
 use anyhow::{Result, ensure};
 use nordlicht_device::DeviceTime;
 
-use super::layout::{LAYOUTS, Layout};
+use super::layout::{Kind, LAYOUTS, Layout, TIMER_S};
 use super::map::{Map, refusal, unless_refused_for_good};
 use super::record::Record;
 use crate::now;
@@ -26,11 +26,22 @@ impl Tenancy {
         Self { record, ..Self::default() }
     }
 
-    /// The timer is written first and put back last, so it marks a model that an earlier agent has not given back.
+    /// Takes over a model that an earlier agent has not given back. The timer marks one, since it is written first and
+    /// put back last. An inverter that has restarted too may have kept the setpoint without it.
     pub fn on_connected(&mut self, map: &Map) {
         if !std::mem::replace(&mut self.has_looked, true) {
-            self.borrowed = LAYOUTS.into_iter().find(|it| it.has_our_timer(map.last(it.model)));
+            self.borrowed = LAYOUTS.into_iter().find(|it| {
+                let model = map.last(it.model);
+                it.has_our_timer(model) || it.restricts(model) && !self.record.found(it.model).is_empty()
+            });
+            let left = self.borrowed.and_then(|it| map.last(it.model).get(it.values()));
+            self.written = left.unwrap_or_default().to_vec();
         }
+    }
+
+    /// Notes, if it is so, that no setpoint which the next agent finds is this one's.
+    pub async fn disown(&mut self) -> Result<()> {
+        if self.is_borrowing() { Ok(()) } else { self.record.keep_found(0, Vec::new()).await }
     }
 
     pub fn is_borrowing(&self) -> bool {
@@ -41,8 +52,13 @@ impl Tenancy {
         self.borrowed.is_some_and(|it| it.model == layout.model)
     }
 
+    /// Our values without our timer may be left by a restart, or be somebody's who wants the same. A setpoint is then
+    /// ended, since it would push for good. A cap stays, since it may be the grid operator's.
     pub fn is_anothers(&self, layout: &Layout, model: &[u16]) -> bool {
-        let is_as_left = layout.has_our_timer(model) || model.get(layout.values()) == Some(&self.written);
+        let runs_out = layout.timer.read(model).is_some_and(|it| (1.0..=TIMER_S).contains(&it));
+        let has_our_values = model.get(layout.values()) == Some(&self.written);
+        let is_as_left =
+            layout.has_our_timer(model) || has_our_values && (runs_out || layout.kind != Kind::Cap);
         layout.restricts(model) && !(self.has_borrowed(layout) && is_as_left)
     }
 
