@@ -1,6 +1,6 @@
 # viewer-status-hides-limits
 
-**Open.** A regression from the fix of [viewer-reads-demand-from-bounds](viewer-reads-demand-from-bounds.md): 0.5.0 passes the case.
+A regression from the fix of [viewer-reads-demand-from-bounds](viewer-reads-demand-from-bounds.md): 0.5.0 passes the case.
 
 **Found by** a tester of the viewer's routes.
 
@@ -13,3 +13,7 @@ By the code, the same holds for `CAPPED`, for feeders whose frequency disagrees,
 **Cause.** `Sight::blur_regions` empties the three lists, and `Region` has no counts. `status` and the console take an empty list for "none".
 
 **Wrong guesses.** None.
+
+**Fix.** A viewer's region has `withheld_feeders`, the lengths of the three lists. `status` and the console mark the region by those. The first fix had relied on `rounded_to_w` to say that the lists mean nothing, and no client read it so.
+
+**Cost.** None.

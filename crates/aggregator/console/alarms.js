@@ -95,7 +95,9 @@ export class Alarms {
     this.#regions(status, "grave", "DISPATCH MISSED", (it) => it.dispatch_missed);
     this.#regions(status, "grave", "SCHEDULE MISSED", (it) => Boolean(it.schedule?.missed));
     this.#regions(status, "warning", "SCHEDULE NOT COVERED", (it) => Boolean(it.schedule?.next_shortfall));
-    this.#regions(status, "warning", "CAPPED FOR WANT OF LOADS", (it) => it.capped_feeders.length > 0);
+    this.#regions(status, "warning", "CAPPED FOR WANT OF LOADS", (it) =>
+      Boolean(it.capped_feeders.length || it.withheld_feeders?.capped),
+    );
     if (this.#lasts("loop", (status.loop_time?.total_ms ?? 0) > PROMISED_MS, 5 * BRIEF_MS))
       this.#raise("warning", `LOOP SLOW: commands take over ${PROMISED_MS} ms.`);
     const down = status.nodes.filter((it) => this.#lasts(it.role + it.id, !running(it.role).includes(it.id)));
@@ -152,6 +154,14 @@ export class Alarms {
     const limited = status.regions.flatMap((region) => region.limited_feeders.map((it) => it.feeder));
     if (this.#lasts("limited", limited.length > 0))
       this.#raise("warning", `HELD WITHIN LIMIT: ${some("feeder", limited)}.`);
+    this.#regions(
+      status,
+      "warning",
+      "FREQUENCY DISAGREES",
+      (it) => Boolean(it.withheld_feeders?.disagreeing),
+      0,
+    );
+    this.#regions(status, "warning", "HELD WITHIN LIMIT", (it) => Boolean(it.withheld_feeders?.limited));
   }
 
   /** @param {Status} status @param {string} kind @param {string} title @param {(region: Region) => boolean} test */

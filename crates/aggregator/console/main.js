@@ -244,7 +244,12 @@ byId("move").onclick = () => {
   signOut("");
   location.assign(link);
 };
-offerOrders((order) => orders.give(order, picture));
+offerOrders((order) => {
+  // While cluster time is tentative, only a version can date an order. But a stream's next setpoint outdates any version.
+  const { regions = [], map_version } = picture.status ?? {};
+  const isStreaming = regions.some((region) => region.dispatch?.streamed);
+  return orders.give({ ...order, seen: isStreaming ? undefined : map_version }, picture);
+});
 offerSearch();
 addEventListener("hashchange", () => adoptLinkedToken() && location.reload());
 

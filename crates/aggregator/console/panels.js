@@ -92,7 +92,11 @@ function condition(region, armed) {
   if (region.held_devices) return make("span", "mark grave", "HELD");
   if (region.not_following) return make("span", "mark grave", "IGNORED");
   if (region.dispatch_missed) return make("span", "mark grave", "MISSED");
-  const bound = region.capped_feeders.length ? "capped" : region.limited_feeders.length ? "limited" : "";
+  const { capped, limited } = region.withheld_feeders ?? {
+    capped: region.capped_feeders.length,
+    limited: region.limited_feeders.length,
+  };
+  const bound = capped ? "capped" : limited ? "limited" : "";
   const other = region.basis === "manual" ? "manual" : bound;
   return (
     mark(doubt(region) || other || (megawattDoubt(region) && "MW partial")) ||

@@ -49,6 +49,7 @@ interface Region extends Aggregate {
   commands_stale: boolean;
   disagreeing_feeders: { feeder: number; median_hz: number }[];
   capped_feeders: number[];
+  withheld_feeders: { disagreeing: number; limited: number; capped: number } | null;
   dispatch_missed: boolean;
   limited_feeders: { feeder: number }[];
 }

@@ -378,6 +378,9 @@ pub struct Region {
     /// Feeders whose load the controller lacks. It lets them push only as far as their last known demand allows.
     #[serde(default)]
     pub capped_feeders: Vec<u16>,
+    /// For a viewer those three lists are empty, and this has their lengths. Otherwise null.
+    #[serde(default)]
+    pub withheld_feeders: Option<WithheldFeeders>,
     /// A dispatch is in force, and the devices can't give 95% of it, or what they deliver was over 5% from what was
     /// asked in most of the last 5 s.
     #[serde(default)]
@@ -417,6 +420,13 @@ pub struct Region {
     /// `command_frequency_hz` and `limited_feeders` are then unknown.
     #[serde(default)]
     pub commands_stale: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WithheldFeeders {
+    pub disagreeing: usize,
+    pub limited: usize,
+    pub capped: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

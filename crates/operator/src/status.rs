@@ -206,11 +206,12 @@ fn region(region: &Region) -> String {
         }
         (Some(id), ..) => format!("controller:{id}"),
     };
+    let withheld = region.withheld_feeders.unwrap_or_default();
     let marks = [
         (region.held_devices > 0, "  HELD BY A STOP"),
         (region.not_following, "  NOT FOLLOWING"),
-        (!region.limited_feeders.is_empty(), "  LIMITED"),
-        (!region.capped_feeders.is_empty(), "  CAPPED"),
+        (region.limited_feeders.len() + withheld.limited > 0, "  LIMITED"),
+        (region.capped_feeders.len() + withheld.capped > 0, "  CAPPED"),
         (region.dispatch_missed, "  DISPATCH MISSED"),
         (region.schedule.as_ref().is_some_and(|it| it.missed), "  SCHEDULE MISSED"),
         (region.unreachable, "  NO AGGREGATOR"),
@@ -277,6 +278,7 @@ fn remarks(region: &Region) -> Vec<String> {
     let limited = region.limited_feeders.iter().map(|it| format!("{} told {:+.3}", it.feeder, it.activation));
     let apart =
         region.disagreeing_feeders.iter().map(|it| format!("{} at {:.3} Hz", it.feeder, it.median_hz));
+    let unnamed = region.withheld_feeders.filter(|it| it.disagreeing > 0);
     let suspended = match region.basis {
         _ if !region.armed => ", SUSPENDED while it is disarmed",
         Some(Basis::Manual) => ", SUSPENDED by a setpoint",
@@ -307,7 +309,7 @@ fn remarks(region: &Region) -> Vec<String> {
         ("", some_of(counts)),
         ("LIMITED feeders ", some_of(limited)),
         ("for want of a load, CAPPED feeders ", some_of(region.capped_feeders.iter().map(u16::to_string))),
-        ("DISAGREEING feeders ", some_of(apart)),
+        ("DISAGREEING feeders ", some_of(apart.chain(unnamed.map(|_| "that a viewer can't see".into())))),
     ];
     let remarks = remarks.into_iter().filter(|(_, list)| !list.is_empty());
     let products = region.schedule.iter().flat_map(crate::schedule::remarks);

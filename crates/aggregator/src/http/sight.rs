@@ -3,11 +3,14 @@
 //! A least size of feeder would not do. A class may have one device, two revisions of a window may differ by one
 //! reading, and a region less its other feeders is the one left. So a viewer gets only the totals of regions, rounded.
 
+use std::mem::take;
 use std::slice::from_mut;
 
 use axum::http::StatusCode;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{ActiveProduct, Aggregate, Command, FeederPlacement, Region, Shortfall};
+use nordlicht_api::reply::{
+    ActiveProduct, Aggregate, Command, FeederPlacement, Region, Shortfall, WithheldFeeders,
+};
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_wire::WINDOW_MS;
 
@@ -65,8 +68,12 @@ impl Sight {
     pub fn blur_regions(self, regions: &mut [Region]) {
         for region in regions.iter_mut().filter(|_| self == Self::Rounded) {
             self.blur(from_mut(&mut region.window));
-            (region.limited_feeders, region.capped_feeders, region.disagreeing_feeders, region.energy) =
-                Default::default();
+            region.energy = None;
+            region.withheld_feeders = Some(WithheldFeeders {
+                disagreeing: take(&mut region.disagreeing_feeders).len(),
+                limited: take(&mut region.limited_feeders).len(),
+                capped: take(&mut region.capped_feeders).len(),
+            });
             if let Some(dispatch) = &mut region.dispatch {
                 dispatch.clamped_to_w = dispatch.clamped_to_w.map(round_whole);
             }

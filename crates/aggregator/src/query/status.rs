@@ -118,6 +118,7 @@ impl View {
             setpoint: self.setpoint(window.id),
             heard_coverage: self.reported(window.id).heard_coverage,
             heard_within_ms: Load::HEARD_MS,
+            withheld_feeders: None,
             slow_devices: self.reported(window.id).slow_devices,
             held_devices: self.held(Some(window.id)).filter(|_| armed).map(|it| it.devices).sum(),
             aggregators: self.map.owners(window.id).serving.clone(),
