@@ -95,7 +95,7 @@ test("an arming that is held on its way doesn't undo a later disarming", async (
   const release = await held;
   run("disarm", "all");
   assert.equal(await release(), 412);
-  await alarm(page, "NOT CONFIRMED: Arm region 1: an order to stop or disarm came after").waitFor();
+  await alarm(page, "NOT CONFIRMED: Arm region 1: an order on the same subject has been given").waitFor();
   assert.equal(status().regions[1].armed, false);
   run("arm", "all");
   await finish(page, "held-arm");
