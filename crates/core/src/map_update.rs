@@ -5,7 +5,7 @@ use std::sync::Arc;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
-use crate::products::Schedules;
+use crate::products::{Amendment, Schedules};
 use crate::roster::Roll;
 use crate::{ClusterMap, NodeId, NodeInfo, Owners, Placement, Role, Roster, Settings};
 
@@ -38,7 +38,7 @@ pub struct MapUpdate {
     owners: Option<Vec<Owners>>,
     /// Without the schedules, which are large and seldom change.
     settings: Option<Settings>,
-    /// Those that have changed.
+    /// Those that have changed, unless [`Amendment`]s come with it.
     schedules: Schedules,
 }
 
@@ -78,8 +78,18 @@ impl MapUpdate {
         }
     }
 
+    /// Takes its schedules out, and gives just the quarters in which they differ from those of its base, `old`.
+    pub fn take_amendments(&mut self, old: Option<&Edition>) -> Vec<Amendment> {
+        let old = old.map(|it| it.map.settings.schedules.clone()).unwrap_or_default();
+        old.clone().patched(std::mem::take(&mut self.schedules)).amendments_since(&old)
+    }
+
     /// None if it is for another base. The roster keeps the tables that `held` has.
     pub fn apply(self, held: Option<&Edition>) -> Option<Edition> {
+        self.apply_with(&[], held)
+    }
+
+    pub fn apply_with(self, amendments: &[Amendment], held: Option<&Edition>) -> Option<Edition> {
         let base = match self.base {
             Some(id) => Some(held.filter(|held| held.id == id)?),
             None => None,
@@ -99,7 +109,10 @@ impl MapUpdate {
             placements: patched(base.map_or(&[], |base| &base.map.placements), self.placements)?,
             owners: self.owners.or_else(|| Some(base?.map.owners.clone()))?,
             roster_version: self.roster_version,
-            settings: Settings { schedules: schedules.patched(self.schedules), ..settings },
+            settings: Settings {
+                schedules: schedules.patched(self.schedules).amended(amendments)?,
+                ..settings
+            },
         };
         let roster = match base.filter(|base| base.roster.version == self.roster_version) {
             Some(base) => base.roster.clone(),

@@ -10,11 +10,13 @@ pub use clock::Clock;
 use fetch::Fetcher;
 use nordlicht_wire::{FeederId, Window};
 
+use crate::map_update::MapUpdate;
 use crate::message::lease::Stamp;
 use crate::message::member::{
     Echo, Heartbeat, MemberMessage, Reached, Report, RosterHeld, SettingsHeld, Waiting, Warning,
 };
 use crate::message::roster::RosterAnswer;
+use crate::products::Amendment;
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster, Witnesses};
 
 /// What a relay without a sure time has learnt from its devices.
@@ -77,7 +79,7 @@ impl Member {
             waiting: None,
             saved_until: None,
             last_saved: Witnesses::default(),
-            fetcher: Fetcher::new(me),
+            fetcher: Fetcher::new(me, boot),
             warning: None,
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
@@ -109,12 +111,8 @@ impl Member {
                 self.on_echo(now, from, echo, true, out)
             }
             MemberMessage::Changed { map_version } => self.fetcher.on_offer(now, from, map_version),
-            MemberMessage::Map(update) => {
-                self.fetcher.on_update(now, *update);
-                if let Some(map) = self.map() {
-                    self.coordinators = map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
-                }
-            }
+            MemberMessage::Map(update) => self.on_map(now, *update, &[]),
+            MemberMessage::AmendedMap(update, amendments) => self.on_map(now, *update, &amendments),
             MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. } => {
                 self.fetcher.on_tables(tables)
             }
@@ -196,6 +194,11 @@ impl Member {
         self.fetcher.current.as_ref().map(|current| &current.map)
     }
 
+    /// For how long it has known of a newer map, and got none.
+    pub fn behind_for(&self, now: Mono) -> Duration {
+        self.fetcher.behind_since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
     /// The counts of all the map's feeders. On a gateway or relay, the tables of those that it serves follow, each
     /// time in a new `Arc` of the same version.
     pub fn roster(&self) -> Option<&Arc<Roster>> {
@@ -267,6 +270,13 @@ impl Member {
     pub fn leave(&mut self, out: &mut Outbox) {
         self.left = true;
         self.tell_coordinators(&MemberMessage::Leave { boot: self.boot }, out);
+    }
+
+    fn on_map(&mut self, now: Mono, update: MapUpdate, amendments: &[Amendment]) {
+        self.fetcher.on_update(now, update, amendments);
+        if let Some(map) = self.map() {
+            self.coordinators = map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
+        }
     }
 
     fn has_roster_of(&self, warning: Warning) -> bool {

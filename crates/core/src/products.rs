@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 pub use capacity::{Capacity, Energy, LONGEST_ENDURANCE_MIN};
-pub use schedule::{Booking, Quarter, Schedule, Schedules};
+pub use schedule::{Amendment, Booking, Quarter, Schedule, Schedules};
 use serde::{Deserialize, Serialize};
 pub use trial::Trial;
 

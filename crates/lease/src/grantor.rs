@@ -9,7 +9,8 @@ use nordlicht_core::message::lease::{Answer, Ask, Reply, Request, Stamp, Voters}
 use nordlicht_core::{Mono, NodeId, Role};
 use nordlicht_wire::{Epoch, RegionId};
 
-use crate::{PROMISE, SETTINGS_GRACE, SIT_OUT, STAMP_LIFE, at_most};
+use crate::demand::{Change, Demand};
+use crate::{PROMISE, SIT_OUT, STAMP_LIFE, at_most};
 
 /// What Raft has agreed, and this coordinator has learnt since it started.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -20,8 +21,6 @@ pub struct Terms {
     pub floor: Epoch,
     /// Epochs up to this are reserved, so that a later boot's floor covers them.
     pub ceiling: Epoch,
-    /// The version of the operators' settings.
-    pub settings: u64,
 }
 
 /// This coordinator's first promise for an epoch.
@@ -46,8 +45,6 @@ struct Promise {
     released: bool,
     /// The newest settings that the holder has shown.
     settings: u64,
-    /// Settings that it was found to lack, and when.
-    owes: Option<(u64, Mono)>,
 }
 
 /// A request, as it concerns one region.
@@ -60,8 +57,9 @@ struct RegionRequest {
     ask: Ask,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Region {
+    demand: Demand,
     promise: Option<Promise>,
     /// The highest epoch promised, whether or not its claim won.
     highest: Epoch,
@@ -84,7 +82,7 @@ pub struct Grantor {
     silent_until: Mono,
     regions: BTreeMap<RegionId, Region>,
     quickest: BTreeMap<u16, Quickest>,
-    /// The newest that it has been told of. No promise begins on older ones.
+    /// The newest that it has been told of.
     settings: u64,
     /// The highest ceiling that was too low for a claim.
     wanted: Epoch,
@@ -100,6 +98,17 @@ impl Grantor {
         now >= self.silent_until
     }
 
+    /// Takes a version of the operators' settings, with whether it `changes` a region from the last one given. It must
+    /// have those of the whole log before its first request.
+    pub fn on_settings(&mut self, now: Mono, version: u64, changes: impl Fn(RegionId) -> bool) {
+        let change = Change { before: self.settings, after: version, came: now };
+        for (_, region) in self.regions.iter_mut().filter(|(id, _)| version > change.before && changes(**id))
+        {
+            region.demand.on_change(change);
+        }
+        self.settings = self.settings.max(version);
+    }
+
     /// Answers a controller, and adds first promises to `grants`.
     pub fn on_request(
         &mut self,
@@ -112,14 +121,14 @@ impl Grantor {
         if from.role != Role::Controller || !self.is_serving(now) {
             return None;
         }
-        self.settings = self.settings.max(terms.settings);
-        let terms = &Terms { settings: self.settings, ..terms.clone() };
         let stamp = request.stamp.filter(|stamp| stamp.boot == self.boot).map(|stamp| stamp.clock);
         let fresh = stamp.is_some_and(|stamp| now.since(stamp) < STAMP_LIFE);
         let until = self.sent_by(now, from.index, request, stamp) + PROMISE;
         let asks = request.asks.iter().take(Request::MAX_ASKS).filter(|(region, _)| *region < terms.regions);
         let answer = |&(id, ask): &(RegionId, Ask)| {
-            let region = self.regions.entry(id).or_default();
+            let new = || Region { demand: Demand::new(self.settings), ..Region::default() };
+            let region = self.regions.entry(id).or_insert_with(new);
+            region.raise_demand(now);
             let (to, before) = ((from.index, request.boot), region.promise);
             let asked = RegionRequest { from: to, sent: request.sent, settings: request.settings, ask };
             region.release(asked);
@@ -133,7 +142,7 @@ impl Grantor {
             let busy = other.map_or(Duration::ZERO, |promise| promise.until.since(now));
             // Claims that must fail would use up the reserved epochs.
             let is_spent = region.highest.max(terms.floor) >= terms.ceiling;
-            let busy = if request.settings < terms.settings || is_spent { PROMISE } else { busy };
+            let busy = if request.settings < region.demand.least || is_spent { PROMISE } else { busy };
             if let Ask::Claim(epoch) = ask
                 && epoch > terms.ceiling
             {
@@ -167,16 +176,13 @@ impl Grantor {
         now
     }
 
-    /// Given the version of the `settings` that it has applied: the version below which none of its promises, standing
-    /// or to come, lets a controller command. Once a majority has reached an order's, that order binds.
-    pub fn settings_in_force(&mut self, now: Mono, settings: u64) -> u64 {
-        self.settings = self.settings.max(settings);
+    /// None of its promises, standing or to come, lets a controller command a region without its settings of this version.
+    /// Once a majority has reached an order's, that order binds.
+    pub fn settings_in_force(&mut self, now: Mono) -> u64 {
         if !self.is_serving(now) {
             return 0;
         }
-        let promises = self.regions.values().filter_map(|region| region.promise);
-        let standing = promises.filter(|promise| !promise.released && now < promise.until);
-        standing.map(|promise| promise.settings).fold(self.settings, u64::min)
+        self.regions.values_mut().filter_map(|region| region.holds_back(now)).fold(self.settings, u64::min)
     }
 
     /// Epochs must be reserved beyond this. A controller never claims one twice, so its refused claims use them up too.
@@ -195,6 +201,19 @@ impl Grantor {
 }
 
 impl Region {
+    /// A holder that has gone is waited for until its successor's claim can have come, so that no order turns that away.
+    fn raise_demand(&mut self, now: Mono) {
+        let awaited = self.promise.filter(|promise| now < promise.until + STAMP_LIFE);
+        self.demand.raise(now, awaited.map(|promise| promise.settings));
+    }
+
+    /// The version beyond which a controller may lack its settings, if there is one.
+    fn holds_back(&mut self, now: Mono) -> Option<u64> {
+        self.raise_demand(now);
+        let standing = self.promise.filter(|promise| !promise.released && now < promise.until);
+        standing.map(|it| it.settings).filter(|it| *it < self.demand.least).or(self.demand.covers())
+    }
+
     fn release(&mut self, RegionRequest { from: by, sent, ask, .. }: RegionRequest) {
         if let Some(promise) = self.promise.as_mut().filter(|promise| promise.to == by && sent > promise.sent)
         {
@@ -225,13 +244,8 @@ impl Region {
                     && self.held.is_none_or(|(held, _)| epoch >= held)
             }
         };
-        // Only a promise that stands is extended on old settings, since only that one holds `settings_in_force` back.
-        let extended = same.and(standing);
         let settings = same.map_or(0, |same| same.settings).max(asked.settings);
-        let owed = extended.and_then(|promise| promise.owes).filter(|(version, _)| settings < *version);
-        let owes = owed.or((settings < terms.settings).then_some((terms.settings, span.start)));
-        let in_grace = |(_, since)| extended.is_some() && span.start.since(since) < SETTINGS_GRACE;
-        if !allowed || !owes.is_none_or(in_grace) {
+        if !allowed || settings < self.demand.least {
             return None;
         }
         assert!(
@@ -241,7 +255,7 @@ impl Region {
         assert!(span.end <= span.start + PROMISE, "a promise would outlast the sit-out of the next boot");
         let (sent, until) =
             same.map_or((sent, span.end), |same| (same.sent.max(sent), same.until.max(span.end)));
-        self.promise = Some(Promise { to, epoch, until, sent, released: false, settings, owes });
+        self.promise = Some(Promise { to, epoch, until, sent, released: false, settings });
         self.highest = self.highest.max(epoch);
         if let Ask::Renew(_) = ask {
             self.held = Some((epoch, to.0));

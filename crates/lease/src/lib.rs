@@ -4,6 +4,7 @@
 //! [`Holder`] holds the region while a majority's promises stand.
 
 mod contact;
+mod demand;
 mod grantor;
 mod holder;
 mod promised;
@@ -29,7 +30,7 @@ pub const SIT_OUT: Duration = at_most(PROMISE);
 pub const RENEW: Duration = Duration::from_millis(20);
 /// A coordinator grants nothing to a request whose stamp is older.
 pub const STAMP_LIFE: Duration = Duration::from_millis(160);
-/// How long a holder may take to fetch new settings, before its renewals are refused.
+/// How long a holder may take to fetch new settings of its region, before its renewals are refused.
 pub const SETTINGS_GRACE: Duration = Duration::from_secs(1);
 
 const fn at_least(span: Duration) -> Duration {

@@ -13,8 +13,7 @@ const MS: u64 = 1000;
 /// coordinator's clock.
 fn renew(grantor: &mut Grantor, sent: u64, sent_by: u64, arrives: u64) -> u64 {
     let voters = Voters { current: vec![0], ..Voters::default() };
-    let terms =
-        nordlicht_lease::Terms { voters, regions: 1, floor: Epoch(0), ceiling: Epoch(9), settings: 0 };
+    let terms = nordlicht_lease::Terms { voters, regions: 1, floor: Epoch(0), ceiling: Epoch(9) };
     let stamp = Some(Stamp { boot: 1, clock: Mono(sent_by - 50 * MS) });
     let [holders, rivals] = [(0, Ask::Renew(Epoch(1))), (1, Ask::Watch)].map(|(index, ask)| {
         let request = Request { boot: 2, sent: Mono(sent), stamp, settings: 0, asks: vec![(0, ask)] };

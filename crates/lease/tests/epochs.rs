@@ -7,7 +7,7 @@ use nordlicht_wire::Epoch;
 
 fn ask(grantor: &mut Grantor, second: u64, ask: Ask, ceiling: u64) -> Answer {
     let (now, voters) = (Mono(second * 1_000_000), Voters { current: vec![0], ..Voters::default() });
-    let terms = Terms { voters, regions: 1, floor: Epoch(0), ceiling: Epoch(ceiling), settings: 0 };
+    let terms = Terms { voters, regions: 1, floor: Epoch(0), ceiling: Epoch(ceiling) };
     let stamp = Some(Stamp { boot: 1, clock: now });
     let request = Request { boot: 2, sent: now, stamp, settings: 0, asks: vec![(0, ask)] };
     grantor.on_request(now, Role::Controller.node(0), &request, &terms, &mut Vec::new()).unwrap().answers[0]

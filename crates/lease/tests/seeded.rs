@@ -122,7 +122,6 @@ impl World {
                 regions: self.map.settings.regions.len() as u16,
                 floor: Epoch(*floor),
                 ceiling: Epoch(u64::MAX),
-                settings: 0,
             };
             if let Some(reply) = grantor.on_request(clock.read(self.now), from, request, &terms, &mut grants)
             {

@@ -81,7 +81,8 @@ impl World {
     fn tick(&mut self) {
         self.now = self.now + Duration::from_millis(1);
         let (now, voters) = (self.now, Voters { version: 1, current: vec![0, 1, 2], ..Voters::default() });
-        let terms = Terms { voters, regions: 1, floor: Epoch(0), ceiling: Epoch(64), settings: self.ordered };
+        let terms = Terms { voters, regions: 1, floor: Epoch(0), ceiling: Epoch(64) };
+        self.grantors.iter_mut().for_each(|grantor| grantor.on_settings(now, self.ordered, |_| true));
         let mut news = Vec::new();
         for (index, Controller { holder, map, epoch }) in (0..).zip(&mut self.controllers) {
             let (me, mut out) = (Role::Controller.node(index), Outbox::default());
@@ -106,7 +107,7 @@ impl World {
         let running = (0..3).map(|index| !self.paused.contains(&Role::Coordinator.node(index)));
         let said: Vec<_> = running
             .zip(&mut self.grantors)
-            .map(|(runs, grantor)| runs.then(|| grantor.settings_in_force(now, terms.settings)))
+            .map(|(runs, grantor)| runs.then(|| grantor.settings_in_force(now)))
             .collect();
         if let Some(in_force) =
             terms.voters.majority(|voter| said[usize::from(voter)]).filter(|it| *it > self.in_force)

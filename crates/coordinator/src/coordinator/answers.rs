@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
+use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{
     DEVICES_IN_A_QUESTION, RosterAnswer, RosterQuestion, SEATS_IN_AN_ANSWER,
 };
@@ -36,9 +37,13 @@ impl Maps {
         self.0.drain(..self.0.len().saturating_sub(KEPT));
     }
 
-    pub fn update(&self, node: NodeId, held: Option<MapId>) -> Option<MapUpdate> {
+    pub fn update(&self, node: NodeId, held: Option<MapId>, amends: bool) -> Option<MemberMessage> {
         let base = self.0.iter().find(|old| Some(old.id) == held);
-        Some(MapUpdate::between(base, self.0.back()?, node.role))
+        let mut update = Box::new(MapUpdate::between(base, self.0.back()?, node.role));
+        Some(match amends.then(|| update.take_amendments(base)).filter(|it| !it.is_empty()) {
+            Some(amendments) => MemberMessage::AmendedMap(update, amendments),
+            None => MemberMessage::Map(update),
+        })
     }
 }
 

@@ -21,6 +21,8 @@ pub enum Job {
     SendMap {
         to: NodeId,
         held: Option<MapId>,
+        /// The node takes a schedule's changed quarters in place of all.
+        amends: bool,
     },
     Answer {
         to: NodeId,
@@ -83,9 +85,9 @@ impl Background for Worker {
         match job {
             Job::Plan(input) => self.planner.take(now, input, out, proposals),
             Job::KeepMap(state) => state.cluster.iter().for_each(|cluster| self.maps.on_cluster(cluster)),
-            Job::SendMap { to, held } => {
-                if let Some(update) = self.maps.update(to, held) {
-                    out.send(to, Message::Member(MemberMessage::Map(Box::new(update))));
+            Job::SendMap { to, held, amends } => {
+                if let Some(update) = self.maps.update(to, held, amends) {
+                    out.send(to, Message::Member(update));
                 }
             }
             Job::Answer { to, id, question, roster } => {

@@ -76,8 +76,10 @@ impl<B: Background> Coordinator<B> {
                 out.send(from, Message::Member(MemberMessage::Outlived { map_version: held.version }));
             }
             (MemberMessage::FetchMap { held }, Some(_)) if !self.lags_behind(now, from) => {
-                self.run(now, Job::SendMap { to: from, held }, out)
+                let amends = self.liveness.takes_amendments(from);
+                self.run(now, Job::SendMap { to: from, held, amends }, out)
             }
+            (MemberMessage::TakesAmendments { boot }, _) => self.liveness.on_takes_amendments(from, boot),
             (MemberMessage::AskRoster { id, version, question }, Some(Cluster { roster, .. }))
                 if version <= roster.version =>
             {
@@ -149,8 +151,8 @@ impl<B: Background> Coordinator<B> {
         let drafted = self.state.next_enrolment().and_then(|(id, is_drafted)| is_drafted.then_some(id));
         self.drafted.take_if(|(id, _)| Some(*id) != drafted);
         self.drafted = self.drafted.or(drafted.zip(self.time(now).map(ClusterTime::window)));
-        let applied = self.cluster().map(|cluster| cluster.map.settings.version);
-        let settings_in_force = applied.map_or(0, |applied| self.grantor.settings_in_force(now, applied));
+        let settings_in_force =
+            if self.cluster().is_some() { self.grantor.settings_in_force(now) } else { 0 };
         let cluster = self.cluster();
         let opinion =
             cluster.map(|cluster| self.liveness.opinion(now, self.me, &cluster.map)).unwrap_or_default();

@@ -9,6 +9,7 @@ mod members;
 mod node_changes;
 pub(crate) mod peers;
 mod planner;
+mod regional;
 mod removals;
 mod requests;
 mod shown;
@@ -207,6 +208,7 @@ impl<B: Background> Coordinator<B> {
         if old.cluster.is_some() && old.format < state.format {
             tracing::info!("the log has gone on to format {}", state.format.number());
         }
+        self.grantor.on_settings(now, state.settings_version(), state.changes_since(&old));
         self.shown.on_state(&state);
         self.node_changes.on_state(&state);
         self.requests.on_state(&self.state);
@@ -228,6 +230,10 @@ impl<B: Background> Coordinator<B> {
             self.founding = None;
             self.run(now, Job::Plan(Input::State(state.clone())), out);
             let map_version = cluster.map.version;
+            if announced != Some(map_version) {
+                // The others must know of this version before a controller shows it to them.
+                self.gossip(now, out);
+            }
             let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
             for &node in others.filter(|_| announced != Some(map_version)) {
                 if self.version_for(node) == map_version {
@@ -412,11 +418,11 @@ impl<B: Background> Coordinator<B> {
             regions: cluster.map.settings.regions.len() as RegionId,
             floor: floor.max(self.late_floor),
             ceiling: self.ceiling.min(self.state.epochs.latest(time)),
-            settings: cluster.map.settings.version,
         };
         // Settings that no coordinator has are of another history, and may lack any order.
-        let unknown = (request.settings > cluster.map.version.max(self.peers.map_version()))
-            .then(|| Request { settings: 0, ..request.clone() });
+        let unknown = (request.settings > cluster.map.version.max(self.peers.map_version())
+            || self.state.history.has_skipped(request.settings))
+        .then(|| Request { settings: 0, ..request.clone() });
         let request = unknown.as_ref().unwrap_or(request);
         if cluster.map.nodes.contains_key(&from)
             && let Some(reply) = self.grantor.on_request(now, from, request, &terms, &mut self.grants)

@@ -244,6 +244,9 @@ pub struct State {
     /// None until the cluster is founded.
     pub cluster: Option<Cluster>,
     pub epochs: Epochs,
+    /// The version of the settings before the last entry, or 0 after a snapshot.
+    #[serde(skip)]
+    pub settings_before: u64,
     /// The coordinators whose votes Raft counts. Whoever applies the log keeps this up to date.
     pub raft_voters: BTreeSet<u16>,
     pub audit: Arc<VecDeque<Arc<AuditEntry>>>,
@@ -290,6 +293,7 @@ pub struct Cluster {
 impl State {
     /// Applies the entry at `position`, which is at least 1. That gives the version of whatever it changes.
     pub fn apply(&mut self, position: u64, command: &Command) {
+        self.settings_before = self.settings_version();
         let index = self.history.base + position;
         match *command {
             Command::Found { ref founding, at, follows } if self.cluster.is_none() => {

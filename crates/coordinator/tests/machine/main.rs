@@ -5,6 +5,7 @@ mod disk;
 mod enrolment;
 mod full_disks;
 mod history;
+mod leases;
 mod logs;
 mod missing;
 mod order_model;

@@ -9,6 +9,7 @@ use nordlicht_wire::FeederId;
 use crate::map_update::{Edition, MapUpdate};
 use crate::message::member::MemberMessage;
 use crate::message::roster::{RosterQuestion, SEATS_IN_AN_ANSWER};
+use crate::products::Amendment;
 use crate::roster::SeatTable;
 use crate::{Message, Mono, NodeId, Outbox, Placement, Role};
 
@@ -26,7 +27,10 @@ const FEEDERS_IN_A_QUESTION: usize = 1024;
 #[derive(Debug)]
 pub struct Fetcher {
     me: NodeId,
+    boot: u64,
     pub current: Option<Edition>,
+    /// Since when a newer map than `current` has been on offer.
+    pub behind_since: Option<Mono>,
     /// The map version that each coordinator last named, and when.
     offers: BTreeMap<NodeId, (u64, Mono)>,
     /// Picks among the coordinators that offer. Nodes start at different places, and so share out the work.
@@ -46,11 +50,13 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(me: NodeId) -> Self {
+    pub fn new(me: NodeId, boot: u64) -> Self {
         let (current, offers, map_due, tables_due, guests, missing, last_tick) = Default::default();
         Self {
             me,
+            boot,
             current,
+            behind_since: None,
             offers,
             rotation: me.index.into(),
             map_due,
@@ -67,12 +73,13 @@ impl Fetcher {
         self.offers.insert(from, (map_version, now));
     }
 
-    pub fn on_update(&mut self, now: Mono, update: MapUpdate) {
+    pub fn on_update(&mut self, now: Mono, update: MapUpdate, amendments: &[Amendment]) {
         if update.id.version <= self.map_version() {
             return;
         }
         self.map_due = None;
-        let Some(new) = update.apply(self.current.as_ref()) else { return };
+        let Some(new) = update.apply_with(amendments, self.current.as_ref()) else { return };
+        self.behind_since = None;
         self.missing.clear();
         for ((feeder, placement), roll) in
             (0..=FeederId::MAX).zip(&new.map.placements).zip(new.roster.feeders())
@@ -135,7 +142,12 @@ impl Fetcher {
     }
 
     pub fn ask(&mut self, now: Mono, out: &mut Outbox) {
+        let is_behind = self.offering(now, self.map_version() + 1).next().is_some();
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         if let Some(source) = self.source(now, self.map_due, self.map_version() + 1) {
+            if matches!(self.me.role, Role::Controller | Role::Aggregator) {
+                out.send(source, Message::Member(MemberMessage::TakesAmendments { boot: self.boot }));
+            }
             self.map_due = Some(now + RETRY);
             let held = self.current.as_ref().map(|current| current.id);
             out.send(source, Message::Member(MemberMessage::FetchMap { held }));
@@ -161,11 +173,14 @@ impl Fetcher {
         if due.is_some_and(|due| now < due) {
             return None;
         }
-        let able =
-            self.offers.iter().filter(|(_, offer)| offer.0 >= map_version && now.since(offer.1) < OFFER_LIFE);
-        let count = Some(able.clone().count()).filter(|&count| count > 0)?;
+        let count = Some(self.offering(now, map_version).count()).filter(|&count| count > 0)?;
         self.rotation += usize::from(due.is_some());
-        able.map(|(node, _)| *node).nth(self.rotation % count)
+        self.offering(now, map_version).nth(self.rotation % count)
+    }
+
+    fn offering(&self, now: Mono, map_version: u64) -> impl Iterator<Item = NodeId> {
+        let stands = move |(version, at): (u64, Mono)| version >= map_version && now.since(at) < OFFER_LIFE;
+        self.offers.iter().filter(move |(_, offer)| stands(**offer)).map(|(node, _)| *node)
     }
 
     fn map_version(&self) -> u64 {
@@ -192,7 +207,7 @@ mod tests {
         let (roster, settings) = (Arc::new(Roster::numbered(&[1], 1)), Settings::new(1, Default::default()));
         let (nodes, placements, owners) = Default::default();
         let map = Arc::new(ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings });
-        let (mut fetcher, mut out) = (Fetcher::new(Role::Relay.node(0)), Outbox::default());
+        let (mut fetcher, mut out) = (Fetcher::new(Role::Relay.node(0), 1), Outbox::default());
         let id = crate::map_update::MapId { version: 1, checksum: 0 };
         (fetcher.current, fetcher.missing) = (Some(Edition { id, map, roster }), [0].into());
         for now in (0..1000).map(|tick| Mono(tick * 10_000)) {

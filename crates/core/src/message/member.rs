@@ -13,6 +13,7 @@ use super::lease::Stamp;
 use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::{DiskStamp, LogMark};
 use crate::map_update::{MapId, MapUpdate};
+use crate::products::Amendment;
 use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Role, Settings, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +110,12 @@ pub enum MemberMessage {
     Warned(Warning),
     /// The enrolment has changed nothing.
     WarningOver(Warning),
+    /// Before each fetch: the answer may be an `AmendedMap`, which a node of 0.5.0 can't read.
+    TakesAmendments {
+        boot: u64,
+    },
+    /// A `Map`, with just the changed quarters of its schedules.
+    AmendedMap(Box<MapUpdate>, Vec<Amendment>),
 }
 
 /// An enrolment is about to replace a roster.
@@ -121,7 +128,11 @@ pub struct Warning {
 impl MemberMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Map(_) | Self::AskRoster { .. } | Self::Roster { .. } | Self::Report(_) => Lane::Bulk,
+            Self::Map(_)
+            | Self::AmendedMap(..)
+            | Self::AskRoster { .. }
+            | Self::Roster { .. }
+            | Self::Report(_) => Lane::Bulk,
             // Votes and heartbeats must not queue behind a snapshot or an enrolment.
             Self::Raft(bytes) | Self::Peer(bytes) if bytes.len() + 8 > Lane::URGENT_BYTES => Lane::Bulk,
             _ => Lane::Urgent,

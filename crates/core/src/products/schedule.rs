@@ -1,6 +1,6 @@
 //! Commitments by the quarter of an hour, and the bookings that change them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -75,6 +75,16 @@ impl Booking {
 /// One region's. In a quarter that it lacks, the region follows its own droop with all that it has.
 pub type Schedule = BTreeMap<Quarter, Committed>;
 
+/// Quarters in a row that have all changed to the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Amendment {
+    region: RegionId,
+    first: Quarter,
+    count: u16,
+    /// None if they are cleared.
+    committed: Option<Committed>,
+}
+
 /// Those of all regions. It is cheap to clone, and to compare with a clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -86,6 +96,10 @@ impl Schedules {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn of(&self, region: RegionId) -> Option<&Arc<Schedule>> {
+        self.0.get(&region)
     }
 
     pub fn at(&self, region: RegionId, time: ClusterTime) -> Option<&Committed> {
@@ -131,6 +145,44 @@ impl Schedules {
             }
             !schedule.is_empty()
         });
+    }
+
+    /// The quarters that differ from `old`.
+    pub fn amendments_since(&self, old: &Self) -> Vec<Amendment> {
+        let mut all = Vec::<Amendment>::new();
+        for (region, new) in self.changes_since(old).0 {
+            let old = old.of(region).cloned().unwrap_or_default();
+            let changed = new.keys().chain(old.keys()).filter(|it| new.get(it) != old.get(it));
+            for &first in BTreeSet::from_iter(changed) {
+                let committed = new.get(&first).copied();
+                let goes_on = |it: &&mut Amendment| {
+                    (it.region, it.first.0 + u32::from(it.count), it.committed)
+                        == (region, first.0, committed)
+                };
+                match all.last_mut().filter(goes_on) {
+                    Some(last) => last.count += 1,
+                    None => all.push(Amendment { region, first, count: 1, committed }),
+                }
+            }
+        }
+        all
+    }
+
+    /// None if they are more than any two schedules can differ by.
+    pub fn amended(mut self, amendments: &[Amendment]) -> Option<Self> {
+        let quarters: usize = amendments.iter().map(|it| usize::from(it.count)).sum();
+        (quarters <= 2 * Self::MOST_QUARTERS).then_some(())?;
+        for &Amendment { region, first, count, committed } in amendments {
+            let schedule = Arc::make_mut(self.0.entry(region).or_default());
+            for quarter in (first.0..first.0.checked_add(count.into())?).map(Quarter) {
+                match committed {
+                    Some(committed) => schedule.insert(quarter, committed),
+                    None => schedule.remove(&quarter),
+                };
+            }
+        }
+        self.0.retain(|_, schedule| !schedule.is_empty());
+        Some(self)
     }
 
     /// The schedules that differ from `old`. One that is gone is empty.

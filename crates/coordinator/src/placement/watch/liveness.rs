@@ -1,7 +1,7 @@
 //! Which nodes one coordinator takes to be running. The map changes only when a majority agrees.
 //!
 //! Heartbeats show only that a process has a core and that datagrams pass. Readings, windows and seat tables go by
-//! streams. So a node that works with those must also get its reports through, and follow the map.
+//! streams. So a node that works with those must also get its reports through. Every node must follow the map.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -66,6 +66,7 @@ struct Heard {
     reported: Mono,
     /// A version of the map that it lacks, and since when.
     lacks: Option<(u64, Mono)>,
+    takes_amendments: bool,
 }
 
 impl Heard {
@@ -78,9 +79,10 @@ impl Heard {
         (2 * self.stall()).clamp(SILENCE, LONGEST_SILENCE)
     }
 
-    /// Until when its streams were seen to work both ways.
-    fn streamed(&self) -> Mono {
-        self.lacks.map_or(self.reported, |(_, since)| since.min(self.reported))
+    /// Until when its streams were seen to work. A controller sends the coordinators no reports.
+    fn streamed(&self, role: Role) -> Mono {
+        let reported = if role == Role::Controller { self.last } else { self.reported };
+        self.lacks.map_or(reported, |(_, since)| since.min(reported))
     }
 }
 
@@ -108,6 +110,7 @@ impl Liveness {
             left: false,
             reported: now,
             lacks: None,
+            takes_amendments: false,
         };
         if node.role == Role::Gateway && !self.heard.contains_key(&node) {
             self.last_arrival = now;
@@ -151,6 +154,15 @@ impl Liveness {
 
     pub fn on_leave(&mut self, node: NodeId, boot: u64) {
         self.heard.entry(node).and_modify(|heard| heard.left |= heard.boot == boot);
+    }
+
+    pub fn on_takes_amendments(&mut self, node: NodeId, boot: u64) {
+        self.heard.entry(node).and_modify(|heard| heard.takes_amendments |= heard.boot == boot);
+    }
+
+    /// Whether it has said so since it last started.
+    pub fn takes_amendments(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.takes_amendments)
     }
 
     pub fn tick(&mut self, now: Mono) {
@@ -214,12 +226,15 @@ impl Liveness {
     fn stuck(&self, now: Mono, map: &ClusterMap) -> BTreeMap<NodeId, Mono> {
         let of_role = |role| {
             let heard = map.with_role(role).filter(|(node, _)| self.is_heard(now, *node) == Some(true));
-            let all = Vec::from_iter(heard.map(|(node, _)| (node, self.heard[&node].streamed())));
+            let all = Vec::from_iter(heard.map(|(node, _)| (node, self.heard[&node].streamed(role))));
             let longer_than = |span| all.iter().copied().filter(move |(_, since)| now.since(*since) >= span);
             // Streams that stop together were last seen to work up to one report apart.
             let is_common = 2 * longer_than(STUCK / 2).count() > all.len();
             Vec::from_iter(longer_than(STUCK).filter(|_| !is_common))
         };
-        [Role::Gateway, Role::Relay, Role::Aggregator].into_iter().flat_map(of_role).collect()
+        [Role::Gateway, Role::Relay, Role::Aggregator, Role::Controller]
+            .into_iter()
+            .flat_map(of_role)
+            .collect()
     }
 }
