@@ -82,6 +82,14 @@ def unacked(report: Json, _out: Path) -> Wrong | None:
     return Wrong(f"{count:,} readings were never acked", count / report["readings"]["sampled"]) if count else None
 
 
+def reverted(report: Json, _out: Path) -> Wrong | None:
+    if not (count := report["needless_reversions"]):
+        return None
+    if report["simulator_lag_p99_ms"] > 100:
+        raise NoVerdict(f"the simulator ran {report['simulator_lag_p99_ms']} ms late")
+    return Wrong(f"{count:,} devices fell to their default while a controller could have served them", count)
+
+
 def overloaded(report: Json, _out: Path) -> Wrong | None:
     if (over_s := report["over_limit_s"]) <= 2:
         return None
@@ -103,6 +111,12 @@ CASES += [
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
     drill("slow-start-after-clock-step", "audit/cases/drills/seal-not-saved.toml", no_commands(7, 16)),
+    drill("relay-dies-after-restart", "audit/scenarios/relays-new-controller.toml", reverted),
+    drill("relay-dies-after-restart", "audit/scenarios/relays-both-restart.toml", reverted),
+    drill("relay-dies-after-restart", "audit/scenarios/relays-and-concentrators.toml", reverted),
+    drill("relay-dies-after-restart", "audit/scenarios/members-rebooted.toml", reverted),
+    drill("relay-dies-after-restart", "audit/scenarios/relays-few-powered.toml", reverted),
+    drill("relay-dies-after-restart", "drills/field/relay-during-turns.toml", reverted),
     drill("site-loss-late", "audit/cases/drills/site-split-quarter.toml", late, cores=30),
     drill("worst-day-collapses", "audit/cases/drills/worst-day-eighth.toml", unacked, cores=4),
 ]

@@ -1,6 +1,6 @@
 # new-controller-drops-tickets
 
-**Open.** It is new in 0.5, which brought tickets.
+It was new in 0.5, which brought tickets.
 
 **Found by** the outside check. On ca552d25, in one run each of two scenarios in `audit/scenarios`. Both runs were void, on a busy machine.
 
@@ -17,8 +17,13 @@ That keeps the [census](../../docs/internals/census.md)'s invariant, so no feede
 
 **A wrong guess** was that these came from the standby's estimate with resting voters. They outlasted that fix.
 
-| Not built | Why it is not enough, or not small |
+**Fix.** While a controller counts tickets by a return that no relay sends any more, it passes that return to the others in the region's line, twelve times a second.
+The return goes with its age, and covers just the tickets that have been named. Standbys send it too, since the holder may be the newer one. In calm nothing is sent.
+A controller of 0.5.0 drops the message.
+
+| Not built | Why it is not enough |
 |---|---|
-| Hand a lease over by choice only to a controller that counts what the holder does | It would end the second row alone. Controllers don't tell each other their counts |
-| The holder passes its old returns to the standbys | It would end both, and needs a new message |
+| Hand a lease over by choice only to a controller that counts what the holder does | It would end the second row alone |
 | Devices greet at once when neither relay's clock is named | It only narrows the gap, and brings back the [storm of hellos](../greetings.md) |
+
+**Tests.** `a_controller_that_never_heard_a_dead_relay_counts_its_tickets` in `rig/deterministic/tests/successors.rs`, and [the drills](relay-dies-after-restart.md).

@@ -41,7 +41,7 @@ A drill is void only by the 99th percentile of the whole run's lag, so it can hi
 ## Remedies
 
 **Returning voters are not polled for 4 s,** so the other relay's half goes on as an even sample. Of 32 moments, the slowest took 83 ms, where three had taken 108 to 123. The worst of those now gates CI.
-The price is that a step can be late if the other relay dies in those 4 s.
+They are polled at once if the other relay fails in those 4 s.
 
 **A holder that still reaches every device promptly hands over as by choice,** so a change puts that off. In 41004 the takeover was gone, and the edge still took 109 to 117 ms in five runs of six, against 151 in one run before.
 The change was signed on the lease's last 50 ms, and again after the renewal, which relays take for a mere correction. It now waits up to 15 ms for that renewal, and the edge took 63 to 72 ms in three runs.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use nordlicht_core::loads::Receivers;
 use nordlicht_core::message::control::{ControlMessage, Reach};
 use nordlicht_core::{Message, Mono, NodeId, NodeState, Outbox};
-use nordlicht_lease::{Contact, Holder};
+use nordlicht_lease::{Contact, Holder, SETTINGS_GRACE};
 use nordlicht_wire::RegionId;
 
 use crate::region::{Context, Region};
@@ -20,6 +20,8 @@ const NEWS_LIFE: Duration = Duration::from_millis(70);
 const HOMECOMING: Duration = Duration::from_secs(3);
 /// Nor may that controller be further from the coordinators by more. It would gain nothing, and lose the claim.
 const MOST_FURTHER: Duration = Duration::from_millis(10);
+/// A standby that waits longer for a map is stale. A holder has [`SETTINGS_GRACE`], since a handover has its cost.
+const FETCHING: Duration = Duration::from_millis(140);
 
 /// How well a device would be served through its two relays. The second counts too, since a controller can't
 /// tell whether the first still reaches the devices.
@@ -87,6 +89,7 @@ impl Fitness {
         context: &Context<'_>,
         regions: &BTreeMap<RegionId, Region>,
         holder: &Holder,
+        behind_for: Duration,
         out: &mut Outbox,
     ) {
         let Context { now, time, relays, .. } = *context;
@@ -102,14 +105,17 @@ impl Fitness {
             let points = region.pairs.iter().map(worth).fold(0, u32::saturating_add);
             let reached = points > 0;
             let sighted = region.line.is_member && region.estimator.is_sighted(time);
+            let is_holder = holder.held(id, now).is_some();
+            // Its points are for relays and devices that may have gone, and it may get no lease at all.
+            let stale = behind_for >= if is_holder { SETTINGS_GRACE } else { FETCHING };
             let reach = match self.coordinators {
+                _ if stale => 0,
                 Contact::Prompt if sighted => points,
                 // Slow renewals shorten a command's life, but don't delay it. So they only break a tie.
                 Contact::Slow if sighted => points.saturating_sub(1),
                 _ => 0,
             };
             let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&reach));
-            let is_holder = holder.held(id, now).is_some();
             // One that still serves every device on time hands over as by choice, so no step falls into the gap.
             let is_served =
                 |pair: &[u16; 2]| pair.iter().any(|it| relays.contact(now, *it) == Contact::Prompt);
@@ -121,7 +127,7 @@ impl Fitness {
             if self.able.insert(id, able) != Some(able) && is_holder {
                 let change = if able { "renewing its lease" } else { "letting its lease run out" };
                 let coordinators = self.coordinators;
-                tracing::info!(region = id, sighted, reached, outdone, ?coordinators, "{change}");
+                tracing::info!(region = id, sighted, reached, outdone, stale, ?coordinators, "{change}");
             }
             let mut nearer_home = region.line.nearer_home.iter().filter_map(|rival| self.rivals.get(rival));
             let is_as_fit = |(_, theirs): &(Mono, Reach)| {

@@ -24,6 +24,7 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::digest::{Digest, Vote};
 use nordlicht_core::message::lease::{LeaseMessage, Stamp};
 use nordlicht_core::message::member::Report;
+use nordlicht_core::message::packed::Packed;
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::panel::region_sizes;
 use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
@@ -43,6 +44,8 @@ use crate::estimator::Estimator;
 const SURVEY: Duration = Duration::from_millis(10);
 /// A region that it doesn't command is estimated in one of this many surveys.
 const STANDBY_SURVEYS: u64 = 6;
+/// Returns that it has kept are passed on in one of this many, which is sooner than a new controller can take over.
+const KEPT_SURVEYS: u64 = 8;
 /// In this time it has heard every member and every return, and keeps no more room for devices that have yet to greet.
 const LEARNING: Duration = Duration::from_secs(4);
 /// While a change or a takeover may be due. It adds to both.
@@ -139,6 +142,11 @@ impl Controller {
                     region.steering.on_returns(now, from.index, feeders.iter());
                 }
             }
+            (Role::Controller, Message::Census(CensusMessage::Kept { region, returns })) => {
+                if let Some(region) = self.regions.get_mut(&region) {
+                    region.steering.census_mut().on_kept(now, returns.iter());
+                }
+            }
             (Role::Controller, Message::Power(PowerMessage::Told(told))) => {
                 let (told, activations) = *told;
                 if let (Some(time), Some(region)) =
@@ -195,6 +203,9 @@ impl Controller {
             }
             if survey {
                 region.follow(&context);
+                if self.surveys % KEPT_SURVEYS == u64::from(id) % KEPT_SURVEYS {
+                    pass_on_returns(now, id, region, out);
+                }
             }
             if let Some(lease) = lease {
                 let changes = region.changes;
@@ -217,7 +228,14 @@ impl Controller {
                 }
                 stays
             });
-            self.fitness.survey(self.me, &context, &self.regions, &self.holder, out);
+            self.fitness.survey(
+                self.me,
+                &context,
+                &self.regions,
+                &self.holder,
+                self.member.behind_for(now),
+                out,
+            );
             self.holder.yields = self.fitness.yields(now);
             self.holder.heard = Some(self.fitness.rivals_heard());
         }
@@ -303,5 +321,13 @@ impl Controller {
                 region.configure(now, roster, map);
             }
         }
+    }
+}
+
+/// A rival that has started since their relays fell silent would not count those tickets.
+fn pass_on_returns(now: Mono, id: RegionId, region: &Region, out: &mut Outbox) {
+    for returns in Packed::lists(region.steering.census().kept(now)) {
+        let message = Message::Census(CensusMessage::Kept { region: id, returns });
+        region.line.rivals.iter().for_each(|rival| out.send(*rival, message.clone()));
     }
 }

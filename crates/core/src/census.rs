@@ -10,6 +10,7 @@
 //!
 //! **A count never goes back,** since a device gives up its older tickets for one that is counted. So a ticket is named
 //! only once both relays have its claim, and a return stays in use for as long as no other has all that was named.
+//! Controllers pass such returns on, so that one which has started since counts the same tickets.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
 use smallvec::SmallVec;
 
 use crate::Mono;
-use crate::message::census::{Claims, Cover, Covers, Return};
+use crate::message::census::{Claims, Cover, Covers, Kept, Return};
 
 /// A relay whose last return of a feeder is so much older than the other's is passed over.
 const SILENCE: Duration = Duration::from_millis(350);
@@ -43,8 +44,8 @@ pub struct Census {
 }
 
 struct Roll {
-    /// When it was first heard of.
-    since: Mono,
+    /// When it was first heard of. None if another controller has kept it.
+    since: Option<Mono>,
     /// The furthest that it has been counted.
     named: u32,
 }
@@ -55,6 +56,8 @@ struct Known {
     came: Mono,
     last: Return,
     claims: Claims,
+    /// Whether the last settling needed it.
+    is_used: bool,
 }
 
 /// Rolls, each with how far it had got.
@@ -104,28 +107,54 @@ impl Census {
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
-        for it in returns {
-            let place = self.ids.binary_search(&it.feeder).unwrap_or_else(|place| {
-                self.ids.insert(place, it.feeder);
-                self.feeders.insert(place, Feeder::default());
-                place
-            });
-            let known = &mut self.feeders[place].returns;
-            let place = known.binary_search_by_key(&(relay, it.register), |it| (it.relay, it.last.register));
-            let before = place.ok().map(|place| &known[place]);
-            let same = before.filter(|before| before.last.claims == it.claims).map(|before| before.claims);
-            let is_overtaken = before.is_some_and(|before| it.round < before.last.round);
-            let Some(claims) = same.or_else(|| it.claims.decode()).filter(|_| !is_overtaken) else {
-                continue;
-            };
-            for cover in &it.covers {
-                self.rolls.entry(cover.roll).or_insert(Roll { since: now, named: 0 });
+        returns.into_iter().for_each(|it| self.take(now, relay, it));
+    }
+
+    /// The returns that it needs, and that no relay sends any more.
+    pub fn kept(&self, now: Mono) -> impl Iterator<Item = Kept> {
+        let all = self.feeders.iter().flat_map(|feeder| &feeder.returns);
+        all.filter(move |it| it.is_used && now.since(it.came) >= SILENCE).map(move |it| {
+            let mut last = it.last.clone();
+            last.covers.iter_mut().for_each(|it| it.up_to = it.up_to.min(self.rolls[&it.roll].named));
+            Kept { relay: it.relay, age_ms: now.since(it.came).as_millis() as u32, last }
+        })
+    }
+
+    /// Takes what another controller has [kept](Self::kept).
+    pub fn on_kept(&mut self, now: Mono, all: impl IntoIterator<Item = Kept>) {
+        for Kept { relay, age_ms, last } in all {
+            for cover in last.covers.iter().filter(|cover| cover.up_to > 0) {
+                let named = self.rolls.get(&cover.roll).map_or(0, |it| it.named).max(cover.up_to);
+                self.rolls.insert(cover.roll, Roll { since: None, named });
             }
-            let new = Known { relay, came: now, last: it, claims };
-            match place {
-                Ok(place) => known[place] = new,
-                Err(place) => known.insert(place, new),
+            let mut known = self.feeder(last.feeder).into_iter().flat_map(|it| &it.returns);
+            let has_more = |it: &Return| last.covers.iter().any(|new| it.up_to(new.roll) < Some(new.up_to));
+            let is_news = |it: &Return| it.round < last.round || it.round == last.round && has_more(it);
+            if known.find(|it| it.last.register == last.register).is_none_or(|it| is_news(&it.last)) {
+                self.take(Mono(now.0.saturating_sub(1000 * u64::from(age_ms))), relay, last);
             }
+        }
+    }
+
+    fn take(&mut self, came: Mono, relay: u16, it: Return) {
+        let place = self.ids.binary_search(&it.feeder).unwrap_or_else(|place| {
+            self.ids.insert(place, it.feeder);
+            self.feeders.insert(place, Feeder::default());
+            place
+        });
+        let known = &mut self.feeders[place].returns;
+        let place = known.binary_search_by_key(&(relay, it.register), |it| (it.relay, it.last.register));
+        let before = place.ok().map(|place| &known[place]);
+        let same = before.filter(|before| before.last.claims == it.claims).map(|before| before.claims);
+        let is_overtaken = before.is_some_and(|before| it.round < before.last.round);
+        let Some(claims) = same.or_else(|| it.claims.decode()).filter(|_| !is_overtaken) else { return };
+        for cover in &it.covers {
+            self.rolls.entry(cover.roll).or_insert(Roll { since: Some(came), named: 0 });
+        }
+        let new = Known { relay, came, last: it, claims, is_used: false };
+        match place {
+            Ok(place) => known[place] = new,
+            Err(place) => known.insert(place, new),
         }
     }
 
@@ -210,7 +239,7 @@ impl Feeder {
             other.covers.iter().any(|cover| {
                 let Roll { since, named } = rolls[&cover.roll];
                 // The first tickets of a roll whose relay died at once are not worth counting all others twice.
-                let has_lasted = since + SILENCE < *came || !is_silent(*came);
+                let has_lasted = since.is_none_or(|since| since + SILENCE < *came) || !is_silent(*came);
                 // A device greets after a third of a ticket's life, so after half of it a later ticket is counted.
                 let is_in_use = now < *came + Duration::from_millis((cover.life_ms / 2).into());
                 has_lasted && is_in_use && lacks(it, cover, named)
@@ -224,6 +253,7 @@ impl Feeder {
         let mut united = best.last.clone();
         let mut others = SmallVec::<[_; 4]>::from_iter(returns);
         let (mut fullest, mut sum) = (best.claims, None);
+        let mut used = SmallVec::<[_; 4]>::from_slice(&[best.last.register]);
         others.sort_by_key(|it| Reverse(it.came));
         for known @ Known { came, last: other, claims, .. } in others {
             if lacks_named(&united, known) || !is_silent(*came) && lacks_due(&united, other) {
@@ -232,6 +262,7 @@ impl Feeder {
                 if claims.seats > fullest.seats + fullest.seats / 10 {
                     fullest = Claims { joined: fullest.joined, ..*claims };
                 }
+                used.push(other.register);
                 united.covers.extend_from_slice(&other.covers);
                 united.covers.sort_by_key(|cover| (cover.roll, Reverse(cover.up_to)));
                 united.covers.dedup_by_key(|cover| cover.roll);
@@ -244,6 +275,7 @@ impl Feeder {
                 cover.up_to = cover.up_to.min(copied.max(rolls[&cover.roll].named));
             }
         }
+        self.returns.iter_mut().for_each(|it| it.is_used = used.contains(&it.last.register));
         (self.fullest, self.sum) = (fullest, sum);
         united.covers
     }

@@ -1,7 +1,7 @@
 //! What can go wrong.
 
 use nordlicht_core::NodeId;
-use nordlicht_wire::{FeederId, Interval};
+use nordlicht_wire::{FeederId, Interval, RegionId};
 
 use crate::Micros;
 use crate::party::Party;
@@ -50,6 +50,8 @@ pub enum Fault {
     ReplayCommands(FeederId),
     /// An operator drains the node, and at the end takes it back.
     Drain(NodeId),
+    /// At its start, an operator arms the region once more. That changes its settings, and no command's power.
+    Order(RegionId),
     /// At its start, every wall clock steps by this many seconds.
     Leap(i64),
     ConcentratorOff(FeederId),

@@ -46,6 +46,8 @@ pub struct Tally {
     pub wrong_way_us: u64,
     /// The longest time from a timed step until 99% of a region's devices had made half of its change.
     pub edge_us: u64,
+    /// The most devices at once that ran without a command, from when steps are timed.
+    pub reverted: u64,
     /// Activations on a calm grid, while stuck meters were most of those heard.
     pub misled_commands: u64,
     /// Loads in which every device had fallen silent, until the faults were over.

@@ -251,13 +251,27 @@ impl Members {
     }
 
     /// A relay's voters come back in groups by their phases, which would look like a crowd of liars. So polls keep to the
-    /// other relay's half until all are back, if that is enough.
+    /// other relay's half until all are back, if that is enough and [lasts](Self::recall_returning).
     #[inline]
     pub fn is_polled(&self, row: &Member, now_us: u64) -> bool {
         let (side, until_us) = self.feeders[usize::from(row.feeder)].returning;
         let is_returning =
             until_us.wrapping_sub(now_us) <= RETURNING_US && row.seat.index as usize & 1 == side;
         self.is_alive(row, now_us, 2) && !(is_returning && self.rows.len() >= MANY_MEMBERS)
+    }
+
+    /// Polls the returning voters after all where they are all that is left. `lagging` gives the one of a feeder's relays
+    /// that has fallen behind the other. Returns whether there were any.
+    pub fn recall_returning(&mut self, now_us: u64, lagging: impl Fn([u16; 2]) -> Option<usize>) -> bool {
+        let mut has_recalled = false;
+        if self.pairs.iter().any(|pair| lagging(*pair).is_some()) {
+            for Feeder { relays, returning: (side, until_us), .. } in &mut self.feeders {
+                if lagging(*relays) == Some(1 - *side) {
+                    has_recalled |= std::mem::take(until_us) >= now_us;
+                }
+            }
+        }
+        has_recalled
     }
 
     fn admit(&mut self, vote: &Vote, delay_us: i32) -> Option<usize> {

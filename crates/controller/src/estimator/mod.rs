@@ -153,7 +153,8 @@ impl Estimator {
         self.take_votes();
         let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
         let rest = self.rest.is_seen(now_us) && self.panel.is_sample() && self.ranks() == NOMINAL_QUOTA;
-        if std::mem::replace(&mut self.members.rest, rest) != rest {
+        let has_recalled = self.members.recall_returning(now_us, |relays| self.schedule.lagging(relays));
+        if std::mem::replace(&mut self.members.rest, rest) != rest || has_recalled {
             self.schedule.rebuild(&self.members, now_us);
         }
         // Each region has its own point in each period, so that no command waits for the work of all.

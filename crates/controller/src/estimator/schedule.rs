@@ -248,6 +248,12 @@ impl Schedule {
         feeder.relays.map(|it| self.reported(it) >= since_us)
     }
 
+    /// The one of two relays whose reports have stalled, while the other's go on.
+    pub fn lagging(&self, relays: [u16; 2]) -> Option<usize> {
+        let [one, other] = relays.map(|relay| self.reported(relay));
+        (one.abs_diff(other) >= STALL_US).then_some(usize::from(other < one))
+    }
+
     /// How far every feeder has been reported by one of its relays, and by both. A feeder with two silent relays is
     /// not waited for.
     fn horizons(&self, members: &Members) -> (u64, u64) {

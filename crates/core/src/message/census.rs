@@ -20,12 +20,17 @@ pub enum CensusMessage {
     /// A relay to the other relay of these feeders, as often.
     Ask(Vec<Ask>),
     Answer(Vec<Changes>),
+    /// A controller to the others in a region's line, while it counts tickets by returns that no relay sends any more.
+    Kept {
+        region: RegionId,
+        returns: Packed<Kept>,
+    },
 }
 
 impl CensusMessage {
     /// Without returns no device pushes for long, so they need no more of the network than commands do.
     pub fn lane(&self) -> Lane {
-        if matches!(self, Self::Returns { .. }) { Lane::Urgent } else { Lane::Bulk }
+        if matches!(self, Self::Returns { .. } | Self::Kept { .. }) { Lane::Urgent } else { Lane::Bulk }
     }
 
     /// As many as it takes for each to fit its lane.
@@ -84,11 +89,20 @@ pub struct Return {
     pub feeder: FeederId,
     /// The id of the register that it is from. A relay that restarts has another.
     pub register: u32,
-    /// It rises with each, since datagrams can overtake each other.
+    /// It counts the register's returns, since datagrams can overtake each other.
     pub round: u32,
     pub claims: Encoded<Claims>,
     /// The tickets whose claims are in `claims`.
     pub covers: Covers,
+}
+
+/// The last return of a register that has fallen silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    pub relay: u16,
+    pub age_ms: u32,
+    /// It covers just the tickets that have been named.
+    pub last: Return,
 }
 
 /// The sum of what a feeder's devices with a ticket have claimed.
@@ -235,6 +249,8 @@ mod tests {
             claims: claims.into(),
             covers: vec![cover; Return::MOST_COVERS].into(),
         };
+        let kept = Kept { relay: u16::MAX, age_ms: u32::MAX, last: one.clone() };
+        assert_eq!(Packed::lists([kept]).len(), 1);
         let messages = CensusMessage::returns(RegionId::MAX, std::iter::repeat_n(one, 2));
         let sizes = messages.into_iter().map(|it| postcard::to_stdvec(&Message::Census(it)).unwrap().len());
         assert_eq!(sizes.filter(|size| *size <= Lane::URGENT_BYTES).count(), 2);

@@ -252,7 +252,7 @@ impl Census {
                     }
                 }
             }
-            CensusMessage::Returns { .. } => {}
+            CensusMessage::Returns { .. } | CensusMessage::Kept { .. } => {}
         }
     }
 
@@ -274,7 +274,7 @@ impl Census {
                     register.sweep(now);
                 }
                 roll.cover(register);
-                register.make_return(now, self.rounds)
+                register.make_return(now)
             });
             for message in CensusMessage::returns(region, feeders) {
                 roll.controllers.iter().for_each(|to| out.send(*to, Message::Census(message.clone())));

@@ -45,6 +45,7 @@ pub struct Register {
     id: u32,
     /// Which of the feeder's two relays this is.
     pub rank: usize,
+    rounds: u32,
     seats: Vec<Seat>,
     sums: Claims,
     /// `None` once they have changed.
@@ -122,6 +123,7 @@ impl Register {
             feeder,
             id,
             rank: 0,
+            rounds: 0,
             seats,
             sums,
             covers,
@@ -206,9 +208,16 @@ impl Register {
         good.map(|&(cover, until)| Cover { life_ms: life_ms(now, until), ..cover }).collect()
     }
 
-    pub fn make_return(&mut self, now: Mono, round: u32) -> Return {
+    pub fn make_return(&mut self, now: Mono) -> Return {
+        self.rounds += 1;
         let claims = self.encoded.get_or_insert_with(|| self.sums.into()).clone();
-        Return { feeder: self.feeder, register: self.id, round, claims, covers: self.covers(now) }
+        Return {
+            feeder: self.feeder,
+            register: self.id,
+            round: self.rounds,
+            claims,
+            covers: self.covers(now),
+        }
     }
 
     pub fn ask(&self) -> Ask {

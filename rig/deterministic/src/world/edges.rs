@@ -1,4 +1,4 @@
-//! How long the devices take to answer a step of the frequency.
+//! How long the devices take to answer a step of the frequency, and whether they keep their commands.
 
 use nordlicht_record::Law;
 
@@ -6,6 +6,15 @@ use super::World;
 use crate::constants::REGIONS;
 
 impl World {
+    /// Call it at every step.
+    pub fn count_reverted(&mut self) {
+        let now = self.network.now;
+        if self.plan.timed_from.is_some_and(|from| now >= from) {
+            let idle = self.homes.iter().filter(|home| home.device.is_some() && home.order(now).is_none());
+            self.oracle.tally.reverted = self.oracle.tally.reverted.max(idle.count() as u64);
+        }
+    }
+
     /// Call it at every step.
     pub fn time_edge(&mut self) {
         let (now, steps) = (self.network.now, &self.plan.steps);

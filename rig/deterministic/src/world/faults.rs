@@ -45,6 +45,9 @@ impl World {
                         server.wall_us = server.wall_us.saturating_add_signed(step_s * 1_000_000);
                     }
                 }
+                Fault::Order(region) => {
+                    self.log.orders.push(Order::Arm { region: Some(region), armed: true })
+                }
                 Fault::Drain(node) => self.log.orders.push(Order::DrainNode { node }),
                 _ => {}
             }

@@ -158,6 +158,7 @@ impl World {
             self.oracle.heard.count(now, &self.network.faults);
             if now <= obeying {
                 self.time_edge();
+                self.count_reverted();
                 self.demand_right_way();
                 self.demand_no_needless_overruling();
             }
