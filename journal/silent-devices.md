@@ -16,7 +16,7 @@ An overshoot is the worse error. Nothing measures it, since the devices that cau
 |---|---|---|
 | A feeder's limit | All of its devices | Yes. A feeder with over a fifth of silent headroom gets only what the others can't give. Of all allotments, filling the surest feeders first leaves the least in doubt |
 | A limit that rules out 0 | Devices that have held no command. Firmware of 0.5.0 takes it for relief, drops its tickets and says that it is back | Yes, for devices that are heard and deaf. Their return used to give up to twice the dispatch for half a second |
-| The end of a ticket | One device | Yes. It takes up to the ticket's life |
+| The end of a ticket | One device | Yes. It takes up to the ticket's life. Relays spend their spare hellos on that: in a region with a dispatch or schedule it is 9 s for up to 6,000 devices on a relay, and the usual 60 s from 40,000 on. A mute device then reverts as soon |
 | Naming a roll no longer | All who got a ticket from it | No. See below |
 
 A live device and a silent one that last greeted at the same moment hold tickets that no command can tell apart. So scattered devices can be shut out only after all live ones have greeted again.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::message::census::CensusMessage;
+use nordlicht_core::products::{Booking, Product, Quarter, Schedules};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, Lane, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
@@ -357,6 +358,37 @@ fn room_comes_back_at_once_with_a_claim_of_nothing_and_soon_after_a_silence_wher
     [0, 12].into_iter().for_each(|index| world.devices[index].is_on = false);
     let mut counted = |ms| Vec::from_iter(world.run(ms).into_iter().map(|(_, counted)| counted / 1000));
     assert_eq!([400, 10_000, 51_000].map(&mut counted), [[12, 12, 11], [11, 12, 11], [11, 11, 11]]);
+}
+
+#[test]
+fn a_dead_device_leaves_the_count_as_soon_where_watts_are_sold() {
+    let mut world = World::new(4, &SIZES);
+    let (quarters, product) = (Quarter(0)..Quarter(1), Product::FcrN);
+    let booking = Booking { region: 0, product, quarters, watts: 5000, trigger: None, droop: None };
+    world.map.settings.schedules = Schedules::default().with(Quarter(0), &[booking]).unwrap();
+    world.configure();
+    world.run(1000);
+    world.devices[0].is_on = false;
+    assert_eq!(world.run(10_400)[0], (11_000, 11_000));
+}
+
+#[test]
+fn a_relay_with_an_old_roster_counts_no_device_that_the_other_has_welcomed_elsewhere() {
+    let mut world = World::new(7, &SIZES);
+    world.run(1000);
+    let table = world.roster.table(0).unwrap();
+    let table = table.changed(table.ids_with(&[]), &[(0, true)], Window(9));
+    world.roster.set_table(0, Some(table.into()));
+    world.relays[1].as_mut().unwrap().configure(&world.map, &world.roster);
+    let mut moved = world.devices.remove(0);
+    for _ in 0..3 {
+        for (relay, seat) in [(1, Seat { feeder: 1, index: 12 }), (0, moved.seat)] {
+            moved.hello.counter += 1;
+            world.relays[relay].as_mut().unwrap().on_hello(world.now, seat, &moved.hello, false);
+        }
+        assert_eq!(world.run(500)[0], (11_000, 11_000));
+        world.run(20_000);
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use nordlicht_core::message::census::{CensusMessage, Cover, Entry};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::settings::LIMIT_TARGET;
-use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
 use rustc_hash::FxHashMap;
 
@@ -28,7 +28,7 @@ const ENTRIES_PER_ANSWER: usize = 8192;
 const USUAL_LIFE_S: u32 = 60;
 const LONG_LIFE_S: u32 = 120;
 /// A device that is off keeps its room until its ticket ends. So where room is short, tickets are short too, as far as
-/// that takes no more than so many hellos a second.
+/// that takes no more than so many hellos a second. It keeps its part of a dispatch as long, which gets the hellos left.
 const SHORTEST_LIFE_S: u32 = 9;
 const SHORT_HELLOS_PER_S: u32 = 2000;
 /// For the drift between two relays' clocks in a ticket's life.
@@ -42,6 +42,8 @@ struct Feeder {
     partner: Option<u16>,
     /// `None` if an operator has set one for this feeder.
     default_limit_w: Option<u64>,
+    /// Its region has a dispatch or a schedule, though that may have run out.
+    has_watts: bool,
     enrolled: u32,
     table: Option<Arc<SeatTable>>,
 }
@@ -113,7 +115,8 @@ pub struct Census {
     newcomers: Vec<(DeviceId, Seat)>,
     /// When each of the other relays is asked next.
     asks: BTreeMap<u16, Mono>,
-    short_life_s: u32,
+    /// That of tickets on tight feeders, and on the others that have watts to give.
+    short_life_s: [u32; 2],
     /// They last 13 years.
     rounds: u32,
     next_round: Mono,
@@ -130,7 +133,7 @@ fn draw_id(me: NodeId, ids: &mut (u64, u64)) -> u32 {
 impl Census {
     pub fn new(me: NodeId, boot: u64) -> Self {
         let (feeders, rolls, leaving, asks) = Default::default();
-        let short_life_s = USUAL_LIFE_S;
+        let short_life_s = [USUAL_LIFE_S; 2];
         Self {
             me,
             ids: (boot, 0),
@@ -161,6 +164,7 @@ impl Census {
                 table.as_ref().filter(|new| known.flatten().is_none_or(|it| !Arc::ptr_eq(&it, new)))
             {
                 self.leaving.retain(|_, seat| seat.feeder != id);
+                register.reopen(|index, device| table.holder(index) == Some(device));
                 let ended =
                     register.claimants().filter(|(index, device)| table.holder(*index) != Some(*device));
                 self.leaving.extend(ended.map(|(index, device)| (device, Seat { feeder: id, index })));
@@ -170,12 +174,15 @@ impl Census {
             let (enrolled, settings) = (roll.open(), &map.settings);
             let default_limit_w =
                 (!settings.feeder_limits_w.contains_key(&id)).then(|| settings.feeder_limit_w(id, enrolled));
+            let has_watts = settings.schedules.from(roll.region, ClusterTime(0)).next().is_some()
+                || settings.regions.get(usize::from(roll.region)).is_some_and(|it| it.dispatch.is_some());
             feeders.push(Feeder {
                 id,
                 register,
                 region: roll.region,
                 partner,
                 default_limit_w,
+                has_watts,
                 enrolled,
                 table,
             });
@@ -218,9 +225,14 @@ impl Census {
         {
             feeder.register.enter(now, Entry { seat: former.index, ..entry });
         }
-        let feeder = self.feeders.get_mut(seat.feeder)?;
+        let feeder =
+            self.feeders.get_mut(seat.feeder).filter(|it| !it.register.has_left(seat.index, device))?;
         let longest_s = if may_rest { LONG_LIFE_S } else { USUAL_LIFE_S };
-        let life_s = if feeder.is_tight() { self.short_life_s } else { longest_s };
+        let life_s = match self.short_life_s {
+            [life_s, _] if feeder.is_tight() => life_s,
+            [_, life_s] if feeder.has_watts => life_s.min(longest_s),
+            _ => longest_s,
+        };
         let (seat, claim, life_ms) = (seat.index, Some(claim), 1000 * life_s + DRIFT_MS);
         feeder
             .register
@@ -306,7 +318,11 @@ impl Census {
     }
 
     fn choose_life(&mut self) {
-        let tight: u32 = self.feeders.all.iter().filter(|it| it.is_tight()).map(|it| it.enrolled).sum();
-        self.short_life_s = (3 * tight / SHORT_HELLOS_PER_S).clamp(SHORTEST_LIFE_S, USUAL_LIFE_S);
+        let life_s = |is_short: fn(&&Feeder) -> bool| {
+            let devices: u32 = self.feeders.all.iter().filter(is_short).map(|it| it.enrolled).sum();
+            (3 * devices / SHORT_HELLOS_PER_S).max(SHORTEST_LIFE_S)
+        };
+        self.short_life_s =
+            [life_s(|it| it.is_tight()).min(USUAL_LIFE_S), life_s(|it| it.has_watts || it.is_tight())];
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! **Invariant:** for each ticket that `covers` names, and that is still good, the seat has a claim from that ticket's
 //! hello or a later one. That is enough, since a device lowers all its tickets to each claim that it sends.
-//! A device that has moved loads this feeder no more, so it needs no claim here.
+//! A device that has moved loads this feeder no more, so it needs no claim here. A relay with an old roster goes on
+//! hearing it as of that seat, so no later claim undoes its leaving.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -37,6 +38,8 @@ struct Seat {
     missing: Option<(u32, u32)>,
     /// A device joins again only after a hold has run out. Until this second, a hello that says so is a repeat.
     joined_until_s: u32,
+    /// Either relay has welcomed its device to another seat.
+    is_left: bool,
 }
 
 pub struct Register {
@@ -153,12 +156,27 @@ impl Register {
         self.seats.get(seat as usize).inspect(|seat| prefetch_all(*seat));
     }
 
+    pub fn has_left(&self, seat: SeatId, device: DeviceId) -> bool {
+        self.seats.get(seat as usize).is_some_and(|it| it.is_left && it.entry.device == device)
+    }
+
+    /// For a new table. A restore can undo a move.
+    pub fn reopen(&mut self, is_held: impl Fn(SeatId, DeviceId) -> bool) {
+        for seat in self.seats.iter_mut().filter(|it| it.is_left) {
+            seat.is_left = !is_held(seat.entry.seat, seat.entry.device);
+        }
+    }
+
     /// Takes what a hello to this relay says.
     pub fn enter(&mut self, now: Mono, entry: Entry) {
         self.merge(now, entry, 0);
     }
 
-    fn merge(&mut self, now: Mono, entry: Entry, source: u32) {
+    fn merge(&mut self, now: Mono, mut entry: Entry, mut source: u32) {
+        if entry.claim.is_some() && self.has_left(entry.seat, entry.device) {
+            // The other relay has yet to learn of it.
+            (entry.claim, source) = (None, 0);
+        }
         if self.seats.len() <= entry.seat as usize {
             self.seats.resize(entry.seat as usize + 1, Seat::default());
         }
@@ -166,7 +184,9 @@ impl Register {
         // A restore can give a seat to another device.
         let is_news =
             seat.until.is_none() || seat.entry.device != entry.device || seat.entry.hello < entry.hello;
+        let is_news = is_news || entry.claim.is_none() && !seat.is_left;
         if is_news {
+            seat.is_left = entry.claim.is_none();
             if seat.until.is_some() {
                 count(&mut self.sums, &seat.entry, -1);
             }
