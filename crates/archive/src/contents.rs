@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use crate::record::{Life, List, Manifest, Objects, Record};
 
 /// Each file that no list has takes two requests, so they overlap.
-const REQUESTS: usize = 32;
+pub const REQUESTS: usize = 32;
 
 #[derive(Default)]
 pub struct Contents {

@@ -11,6 +11,6 @@ mod scrub;
 mod upkeep;
 mod vacancy;
 
-pub use rebuild::{Rebuilt, rebuild};
+pub use rebuild::{Rebuilt, damaged_among, rebuild};
 pub use s3::{of_node, open};
 pub use upkeep::{Cluster, Round, Upkeep};

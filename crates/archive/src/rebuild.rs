@@ -1,13 +1,14 @@
 //! Reading from the archive what a cluster needs to start again.
 
 use anyhow::{Context, Result};
-use nordlicht_core::catalogue::{Catalogue, Inheritance};
+use nordlicht_core::catalogue::{Catalogue, File, Inheritance};
 use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterTime, Roster, Settings};
-use nordlicht_store::Archive;
+use nordlicht_store::{Archive, is_damage};
 use nordlicht_wire::Window;
+use rayon::prelude::*;
 
-use crate::contents::{Contents, Doubt, Search, loss_of_all};
+use crate::contents::{Contents, Doubt, REQUESTS, Search, loss_of_all};
 use crate::lives::Lives;
 use crate::record::{Life, Manifest, Record};
 
@@ -17,7 +18,7 @@ pub struct Rebuilt {
     pub complete_until: Window,
     pub roster: Roster,
     pub settings: Settings,
-    /// One line for each file that is missing, damaged or left out.
+    /// One line for each file that is missing, known to be damaged, or left out. [`damaged_among`] finds the rest.
     pub faults: Vec<String>,
     /// False for a manifest of 0.3, which doesn't say which files there must be.
     pub is_listed: bool,
@@ -88,4 +89,22 @@ pub fn rebuild(
     faults.extend(reasons);
     let (settings, is_listed) = (manifest.settings.clone(), manifest.lists.is_some());
     Ok(Rebuilt { catalogue, complete_until, roster, settings, faults, is_listed })
+}
+
+/// Reads every byte of these files' objects, and returns the damaged ones with a line for each. `each_file` is called after each.
+pub fn damaged_among<'a>(
+    archive: &Archive,
+    files: &'a [File],
+    each_file: impl Fn(&File) + Sync,
+) -> Result<(Vec<&'a File>, Vec<String>)> {
+    let check = |file: &'a File| {
+        let (outcome, name) = (archive.verify(file.id, file.seal), Archive::name(file.id, file.seal.bytes));
+        each_file(file);
+        match outcome.err()? {
+            error if is_damage(&error) => Some(Ok((file, format!("{name} is damaged")))),
+            error => Some(Err(error).context(format!("cannot read {name}"))),
+        }
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUESTS).build()?;
+    pool.install(|| files.par_iter().filter_map(check).collect())
 }

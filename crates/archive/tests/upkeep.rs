@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_archive::{Cluster, Rebuilt, Round, Upkeep, rebuild};
+use nordlicht_archive::{Cluster, Rebuilt, Round, Upkeep, damaged_among, rebuild};
 use nordlicht_core::catalogue::{
     ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Miscount, Recollection, Seal, Undone,
 };
@@ -662,6 +662,21 @@ fn files_that_a_store_lists_only_after_the_audit_are_taken_over_too() {
     restored.store.0.restore(&whole.store.0.snapshot());
     restored.tend(3600);
     assert_eq!(restored.ids(), whole.ids());
+}
+
+#[test]
+fn damage_that_nobody_knew_of_is_found_in_any_byte() {
+    let mut life = Life::with(&[1, 2]);
+    life.settle();
+    let (name, files) =
+        (&life.store.named(".sealed")[1], Vec::from_iter(life.store.rebuild().catalogue.files().cloned()));
+    let faults = || damaged_among(&life.store.archive(), &files, |_| ()).unwrap().1;
+    for byte in 0..files[1].seal.bytes {
+        life.store.0.flip_bit(name, 8 * byte);
+        assert_eq!(faults(), [format!("{name} is damaged")], "at {byte}");
+        life.store.0.flip_bit(name, 8 * byte);
+    }
+    assert!(faults().is_empty());
 }
 
 #[test]

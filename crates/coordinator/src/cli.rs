@@ -49,9 +49,9 @@ impl Command {
                     .map(|()| ExitCode::SUCCESS)
             }
             Self::Backup { data, file } => {
-                let summary =
+                let verdict =
                     data.map_or_else(|| backup::verify(&file), |data| backup::make(&data, &file))?;
-                nordlicht_runtime::println!("{} is a sound backup of {summary}.", file.display());
+                nordlicht_runtime::println!("{verdict}");
                 Ok(ExitCode::SUCCESS)
             }
             Self::Rebuild { dir, founded } => rebuild::run(&dir, founded),

@@ -1,8 +1,7 @@
 //! Forming a cluster from its archive. `nordlicht rebuild` puts the [`Founding`] into the `form-cluster` file.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -36,7 +35,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
     let (secrets, bar) = (cluster.archive_secrets()?, ProgressBar::no_length());
     let archive = nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?;
     let now = ClusterTime(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
-    let Rebuilt { mut catalogue, complete_until, roster, settings, faults, is_listed } =
+    let Rebuilt { mut catalogue, complete_until, roster, settings, mut faults, is_listed } =
         nordlicht_archive::rebuild(&archive, now, founded_ms, |files| {
             bar.set_length(files as u64);
             bar.inc(1);
@@ -46,25 +45,8 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         catalogue.cut_until <= now.window(),
         "the archive has readings of the future; set this machine's clock"
     );
-    let (lacking, held): (Vec<_>, Vec<_>) = catalogue.files().partition(|file| file.holders.is_empty());
-    let readings = |files: &[&File]| files.iter().map(|file| file.seal.readings).sum::<u64>();
-    let ago = now.ms().saturating_sub(complete_until.start_ms()) / 1000;
-    let mut summary = format!("The archive has {} readings in {} files, ", readings(&held), held.len());
-    summary += &match (&faults[..], is_listed) {
-        ([], true) => format!("and is complete up to {ago} s ago."),
-        ([], false) => format!("and ends {ago} s ago."),
-        _ => format!(
-            "and ends {ago} s ago. It is NOT COMPLETE, and lacks at least {} readings:\n  {}\n\
-             These {} faults will be reported as losses. An object that is named here counts again if it is put back.",
-            readings(&lacking),
-            faults[..faults.len().min(FAULTS_SHOWN)].join("\n  "),
-            faults.len()
-        ),
-    };
-    if !is_listed {
-        summary +=
-            "\nIts manifest is of release 0.3 and names no files, so one that is missing can't be noticed.";
-    }
+    let (lacking, held): (Vec<_>, Vec<_>) =
+        catalogue.files().cloned().partition(|file| file.holders.is_empty());
     catalogue.leave_files_to_audit();
     let founding = Founding {
         nodes: cluster.spec.nodes.iter().map(|node| (node.id, node.info())).collect(),
@@ -73,18 +55,21 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         archived: Some((catalogue, ClusterTime(complete_until.start_ms() * 1000))),
     };
     let bytes = checksummed::encode(&MAGIC_AND_VERSION, &founding);
+    ClusterDir::note_formed(dir);
     let places = if folders.is_empty() { vec![cluster.path.clone()] } else { folders.clone() };
     for folder in places {
         let path = folder.join(FORM_CLUSTER);
         let write = || {
             fs::create_dir_all(&folder)?;
-            let mut file =
-                OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-            file.write_all(&bytes).and_then(|()| file.sync_all())
+            // A failed write must leave no empty file, which would form an empty cluster.
+            let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+            draft.write_all(&bytes)?;
+            draft.as_file().sync_all()?;
+            draft.persist(&path)?;
+            fs::File::open(&folder)?.sync_all()
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
     }
-    println!("{summary}");
     if folders.is_empty() {
         println!(
             "Copy {} into the empty data folder of every coordinator.",
@@ -94,14 +79,54 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
     println!(
         "Start all nodes. The cluster starts with the emergency stop on. Then back up its raft.log: older backups don't fit it."
     );
+
+    // That can take days, and the fleet has no control until the cluster runs.
+    let bytes: u64 = held.iter().map(|file| file.seal.bytes).sum();
+    println!(
+        "Reading the archive's {} MB to check them. The nodes need not wait for that.",
+        bytes.div_ceil(1_000_000)
+    );
+    let bar = ProgressBar::new(bytes);
+    let (damaged, lines) = nordlicht_archive::damaged_among(&archive, &held, |file| bar.inc(file.seal.bytes))
+        .context("the cluster is prepared, but the archive has not been checked")?;
+    bar.finish_and_clear();
+    faults.extend(lines);
+
+    let ago = now.ms().saturating_sub(complete_until.start_ms()) / 1000;
+    let spoilt = readings(damaged.iter().copied());
+    let verdict = match (&faults[..], is_listed) {
+        ([], true) => format!("is complete up to {ago} s ago."),
+        ([], false) => format!("ends {ago} s ago."),
+        _ => format!(
+            "ends {ago} s ago. It is NOT COMPLETE, and lacks at least {} readings:\n  {}\n\
+             These {} faults will be reported as losses. An object that is named here counts again if it is put back.",
+            readings(&lacking) + spoilt,
+            faults[..faults.len().min(FAULTS_SHOWN)].join("\n  "),
+            faults.len()
+        ),
+    };
+    println!(
+        "The archive has {} readings in {} files, and {verdict}",
+        readings(&held) - spoilt,
+        held.len() - damaged.len()
+    );
+    if !is_listed {
+        println!(
+            "Its manifest is of release 0.3 and names no files, so one that is missing can't be noticed."
+        );
+    }
     Ok(if faults.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// None if the folder has no such file, or an ordinary one.
+fn readings<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
+    files.into_iter().map(|file| file.seal.readings).sum()
+}
+
+/// None if the folder has no such file, or an empty one.
 pub fn founding(data: &Path) -> Result<Option<Founding>> {
     let path = data.join(FORM_CLUSTER);
     let bytes = match fs::read(&path) {
-        Ok(bytes) if bytes.starts_with(&MAGIC_AND_VERSION[..3]) => bytes,
+        Ok(bytes) if !bytes.trim_ascii().is_empty() => bytes,
         Err(error) if error.kind() != ErrorKind::NotFound => {
             return Err(error).context(path.display().to_string());
         }
@@ -121,4 +146,18 @@ pub fn founding(data: &Path) -> Result<Option<Founding>> {
         catalogue.leave_files_to_audit();
     }
     Ok(Some(founding))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_cut_within_its_first_bytes_forms_no_empty_cluster() {
+        let data = tempfile::tempdir().unwrap();
+        for len in 0..=MAGIC_AND_VERSION.len() {
+            fs::write(data.path().join(FORM_CLUSTER), &MAGIC_AND_VERSION[..len]).unwrap();
+            assert_eq!(founding(data.path()).is_ok(), len == 0);
+        }
+    }
 }

@@ -156,6 +156,7 @@ impl Contents {
     /// Fails only for a file of another format, which must not be overwritten.
     pub fn decode(mut bytes: &[u8]) -> io::Result<(Self, Ending)> {
         let (mut contents, mut format) = (Self::default(), PLAIN);
+        let is_cut = stated_len(bytes).is_some_and(|len| len > whole_records(bytes).len());
         // A file system may extend a file before it writes the data.
         let written = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
         let unwritten = bytes.len().saturating_sub(written.next_multiple_of(SMALLEST_SECTOR));
@@ -181,6 +182,7 @@ impl Contents {
                 Err(ending) => break ending,
             }
         };
+        let ending = if is_cut { Ending::Damaged } else { ending };
         contents.damaged = ending == Ending::Damaged;
         contents.whole &= !contents.damaged;
         Ok((contents, ending))
@@ -210,6 +212,22 @@ impl Contents {
             Err(error) => Err(error),
         }
     }
+}
+
+/// The file's whole records, with their length in the first. So no beginning of it passes for an earlier state.
+pub fn with_stated_len(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (mut rest, mut out) = (whole_records(bytes), Vec::new());
+    let first: Record = postcard::from_bytes(split_record(&mut rest, 0).ok()?).ok()?;
+    first.write_with(rest.len(), &mut out);
+    out.extend(rest);
+    Some(out)
+}
+
+/// None for a coordinator's own file, and for a backup that a release up to 0.5.0 has made.
+pub fn stated_len(mut bytes: &[u8]) -> Option<usize> {
+    let first = split_record(&mut bytes, 0).ok()?;
+    let (_, rest): (Record, usize) = postcard::from_bytes(first).ok()?;
+    Some(rest.saturating_add(HEAD + first.len()))
 }
 
 /// A file up to its first record that is torn or damaged.

@@ -18,6 +18,7 @@ pub const HEAD: usize = 12;
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     /// The first, and again before any entry of a later format, so that a release which lacks that refuses the file.
+    /// The first of a backup goes on with the length of all that follows.
     Format(u32),
     Snapshot(SnapshotMeta, Bytes),
     Vote(Vote),
@@ -44,9 +45,14 @@ pub enum Record {
 
 impl Record {
     pub fn write(&self, out: &mut Vec<u8>) {
+        self.write_with((), out);
+    }
+
+    /// Readers that don't look for `more` pass over it.
+    pub fn write_with(&self, more: impl Serialize, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend([0; HEAD]);
-        postcard::to_io(self, &mut *out).expect("plain data always encodes");
+        postcard::to_io(&(self, more), &mut *out).expect("plain data always encodes");
         let (head, body) = out[start..].split_at_mut(HEAD);
         let len = u32::try_from(body.len()).expect("a snapshot is below 4 GiB").to_le_bytes();
         head.copy_from_slice(

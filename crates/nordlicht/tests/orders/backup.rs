@@ -48,10 +48,13 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     damaged[300] ^= 1;
     std::fs::write(cluster.path("backup.log"), damaged).unwrap();
     assert!(back_up("backup.log").contains("it is damaged"));
-    // A coordinator may be in the middle of a write, but a backup that ends so has lost its rest.
     let whole = &documented["raft.log"];
+    std::fs::write(cluster.path("backup.log"), &whole[..whole.len() - 1]).unwrap();
+    assert!(back_up("backup.log").contains("it is cut short"));
+    // A coordinator may be in the middle of a write, but a backup that ends so has lost its rest.
+    let log = std::fs::read(cluster.dir.data_path(leader).join("raft.log")).unwrap();
     std::fs::create_dir(cluster.path("torn")).unwrap();
-    std::fs::write(cluster.path("torn/raft.log"), &whole[..whole.len() - 1]).unwrap();
+    std::fs::write(cluster.path("torn/raft.log"), [&log, &WRITTEN_IN_2100[..20]].concat()).unwrap();
     assert!(back_up("torn/raft.log").contains("is cut short. What is left would restore"));
     assert!(back_up("--data torn mended.log").contains("is a sound backup"));
     assert!(back_up("mended.log").contains("is a sound backup"));

@@ -99,6 +99,10 @@ fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
     store.delete(&name).unwrap();
     let lacking = trial.output().unwrap();
     assert!(lacking.status.code() == Some(1) && String::from_utf8_lossy(&lacking.stdout).contains(&name));
+    store.put(&name, size, &|_| Ok(vec![0; bytes.len()].into())).unwrap();
+    let rotten = trial.output().unwrap();
+    let said = String::from_utf8_lossy(&rotten.stdout);
+    assert!(rotten.status.code() == Some(1) && said.contains(&format!("{name} is damaged")), "{said}");
     store.put(&name, size, &|_| Ok(bytes.clone())).unwrap();
 
     for node in cluster.nodes().into_iter().filter(|node| node.role == Role::Coordinator) {
