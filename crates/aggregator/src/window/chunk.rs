@@ -8,7 +8,7 @@ use nordlicht_core::message::control::Issued;
 use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_core::products::Activated;
 use nordlicht_core::{NodeId, Totals};
-use nordlicht_wire::{FeederId, Fence, RegionId, Window};
+use nordlicht_wire::{FeederId, Fence, Limit, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::window::balance::Balance;
@@ -65,7 +65,10 @@ pub struct Logged {
 impl Logged {
     pub fn new(controller: NodeId, issued: &Issued) -> Self {
         let wanted = issued.activation.saturating_add(issued.boost);
-        let told = issued.limits.iter().map(|limit| (limit.feeder, wanted.max(limit.low).min(limit.high)));
+        // A limit that only rules out 0 holds no feeder back. It makes devices greet before they push again.
+        let holds_back = |it: &&Limit| it.low != 1 && it.high != -1 || !(it.low..=it.high).contains(&wanted);
+        let told =
+            issued.limits.iter().filter(holds_back).map(|it| (it.feeder, wanted.max(it.low).min(it.high)));
         Self {
             time_ms: issued.time.ms(),
             region: issued.region,
@@ -77,7 +80,7 @@ impl Logged {
             basis: issued.basis,
             frequency_mhz: issued.frequency_mhz,
             feeders: (issued.first_feeder, issued.last_feeder),
-            limited_feeders: issued.limits.len() as u32,
+            limited_feeders: told.clone().count() as u32,
             limits: told.collect(),
             dispatch: issued.dispatch.0,
             dispatch_w: issued.dispatch.1,
