@@ -49,7 +49,12 @@ def reserve_counts_room_kept_for_others(stage: Stage) -> Wrong | None:
     fleet.collect(25)
     fleet.switch_off(range(20, 50))
     fleet.collect(75)
-    return short_dispatch(cluster, fleet)
+    reserve_w = wait_for("a reserve", lambda: cluster.get("/v1/regions/0")["reserve_up_w"])
+    cluster.order("setpoint", "0", "--activation", "1", "--for-s", "600")
+    fleet.collect(10)
+    given_w = usual_w(fleet)
+    evidence = f"the reserve is {reserve_w:.0f} W, and full activation gets {given_w:.0f} W"
+    return Wrong(evidence, 1 - given_w / reserve_w) if given_w < 0.9 * reserve_w else None
 
 
 @timed_case

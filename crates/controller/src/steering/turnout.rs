@@ -224,7 +224,8 @@ impl Turnout {
         let (unheard, rest) = (self.unheard(load), self.counted() - current - load.idle.into());
         let silent = unheard.min(load.silent.devices);
         let of_silent = rest.min(Swing::from(load.silent.headroom).each(load.silent.devices) * silent as f32);
-        let (strangers, rest) = (unheard - silent, rest - of_silent);
+        // Of some silent ones it may have only a reading, as from its log.
+        let (strangers, rest) = (unheard - silent + silent.min(load.silent.unsure), rest - of_silent);
         // The rest may also have the claims of devices that have just run empty, or have a fault.
         let each = rest.each(load.unsure + strangers).min(self.counted().each(self.claims.seats) * LARGEST);
         let unsure = outdated.max(each * load.unsure as f32);
@@ -238,5 +239,18 @@ impl Turnout {
 
     fn running_unheard(&self, load: &Load) -> f32 {
         (self.unheard(load) as f32 - self.stopped).max(0.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_devices_that_a_gateway_knows_only_from_its_log_obey_with_their_claims() {
+        let mut turnout = Turnout::default();
+        (turnout.claims.seats, turnout.claims.headroom[0].up_w) = (8, 24_000);
+        let load = Load { silent: Silent { devices: 8, unsure: 8, ..Silent::default() }, ..Load::default() };
+        assert_eq!(turnout.obeying(&load).unheard.up, 24_000.0);
     }
 }

@@ -186,7 +186,7 @@ impl Latest {
         let demand_w =
             if self.is_current() && self.holds_command() { self.baseline_w() } else { self.power_w() };
         silent.count(1, Meter::from_bits((self.report >> 12) as u8), self.age_ms(now_ms) as u64);
-        silent.unsure += u32::from(self.holds_command() && !self.is_current());
+        silent.unsure += u32::from(self.holds_command() && !self.is_current() || self.unit_w() == 0);
         silent.headroom += headroom(self.offered_w());
         *if demand_w > 0 { &mut silent.draw_w } else { &mut silent.feed_w } +=
             u64::from(demand_w.unsigned_abs());
