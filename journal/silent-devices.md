@@ -36,6 +36,9 @@ In the model of `crates/controller/tests/steering`:
 | It returns | Too much by its part, for half a second | Under 105% |
 | Half die, on all feeders | Made up for within 4 s | Short by half until their tickets end, and marked |
 
+A part moves only between feeders that are about equally quick. The first version moved any, and [swung a dispatch](bugs/spared-heat-pumps-swing-dispatch.md).
+It also forgot which feeders were dark during each stop or gap in the commands, so the outside check found a dispatch short for over a second after one.
+
 A feeder that is spared gives no droop either while watts are ordered. The others give the part of those on it that are seen to run. It is listed among the limited feeders.
 
 The reserve and relief still go by the devices that are seen to run, since too little is the safe error of the one, and an overload can't wait for tickets. Relief is capped so that it stays within the other limit if all obey.

@@ -1,7 +1,5 @@
 # tripped-inverters-block-relief
 
-**Open.**
-
 **Found by** a tester of the core, by reading.
 
 **Showed:** on a feeder with a limit of 15 kW, 20 homes drew 50 kW and ten fed in 40 kW. Those ten were switched off. No server had a fault.
@@ -15,4 +13,6 @@ So the cap binds once they fed in over twice the limit.
 
 No order is safe both if they are off and if they are only offline. But the controller keeps an overload that it has measured, to avoid one that it only assumes, and the manual says otherwise.
 
-**Test:** the case `tripped-inverters-block-relief`.
+**Fix:** relief is at least what it would be if the devices that show no sign of life drew and fed in nothing. So an overload among the running devices is ended. The cap for silent *headroom* stays, since that ends with the tickets. If the inverters are only offline, the feeder can now pass its other limit.
+
+**Test:** `an_overload_among_those_heard_is_relieved_whatever_silent_devices_last_fed_in`, in `crates/controller/tests/steering`, and the case `tripped-inverters-block-relief`.

@@ -3,14 +3,17 @@
 //! Dead devices and mute ones look alike, and the mute ones obey. So an order is sized for both, and falls short by the
 //! dead. Where they are many of one feeder's, the same command takes that feeder's part away and gives it to the others.
 
-use nordlicht_wire::{FULL_ACTIVATION, Limit};
+use nordlicht_core::message::census::Claims;
+use nordlicht_wire::{Class, FULL_ACTIVATION, Limit};
 
-use super::feeder::UNBOUNDED;
+use super::feeder::{Feeder, UNBOUNDED};
 use super::swing::Swing;
 use super::{Asked, FULL, Steering};
 
 /// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
 const MOST_TAKEN: f32 = 0.2;
+/// Moving a part from some devices to others may put the region off by this share, until the slower ones have followed.
+const MOST_SWING: f64 = 0.1;
 
 #[derive(Clone, Copy, Default)]
 pub struct Allotment {
@@ -22,7 +25,7 @@ pub struct Allotment {
 impl Steering {
     /// Whether watts are asked which some feeders are surer to give than others.
     pub(super) fn spares_feeders(&self, asked: Asked) -> bool {
-        asked.has_watts() && self.has_doubtful_and_sure
+        asked.has_watts() && self.may_spare
     }
 
     /// The least boost with which the region gives the watts of the response and those of the offset. Beside limited
@@ -78,6 +81,26 @@ impl Steering {
         });
         limits.collect()
     }
+}
+
+/// Whether there are doubtful feeders, and others that take their part up about as quickly as they would let go of it.
+pub fn may_spare(feeders: &[Feeder]) -> bool {
+    if !feeders.iter().any(|it| it.is_doubtful) {
+        return false;
+    }
+    let mut sums = [Claims::default(); 2];
+    feeders.iter().for_each(|it| sums[usize::from(it.is_doubtful)] += it.turnout.claims);
+    let swing = |way: f64| {
+        let [sure, doubtful] = sums.map(|it| {
+            let slow = [it.headroom[Class::HeatPump as usize], it.headroom[Class::Charger as usize], it.slow];
+            slow.map(|part| part.towards(way) / it.total().towards(way).max(1.0))
+        });
+        let unlike =
+            sure.into_iter().zip(doubtful).map(|(one, other)| (one - other).abs()).fold(0.0, f64::max);
+        let [sure_w, doubtful_w] = sums.map(|it| it.total().towards(way));
+        unlike * doubtful_w / (sure_w + doubtful_w).max(1.0)
+    };
+    sums[0].seats > 0 && swing(1.0).max(swing(-1.0)) <= MOST_SWING
 }
 
 /// The least order from `least` on that is enough, or the full one.

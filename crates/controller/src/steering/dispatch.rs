@@ -91,6 +91,10 @@ pub struct Dispatcher {
     pub state: Dispatching,
     /// By the devices' word, unless there is no dispatch.
     order: Option<f32>,
+    /// The last order other than 0. The gain is of its direction.
+    way: f32,
+    /// The gain could not be measured since the order was last new.
+    is_ungauged: bool,
     /// The newest first.
     looks: [Look; LOOKS],
     /// The offset before and after rounding, and the rounding that is still to be made up for.
@@ -101,10 +105,12 @@ pub struct Dispatcher {
 
 impl Default for Dispatcher {
     fn default() -> Self {
-        let (order, looks, exact, rounded, owed) = Default::default();
+        let (order, way, is_ungauged, looks, exact, rounded, owed) = Default::default();
         Self {
             state: Dispatching { gain: 1.0, lead: 0.0, reach: [0.0; 2] },
             order,
+            way,
+            is_ungauged,
             looks,
             exact,
             rounded,
@@ -120,6 +126,9 @@ impl Dispatcher {
             *self = Self::default();
             return 0;
         };
+        if order != 0.0 && std::mem::replace(&mut self.way, order) * order < 0.0 {
+            self.state.gain = 1.0;
+        }
         self.order = Some(order);
         self.exact = FULL * (order / self.state.gain + self.state.lead).clamp(-1.0, 1.0);
         let owed = if self.exact != 0.0 && self.exact.abs() < COARSE { self.owed } else { 0.0 };
@@ -142,8 +151,9 @@ impl Dispatcher {
         self.state.reach = [least.min(order), most.max(order)];
         let [risen, fallen] = self.state.reach.map(|it| order - it);
 
+        self.is_ungauged |= risen.max(-fallen) >= NEW * order.abs();
         if let Some(gain) = self.measured_gain(delivery) {
-            let (old, is_new) = (self.state.gain, risen.max(-fallen) >= NEW * order.abs());
+            let (old, is_new) = (self.state.gain, std::mem::take(&mut self.is_ungauged));
             self.state.gain = if is_new { gain } else { gain.clamp(old.min(1.0), old.max(1.0)) };
         }
 

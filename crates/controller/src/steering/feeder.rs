@@ -11,7 +11,7 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId};
 
 use super::demand::Evidence;
 use super::lasting::Lasting;
-use super::orders::{PATIENT, Recent};
+use super::orders::Recent;
 use super::swing::Swing;
 use super::turnout::{Obeying, Turnout, WHOLE};
 use super::{FULL, LEAST_OBEYING, SIGNS};
@@ -182,7 +182,7 @@ impl Feeder {
                 delivered_w: sign * (load.quick.delivered_w + load.slow.delivered_w) as f32,
                 obeying,
                 slow: turnout.slow().towards(sign) / turnout.counted().towards(sign).max(1.0),
-                orders: if at < joined + PATIENT { orders.or_none() } else { orders },
+                orders: orders.or_none(at.since(joined)),
             };
             evidence.demand_w(last.map(|last| last.demand_w[side]))
         });
@@ -251,8 +251,10 @@ impl Feeder {
             Swing::min,
         );
         self.obeying = counted - lasting.min(counted - seen);
-        let least = if self.is_doubtful { WHOLE } else { DOUBTFUL };
-        self.is_doubtful = self.obeying.size() < least * counted.size();
+        self.is_doubtful = match self.is_doubtful {
+            true => is_excused || seen.size() < WHOLE * counted.size(),
+            false => self.obeying.size() < DOUBTFUL * counted.size(),
+        };
 
         let refusing = if is_excused { Swing::default() } else { counted - self.unrefuted(now) };
         self.lingering = if self.is_young { self.ungreeted(now, usual) } else { Swing::default() };
@@ -263,10 +265,8 @@ impl Feeder {
         self.set_bounds(now);
     }
 
-    /// A push is sized for all devices that are counted, and relief for those that are seen to obey. But relief
-    /// too stays within the other limit if all obey that may.
+    /// A push is sized for all devices that are counted.
     pub fn set_bounds(&mut self, now: Mono) {
-        let counted = self.turnout.counted();
         let excess_w = self.demand_w(now).map(|demand_w| demand_w - LIMIT_TARGET * self.limit_w);
         let [low, high] = [0, 1].map(|side| {
             let (sign, room_w) = (SIGNS[side], -excess_w[side]);
@@ -276,20 +276,7 @@ impl Feeder {
                 let room_w = room_w.min(self.room_for_all_w(now, sign));
                 return -sign * share(room_w, (self.turnout.most + self.lingering).towards(-sign)).min(most);
             }
-            // A default limit falls at once, and the demand of those that leave only once they have greeted.
-            let over_w = excess_w[side] - LIMIT_TARGET * self.limit_each_w * self.leaving as f32;
-            // A few that can't hold the feeder anyway must not get an order that is too much once the rest are back.
-            let (obeying_w, counted_w) = (self.obeying.towards(sign), counted.towards(sign));
-            let is_futile = obeying_w < over_w.min(LEAST_OBEYING * counted_w);
-            let relief = share(over_w.max(0.0), if is_futile { counted_w } else { obeying_w });
-            let seen: Swing = self.seen_obeying(now).into_iter().sum();
-            let relief = relief.min(share((-excess_w[1 - side]).max(0.0), seen.towards(sign)));
-            // Those that are taken for stopped can obey only if they run, and then they have their demand. The demand
-            // towards each limit lacks that which takes from it, and either may be the one that is too high.
-            let stopped_w = self.turnout.stopped_w(self.load(now));
-            let across_w = excess_w[side] + 2.0 * LIMIT_TARGET * self.limit_w - stopped_w[1 - side];
-            let room_w = across_w.min(stopped_w[side] - excess_w[1 - side]);
-            sign * relief.min(share(room_w.max(0.0), (self.unrefuted(now) + self.lingering).towards(sign)))
+            sign * self.relief(now, side, excess_w)
         });
         let [low, high] = [(low * FULL).ceil() as i16, (high * FULL).floor() as i16];
         self.bounds = match low > 0 {
@@ -298,6 +285,37 @@ impl Feeder {
             true => [low, high.max(low)],
             false => [low.min(high), high],
         };
+    }
+
+    /// It is sized for the devices that are seen to obey, and stays within the other limit if all obey that may.
+    fn relief(&self, now: Mono, side: usize, excess_w: [f32; 2]) -> f32 {
+        let seen = self.seen_obeying(now).into_iter().sum();
+        let [obeying_w, counted_w, seen_w, may_obey_w] =
+            [self.obeying, self.turnout.counted(), seen, self.unrefuted(now) + self.lingering]
+                .map(|it| it.towards(SIGNS[side]));
+        // A default limit falls at once, and the demand of those that leave only once they have greeted.
+        let over_w = excess_w[side] - LIMIT_TARGET * self.limit_each_w * self.leaving as f32;
+        // A few that can't hold the feeder anyway must not get an order that is too much once the rest are back.
+        let is_futile = obeying_w < over_w.min(LEAST_OBEYING * counted_w);
+        // Those that are taken for stopped can obey only if they run, and then they have their demand. The demand
+        // towards each limit lacks that which takes from it, and either may be the one that is too high.
+        let (stopped_w, room_w) = (self.turnout.stopped_w(self.load(now)), -excess_w[1 - side]);
+        let across_w = excess_w[side] + 2.0 * LIMIT_TARGET * self.limit_w - stopped_w[1 - side];
+        let room_if_all_run_w = across_w.min(room_w + stopped_w[side]);
+        let relief_without = |absent_w: [f32; 2]| {
+            let bounds = [
+                (over_w - absent_w[side], if is_futile { counted_w } else { obeying_w }),
+                (room_w + absent_w[1 - side], seen_w),
+                (room_if_all_run_w + absent_w[1 - side], may_obey_w),
+            ];
+            bounds
+                .map(|(watts, headroom_w)| share(watts.max(0.0), headroom_w))
+                .into_iter()
+                .fold(1.0, f32::min)
+        };
+        // An overload of the devices that run comes before one that rests on what the others last did.
+        let uncounted_w = self.turnout.uncounted.demand_w(now);
+        relief_without([0.0; 2]).max(relief_without([0, 1].map(|side| stopped_w[side] + uncounted_w[side])))
     }
 
     /// After a power cut of all servers, nothing shows the demand of devices that have yet to greet. So at first a push

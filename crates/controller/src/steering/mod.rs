@@ -85,7 +85,7 @@ pub struct Steering {
     /// The headroom that is counted, and that which may obey.
     all_counted: Swing,
     may_obey: Swing,
-    has_doubtful_and_sure: bool,
+    may_spare: bool,
     /// That of the last [`Allotment`].
     cap: Option<i16>,
     /// Hardly any of the devices heard hold a command.
@@ -137,6 +137,12 @@ impl Steering {
         let feeder = &mut self.feeders[index];
         if feeder.wants(at, load) {
             let sampled = Mono(at.0.saturating_sub(1000 * u64::from(load.age_ms)));
+            let holding = Swing::from(load.quick.headroom) + load.slow.headroom.into();
+            let is_commanded = holding.size() > Swing::from(load.idle).size();
+            if is_commanded && self.told.take_if(|(told, _)| sampled > *told + HOLD).is_some() {
+                // Another controller commands, and its word doesn't get here.
+                self.orders = Orders::default();
+            }
             feeder.on_load(at, load, self.orders.before(load, sampled, feeder.turnout.waits()));
             feeder.set_bounds(now);
             self.narrowest = narrower(self.narrowest, feeder);
@@ -303,8 +309,7 @@ impl Steering {
         let usual = self.all_counted.each(self.feeders.iter().map(|it| it.turnout.claims.seats).sum());
         self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, is_excused, usual));
         self.may_obey = self.feeders.iter().map(|feeder| feeder.may_obey).sum();
-        self.has_doubtful_and_sure = self.feeders.iter().any(|it| it.is_doubtful)
-            && self.feeders.iter().any(|it| !it.is_doubtful && it.obeying.size() > 0.0);
+        self.may_spare = allotment::may_spare(&self.feeders);
         self.narrowest = self.feeders.iter().fold(UNBOUNDED, narrower);
     }
 

@@ -13,7 +13,7 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 /// A quick device has given most of an order this long after it was signed, and after the wait that it has stated.
 const PROMPT: Duration = Duration::from_millis(350);
 /// So has one that waits, whatever it has stated.
-pub const PATIENT: Duration = Duration::from_millis(2500);
+const PATIENT: Duration = Duration::from_millis(2500);
 /// A load that is older than the rest of this says nothing of how devices follow.
 const KEPT: Duration = Duration::from_secs(8);
 
@@ -36,10 +36,13 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// For devices of which some have only just got a command.
-    pub fn or_none(self) -> Self {
-        let Span { least, most } = self.patient;
-        Self { patient: Span { least: least.min(0.0), most: most.max(0.0) }, ..self }
+    /// For devices of which some had no command until this long ago.
+    pub fn or_none(self, ago: Duration) -> Self {
+        let widened = |span: Span, lead| match ago < lead {
+            true => Span { least: span.least.min(0.0), most: span.most.max(0.0) },
+            false => span,
+        };
+        Self { prompt: widened(self.prompt, PROMPT), patient: widened(self.patient, PATIENT), ..self }
     }
 }
 

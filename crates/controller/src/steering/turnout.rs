@@ -148,8 +148,10 @@ impl Turnout {
 
     /// The demand of the devices that a load lacks, towards the limits on drawing and on feeding in.
     pub fn unheard_w(&self, load: &Load) -> [f32; 2] {
-        let ([draw_w, feed_w], strangers_w) = (self.told_or_last_w(load), self.strangers_w(load));
-        [draw_w + strangers_w, feed_w - strangers_w]
+        let [draw_w, feed_w] = self.told_or_last_w(load);
+        let [running_w, all_w] = [self.running_unheard(load), self.unheard(load) as f32]
+            .map(|unheard| self.strangers_w(load, unheard));
+        [draw_w + running_w.max(all_w), feed_w - running_w.min(all_w)]
     }
 
     /// What those that are taken for stopped last drew, and fed in.
@@ -158,14 +160,15 @@ impl Turnout {
         [load.silent.draw_w, load.silent.feed_w].map(|watts| share * watts as f32)
     }
 
-    /// Of the last few that run, and that a new gateway has yet to hear. They may be unlike the others, and hellos may be
+    /// Of the last few `unheard` that a new gateway has yet to hear. They may be unlike the others, and hellos may be
     /// old, so they count at the mean only as far as the claims have demand that the load lacks.
-    fn strangers_w(&self, load: &Load) -> f32 {
+    fn strangers_w(&self, load: &Load, unheard: f32) -> f32 {
         if !self.is_known(load) {
             return 0.0;
         }
         let Claims { seats, baseline_w, unacked_seats, .. } = self.claims;
-        let strangers = (self.running_unheard(load) - (load.silent.devices + unacked_seats) as f32).max(0.0);
+        let silent = load.silent.devices.saturating_sub(self.uncounted.silent);
+        let strangers = (unheard - (silent + unacked_seats) as f32).max(0.0);
         let by_mean_w = strangers * baseline_w as f32 / seats.max(1) as f32;
         let heard_w = load.power_w + load.quick.delivered_w + load.slow.delivered_w;
         let lacking_w =
@@ -245,6 +248,15 @@ impl Turnout {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn devices_that_go_offline_before_a_new_gateway_has_heard_them_keep_their_demand() {
+        let mut turnout = Turnout::default();
+        (turnout.claims.seats, turnout.claims.baseline_w) = (100, 200_000);
+        let load = Load { devices: 93, power_w: 186_000, ..Load::default() };
+        turnout.on_votes(&load, 0.0, [50.0; 2]);
+        assert_eq!(turnout.unheard_w(&load), [14_000.0, 0.0]);
+    }
 
     #[test]
     fn running_devices_that_a_gateway_knows_only_from_its_log_obey_with_their_claims() {

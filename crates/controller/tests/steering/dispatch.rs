@@ -240,3 +240,21 @@ fn meters_with_a_reversed_sign_do_not_raise_it() {
         assert_holds(&region(&makes), 3.0..40.0, 0.02);
     }
 }
+
+#[test]
+fn the_gain_of_one_direction_is_not_taken_for_the_other() {
+    for new_w in [-2e6, -1e5] {
+        let region = dispatching(&region(&[Make { says_up: 1.45, ..BATTERIES }]), 0.2);
+        let trace = Region { limit_w: 4e7, new_dispatch_w: Some((15.0, new_w)), ..region.clone() }.run(30.0);
+        assert!(trace.miss(10.0..15.0, region.dispatch_w) < 0.05);
+        let most = trace.span(15.0..30.0, |it| it.given_w / new_w).1;
+        assert!(most < 1.1, "{new_w} W get {most:.2} times that");
+    }
+}
+
+#[test]
+fn weak_devices_are_made_up_for_once_the_frequency_no_longer_cancels_it() {
+    let region = dispatching(&region(&[Make { says: Some(1.25), ..BATTERIES }]), 0.2);
+    let trace = Region { response: vec![(0.0, -160), (50.0, 0)], ..region.clone() }.run(80.0);
+    assert!(trace.miss(57.0..80.0, region.dispatch_w) < 0.03);
+}

@@ -1,8 +1,8 @@
 //! What keeps a feeder within its limit outlasts its gateway, its loads, its relays and its roster.
 
 use crate::counting::{LIMIT_W, feeder, pushed, tight};
-use crate::limits::assert_held;
-use crate::model::{Feeder, Mishap, Region};
+use crate::limits::{assert_held, overloaded};
+use crate::model::{BATTERIES, Feeder, Mishap, Region};
 
 /// So many devices draw half of the limit, and are offline for a while. The others draw a quarter.
 fn with_offline(count: u32, seconds: std::ops::Range<f64>) -> Region {
@@ -62,5 +62,13 @@ fn new_relays_and_controllers_allow_for_devices_that_still_hold_an_older_command
         let trace = Region { limit_w: 4e7, response: vec![], dispatch_w: 5e5, ..region }.run(20.0);
         let (most, miss) = (trace.span(0.0..20.0, |it| it.given_w / 5e5).1, trace.miss(13.0..20.0, 5e5));
         assert!(most < 1.05 && miss < 0.02, "{apart_s} s apart: up to {most:.2}, then off by {miss:.2}");
+    }
+}
+
+#[test]
+fn a_standby_that_has_not_heard_the_holder_keeps_its_relief() {
+    for from_s in [0.0, 10.0, 16.5, 17.5, 19.0] {
+        let region = Region { apart: from_s..99.0, holder: vec![(20.0, 1)], ..overloaded(&[BATTERIES], 1.4) };
+        assert_held(&region, 6.0..30.0, 0.95, 0.99);
     }
 }

@@ -70,6 +70,8 @@ fn those_that_stop_leave_the_reserve_once_their_silence_shows_it_and_are_made_up
         for makes in [SLOW, 11..12] {
             let trace = with(dispatching(gap_s, true), Mishap::Off, makes.clone(), (10.0, 99.0)).run(80.0);
             let left_w = if makes == SLOW { 3e6 } else { 5.4e6 };
+            let (low, high) = trace.span(10.0..80.0, |it| it.given_w / DISPATCH_W);
+            assert!(low > 0.98 * left_w / 6e6 && high < 1.02, "{low:.3} to {high:.3}");
             let miss =
                 trace.miss(70.0..80.0, DISPATCH_W).max(trace.reserve_miss(10.0 + within_s..80.0, left_w));
             assert!(miss < 0.02, "{miss:.3} with gaps of {gap_s} s, if {makes:?} are off");

@@ -155,10 +155,11 @@ fn a_dispatch_that_nobody_can_give_does_not_wind_up() {
 #[test]
 fn a_dispatch_is_met_again_soon_after_half_of_the_devices_are_back() {
     for mishap in [Mishap::Empty, Mishap::Deaf, Mishap::Off] {
+        let region = with(dispatching(500), mishap, Some(10.0..40.0));
+        assert!(region.run(80.0).miss(41.5..80.0, 1.5e6) < 0.02, "{mishap:?}");
         // Those that are off may obey for as long as their tickets last.
         let ticket_s = if mishap == Mishap::Off { 9.0 } else { 60.0 };
-        let trace = with(Region { ticket_s, ..dispatching(500) }, mishap, Some(10.0..40.0)).run(80.0);
-        assert!(trace.miss(22.0..40.0, 1.5e6) < 0.02 && trace.miss(41.5..80.0, 1.5e6) < 0.02, "{mishap:?}");
+        assert!(Region { ticket_s, ..region }.run(40.0).miss(22.0..40.0, 1.5e6) < 0.02, "{mishap:?}");
     }
 }
 
@@ -242,10 +243,11 @@ fn nor_do_they_while_the_frequency_nearly_cancels_it() {
 
 #[test]
 fn devices_that_return_give_only_their_share_of_the_relief() {
-    // With more offline, the relief that the rest need would take the feeder past its other limit if they obeyed.
-    for (mishap, count) in
-        [(Mishap::Deaf, 500), (Mishap::Deaf, 930), (Mishap::Offline, 500), (Mishap::Offline, 870)]
-    {
+    let counts = |mishap| [500, 870, 930].map(|count| (mishap, count));
+    for (mishap, count) in [Mishap::Deaf, Mishap::Offline].into_iter().flat_map(counts) {
+        // The relief that the last 70 need would pass the other limit if the silent ones obeyed. So the feeder is still
+        // overloaded when those return, and stays so until they are counted.
+        let most_s = if (mishap, count) == (Mishap::Offline, 930) { 0.8 } else { 0.5 };
         for (late_s, sign) in [(0.0, 1.0), (0.0, -1.0), (0.5, 1.0), (1.5, 1.0)] {
             let region = Region {
                 late_s: [late_s; 2],
@@ -256,7 +258,7 @@ fn devices_that_return_give_only_their_share_of_the_relief() {
             let over_s =
                 trace.within(33.0..45.0).filter(|it| sign * it.loads[0] > 1.0).count() as f64 * TICK_S;
             assert!(
-                least > if late_s == 0.0 { 0.95 } else { 0.8 } && over_s < 0.5,
+                least > if late_s == 0.0 { 0.95 } else { 0.8 } && over_s < most_s,
                 "{count} {mishap:?}, with loads {late_s} s late: down to {least:.2}, and over for {over_s:.2} s"
             );
         }

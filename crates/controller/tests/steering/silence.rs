@@ -1,7 +1,9 @@
 //! Devices that show no sign of life may be dead, and may obey. No order is too much for either.
 
+use nordlicht_wire::Class;
+
 use crate::counting::feeder;
-use crate::limits::overloaded;
+use crate::limits::{assert_held, overloaded};
 use crate::model::{BATTERIES, Make, Mishap, Region};
 
 const DISPATCH_W: f64 = 2e6;
@@ -74,5 +76,36 @@ fn relief_does_not_reach_the_other_limit_through_devices_that_obey_unheard() {
         region.feeders[0].mishaps = vec![(0, Mishap::Mute, 10.0..99.0)];
         let most = region.run(40.0).span(5.0..40.0, |it| it.loads[0].abs()).1;
         assert!(most < 1.0, "{most:.2} times the limit if {count} are mute");
+    }
+}
+
+#[test]
+fn a_dark_feeder_stays_made_up_for_after_a_stop() {
+    let trace = Region { stop: 18.0..24.0, ..dispatching(1, 1000, Mishap::Off, 10.0..99.0) }.run(30.0);
+    assert!(trace.miss(24.7..30.0, DISPATCH_W) < 0.02);
+}
+
+#[test]
+fn an_overload_among_those_heard_is_relieved_whatever_silent_devices_last_fed_in() {
+    for share in [0.7, -0.7] {
+        let makes =
+            [(300, 0.0), (700, 20e3)].map(|(count, it)| Make { count, up_w: it, down_w: it, ..BATTERIES });
+        let mut region = overloaded(&makes, share);
+        region.feeders[0].first_draws = Some(-4.0);
+        region.feeders[0].mishaps = vec![(0, Mishap::Off, 10.0..999.0)];
+        assert_held(&region, 13.0..90.0, 0.9, 0.99);
+    }
+}
+
+#[test]
+fn no_part_is_moved_between_quick_and_slow_devices_that_all_obey() {
+    for (class, lag_s) in [(Class::HeatPump, 8.0), (Class::Charger, 2.0)] {
+        for slow in [0..1, 1..3, 0..3] {
+            let mut region = dispatching(1, 250, Mishap::Mute, 70.0..90.0);
+            let makes = region.feeders[slow.clone()].iter_mut().flat_map(|it| &mut it.makes);
+            makes.for_each(|make| (make.class, make.lag_s) = (class, lag_s));
+            let (low, high) = region.run(110.0).span(69.0..110.0, |it| it.given_w / DISPATCH_W);
+            assert!(low > 0.95 && high < 1.05, "{low:.2} to {high:.2} if {slow:?} have {class:?}");
+        }
     }
 }

@@ -176,8 +176,10 @@ impl Group {
         }
         let says = make.says.unwrap_or(1.0);
         let able = self.count * f64::from(!self.has(&[Mishap::Empty], second));
-        let headroom =
-            Headroom { up_w: (says * able * make.up_w) as i64, down_w: (says * able * make.down_w) as i64 };
+        let headroom = Headroom {
+            up_w: (says * make.says_up * able * make.up_w) as i64,
+            down_w: (says * able * make.down_w) as i64,
+        };
         let lacks_acks = self.is_unheard(second, 1.0);
         let word =
             Word { second, baseline_w: self.share * demand_w * f64::from(is_on), headroom, lacks_acks };
@@ -212,6 +214,7 @@ impl Group {
         let order = self.command.1[usize::from(overrules)] * i16::from(holds);
         let then = self.past.get(self.past.len().saturating_sub(ticks(make.dead_s)));
         let acted_on = f64::from(then.map_or(order, |then| then.order)) / 1000.0 * f64::from(is_on);
+        let says = if acted_on < 0.0 { says } else { says * make.says_up };
         let headroom_w = headroom.towards(acted_on).min(self.command.2.towards(acted_on)) / says;
         let most_w = make.ramp_w * self.count * TICK_S;
         let step_w = (1.0 - (-TICK_S / make.lag_s).exp()) * (acted_on * headroom_w - self.given_w);

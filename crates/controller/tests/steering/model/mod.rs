@@ -38,6 +38,8 @@ pub struct Make {
     pub offline_s: f64,
     /// The headroom that it claims and reports, over the truth. With `None` it claims the truth, and no baseline is ever current.
     pub says: Option<f64>,
+    /// The same once more, for its headroom up alone.
+    pub says_up: f64,
     /// Its firmware can apply commands.
     pub obeys: bool,
     /// -1 if its meter is wired the wrong way round.
@@ -59,6 +61,7 @@ pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
         late_s: 0.02,
         offline_s: f64::MAX,
         says: Some(1.0),
+        says_up: 1.0,
         obeys: true,
         sign: 1.0,
     }
@@ -202,6 +205,8 @@ pub struct Region {
     pub holder: Vec<(f64, usize)>,
     /// It is ordered at 2 s.
     pub dispatch_w: f64,
+    /// From this second on, it is this instead.
+    pub new_dispatch_w: Option<(f64, f64)>,
     pub ramp_s: u32,
     pub dispatch_ends_s: f64,
     pub stop: Range<f64>,
@@ -211,6 +216,8 @@ pub struct Region {
     /// When each controller hears no aggregator, and when it starts afresh.
     pub cut: [Range<f64>; 2],
     pub restarts: Vec<(f64, usize)>,
+    /// When the controllers don't hear each other.
+    pub apart: Range<f64>,
     pub outage: (Outage, Range<f64>),
     /// When the relays and controllers start afresh together. Each make then greets so much later than the one before.
     pub all_restart: Option<(f64, f64)>,
@@ -229,6 +236,7 @@ impl Region {
             response: Vec::new(),
             holder: Vec::new(),
             dispatch_w: 0.0,
+            new_dispatch_w: None,
             ramp_s: 0,
             dispatch_ends_s: 600.0,
             stop: NEVER,
@@ -238,6 +246,7 @@ impl Region {
             restarts: Vec::new(),
             outage: (Outage::Idle, NEVER),
             all_restart: None,
+            apart: NEVER,
             ticket_s: 60.0,
         }
     }

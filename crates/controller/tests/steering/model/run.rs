@@ -77,7 +77,8 @@ impl Region {
         let dispatch = Dispatch {
             streamed: None,
             trial: None,
-            power_w: self.dispatch_w as i64,
+            power_w: self.new_dispatch_w.filter(|it| it.0 <= second).map_or(self.dispatch_w, |it| it.1)
+                as i64,
             earlier_w: 0,
             from: time_of(ticks(2.0)),
             until: time_of(ticks(self.dispatch_ends_s)),
@@ -197,6 +198,7 @@ impl World<'_> {
             Mail::Returns(returns) => {
                 self.controllers.iter_mut().for_each(|steering| steering.on_returns(now, 0, returns.clone()));
             }
+            Mail::Told(..) if region.apart.contains(&second) => {}
             Mail::Told(to, told, learned) => {
                 self.controllers[to].on_told(now, time, &told);
                 self.controllers[to].on_learned(now, time, &learned);
