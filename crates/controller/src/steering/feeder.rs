@@ -293,8 +293,7 @@ impl Feeder {
         let [obeying_w, counted_w, seen_w, may_obey_w] =
             [self.obeying, self.turnout.counted(), seen, self.unrefuted(now) + self.lingering]
                 .map(|it| it.towards(SIGNS[side]));
-        // A default limit falls at once, and the demand of those that leave only once they have greeted.
-        let over_w = excess_w[side] - LIMIT_TARGET * self.limit_each_w * self.leaving as f32;
+        let over_w = excess_w[side] - self.leaving_w(now, side, excess_w[side] + LIMIT_TARGET * self.limit_w);
         // A few that can't hold the feeder anyway must not get an order that is too much once the rest are back.
         let is_futile = obeying_w < over_w.min(LEAST_OBEYING * counted_w);
         // Those that are taken for stopped can obey only if they run, and then they have their demand. The demand
@@ -316,6 +315,18 @@ impl Feeder {
         // An overload of the devices that run comes before one that rests on what the others last did.
         let uncounted_w = self.turnout.uncounted.demand_w(now);
         relief_without([0.0; 2]).max(relief_without([0, 1].map(|side| stopped_w[side] + uncounted_w[side])))
+    }
+
+    /// A default limit falls at once, and the demand of those that leave only once they have greeted. This is the part of
+    /// the demand that may be theirs: what the load doesn't show, and their share of the limit while it still has them.
+    fn leaving_w(&self, now: Mono, side: usize, demand_w: f32) -> f32 {
+        let load @ Load { quick, slow, silent, .. } = self.load(now);
+        let unsure_w = self.turnout.obeying(load).unsure.at(f32::from(self.bounded(0)) / FULL);
+        let heard_w = (load.power_w + quick.delivered_w + slow.delivered_w) as f32 + unsure_w;
+        let unshown_w = demand_w - SIGNS[side] * heard_w - [silent.draw_w, silent.feed_w][side] as f32;
+        let [still_heard_w, all_w] = [load.devices.saturating_sub(self.enrolled), self.leaving]
+            .map(|devices| LIMIT_TARGET * self.limit_each_w * devices as f32);
+        all_w.min(still_heard_w + unshown_w.max(0.0))
     }
 
     /// After a power cut of all servers, nothing shows the demand of devices that have yet to greet. So at first a push

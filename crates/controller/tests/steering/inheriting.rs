@@ -72,3 +72,12 @@ fn a_standby_that_has_not_heard_the_holder_keeps_its_relief() {
         assert_held(&region, 6.0..30.0, 0.95, 0.99);
     }
 }
+
+#[test]
+fn revoked_devices_that_draw_nothing_hold_no_relief_back() {
+    let revoked = feeder(&[500, 500], &[(0, Mishap::Mute, 10.0..99.0)]);
+    let feeder = Feeder { demand_w: vec![(0.0, 0.75 * LIMIT_W)], first_draws: Some(0.0), ..revoked };
+    let mut region = Region { new_roster: Some((10.0, 500, true)), ticket_s: 60.0, ..tight(vec![feeder]) };
+    region.feeders[0].makes[0].up_w = 0.0;
+    assert_held(&region, 12.5..70.0, 0.47, 0.5);
+}
