@@ -10,4 +10,4 @@
 
 **Test:** `offline_devices_count_while_no_load_comes_and_only_once_when_they_are_back` and the next, in `crates/controller/tests/steering/inheriting.rs`.
 
-**Left:** returns are sums. Without loads, a device that starts for the first time is taken for an offline one that is back.
+**Left:** returns are sums. Without loads, a device that starts for the first time may be an offline one that is back. A [push allows for both](newcomer-erases-offline-load.md), and relief only for the second.

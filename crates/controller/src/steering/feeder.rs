@@ -221,12 +221,10 @@ impl Feeder {
     /// The counted headroom, less what a load shows not to obey. Silence shows nothing.
     fn unrefuted(&self, now: Mono) -> Swing {
         let (load, counted) = (self.load(now), self.counted(now));
-        let holding: Swing = self.seen_obeying(now).into_iter().sum();
-        match self.turnout.unheard(load) {
-            0 => holding,
-            // The idle ones may be devices without a ticket.
-            _ => (counted - load.idle.into()).max(holding + load.silent.headroom.into()).min(counted),
-        }
+        let [holding, running] = self.seen_obeying(now);
+        // The idle ones may be devices without a ticket, and then as many counted ones don't seem to be unheard.
+        let not_idle = if self.turnout.unheard(load) > 0 { counted - load.idle.into() } else { holding };
+        not_idle.max(holding + running.max(load.silent.headroom.into())).min(counted)
     }
 
     /// The headroom of the devices that have yet to greet, if they are like its others, or like the `usual` one of its
@@ -268,11 +266,14 @@ impl Feeder {
     /// A push is sized for all devices that are counted.
     pub fn set_bounds(&mut self, now: Mono) {
         let excess_w = self.demand_w(now).map(|demand_w| demand_w - LIMIT_TARGET * self.limit_w);
+        let unsure_w =
+            if self.fresh(now).is_some() { [0.0; 2] } else { self.turnout.uncounted.perhaps_back_w(now) };
         let [low, high] = [0, 1].map(|side| {
             let (sign, room_w) = (SIGNS[side], -excess_w[side]);
             if room_w >= 0.0 {
                 let most =
                     self.newcomers[side].filter(|_| self.fresh(now).is_some()).map_or(1.0, |it| it.push);
+                let room_w = (room_w - unsure_w[side]).max(0.0);
                 let room_w = room_w.min(self.room_for_all_w(now, sign));
                 return -sign * share(room_w, (self.turnout.most + self.lingering).towards(-sign)).min(most);
             }

@@ -19,12 +19,19 @@ pub struct Uncounted {
     pub silent: u32,
     /// Towards each limit. It is never negative, since they may be off.
     demand_w: [f32; 2],
+    /// What new tickets have taken off that since the last load. They may be of other devices.
+    perhaps_back_w: [f32; 2],
     until: Mono,
 }
 
 impl Uncounted {
     pub fn demand_w(&self, now: Mono) -> [f32; 2] {
         if now < self.until { self.demand_w } else { [0.0; 2] }
+    }
+
+    /// It calls for no relief, but a push leaves room for it.
+    pub fn perhaps_back_w(&self, now: Mono) -> [f32; 2] {
+        if now < self.until { self.perhaps_back_w } else { [0.0; 2] }
     }
 
     /// Takes a load that has most of the counted devices. Sums don't say which of its silent ones have a ticket, so those
@@ -45,7 +52,7 @@ impl Uncounted {
             };
             (SIGNS[side] * unexplained_w).min(most_w).max(least_w)
         });
-        self.until = at + KEPT;
+        (self.perhaps_back_w, self.until) = ([0.0; 2], at + KEPT);
     }
 
     /// The demand that leaves the census with a ticket comes here, and goes back with a new one.
@@ -55,6 +62,12 @@ impl Uncounted {
         }
         let (left_w, known_w) = ((before.baseline_w - after.baseline_w) as f32, self.demand_w(now));
         self.demand_w = [0, 1].map(|side| (known_w[side] + SIGNS[side] * left_w).max(0.0));
+        // A controller's first census brings the devices that its load has heard.
+        if before.seats > 0 {
+            let back_w = self.perhaps_back_w(now);
+            self.perhaps_back_w =
+                [0, 1].map(|side| (back_w[side] + known_w[side] - self.demand_w[side]).max(0.0));
+        }
         self.silent = self.silent.saturating_sub(after.seats.saturating_sub(before.seats));
         if after.seats == enrolled {
             *self = Self::default();

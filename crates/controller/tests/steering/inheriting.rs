@@ -81,3 +81,10 @@ fn revoked_devices_that_draw_nothing_hold_no_relief_back() {
     region.feeders[0].makes[0].up_w = 0.0;
     assert_held(&region, 12.5..70.0, 0.47, 0.5);
 }
+
+#[test]
+fn a_device_that_starts_while_no_load_comes_gives_no_offline_ones_room_to_a_push() {
+    let mishaps = [(0, Mishap::Offline, 10.0..999.0), (1, Mishap::Off, 0.0..70.0)];
+    let feeder = Feeder { demand_w: vec![(0.0, 0.75 * LIMIT_W)], ..feeder(&[300, 300, 400], &mishaps) };
+    assert_held(&Region { cut: [30.0..999.0, 30.0..999.0], ..pushed(feeder) }, 71.0..90.0, 0.95, 0.99);
+}

@@ -109,3 +109,13 @@ fn no_part_is_moved_between_quick_and_slow_devices_that_all_obey() {
         }
     }
 }
+
+#[test]
+fn heard_devices_without_a_ticket_hide_no_mute_ones() {
+    for mute in [100, 250, 400] {
+        let mishaps = [(0, Mishap::Ticketless, 0.0..99.0), (1, Mishap::Mute, 10.0..99.0)];
+        let feeders = vec![feeder(&[250, mute, 750 - mute], &mishaps)];
+        let region = Region { limit_w: 4e7, dispatch_w: 1e6, ..Region::of(feeders) };
+        assert!(region.run(40.0).miss(5.0..40.0, 1e6) < 0.02, "{mute}");
+    }
+}

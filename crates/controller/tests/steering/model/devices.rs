@@ -131,7 +131,8 @@ impl Group {
     /// A vote counts for 700 ms, and the first comes a window after a boot.
     pub fn voters(&self, second: f64) -> f64 {
         let runs = [0.2, 0.7].iter().any(|ago_s| {
-            !self.has(&SILENT, second - ago_s) && !self.has(&[Mishap::Voteless], second - ago_s)
+            !self.has(&SILENT, second - ago_s)
+                && !self.has(&[Mishap::Voteless, Mishap::Ticketless], second - ago_s)
         });
         self.count * f64::from(runs && self.make.votes)
     }
@@ -194,6 +195,7 @@ impl Group {
             && ticks(second).is_multiple_of(if last.lacks_acks { 80 } else { 40 });
         // They greet in their next window.
         let may_greet = !self.has(&SILENT, second)
+            && !self.has(&[Mishap::Ticketless], second)
             && second >= self.stranded_s
             && self.back_s.is_none_or(|back_s| second >= back_s + 0.2);
         if may_greet && (tells_change || self.is_hello_due(&word, ticket_s)) {

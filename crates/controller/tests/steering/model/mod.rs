@@ -91,6 +91,8 @@ pub enum Mishap {
     Mute,
     /// Only their votes are lost, or late.
     Voteless,
+    /// They reach their gateway, and no relay.
+    Ticketless,
     /// They get no commands.
     Deaf,
     /// They have no headroom, and say so.
