@@ -14,3 +14,6 @@ At worst, relief thus lacks a tenth of the feeder's demand. It lasts until they 
 It is not wholly gone. At ca552d25, `handovers` with seed 10223 was over the limit in one window on a crowded machine, and in four on reserved cores, by up to 7%. The cause was not traced.
 
 The case `relief-dips-after-a-move` plays that plan, which broke the limit on 0.5.0 too, at first by 2%. Two smaller cases, with 63 plain batteries, a steady demand and ten drains each, never showed it.
+
+A later record showed the order falling from 214 to 164 as half of the devices lost their links, and returning with them. The likely cause: their missing votes made the last few that the new gateway had yet to hear look stopped, and those added no demand.
+They now count where they add to the load, like any device that may be offline. `devices_that_go_offline_before_a_new_gateway_has_heard_them_keep_their_demand` tests that. The limit has held in two runs since, both on a crowded machine.

@@ -1,13 +1,13 @@
 # spared-heat-pumps-swing-dispatch
 
-**Open.** Found by a tester of the fixes to dispatches and limits. It came with [the fix for silent devices](../silent-devices.md).
+**Found by** a tester of the fix for [silent devices](../silent-devices.md), which caused it. No release has it.
 
-**Showed:** a feeder of 12 heat pumps with a lag of 8 s and one of 12 batteries gave 30 kW. Three pumps lost their uplink, and went on obeying. The region went to 150% of its dispatch, and to 60% when they were heard again.
-It was over 20% off for 7 s. 0.5.0 stays between 100 and 115%.
+**Showed:** a quarter of a feeder of heat pumps went mute, beside one of batteries. The region gave 160% of its dispatch for 5 s, and 55% at their return.
 
-**Breaks:** a dispatch is met within 5% from 20 s on, and stays under 140%.
+**Cause:** one command moved the whole feeder's part to the batteries, and the heat pumps took seconds to let go.
 
-**Cause:** `Steering::allot` moves a doubtful feeder's whole part to the others in one command, and back in another. Batteries follow at once, while heat pumps ramp.
-The dispatcher's lead makes up for ramps only after the region's order has changed, and here it hasn't. Three silent devices so move the power of all twelve.
+**Fix:** a part moves only if that can put the region off by at most a tenth, by the shares of slow headroom on each side. A ramp was rejected: within that error it would outlast the tickets.
 
-**Test:** the case of this name.
+**Test:** `no_part_is_moved_between_quick_and_slow_devices_that_all_obey`, in `crates/controller/tests/steering/silence.rs`, and the case of this name.
+
+**Cost:** a large dark feeder that is unlike the others is made up for only when its tickets end.
