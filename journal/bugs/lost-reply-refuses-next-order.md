@@ -1,0 +1,13 @@
+# lost-reply-refuses-next-order
+
+**Open.** A regression of [the dates of orders](../order-dates.md): 0.5.0 is right.
+
+**Found by** a tester of that change.
+
+**Showed:** a stream's +50 kW acted, but its reply was lost. The sender's -50 kW, 3 s later, got 412 with "an order on the same subject came after this one was given". None had, and the fleet stayed at +50 kW.
+
+**Promise:** `Given-At` is the time of the last reply, and gets 412 "if a later order has overtaken yours" (`docs/integrate/api.md`).
+
+**Cause:** both setpoints have the same date, and `follows` in `state/dates.rs` lets the first to act stand. A sender that decides again after the 412 has a newer date.
+
+The date alone can't tell this from [held-setpoint-replaces-newer](held-setpoint-replaces-newer.md). In that case the older request's headers arrive first, so the arrival could tell the two cases apart. It could not if the whole request is held up.
