@@ -85,7 +85,7 @@ mod tests {
             (old_mac.as_bytes(), [2, 3, 4]),
             (titled.as_bytes(), [4, 8, 9]),
         ] {
-            assert_eq!(parse(file), Ok(Enrolment { rows: ROWS.into(), lines: lines.into() }));
+            assert_eq!(parse(file).map(|it| (it.rows, it.lines)), Ok((ROWS.into(), lines.into())));
         }
     }
 

@@ -4,6 +4,7 @@
 mod records;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use csv::ByteRecord;
 use encoding_rs::{Encoding, UTF_8};
@@ -56,6 +57,8 @@ pub struct Sheet<T> {
     pub rows: Vec<T>,
     /// The line of each row, counted from 1.
     pub lines: Vec<u32>,
+    /// The headings of the file's own columns that have any value.
+    pub unread: BTreeSet<String>,
 }
 
 impl<T> Sheet<T> {
@@ -95,6 +98,8 @@ impl BadFile {
 struct Header<'a, T, const N: usize> {
     form: &'a Form<T, N>,
     places: [Option<usize>; N],
+    /// The places and headings of the others.
+    own: Vec<(usize, String)>,
     width: usize,
     delimiter: u8,
 }
@@ -123,10 +128,12 @@ pub fn read<T, const N: usize>(bytes: &[u8], form: &Form<T, N>) -> Result<Sheet<
         .flatten()
         .next()
         .ok_or_else(|| format!("no header names the columns; {}", form.remedy))?;
-    let header = header?;
+    let mut header = header?;
 
-    let (mut sheet, mut lines) =
-        (Sheet { rows: Vec::new(), lines: Vec::new() }, Lines { text, counted: 0, line: 1 });
+    let (mut sheet, mut lines) = (
+        Sheet { rows: Vec::new(), lines: Vec::new(), unread: BTreeSet::new() },
+        Lines { text, counted: 0, line: 1 },
+    );
     let mut named = header.rows_above(&mut lines);
     let mut bad = named.len();
     while reader.read(&mut record).map_err(|TooLong { offset }| {
@@ -140,6 +147,8 @@ pub fn read<T, const N: usize>(bytes: &[u8], form: &Form<T, N>) -> Result<Sheet<
             return Err(format!("the file has more than the {} rows that one may have", form.max_rows).into());
         }
         let line = lines.at(offset(&record));
+        let is_filled = |place| record.get(place).is_some_and(|field: &[u8]| !field.trim_ascii().is_empty());
+        sheet.unread.extend(header.own.extract_if(.., |(place, _)| is_filled(*place)).map(|(_, it)| it));
         match header.row(&record) {
             Ok(row) => {
                 sheet.rows.push(row);
@@ -192,9 +201,11 @@ impl<'a, T, const N: usize> Header<'a, T, N> {
         let places = form.columns.map(|column| names.iter().position(|name| name == column));
         (form.is_header)(places.map(|place| place.is_some())).then_some(())?;
         let twice = form.columns.iter().find(|column| names.iter().filter(|name| name == column).count() > 1);
+        let own = record.iter().enumerate().filter(|(place, _)| !places.contains(&Some(*place)));
+        let own = own.map(|(place, heading)| (place, clipped(&String::from_utf8_lossy(heading)))).collect();
         Some(match twice {
             Some(column) => Err(format!("the header names the column `{column}` twice")),
-            None => Ok(Self { form, places, width: names.len(), delimiter }),
+            None => Ok(Self { form, places, own, width: names.len(), delimiter }),
         })
     }
 

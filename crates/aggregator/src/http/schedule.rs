@@ -1,6 +1,7 @@
 //! Loading, showing and clearing the regions' schedules.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
@@ -27,7 +28,7 @@ use super::sight::Sight;
 use super::{Failure, Lane, Routes, query};
 use crate::View;
 
-const MAX_BYTES: usize = 16 << 20;
+const MAX_BYTES: usize = 32 << 20;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn routes() -> Routes {
@@ -74,10 +75,17 @@ async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body
     let body = timeout(UPLOAD_PATIENCE, to_bytes(body, MAX_BYTES)).await;
     let body = body.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 30 s"))?;
     let body = body
-        .map_err(|cause| Failure::invalid(format!("a schedule of up to 16 MiB did not arrive: {cause}")))?;
+        .map_err(|cause| Failure::invalid(format!("a schedule of up to 32 MiB did not arrive: {cause}")))?;
     let view = caller.view.clone();
-    let bookings = Lane::Queries.run(move || read(&view, &body, zone.as_deref())).await?;
-    let doubt = if caller.force { None } else { doubt(&caller.view, &capacities(&caller).await, &bookings) };
+    let (bookings, unread) = Lane::Queries.run(move || read(&view, &body, zone.as_deref())).await?;
+    let doubt = match caller.force {
+        true => None,
+        false => {
+            let doubts =
+                [doubt_of_columns(&unread), doubt(&caller.view, &capacities(&caller).await, &bookings)];
+            doubts.into_iter().flatten().reduce(|one, other| format!("{one}; and {other}"))
+        }
+    };
     let order = Order::Schedule { bookings };
     let id = caller.id_of(&Request::Order(order.clone()));
     settle(caller, id, doubt.map_or(Ok(order), |doubt| Err(Refusal::NeedsForce(doubt)))).await
@@ -93,18 +101,18 @@ async fn clear_schedule(caller: Operator, Path(id): Path<String>, body: Bytes) -
     give(caller, Order::ClearSchedule { region: region(&id)?, quarters }).await
 }
 
-/// JSON or CSV, whatever the media type, since `curl` sends another.
-fn read(view: &View, body: &[u8], zone: Option<&str>) -> Result<Vec<Booking>, Failure> {
+/// JSON or CSV, whatever the media type, since `curl` sends another. Also returns the columns that were not read.
+fn read(view: &View, body: &[u8], zone: Option<&str>) -> Result<(Vec<Booking>, BTreeSet<String>), Failure> {
     let book = |all: &[_]| schedule::bookings(all, Quarter::of(view.time), view.map.settings.regions.len());
     if !matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) {
         let sheet = schedule::from_csv(body, zone)?;
-        return book(&sheet.rows).map_err(|faults| sheet.refuse(faults).into());
+        return Ok((book(&sheet.rows).map_err(|faults| sheet.refuse(faults))?, sheet.unread));
     }
     let Commitments { commitments } = json(body)?;
     if commitments.len() > MAX_ROWS {
         return Err(Failure::invalid(format!("one request has at most {MAX_ROWS} commitments")));
     }
-    book(&commitments).map_err(|faults| {
+    book(&commitments).map(|bookings| (bookings, BTreeSet::new())).map_err(|faults| {
         let (index, fault) = &faults[0];
         Failure::invalid(format!("commitments[{index}] is bad, so nothing was changed: {fault}"))
     })
@@ -133,4 +141,13 @@ async fn capacities<const ROLE: usize>(caller: &Caller<ROLE>) -> BTreeMap<Region
     let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[]).await;
     let responses = present.into_iter().flat_map(|it| it.responses);
     responses.filter_map(|(region, response)| Some((region, response.capacity()?))).collect()
+}
+
+fn doubt_of_columns(unread: &BTreeSet<String>) -> Option<String> {
+    let names =
+        unread.iter().take(10).map(|it| format!("`{it}`")).reduce(|all, it| format!("{all}, {it}"))?;
+    Some(format!(
+        "no column {names} is known, and it may change what a row means; give it the manual's name, or put # \
+         before a name that is only for you"
+    ))
 }

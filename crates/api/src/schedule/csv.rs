@@ -9,6 +9,9 @@ use super::MAX_ROWS;
 use super::local_time::{self, Period};
 use crate::request::Commitment;
 
+/// A column whose heading starts so says nothing of what is sold.
+const REMARKS: [&str; 3] = ["#", "note", "comment"];
+
 const FORM: Form<(Commitment, Period), 13> = Form {
     columns: [
         "region",
@@ -36,7 +39,10 @@ pub fn from_csv(bytes: &[u8], zone: Option<&str>) -> Result<Sheet<Commitment>, B
     let unknown =
         |name| format!("there is no time zone {:?}; write one such as Europe/Oslo or UTC", clipped(name));
     let zone = zone.map(|name| TimeZone::get(name).map_err(|_| unknown(name))).transpose()?;
-    let Sheet { mut rows, lines } = nordlicht_sheet::read(bytes, &FORM)?;
+    let Sheet { mut rows, lines, mut unread } = nordlicht_sheet::read(bytes, &FORM)?;
+    // `schedule show` adds it.
+    unread.remove("reserve");
+    unread.retain(|heading| !REMARKS.iter().any(|it| heading.to_lowercase().starts_with(it)));
     if zone.is_none()
         && let Some(index) = rows.iter().position(|(_, period)| period.is_local())
     {
@@ -57,7 +63,7 @@ pub fn from_csv(bytes: &[u8], zone: Option<&str>) -> Result<Sheet<Commitment>, B
             }
         }
     }
-    let sheet = Sheet { rows: rows.into_iter().map(|(commitment, _)| commitment).collect(), lines };
+    let sheet = Sheet { rows: rows.into_iter().map(|(commitment, _)| commitment).collect(), lines, unread };
     if faults.is_empty() { Ok(sheet) } else { Err(sheet.refuse(faults)) }
 }
 

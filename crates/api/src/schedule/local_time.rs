@@ -10,7 +10,18 @@ use nordlicht_core::products::Quarter;
 use nordlicht_sheet::clipped;
 
 /// Day and month can't be told apart in 03/04/2027, so that form is not among these.
-const DATES: [&str; 4] = ["%Y-%m-%d", "%d.%m.%Y", "%Y/%m/%d", "%d.%m.%y"];
+const DATES: [&str; 10] = [
+    "%Y-%m-%d",
+    "%d.%m.%Y",
+    "%Y/%m/%d",
+    "%d.%m.%y",
+    "%d %b %Y",
+    "%d %B %Y",
+    "%d-%b-%Y",
+    "%d-%b-%y",
+    "%b %d, %Y",
+    "%B %d, %Y",
+];
 const TIMES: [&str; 6] = ["%H:%M", "%H:%M:%S%.f", "%H.%M", "%H.%M.%S", "%I:%M %p", "%I:%M:%S %p"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,16 +65,22 @@ impl Period {
 /// The milliseconds of one region's rows for one product.
 ///
 /// When the clocks go back, an hour comes twice. A start in it must then come twice too, and their order tells which is
-/// which.
+/// which. Rows that run backwards in time must do so throughout, and on both sides of that hour.
 pub fn resolve(periods: &[Period], zone: &TimeZone) -> Vec<Result<Range<u64>, String>> {
     let mut starting = BTreeMap::<_, Vec<_>>::new();
     periods.iter().enumerate().for_each(|(index, it)| starting.entry(it.start).or_default().push(index));
-    let rises = periods.windows(2).filter(|pair| pair[0].start < pair[1].start).count();
-    let is_newest_first = periods.windows(2).filter(|pair| pair[0].start > pair[1].start).count() > rises;
     let offsets = |time| zone.to_ambiguous_timestamp(time).offset();
+    let is_repeated = |it: &Period| matches!(it.start, Written::Local(time) if matches!(offsets(time), AmbiguousOffset::Fold { .. }));
+    let mut rises = periods.windows(2).filter(|pair| pair[0].start < pair[1].start);
+    let is_newest_first =
+        periods.windows(2).filter(|pair| pair[0].start > pair[1].start).count() > rises.clone().count();
+    let has_one_order = !is_newest_first
+        || rises.all(|pair| pair.iter().all(is_repeated))
+            && !periods.first().into_iter().chain(periods.last()).any(is_repeated);
     let twice = |time: DateTime, [first, second]: [Offset; 2]| {
         format!(
-            "{time} comes twice, as the clocks go back; add its offset, {first} or {second}, or give that hour's rows twice"
+            "{time} comes twice, as the clocks go back; add its offset, {first} or {second}, or give that \
+             hour's rows twice, with all rows in the order of time"
         )
     };
     let skipped = |time| format!("there is no {time}, as the clocks go forward");
@@ -74,13 +91,15 @@ pub fn resolve(periods: &[Period], zone: &TimeZone) -> Vec<Result<Range<u64>, St
             Written::Local(time) => match (offsets(time), &starting[&period.start][..]) {
                 (AmbiguousOffset::Unambiguous { offset }, _) => (ms(time, offset), None),
                 (AmbiguousOffset::Gap { .. }, _) => return Err(skipped(time)),
+                (AmbiguousOffset::Fold { before, after }, rows) if rows.len() != 2 || !has_one_order => {
+                    return Err(twice(time, [before, after]));
+                }
                 (AmbiguousOffset::Fold { before, .. }, &[first, _])
                     if (first == index) != is_newest_first =>
                 {
                     (ms(time, before), Some(before))
                 }
-                (AmbiguousOffset::Fold { after, .. }, [_, _]) => (ms(time, after), None),
-                (AmbiguousOffset::Fold { before, after }, _) => return Err(twice(time, [before, after])),
+                (AmbiguousOffset::Fold { after, .. }, _) => (ms(time, after), None),
             },
         };
         let end = match period.end {
@@ -124,7 +143,13 @@ fn written(text: &str, on: Option<Date>) -> Result<Written, String> {
     } else if let Ok(exact) = text.parse() {
         return Ok(Written::Exact(exact));
     }
-    let (date, since_midnight) = match (clock(text), text.split_once([' ', 'T'])) {
+    // A date may have spaces of its own.
+    let mut splits = text.match_indices([' ', 'T']).map(|(at, _)| (&text[..at], &text[at + 1..]));
+    let split = splits
+        .clone()
+        .find(|(date, _)| day(date).is_ok())
+        .or_else(|| splits.next().filter(|_| day(text).is_err()));
+    let (date, since_midnight) = match (clock(text), split) {
         // Some spreadsheets leave out the time at midnight.
         (_, None) if text.len() >= 10 || !text.contains(':') && on.is_none() => {
             (Some(day(text)?), Some(SignedDuration::ZERO))

@@ -6,14 +6,14 @@ mod local_time;
 use std::collections::BTreeMap;
 
 pub use csv::from_csv;
-use nordlicht_core::products::{Booking, Committed, Product, Quarter, Trigger};
+use nordlicht_core::products::{Booking, Committed, Product, Quarter, Schedules, Trigger};
 use nordlicht_core::settings::Droop;
 
 use crate::moment;
 use crate::request::Commitment;
 
-/// Four days of every product in 12 regions, by the quarter. They make one entry of the coordinators' log.
-pub const MAX_ROWS: usize = 35_000;
+/// All that a cluster can hold, so that what it shows can be loaded. They make one entry of the coordinators' log.
+pub const MAX_ROWS: usize = Schedules::MOST_QUARTERS * Product::ALL.len();
 
 /// The quarter of an hour that starts at this time.
 pub fn quarter(ms: u64) -> Result<Quarter, String> {

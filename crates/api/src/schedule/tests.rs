@@ -132,3 +132,32 @@ fn every_bad_commitment_is_named_and_good_ones_come_back_as_they_were() {
     let shown = commitments(0, &Vec::from_iter(schedules.from(0, Default::default())));
     assert_eq!(bookings(&shown, now, 2), Ok(booked));
 }
+
+#[test]
+fn a_month_may_have_its_name() {
+    for from in
+        ["15 Oct 2027 00:00", "15 OCT 2027", "15-Oct-27 12:00 AM", "15 October 2027 0:00", "\"Oct 15, 2027\""]
+    {
+        assert_eq!(one(from, "01:00").as_deref(), Ok("10-14T22:00 23:00"), "{from}");
+    }
+}
+
+#[test]
+fn the_repeated_hour_is_not_turned_round_by_a_row_that_stands_above_it() {
+    let (night, rest) = ("0,fcr_n,2027-10-31 02:00,03:00,1\n", "0,fcr_n,2027-10-31 03:00,24:00,1\n");
+    assert!(times(&[HEADER, rest, night, night].concat()).unwrap_err().contains("order of time"));
+    assert_eq!(times(&[HEADER, night, night, rest].concat()).unwrap()[0], "10-31T00:00 01:00");
+}
+
+#[test]
+fn columns_that_are_not_read_are_named_unless_they_are_empty_or_remarks() {
+    let file =
+        "region,product,from,mw,Trigger,spare,Note,# price,reserve\n0,ffr,2027-01-09T18:00Z,1,49.5,,x,7,ok\n";
+    assert_eq!(Vec::from_iter(from_csv(file.as_bytes(), None).unwrap().unread), ["Trigger"]);
+}
+
+#[test]
+fn a_week_of_five_products_in_twelve_regions_is_one_file() {
+    let file = HEADER.to_owned() + &"0,ffr,2027-01-09T18:00Z,2027-01-09T18:15Z,1\n".repeat(7 * 96 * 5 * 12);
+    assert_eq!(from_csv(file.as_bytes(), None).map(|it| it.rows.len()), Ok(40_320));
+}

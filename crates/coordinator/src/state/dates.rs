@@ -69,9 +69,9 @@ impl Given<'_> {
             Order::ClearDispatch { region } => self.each(region, Subject::Power),
             Order::Droop { region, .. } => self.each(region, Subject::Droop),
             Order::Batches { region, .. } => self.each(region, Subject::Batches),
-            Order::Schedule { ref bookings } => (0..self.regions)
-                .filter(|region| bookings.iter().any(|it| it.region == *region))
-                .map(Subject::Schedule)
+            Order::Schedule { ref bookings } => bookings
+                .chunk_by(|one, next| one.region == next.region)
+                .map(|it| Subject::Schedule(it[0].region))
                 .collect(),
             Order::ClearSchedule { region, .. } => self.each(region, Subject::Schedule),
             Order::FeederLimit { feeder, .. } => vec![Subject::FeederLimit(feeder)],
