@@ -64,6 +64,14 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
             _ => admission::ORDERS,
         };
         api.admission.admit(token.id, room).await?;
+        if shows_settings(request.uri.path()) && request.method.is_safe() {
+            let asked = api.view()?.time_at(read);
+            _ = api
+                .views
+                .clone()
+                .wait_for(|it| !it.as_ref().is_some_and(|it| it.awaits_word_of_settings(asked)))
+                .await;
+        }
         let view = if request.method.is_safe() { api.fresh_view().await? } else { api.view()? };
         let now = api.node.now();
         let arrived = view.time_at(now).0.saturating_sub((waited + now.since(read)).as_micros() as u64);
@@ -85,6 +93,11 @@ impl<const ROLE: usize> Caller<ROLE> {
         }
         Failure::unavailable("this aggregator is stopping")
     }
+}
+
+fn shows_settings(path: &str) -> bool {
+    ["/v1/status", "/v1/settings", "/v1/schedule", "/v1/regions"].contains(&path)
+        || path.strip_prefix("/v1/regions/").is_some_and(|id| id.parse::<u16>().is_ok())
 }
 
 impl Api {

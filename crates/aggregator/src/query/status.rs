@@ -11,13 +11,16 @@ use nordlicht_core::message::admin::{HeldLease, Overview};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Held, Report};
 use nordlicht_core::settings::Dispatch;
-use nordlicht_core::{NodeId, NodeState, Placement, Role};
+use nordlicht_core::{ClusterTime, NodeId, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::cluster::copies::Copies;
 use crate::cluster::reports::FRESH;
 use crate::live::region_view::Response;
 use crate::query::view::View;
+
+/// A coordinator sends its overview five times a second, so one is missing by then.
+const LATE_WORD_US: u64 = 400_000;
 
 impl View {
     pub fn report(&self, node: NodeId) -> Option<&Report> {
@@ -45,6 +48,18 @@ impl View {
         self.time.0 > self.copies.current_at.0 + FRESH.as_micros() as u64
             && (controllers.any(|report| report.is_none())
                 || self.map.nodes.keys().filter_map(|node| self.report(*node)).any(is_newer))
+    }
+
+    /// Whether the coordinators' word is late for a request of that time, but not yet by so much that [`Self::doubts_settings`] does without it.
+    pub fn awaits_word_of_settings(&self, asked: ClusterTime) -> bool {
+        // An order succeeds once most of them have applied it, so it takes no leader to tell.
+        let vouched = self.cluster.currency.voters.half(|voter| {
+            let (_, overview) = self.cluster.overviews.get(&Role::Coordinator.node(voter))?;
+            (overview.map_version <= self.map.version).then_some(overview.time)
+        });
+        let current_at = self.copies.current_at;
+        asked.0 >= vouched.unwrap_or_default().max(current_at).0 + LATE_WORD_US
+            && self.time.0 <= current_at.0 + FRESH.as_micros() as u64
     }
 
     /// Every coordinator, with the leader first and the silent ones last.

@@ -91,3 +91,19 @@ fn an_aggregator_that_wakes_gives_no_state_from_before_its_pause() {
         eventually("its return", || cluster.client.only(0).nodes().ok());
     }
 }
+
+#[test]
+fn an_aggregator_that_has_just_been_cut_off_does_not_deny_a_stop() {
+    let cluster = Cluster::playing(SCENARIO);
+    let (dir, token) = (ClusterDir::open(cluster.dir()).unwrap(), cluster.token("viewer"));
+    let cut_off = Role::Aggregator.node(0);
+    let others = dir.spec.nodes.iter().filter(|node| node.id != cut_off);
+    let with = others.map(|node| Party::Node(node.id)).collect();
+    let cuts = vec![Cut { with, direction: Direction::Both, delay_ms: None }];
+    dir.drill_control(cut_off).set(&Faults { cuts, ..Faults::default() }).unwrap();
+    let stop = || cluster.client.only(1).post::<Done>("/v1/emergency-stop", "application/json", b"").ok();
+    eventually("the stop", stop);
+    std::thread::sleep(Duration::from_millis(600));
+    let (status, body) = cluster.http("GET /v1/settings", &token);
+    assert!(status == 503 || body.contains(r#""emergency_stop":true"#), "{body}");
+}

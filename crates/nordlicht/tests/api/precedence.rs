@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use nordlicht_api::client::{Client, Error, Ticket};
-use nordlicht_api::reply::{Done, Settings};
+use nordlicht_api::reply::{Done, Granted, Settings};
 use nordlicht_core::Role;
 
 use crate::cluster::{Cluster, eventually, nordlicht};
@@ -219,6 +219,19 @@ fn a_dispatch_right_after_an_arming_is_not_refused_for_the_reserve_of_before() {
         eventually("an answer", || Some(status()).filter(|status| *status != 503))
     };
     assert_eq!([r#"{"mw": 0.001, "for_s": 9}"#, r#"{"mw": 99, "for_s": 9}"#].map(dispatch), [200, 409]);
+}
+
+#[test]
+fn a_setpoint_right_after_a_resume_is_not_called_clamped() {
+    let cluster = Cluster::start();
+    give(&cluster.client, "emergency-stop");
+    eventually("no reserve", || {
+        (cluster.client.regions().ok()?[1].window.reserve_up_w? == 0.0).then_some(())
+    });
+    give(&cluster.client, "resume");
+    let stream = || cluster.client.post("/v1/regions/1/stream", "application/json", br#"{"mw": 0.001}"#).ok();
+    let granted: Granted = eventually("the setpoint", stream);
+    assert_ne!(granted.clamped, Some(true));
 }
 
 #[test]
