@@ -191,8 +191,9 @@ impl Requests {
         let Context { state, time: at, .. } = context;
         let cluster = state.cluster.as_ref().ok_or(Refusal::Unavailable)?;
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
-        if is_stop {
-            let stop = Stop { id, token: token.id, who: token.name.clone(), seen: precondition.seen };
+        if is_stop && state.voids(&Order::EmergencyStop { stop: true }, &token.name, &precondition).is_none()
+        {
+            let stop = Stop { id, token: token.id, who: token.name.clone(), seen: state.map_version(), at };
             context.unsaved_stop.keep(now, stop, state);
         }
         // The time has stepped, and the dates of the state have yet to follow.
@@ -223,6 +224,10 @@ impl Requests {
                 if unlogged_refusal(state, &order, &token.name, &precondition).is_some() =>
             {
                 Ok(Step::Wait)
+            }
+            // The stop must enter the log first, so that the resume's date is held against it.
+            Request::Order(Order::EmergencyStop { stop: false }) if context.unsaved_stop.is_waiting() => {
+                Err(Refusal::Unavailable)
             }
             _ if !context.has_leader || at > precondition.until => Err(Refusal::Unavailable),
             // An errand's token has just been made with the admin key.

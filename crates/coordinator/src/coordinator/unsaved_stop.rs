@@ -24,17 +24,17 @@ pub struct Stop {
     pub id: u64,
     pub token: u64,
     pub who: String,
-    /// A resume after this map version has lifted it.
+    /// The map version and the time when a coordinator got it.
     pub seen: u64,
+    pub at: ClusterTime,
 }
 
 impl Stop {
-    fn precondition(&self) -> Precondition {
-        Precondition { seen: self.seen, ..Precondition::default() }
-    }
-
+    /// Whether it is saved, or lifted. A resume that was waiting for the disks before it has only the later version.
     fn is_settled(&self, state: &State) -> bool {
-        state.outcome(self.id).is_some() || state.voids(&STOP, &self.who, &self.precondition()).is_some()
+        let mut since = state.audit.iter().rev().take_while(|entry| entry.version > self.seen);
+        state.outcome(self.id).is_some()
+            || since.any(|it| it.at > self.at && STOP.is_superseded_by(&it.order))
     }
 }
 
@@ -49,12 +49,16 @@ pub struct UnsavedStop {
 }
 
 impl UnsavedStop {
+    pub fn is_waiting(&self) -> bool {
+        self.waiting.is_some()
+    }
+
     pub fn withholds_leases(&self) -> bool {
-        self.is_overdue && self.waiting.is_some()
+        self.is_overdue && self.is_waiting()
     }
 
     pub fn keep(&mut self, now: Mono, stop: Stop, state: &State) {
-        let is_latest = self.waiting.as_ref().is_none_or(|(kept, _)| kept.seen < stop.seen);
+        let is_latest = self.waiting.as_ref().is_none_or(|(kept, _)| kept.at < stop.at);
         if is_latest && self.settled.as_ref() != Some(&stop) && !stop.is_settled(state) {
             self.waiting = Some((stop, self.waiting.as_ref().map_or(now, |(_, since)| *since)));
         }
@@ -92,7 +96,7 @@ impl<B: Background> Coordinator<B> {
         for (node, _) in cluster.map.with_role(Role::Coordinator).filter(|(node, _)| *node != self.me) {
             out.send(node, PeerMessage::UnsavedStop(stop.clone()).encode());
         }
-        let precondition = stop.precondition();
+        let precondition = Precondition { seen: cluster.map.version, ..Precondition::default() };
         self.propose(Command::of_order(stop.id, time, (stop.token, stop.who), STOP, precondition), out);
     }
 }

@@ -20,6 +20,10 @@ enum Subject {
     Manual(RegionId),
     /// A dispatch, a stream's setpoint or a test.
     Power(RegionId),
+    /// The same without streams.
+    Dispatch(RegionId),
+    /// One sender's, by the checksum of its name.
+    Stream(RegionId, u32),
     Droop(RegionId),
     Batches(RegionId),
     Schedule(RegionId),
@@ -50,8 +54,8 @@ pub struct Given<'a> {
 }
 
 impl Given<'_> {
-    fn each(self, region: Option<RegionId>, subject: fn(RegionId) -> Subject) -> Vec<Subject> {
-        region.map_or_else(|| (0..self.regions).map(subject).collect(), |region| vec![subject(region)])
+    fn each(self, region: Option<RegionId>, subject: impl Fn(RegionId) -> Subject) -> Vec<Subject> {
+        region.map_or_else(|| (0..self.regions).map(&subject).collect(), |region| vec![subject(region)])
     }
 
     /// No date refuses a stop or a disarming, so what lifts one needs none. Nor can a revocation be undone. An
@@ -63,9 +67,10 @@ impl Given<'_> {
             Order::Manual { region, .. } | Order::ClearManual { region } => {
                 self.each(region, Subject::Manual)
             }
-            Order::Dispatch { region, .. } | Order::Stream { region, .. } | Order::Test { region, .. } => {
-                vec![Subject::Power(region)]
+            Order::Dispatch { region, .. } | Order::Test { region, .. } => {
+                vec![Subject::Power(region), Subject::Dispatch(region)]
             }
+            Order::Stream { region, .. } => vec![Subject::Power(region), self.own_stream(region)],
             Order::ClearDispatch { region } => self.each(region, Subject::Power),
             Order::Droop { region, .. } => self.each(region, Subject::Droop),
             Order::Batches { region, .. } => self.each(region, Subject::Batches),
@@ -103,6 +108,16 @@ impl Given<'_> {
         [halts, vec![Subject::Restore]].concat()
     }
 
+    /// What it would suspend, and so must follow too. Another's stream doesn't count, or nobody could override one.
+    fn suspends(self) -> Vec<Subject> {
+        let Order::Manual { region, .. } = *self.order else { return Vec::new() };
+        [self.each(region, Subject::Dispatch), self.each(region, |it| self.own_stream(it))].concat()
+    }
+
+    fn own_stream(self, region: RegionId) -> Subject {
+        Subject::Stream(region, crc32c::crc32c(self.who.as_bytes()))
+    }
+
     fn follows(self, date: Date, last: &Last) -> bool {
         match (date, &last.named) {
             (Date::Named(date), Some((who, earlier))) if who == self.who => date > *earlier,
@@ -121,7 +136,8 @@ impl Dates {
         }
         // A client names 0 until it has learned the time, and that follows nothing.
         let never = Last::default();
-        let mut lasts = given.sets().into_iter().map(|subject| self.last(subject, given).unwrap_or(&never));
+        let subjects = given.sets().into_iter().chain(given.suspends());
+        let mut lasts = subjects.map(|subject| self.last(subject, given).unwrap_or(&never));
         lasts.any(|last| !given.follows(date, last)).then_some(Refusal::Outdated)
     }
 

@@ -295,3 +295,43 @@ fn a_coordinator_that_lags_grants_leases_though_it_never_sees_the_stop_saved() {
     assert!(world.map().settings.emergency_stop);
     assert_eq!(grantors(&mut world), [true; 3]);
 }
+
+#[test]
+fn an_unsaved_stop_outlasts_an_earlier_resume_whether_that_waits_in_the_log_or_is_tried_again() {
+    for is_retried in [false, true] {
+        let mut world = with_a_controller();
+        world.elect(None);
+        let at = ClusterTime(WALL_US + world.now);
+        world.run(1000);
+        request(&mut world, STOP);
+        world.run(3000);
+        world.elect(Some(0));
+        if is_retried {
+            world.coordinators.get_mut(&0).unwrap().on_leader(0, Some(0));
+            request(&mut world, RESUME);
+        } else {
+            world.commit(&Command::of_order(1, at, (1, String::new()), RESUME, Precondition::default()));
+        }
+        world.run(1000);
+        assert!(world.map().settings.emergency_stop);
+    }
+}
+
+#[test]
+fn a_manual_setpoint_suspends_no_later_order_of_power_but_anothers_stream() {
+    let manual = Order::Manual { region: None, activation: 1000, for_s: 60 };
+    let dispatch = Order::Dispatch {
+        region: 0,
+        power_w: 1,
+        for_s: 9,
+        ramp_s: 0,
+        reserve_w: 1,
+        for_stream: Default::default(),
+    };
+    let early = Precondition { given: Some(ClusterTime(10)), ..Precondition::default() };
+    for (later, are_void) in [(dispatch, [true, true]), (stream(1), [true, false])] {
+        let mut state = founded();
+        assert!(give(&mut state, 1, later, 20, 20));
+        assert_eq!(["", "another"].map(|who| state.voids(&manual, who, &early).is_some()), are_void);
+    }
+}

@@ -383,7 +383,10 @@ pub enum Refusal {
     /// Nodes that the order needs don't answer. It is not remembered, so the same request can be tried again.
     #[error("{0}")]
     Unheard(String),
-    #[error("an order on the same subject came after this one was given, and stands; nothing was changed")]
+    #[error(
+        "the last order on this subject may have been given after this one, and stands; nothing was changed. To \
+         replace it, give the order anew, with a later date"
+    )]
     Outdated,
 }
 
