@@ -1,0 +1,37 @@
+"""Both gateways ack readings before their disks are mounted, and are then restarted together."""
+
+import time
+from signal import SIGTERM
+
+from harness import Deployment, wait_for
+from harness.disks import Disk
+from harness.readings import lacking, total
+
+from ..case import Stage, Wrong, case, verdict
+
+
+@case
+def displaced_pair_hides_readings(stage: Stage) -> Wrong | None:
+    """The control restarts one at a time, as the runbook says."""
+    cluster = Deployment.init(stage.binary, stage.folder, [8], sites={"gateway": (0, 1)})
+    gateways = cluster.named("gateway")
+    disks = [Disk(cluster, name) for name in gateways]
+    fleet = stage.start(cluster, 8)
+    fleet.collect(10)
+    cluster.end_nodes(SIGTERM, *gateways)
+    for disk in disks:
+        disk.unmount()
+    cluster.start_nodes(*gateways)
+    fleet.collect(50)
+    for disk in disks:
+        disk.mount()
+    acked = {device: list(times) for device, times in fleet.saved.items()}
+    for names in [[name] for name in gateways] if stage.control else [gateways]:
+        cluster.end_nodes(SIGTERM, *names)
+        cluster.start_nodes(*names)
+        fleet.collect(25)
+        wait_for("two copies", lambda: not cluster.status()["one_copy"])
+    time.sleep(5)
+    gone, unmarked = lacking(cluster, acked)
+    assert not unmarked, f"{unmarked} acked readings are missing from pages that are not stale"
+    return verdict(not gone, f"{gone} of {total(acked)} acked readings are only in folders that the mounts hide")
