@@ -7,16 +7,21 @@ import ssl
 import subprocess
 import time
 from pathlib import Path
-from signal import SIGHUP
+from signal import SIGHUP, SIGTERM
 
 from harness import Deployment, Fleet, wait_for
 
 from .case import ROOT, Stage, Wrong, case, timed_case
 
+DATA = "machines/*/var/lib/nordlicht/*"
+
 
 @timed_case
 def roll_dents_the_reserve(stage: Stage) -> Wrong | None:
-    """With the path of another binary in `NORDLICHT_BEFORE`, it installs that, and rolls forward, back and forward."""
+    """With the path of another binary in `NORDLICHT_BEFORE`, it installs that, and rolls forward, back and forward.
+
+    If the stored format has changed, there is no way back, and that binary must refuse every folder instead.
+    """
     cluster = Deployment.init(stage.binary, stage.folder, [10] * 4, regions=2)
     file = stage.folder / "cluster.toml"
     file.write_text('data_root = "/var/lib/nordlicht"\n' + file.read_text())
@@ -40,7 +45,13 @@ def roll_dents_the_reserve(stage: Stage) -> Wrong | None:
     cluster.order("dispatch", "0", "--mw", "0.02", "--for-s", "600")
     wait_for("the dispatch", lambda: abs(fleet.given_w() - 20_000) < 1000)
 
+    def formats() -> set[str]:
+        return {it.name for it in stage.folder.glob(f"{DATA}/owner.format-*")}
+
+    first = formats()
     for binary in [stage.binary] if before == stage.binary else [stage.binary, before, stage.binary]:
+        if formats() != first:
+            break
         pids, rolling = {node["pid"] for node in cluster.status()["nodes"]}, machines("roll", binary)
         while rolling.poll() is None:
             if None in fleet.orders() or abs(fleet.given_w() - 20_000) > 1000:
@@ -53,6 +64,25 @@ def roll_dents_the_reserve(stage: Stage) -> Wrong | None:
         rows = cluster.pages(f"/v1/devices/{id}/readings?", "readings", min(acked), max(acked) + 1)
         if lost := acked - {row["time"] for row in rows}:
             return Wrong(f"{len(lost)} acked readings of device {id} are gone")
+    return None if formats() == first else takes_a_later_folder(before, stage.folder)
+
+
+def takes_a_later_folder(binary: Path, folder: Path) -> Wrong | None:
+    units = list(folder.glob("machines/*/run/*"))
+    for unit in units:
+        os.kill(int((unit / "pid").read_text()), SIGTERM)
+        subprocess.run(["flock", unit / "lock", "true"], check=True)
+
+    def files() -> dict[Path, bytes]:
+        return {it: it.read_bytes() for it in folder.glob(f"{DATA}/*")}
+
+    before = files()
+    for unit in units:
+        role = unit.name.removeprefix("nordlicht-").partition("@")[0]
+        command = ["timeout", "10", str(binary), role, "--config", str(unit / "node.toml")]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if done.returncode != 2 or "format" not in done.stderr or files() != before:
+            return Wrong(f"the earlier release doesn't refuse the folder of {unit.name} unchanged: {done.stderr}")
     return None
 
 

@@ -44,17 +44,6 @@ class OldDevice(DeviceProcess):
             self.process = subprocess.Popen([sys.executable, self.firmware, self.keys], stdout=log)
 
 
-def flash_simulator(file: Path) -> None:
-    """Turns the plan that a drill of 0.4 wrote for its simulator into one for today's."""
-    plan = json.loads(file.read_text())
-    fleet, keys = plan["scenario"]["fleet"], plan["keys"]
-    del fleet["access"]
-    fleet |= {"battery_wh": 9000.0, "batches": False, "feeders": [it | {"direct": 0} for it in fleet["feeders"]]}
-    masters = [[keys["telemetry"], keys["control"]]]
-    plan["keys"] = {"masters": masters, "command": keys["command"], "root": keys["command"], "key_list": 1}
-    file.write_text(json.dumps(plan))
-
-
 def keeps(old: object, new: object) -> bool:
     """A later release may add fields."""
     if isinstance(old, dict) and isinstance(new, dict):
@@ -212,19 +201,17 @@ def upgrade(old: Path, old_firmware: Path, new: Path, out: Path, minutes: float)
             device.firmware = None
             device.keys.write_text(cluster.cli("device-keys", str(device.id)))
             device.start()
-        flash_simulator(cluster.dir / "simulator.json")
         cluster.start()
         cluster.start_fleet()
         yield from (f"at the first start: {finding}" for finding in run.differences(before, start, end))
         cluster.wait_until_healthy()
 
         yield from run.obeys(stopped, last_epoch)
-        for device in flashed:
+        for device in run.devices:
             wait_for("an ack", partial(device.events, "acked", len(device.events())))
             if refused := [e for e in device.events("acked") if e["verdict"] != "saved"]:
                 yield f"device {device.id}: {len(refused)} readings were refused, such as {refused[0]}"
-        if served := unflashed.events("acked", left_behind) + unflashed.events("applied", left_behind):
-            yield f"the old firmware was served: {served[0]}"
+        wait_for("a command for the old firmware", partial(unflashed.events, "applied", left_behind))
         if not run.token_is_refused():
             yield "a revoked token is not refused"
 
