@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use nordlicht_api::client::{Client, Error};
+use nordlicht_api::client::{Client, Error, Ticket};
 use nordlicht_api::reply::{Done, Region, Settings};
 use nordlicht_api::request::Stream;
 use tokio::sync::mpsc::Sender;
@@ -81,8 +81,9 @@ impl Cluster {
     }
 
     fn carry_out(&self, order: &Order) -> Result<Done, Error> {
-        let post =
-            |path: &str, body: &[u8]| self.client.post_as(&order.ticket, path, "application/json", body);
+        let post = |path: &str, body: &[u8]| {
+            self.client.post_as(&Ticket::at(order.date), path, "application/json", body)
+        };
         let region = format!("/v1/regions/{}", order.subject.1.unwrap_or_default());
         match (order.subject.0, order.value != 0.0) {
             (Control::Stop, true) => post("/v1/emergency-stop", b""),

@@ -161,3 +161,25 @@ fn an_old_backup_is_restored_by_the_new_rules_without_those_that_are_gone() {
     let restore = Restore { ends: ClusterTime(WALL_US), last_index: 2, coordinators: None };
     assert_eq!(two_upgraded(Some(restore)).state.format, Format::NEWEST);
 }
+
+#[test]
+fn a_log_of_format_4_refuses_the_orders_that_0_5_did_and_no_others() {
+    let mut log = OldLog::found(founding(2, 2, 4, 2));
+    log.add(Command::Upgrade(Format::V4));
+    let time = |ms: u64| ClusterTime(ms * 1000);
+    let dated = |ms| Precondition { given: Some(time(ms)), ..Precondition::default() };
+    let (stream, clear) =
+        (Order::Stream { region: 0, power_w: 1, hold_s: 60 }, Order::ClearDispatch { region: None });
+    let [stop, resume] = [true, false].map(|stop| Order::EmergencyStop { stop });
+    for (order, [given, at], late, dates) in [
+        (&stream, [14_000, 20_000], &stream, [(10_000, true), (13_990, false), (18_000, false)]),
+        (&stream, [24_000, 25_000], &clear, [(10_000, false), (23_000, false), (26_000, false)]),
+        (&clear, [30_000, 30_000], &stream, [(29_000, true), (29_990, false), (31_000, false)]),
+        (&stop, [40_000, 40_000], &resume, [(39_999, true), (40_000, true), (40_001, false)]),
+        (&stream, [39_000, 41_000], &stream, [(38_000, true), (39_000, false), (42_000, false)]),
+    ] {
+        log.add(Command::of_order(at, time(at), (1, String::new()), order.clone(), dated(given)));
+        assert!(log.0.outcome(at).is_some_and(Result::is_ok), "{order:?}");
+        assert_eq!(dates.map(|(ms, _)| (ms, log.0.voids(late, "", &dated(ms)).is_some())), dates);
+    }
+}

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use iec104::cot::Cot;
-use nordlicht_api::client::Ticket;
 
 use super::Now;
 use crate::asdu::{Command, Request};
@@ -13,6 +12,9 @@ use crate::points::{Control, Point, Signal};
 /// How long a selection lasts.
 pub const SELECTION: Duration = Duration::from_secs(10);
 
+/// The cluster tells dates apart by this much.
+const DATE_STEP: Duration = Duration::from_millis(2);
+
 /// What an order changes, and in which region.
 pub type Subject = (Control, Option<u16>);
 
@@ -20,8 +22,8 @@ pub struct Order {
     pub subject: Subject,
     /// Megawatts, or 0 or 1 for a switch.
     pub value: f64,
-    /// Made at the selection, so that an arming or a resume lifts no stop that has come since.
-    pub ticket: Ticket,
+    /// That of the selection, so that an arming or a resume lifts no stop that has come since.
+    pub date: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +36,7 @@ pub enum Outcome {
 struct Selection {
     value: f32,
     at: Instant,
-    ticket: Ticket,
+    arrived: Instant,
 }
 
 /// One order for each subject is on its way at a time, so that none can overtake another.
@@ -45,12 +47,14 @@ pub struct Commands {
     /// A newer one takes its place.
     waiting: BTreeMap<Subject, (Request, Order)>,
     running: BTreeMap<Subject, Request>,
+    /// Those of the last orders.
+    dates: BTreeMap<Subject, Instant>,
 }
 
 impl Commands {
     pub fn new(direct_setpoints: bool) -> Self {
-        let (selections, waiting, running) = Default::default();
-        Self { direct_setpoints, selections, waiting, running }
+        let (selections, waiting, running, dates) = Default::default();
+        Self { direct_setpoints, selections, waiting, running, dates }
     }
 
     pub fn forget_selections(&mut self) {
@@ -76,30 +80,29 @@ impl Commands {
             tracing::warn!(ioa = point.address, value, "refused {}: {cause}", point.name);
             Err(Cot::ActivationConfirmation)
         };
-        let ticket = match selection {
+        let date = match selection {
             _ if request.is_test => return refuse("it is marked as a test"),
             _ if !value.is_finite() => return refuse("its value is no number"),
             _ if time_ms.is_some_and(|it| !now.agrees_with(it)) => {
                 return refuse("its time is not the present, in UTC");
             }
             _ if is_select => {
-                self.selections.insert(
-                    point.address,
-                    Selection { value, at: now.steady, ticket: Ticket::at(now.arrived) },
-                );
+                self.selections
+                    .insert(point.address, Selection { value, at: now.steady, arrived: now.arrived });
                 return Ok(vec![request.answer(Cot::ActivationConfirmation, true)]);
             }
-            Some(selection) if selection.value == value => selection.ticket,
+            Some(selection) if selection.value == value => selection.arrived,
             Some(_) => return refuse("another value was selected"),
-            None if control == Control::Setpoint && self.direct_setpoints => {
-                Ticket::at(now.date(time_ms.flatten()))
-            }
+            None if control == Control::Setpoint && self.direct_setpoints => now.date(time_ms.flatten()),
             None => return refuse("it was not selected, or too long ago"),
         };
         let subject = (control, point.region);
+        // A point's commands act in the order of their arrival, even if the control room's clock has stepped back.
+        let date = self.dates.get(&subject).map_or(date, |last| date.max(now.arrived.min(*last + DATE_STEP)));
+        self.dates.extend((control == Control::Setpoint).then_some((subject, date)));
         // By way of its shortest decimal form, so that 0.1 MW is 100,000 W.
         let value = value.to_string().parse().expect("a number's text is a number");
-        let replaced = self.waiting.insert(subject, (request.clone(), Order { subject, value, ticket }));
+        let replaced = self.waiting.insert(subject, (request.clone(), Order { subject, value, date }));
         Ok(Vec::from_iter(replaced.map(|(request, _)| request.answer(Cot::ActivationConfirmation, false))))
     }
 

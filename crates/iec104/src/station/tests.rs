@@ -401,6 +401,21 @@ fn a_timed_command_and_a_clock_must_be_of_the_present() {
 }
 
 #[test]
+fn a_time_tag_dates_a_setpoint_but_never_before_the_last_of_its_point() {
+    let points = Points::from_csv(b"ioa,type,region,name\n150,C_SE_TC_1,0,setpoint_mw").unwrap();
+    let mut bench = Bench::with(points, true);
+    let [first, second] = [1000, 8000].map(|behind_ms| {
+        let time = asdu::from_ms(Some(NOON_MS - behind_ms)).to_bytes();
+        bench.ask(&request(63, 6, 150, &[&[0; 5][..], &time].concat()));
+        let order = bench.station.next_order().unwrap();
+        bench.station.on_outcome(order.subject, Outcome::Done);
+        order.date
+    });
+    assert_eq!(first, bench.now.steady - Duration::from_secs(1));
+    assert!(second > first);
+}
+
+#[test]
 fn what_the_station_lacks_is_refused_with_the_standards_cause() {
     let (mut bench, mut elsewhere) = (Bench::new(), interrogation());
     elsewhere[4] = 2;
