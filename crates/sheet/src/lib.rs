@@ -32,6 +32,7 @@ pub struct Form<T, const N: usize> {
 pub struct Fields<'a, const N: usize> {
     places: &'a [Option<usize>; N],
     record: &'a ByteRecord,
+    pub delimiter: u8,
 }
 
 impl<const N: usize> Fields<'_, N> {
@@ -247,7 +248,7 @@ impl<'a, T, const N: usize> Header<'a, T, N> {
         if let Some(cause) = self.swallowed_row(record) {
             return Err(cause);
         }
-        (self.form.row)(&Fields { places: &self.places, record })
+        (self.form.row)(&Fields { places: &self.places, record, delimiter: self.delimiter })
     }
 }
 

@@ -1,6 +1,6 @@
 //! A schedule as a spreadsheet saves it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::tz::TimeZone;
 use nordlicht_sheet::{BadFile, Fields, Form, Sheet, clipped, number};
@@ -12,7 +12,7 @@ use crate::request::Commitment;
 /// A column whose heading starts so says nothing of what is sold.
 const REMARKS: [&str; 3] = ["#", "note", "comment"];
 
-const FORM: Form<(Commitment, Period), 13> = Form {
+const FORM: Form<(Commitment, Period, Option<Mark>), 13> = Form {
     columns: [
         "region",
         "product",
@@ -44,16 +44,19 @@ pub fn from_csv(bytes: &[u8], zone: Option<&str>) -> Result<Sheet<Commitment>, B
     unread.remove("reserve");
     unread.retain(|heading| !REMARKS.iter().any(|it| heading.to_lowercase().starts_with(it)));
     if zone.is_none()
-        && let Some(index) = rows.iter().position(|(_, period)| period.is_local())
+        && let Some(index) = rows.iter().position(|(_, period, _)| period.is_local())
     {
         let remedy = "name its zone with --zone, or with ?zone= in the API, such as Europe/Oslo or UTC";
         return Err(format!("line {} has a time without an offset; {remedy}", lines[index]).into());
     }
     let (zone, mut series, mut faults) =
         (zone.unwrap_or(TimeZone::UTC), BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for (index, (commitment, _)) in rows.iter().enumerate() {
+    for (index, (commitment, ..)) in rows.iter().enumerate() {
         series.entry((commitment.region, commitment.product)).or_default().push(index);
     }
+    let marks = BTreeSet::from_iter(rows.iter().filter_map(|(.., mark)| mark.map(|it| it.sign)));
+    let doubtful = (0..).zip(&rows).filter(|(_, (.., mark))| mark.is_some_and(|it| it.may_part_thousands));
+    faults.extend(doubtful.filter(|_| marks.len() > 1).map(|(index, _)| (index, THOUSANDS.to_owned())));
     for indices in series.into_values() {
         let periods = Vec::from_iter(indices.iter().map(|index| rows[*index].1));
         for (index, times) in indices.into_iter().zip(local_time::resolve(&periods, &zone)) {
@@ -63,12 +66,12 @@ pub fn from_csv(bytes: &[u8], zone: Option<&str>) -> Result<Sheet<Commitment>, B
             }
         }
     }
-    let sheet = Sheet { rows: rows.into_iter().map(|(commitment, _)| commitment).collect(), lines, unread };
+    let sheet = Sheet { rows: rows.into_iter().map(|(commitment, ..)| commitment).collect(), lines, unread };
     if faults.is_empty() { Ok(sheet) } else { Err(sheet.refuse(faults)) }
 }
 
 /// The commitment has no times yet, since those can depend on other rows.
-fn row(fields: &Fields<13>) -> Result<(Commitment, Period), String> {
+fn row(fields: &Fields<13>) -> Result<(Commitment, Period, Option<Mark>), String> {
     let [region, product, mw, from, start, until, end, to, date, trigger_hz, hold_s, deadband_mhz, full_mhz] =
         fields.named();
     let commitment = Commitment {
@@ -99,7 +102,29 @@ fn row(fields: &Fields<13>) -> Result<(Commitment, Period), String> {
             clipped(field)
         ));
     }
-    Ok((commitment, period(end)?))
+    let mark = Mark::of(mw.trim());
+    if mark.is_some_and(|it| it.may_part_thousands && it.sign == fields.delimiter) {
+        return Err(THOUSANDS.into());
+    }
+    Ok((commitment, period(end)?, mark))
+}
+
+const THOUSANDS: &str =
+    "its mw may have a separator of thousands; write it as 1200, or as 1.2 with the file's decimal mark";
+
+/// The point or comma in a number. It is no decimal mark if the file has another, or parts its fields with this one.
+#[derive(Clone, Copy)]
+struct Mark {
+    sign: u8,
+    may_part_thousands: bool,
+}
+
+impl Mark {
+    fn of(number: &str) -> Option<Self> {
+        let at = number.find(['.', ','])?;
+        let may_part_thousands = (1..=3).contains(&at) && number.len() == at + 4 && !number.starts_with('0');
+        Some(Self { sign: number.as_bytes()[at], may_part_thousands })
+    }
 }
 
 /// Of columns that mean the same, the one that is filled.

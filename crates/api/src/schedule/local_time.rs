@@ -135,9 +135,7 @@ fn ms(time: DateTime, offset: Offset) -> i64 {
 
 /// `on` is the day of a time that names none.
 fn written(text: &str, on: Option<Date>) -> Result<Written, String> {
-    // Its end would be read as an offset.
-    let span = text.rsplit(' ').next().and_then(|times| times.split_once('-'));
-    if span.is_some_and(|(from, to)| from.len() == to.len() && clock(from).and(clock(to)).is_some()) {
+    if may_be_span(text) {
         let remedy = "give its end a column of its own, or put a T before a time with an offset";
         return Err(format!("{:?} may be a span of time; {remedy}", clipped(text)));
     } else if let Ok(exact) = text.parse() {
@@ -162,6 +160,19 @@ fn written(text: &str, on: Option<Date>) -> Result<Written, String> {
     local
         .map(Written::Local)
         .ok_or_else(|| format!("{:?} is not a time such as 2027-01-09 18:15", clipped(text)))
+}
+
+/// Its end would be read as an offset.
+fn may_be_span(text: &str) -> bool {
+    let Some((from, to)) = text.rsplit([' ', 'T']).next().and_then(|times| times.split_once('-')) else {
+        return false;
+    };
+    let is_exact = text.parse::<Timestamp>().is_ok();
+    // No zone is over 12 hours behind.
+    is_exact && (!from.contains(':') || to > "12:00")
+        || !text.contains('T')
+            && clock(from).is_some()
+            && (from.len() == to.len() || is_exact && from.len() <= 5)
 }
 
 fn day(text: &str) -> Result<Date, String> {

@@ -161,3 +161,27 @@ fn a_week_of_five_products_in_twelve_regions_is_one_file() {
     let file = HEADER.to_owned() + &"0,ffr,2027-01-09T18:00Z,2027-01-09T18:15Z,1\n".repeat(7 * 96 * 5 * 12);
     assert_eq!(from_csv(file.as_bytes(), None).map(|it| it.rows.len()), Ok(40_320));
 }
+
+#[test]
+fn a_span_of_whole_hours_is_no_time_with_an_offset() {
+    for span in ["2027-01-11 08-09", "2027-01-11 0800-0900", "2027-01-11 08:00-09", "2027-01-11T18:00-18:15"]
+    {
+        assert!(one(span, "2027-01-13").unwrap_err().contains("span of time"), "{span}");
+    }
+}
+
+#[test]
+fn a_separator_of_thousands_is_no_decimal_mark() {
+    let last_mw = |delimiter: &str, [first, last]: [&str; 2]| {
+        let rows = [
+            ["region", "product", "from", "mw"],
+            ["0", "ffr", "2027-01-11", first],
+            ["1", "ffr", "2027-01-11", last],
+        ];
+        let file = rows.map(|row| row.join(delimiter)).join("\n");
+        from_csv(file.as_bytes(), Some("UTC")).ok().map(|sheet| sheet.rows[1].mw)
+    };
+    assert_eq!(last_mw(",", ["950", "\"1,200\""]), None);
+    assert_eq!([["950.5", "1,200"], ["950,5", "1.200"]].map(|it| last_mw(";", it)), [None; 2]);
+    assert_eq!([["950,5", "1,200"], ["950.5", "1.200"]].map(|it| last_mw(";", it)), [Some(1.2); 2]);
+}
