@@ -1,6 +1,6 @@
 # hour-span-read-as-offset
 
-**Open.** Found by a tester of the clients and connectors.
+Found by a tester of the clients and connectors.
 
 **Shows:** a schedule's row from `2027-01-11 08-09`, or `2027-01-11 0800-0900`, is taken without a word. It is booked from 17:00 to 17:15 UTC, whatever `--zone` says.
 
@@ -12,3 +12,5 @@
 **Wrong guess:** that rows around the changes of the clocks would be misread. Five such files were booked rightly.
 
 **Test:** `audit/cases/orders/hour_span_read_as_offset.py`.
+
+**Fix:** a negative offset is refused after a time without a colon, after a short one without a `T`, and beyond 12 hours. See `a_span_of_whole_hours_is_no_time_with_an_offset`.

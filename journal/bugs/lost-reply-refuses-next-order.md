@@ -11,3 +11,8 @@
 **Cause:** both setpoints have the same date, and `follows` in `state/dates.rs` lets the first to act stand. A sender that decides again after the 412 has a newer date.
 
 The date alone can't tell this from [held-setpoint-replaces-newer](held-setpoint-replaces-newer.md). In that case the older request's headers arrive first, so the arrival could tell the two cases apart. It could not if the whole request is held up.
+
+**Why it stays.** The cluster sees the same in both cases: two requests of one sender, with one date and two keys, seconds apart. So any rule fails one of them.
+Letting the later arrival win reverses the power with a 200 whenever a proxy has held the older request. Refusing tells the sender at once, and the reply has the time with which the order passes.
+
+The refusal no longer claims that a later order came, and says what to do. The manual tells senders to add 1 to the date of an order that follows another without a reply. The subcommands and the station date each order by itself.

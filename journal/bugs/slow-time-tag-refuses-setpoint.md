@@ -1,6 +1,6 @@
 # slow-time-tag-refuses-setpoint
 
-**Open.** A regression of the fix of [stalled-station-replaces-newer](stalled-station-replaces-newer.md): 0.5.0 is right.
+A regression of the fix of [stalled-station-replaces-newer](stalled-station-replaces-newer.md): 0.5.0 is right.
 
 **Found by** a tester of that fix.
 
@@ -9,3 +9,7 @@
 **Promises:** a command's time "must be within 10 s of the station's clock", and "Commands for one point act in the order of their arrival" (`docs/integrate/iec104.md`).
 
 **Cause:** `Now::date` in `crates/iec104/src/station/mod.rs` dates a direct setpoint by its tag, even before one that the station has already taken for that point. The fix's entry names this cost only after a stop or another sender's order.
+
+**Fix:** a setpoint is dated after the last of its point.
+
+**Test:** `a_time_tag_dates_a_setpoint_but_never_before_the_last_of_its_point`.

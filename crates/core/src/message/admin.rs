@@ -385,7 +385,7 @@ pub enum Refusal {
     Unheard(String),
     #[error(
         "the last order on this subject may have been given after this one, and stands; nothing was changed. To \
-         replace it, give the order anew, with a later date"
+         replace it, give the order anew; in the API, with this reply's Cluster-Time"
     )]
     Outdated,
 }
