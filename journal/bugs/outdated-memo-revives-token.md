@@ -1,7 +1,5 @@
 # outdated-memo-revives-token
 
-**Open.**
-
 **Found by** a tester of the fixes to restores, at 502f4050.
 
 **Showed:** an admin's token was revoked after the backup, while one gateway of three was down. At the restore that one was back, the second had a new disk, and the third was late.
@@ -14,3 +12,9 @@ And `revoke-token` is confirmed without waiting for any memo, so no number of ga
 
 **Also:** the memos of 0.5.0 have no revocations. A token that was revoked under 0.5.0 after the backup got 200 once this release had restored it, with all gateways' disks.
 The manual of 0.5.0 said to revoke it again, and `status` still does.
+
+**Fix:** tokens and unforced enrolments wait for every gateway. Waiting for half had assumed a quorum that no memo has. The manual again says to repeat the revocations that don't come back.
+
+**Test:** `a_token_that_was_revoked_after_the_backup_gives_no_order_before_or_after_the_gateways_start`.
+
+**Cost:** while one gateway is away, the `resume` of a restore needs `--dir`. After such a `resume`, a token that only that gateway knows to be revoked works until it returns.

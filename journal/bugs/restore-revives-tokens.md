@@ -6,7 +6,7 @@
 
 **Cause:** revocations were only in the state that goes back.
 
-**Fix:** the gateways' memos have them, and the leader revokes them again before it checks the gateway that has told it. While more gateways are unheard than are back with their disks,
+**Fix:** the gateways' memos have them, and the leader revokes them again before it checks the gateway that has told it. While [any gateway](outdated-memo-revives-token.md) is unheard,
 a token gives no order but a stop. Commands with `--dir` are exempt, since they sign a fresh token for each request. Otherwise a cluster whose gateways are gone could never be resumed.
 
 **Test:** `a_token_that_was_revoked_after_the_backup_gives_no_order_before_or_after_the_gateways_start`.

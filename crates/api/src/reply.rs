@@ -617,7 +617,7 @@ pub struct SiteLoss {
 pub struct Loss {
     pub at: u64,
     pub feeders: Vec<u16>,
-    /// The readings that are lost lie between these two times.
+    /// The readings that are lost lie between these two times. While `time_is_behind`, an unknown end is in the year 9999.
     pub from: u64,
     pub until: u64,
     /// The start and end of each stretch between those that has any.

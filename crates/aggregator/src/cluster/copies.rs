@@ -15,6 +15,8 @@ use crate::cluster::currency::moved_from;
 
 /// A gateway keeps a file for longer than this after the catalogue has taken it away.
 const FILES_STAY_WINDOWS: u64 = 20;
+/// The year 9999, for the end of a loss that a tentative time has left open. Clients can still print that.
+const OPEN_END: Window = Window::of_ms(253_370_764_800_000);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -203,7 +205,8 @@ impl Copies {
     pub fn losses(&self) -> Vec<reply::Loss> {
         let all = self.catalogue().into_iter().flat_map(Catalogue::named_losses);
         all.map(|loss| {
-            let ms = |window: Window| window.min(loss.at.window().plus(1)).start_ms();
+            let last = if loss.windows.end > OPEN_END { OPEN_END } else { loss.at.window().plus(1) };
+            let ms = |window: Window| window.min(last).start_ms();
             let ranges = loss.ranges().into_iter().map(|(from, until)| [from.start_ms(), ms(until)]);
             reply::Loss {
                 at: loss.at.ms(),

@@ -479,3 +479,14 @@ fn an_outage_is_off_though_its_period_has_a_loss() {
     world.run_s(40.0);
     assert_eq!(causes(&world, 0, Step::Window, World::span(100, 500)), [Off]);
 }
+
+#[test]
+fn a_loss_without_an_end_is_not_shown_to_end_at_the_tentative_time_of_its_finding() {
+    let mut world = World::after(20.0);
+    let at = ClusterTime(world.window().start_ms() * 1000);
+    world.catalogue.losses.push(Loss::new(at, [(1, at.window().minus(50)..Window::NEVER)]));
+    world.catalogue.version += 1;
+    world.run_s(2.0);
+    let shown = world.view(0).copies.losses().remove(0);
+    assert!(shown.until > at.ms() + 86_400_000 && shown.ranges == [[shown.from, shown.until]]);
+}

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use nordlicht_core::Roster;
-use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::roster::{Roll, SeatTable};
 use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
@@ -44,18 +43,18 @@ impl Seatings {
         self.0.extend(later.0.iter().filter(|((feeder, first), _)| *first >= seats(roster, *feeder)));
     }
 
-    /// Refuses an enrolment that gives any of these seats otherwise.
-    pub(super) fn check(&self, old: &Roster, new: &Roster) -> Result<(), Refusal> {
+    /// What speaks against an enrolment, if it gives any of these seats otherwise.
+    pub(super) fn objection(&self, old: &Roster, new: &Roster) -> Option<String> {
         let differs = |&(&(feeder, first), &(end, of_devices)): &(&(FeederId, SeatId), &(SeatId, u64))| {
             (seats(old, feeder)..seats(new, feeder)).contains(&first)
                 && new.table(feeder).is_some_and(|table| digest(table, first..end) != of_devices)
         };
-        let Some(((feeder, first), (end, _))) = self.0.iter().find(differs) else { return Ok(()) };
-        Err(Refusal::NeedsForce(format!(
+        let ((feeder, first), (end, _)) = self.0.iter().find(differs)?;
+        Some(format!(
             "a restore has undone an enrolment of {} device(s) on feeder {feeder}, whose stored readings this one would \
              give to others; repeat the undone enrolments first, in their order",
             end - first
-        )))
+        ))
     }
 }
 

@@ -120,6 +120,8 @@ fn nothing_is_sealed_after_a_restore_until_one_of_two_gateways_that_may_be_cut_o
             assert!(catalogue(&world).untracked_logs(&(now.minus(1)..now)).eq([1]));
         } else {
             world.order(Order::DrainNode { node: gateway(1) }).unwrap();
+            // Until then, no token gives orders while a gateway is unheard.
+            world.order(Order::EmergencyStop { stop: false }).unwrap();
             assert!(!is_removed(&mut world, false) && is_removed(&mut world, true));
         }
         world.run(10_000);
@@ -480,17 +482,22 @@ fn a_token_that_was_revoked_after_the_backup_gives_no_order_before_or_after_the_
     for is_revoked in [true, false] {
         let mut world = world(3, Limits::default());
         let backup = Backup::of(&mut world);
+        // Only gateway 2 is left to tell of it.
+        world.kill(gateway(0));
         world.order(Order::RevokeToken { id: if is_revoked { 1 } else { 2 } }).unwrap();
         world.run(1000);
+        world.disks.remove(&1);
         backup.restore(&mut world, &[0, 1, 2].map(gateway));
         let give = |world: &mut World| {
             request_with(world, Order::DefaultLimit { w_per_device: 7 }, false);
             world.run(1000);
             world.replies.pop().unwrap()
         };
-        assert!(matches!(give(&mut world), Err(Refusal::Unheard(_))));
-        [0, 1].into_iter().for_each(|index| world.boot(gateway(index)));
-        world.run(3000);
+        for index in 0..3 {
+            assert!(matches!(give(&mut world), Err(Refusal::Unheard(_))));
+            world.boot(gateway(index));
+            world.run(3000);
+        }
         let reply = give(&mut world);
         assert_eq!(
             [matches!(reply, Err(Refusal::Unauthenticated(_))), reply.is_ok()],
@@ -541,4 +548,19 @@ fn undone_enrolments_are_repeated_only_in_their_order() {
     for (device, feeder) in [(900_003, 8), (900_001, 7), (900_002, 7), (900_004, 7)] {
         give(&mut world, device, feeder).unwrap();
     }
+}
+
+#[test]
+fn the_refusal_of_a_new_region_also_tells_of_the_undone_seats_that_force_would_give_away() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    let rows = |device| [Row::Enrol { device, feeder: 12, region: Some(3) }];
+    enrol(&mut world, &rows(900_001)).unwrap();
+    world.run(1000);
+    backup.restore(&mut world, &[]);
+    let order = stage(&mut world, 1, &rows(900_002));
+    let reply =
+        world.order_with(order, Precondition { seen: world.map().version, ..Precondition::default() });
+    let Err(Refusal::NeedsForce(why)) = reply else { panic!("{reply:?}") };
+    assert!(why.contains("make region 3") && why.contains("a restore has undone"), "{why}");
 }

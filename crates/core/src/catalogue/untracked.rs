@@ -272,11 +272,9 @@ impl Catalogue {
         logs.map(|(gateway, _)| *gateway).filter(|it| self.is_unchecked(*it) && !self.had_left(*it))
     }
 
-    /// Whether more gateways are unheard since a restore than have come back with their memos.
+    /// Whether a gateway is unheard since a restore. Any one may have the only copy of the newest memo.
     pub fn awaits_memos(&self) -> bool {
-        let Untracked { lost, unchecked, .. } = &self.untracked;
-        let back = self.disks.keys().filter(|it| !unchecked.contains(it) && !lost.contains_key(it));
-        self.strays(&(Window(0)..Window::NEVER)).count() > back.count()
+        self.strays(&(Window(0)..Window::NEVER)).next().is_some()
     }
 
     /// Whether it is late after a restore, and another gateway is, with which it may have acked until `now`.

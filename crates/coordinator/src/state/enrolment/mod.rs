@@ -154,11 +154,10 @@ pub fn enrol(
 ) -> Result<(Reply, String), Refusal> {
     let (old, draft) = (cluster.roster.clone(), state.draft(cluster)?);
     let new_regions = cluster.map.settings.regions.len()..draft.regions;
-    if !new_regions.is_empty() && !force {
-        let region = new_regions.start;
-        return Err(Refusal::NeedsForce(format!(
-            "this would make region {region}, and a region stays for good"
-        )));
+    // Force overrules them all, so a refusal names them all.
+    let mut objections = Vec::new();
+    if !new_regions.is_empty() {
+        objections.push(format!("this would make region {}, and a region stays for good", new_regions.start));
     }
 
     let [enrolled, moved, revoked, reinstated] = draft.devices;
@@ -178,9 +177,7 @@ pub fn enrol(
         });
         let map = Arc::make_mut(&mut cluster.map);
         cluster.roster = Arc::new(Roster::indexed(map.version, rolls.collect(), draft.index.clone()));
-        if !force {
-            state.additions.undone_seatings.check(&old, &cluster.roster)?;
-        }
+        objections.extend(state.additions.undone_seatings.objection(&old, &cluster.roster));
         map.roster_version = map.version;
         add_regions(&mut map.settings, draft.regions);
         if state.format > Format::V1 && old.feeders().iter().all(|roll| roll.seats() == 0) {
@@ -199,6 +196,9 @@ pub fn enrol(
             catalogue.version = map.version;
             Arc::make_mut(&mut catalogue.recalled).add_miscount(miscount);
         }
+    }
+    if !objections.is_empty() && !force {
+        return Err(Refusal::NeedsForce(objections.join("; also, ")));
     }
     Ok((Reply::Enrolled { from, enrolled, moved, revoked, unchanged: draft.unchanged }, note))
 }
