@@ -436,6 +436,23 @@ fn change_relays_one_by_one(rests: fn(u32) -> bool, between_hellos_us: u64) {
 }
 
 #[test]
+fn feeders_that_are_enrolled_one_by_one_leave_the_others_few_rolls() {
+    let mut world = World::new(13, &[2; 150]);
+    let (placements, mut devices) = (world.map.placements.split_off(3), world.devices.split_off(6));
+    world.configure();
+    for placement in placements {
+        world.map.placements.push(placement);
+        world.devices.extend(devices.drain(..2));
+        world.configure();
+        world.greet(0);
+        world.run(500);
+        assert!(world.controller.rolls_of(0).count() <= 4, "at {:?}", world.now);
+    }
+    assert_eq!(world.run(110_000), [(2000, 2000); 150]);
+    assert_eq!(world.controller.counted().len(), 3);
+}
+
+#[test]
 fn a_relay_copies_a_feeder_of_more_seats_than_one_answer_holds() {
     let mut world = World::new(5, &[20_000]);
     world.run(600);

@@ -2,13 +2,14 @@
 //! feeder's other relay has taken, and sends the sums to the controllers.
 
 mod register;
+mod rolls;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::census::{CensusMessage, Cover, Entry};
+use nordlicht_core::message::census::{CensusMessage, Entry};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::settings::LIMIT_TARGET;
@@ -17,6 +18,7 @@ use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
 use rustc_hash::FxHashMap;
 
 use self::register::Register;
+use self::rolls::Rolls;
 
 /// How often it sends returns, and asks the other relays. A new ticket counts after one or two of these.
 const ROUND: Duration = Duration::from_millis(100);
@@ -82,34 +84,15 @@ impl Feeders {
     }
 }
 
-/// The roll from which a region's tickets are given. Another is begun whenever the feeders change.
-struct Roll {
-    id: u32,
-    feeders: Vec<FeederId>,
-    given: u32,
-    /// When the last of its tickets runs out.
-    until: Mono,
-    controllers: Vec<NodeId>,
-}
-
-impl Roll {
-    /// Each of its feeders' registers has the claims of all tickets given so far.
-    fn cover(&self, register: &mut Register) {
-        let cover =
-            Cover { roll: self.id, feeders: self.feeders.len() as u16, up_to: self.given, life_ms: 0 };
-        if self.given > 0 {
-            register.cover(cover, self.until);
-        }
-    }
-}
-
 /// Call [`Self::configure`] with each map and roster, and [`Self::tick`] every few milliseconds.
 pub struct Census {
     me: NodeId,
     /// Ids are drawn from this: the boot, and how many have been.
     ids: (u64, u64),
     feeders: Feeders,
-    rolls: BTreeMap<RegionId, Roll>,
+    /// Those of all relays.
+    feeders_in_all: usize,
+    rolls: BTreeMap<RegionId, Rolls>,
     /// The devices that have a claim on a seat which has ended. Each pushes by that until it greets.
     leaving: FxHashMap<DeviceId, Seat>,
     newcomers: Vec<(DeviceId, Seat)>,
@@ -138,6 +121,7 @@ impl Census {
             me,
             ids: (boot, 0),
             feeders,
+            feeders_in_all: 0,
             rolls,
             leaving,
             newcomers: Vec::new(),
@@ -190,14 +174,12 @@ impl Census {
         }
         self.feeders = Feeders::new(feeders);
         let (mut before, homes) = (std::mem::take(&mut self.rolls), Homes::of(map));
+        let had = std::mem::replace(&mut self.feeders_in_all, map.placements.len());
         for (region, feeders) in regions {
-            let kept = before.remove(&region).filter(|roll| roll.feeders == feeders);
-            let (id, given, until) = kept.map_or_else(
-                || (draw_id(self.me, &mut self.ids), 0, Mono(0)),
-                |it| (it.id, it.given, it.until),
-            );
-            let controllers = homes.controllers(region);
-            self.rolls.insert(region, Roll { id, feeders, given, until, controllers });
+            let mut rolls = before.remove(&region).unwrap_or_default();
+            rolls.set_feeders(&feeders, had, || draw_id(self.me, &mut self.ids));
+            rolls.controllers = homes.controllers(region);
+            self.rolls.insert(region, rolls);
         }
         self.asks = self.feeders.all.iter().filter_map(|it| Some((it.partner?, Mono(0)))).collect();
         self.choose_life();
@@ -237,10 +219,9 @@ impl Census {
         feeder
             .register
             .enter(now, Entry { seat, claim, missed, lacks_acks, is_steady, is_joining, life_ms, ..entry });
-        let roll = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
-        roll.given += 1;
-        roll.until = roll.until.max(now + Duration::from_millis(life_ms.into()));
-        Some(Ticket { roll: roll.id, number: roll.given, life_s: life_s as u8 })
+        let rolls = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
+        let (roll, number) = rolls.give(feeder.id, now + Duration::from_millis(life_ms.into()));
+        Some(Ticket { roll, number, life_s: life_s as u8 })
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
@@ -280,20 +261,18 @@ impl Census {
         }
         (self.next_round, self.rounds) = (now + ROUND, self.rounds + 1);
         let regions = self.feeders.all.chunk_by_mut(|one, next| one.region == next.region);
-        for ((&region, roll), feeders) in self.rolls.iter_mut().zip(regions) {
+        for ((&region, rolls), feeders) in self.rolls.iter_mut().zip(regions) {
             let feeders = feeders.iter_mut().zip(self.rounds..).map(|(Feeder { register, .. }, turn)| {
                 if turn.is_multiple_of(SWEEP_ROUNDS) {
                     register.sweep(now);
                 }
-                roll.cover(register);
+                rolls.cover(register);
                 register.make_return(now)
             });
             for message in CensusMessage::returns(region, feeders) {
-                roll.controllers.iter().for_each(|to| out.send(*to, Message::Census(message.clone())));
+                rolls.controllers.iter().for_each(|to| out.send(*to, Message::Census(message.clone())));
             }
-            if roll.given > u32::MAX / 2 {
-                (roll.id, roll.given) = (draw_id(self.me, &mut self.ids), 0);
-            }
+            rolls.merge_if_due(now, || draw_id(self.me, &mut self.ids));
         }
         self.choose_life();
     }

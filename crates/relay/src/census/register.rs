@@ -43,7 +43,7 @@ struct Seat {
 }
 
 pub struct Register {
-    feeder: FeederId,
+    pub feeder: FeederId,
     /// Names this copy, so that no place in an earlier one's log passes for a place in its own.
     id: u32,
     /// Which of the feeder's two relays this is.
