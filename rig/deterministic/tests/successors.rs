@@ -55,7 +55,8 @@ fn a_step_is_on_time_when_a_relay_dies_just_after_the_other_has_returned() {
         let faults = vec![dead(RELAYS[0], 5000..5000 + away_ms), dead(RELAYS[1], struck..struck + 1000)];
         played(plan(&[1000; 6], &[struck + 100], faults), back_ms).edge_us / MS
     };
-    let edges: Vec<_> = [(1000, 1000), (1500, 500), (2900, 100)].into_par_iter().map(edge_ms).collect();
+    let edges: Vec<_> =
+        [(1000, 1000), (1500, 500), (2900, 100), (1010, 40)].into_par_iter().map(edge_ms).collect();
     assert!(edges.iter().all(|ms| (30..=100).contains(ms)), "{edges:?}");
 }
 

@@ -83,6 +83,8 @@ pub struct Feeder {
     pub split: [u32; 2],
     /// The last of its two relays to be silent, and until when its voters may be coming back.
     returning: (usize, u64),
+    /// Until when all of those are due, though they have yet to be heard again.
+    recalled_us: u64,
     pub record: FeederRecord,
 }
 
@@ -147,6 +149,7 @@ impl Members {
             running: 0,
             split: before(id).map_or([0; 2], |it| it.split.map(|voters| voters.min(enrolled))),
             returning: before(id).map_or((0, 0), |it| it.returning),
+            recalled_us: before(id).map_or(0, |it| it.recalled_us),
             record: FeederRecord::default(),
         };
         self.feeders = feeders.map(feeder).collect();
@@ -254,10 +257,12 @@ impl Members {
     /// other relay's half until all are back, if that is enough and [lasts](Self::recall_returning).
     #[inline]
     pub fn is_polled(&self, row: &Member, now_us: u64) -> bool {
-        let (side, until_us) = self.feeders[usize::from(row.feeder)].returning;
-        let is_returning =
-            until_us.wrapping_sub(now_us) <= RETURNING_US && row.seat.index as usize & 1 == side;
-        self.is_alive(row, now_us, 2) && !(is_returning && self.rows.len() >= MANY_MEMBERS)
+        let Feeder { returning: (side, until_us), recalled_us, .. } = self.feeders[usize::from(row.feeder)];
+        let lasts = |until_us: u64| {
+            until_us.wrapping_sub(now_us) <= RETURNING_US && row.seat.index as usize & 1 == side
+        };
+        (self.is_alive(row, now_us, 2) || lasts(recalled_us))
+            && !(lasts(until_us) && self.rows.len() >= MANY_MEMBERS)
     }
 
     /// Polls the returning voters after all where they are all that is left. `lagging` gives the one of a feeder's relays
@@ -265,9 +270,9 @@ impl Members {
     pub fn recall_returning(&mut self, now_us: u64, lagging: impl Fn([u16; 2]) -> Option<usize>) -> bool {
         let mut has_recalled = false;
         if self.pairs.iter().any(|pair| lagging(*pair).is_some()) {
-            for Feeder { relays, returning: (side, until_us), .. } in &mut self.feeders {
-                if lagging(*relays) == Some(1 - *side) {
-                    has_recalled |= std::mem::take(until_us) >= now_us;
+            for Feeder { relays, returning: (side, until_us), recalled_us, .. } in &mut self.feeders {
+                if *until_us >= now_us && lagging(*relays) == Some(1 - *side) {
+                    (*until_us, *recalled_us, has_recalled) = (0, now_us + WINDOW_US, true);
                 }
             }
         }
