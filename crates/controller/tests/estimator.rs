@@ -637,31 +637,3 @@ fn liars_gain_nothing_from_a_standby_that_has_missed_a_step() {
         assert_eq!(estimates.iter().flatten().find(|mhz| **mhz < -20), None, "{world:?}");
     }
 }
-
-/// A feeder with 60 of 100 meters is at 49 Hz from 2 s, and dark from 5 s.
-#[test]
-fn an_island_that_goes_dark_leaves_the_estimate_to_the_others() {
-    for grid_mhz in [50_000, 50_060, 49_800] {
-        let mut estimator = Estimator::default();
-        estimator.configure(&[(0, 60, [0, 1]), (1, 40, [0, 1])]);
-        let each_ms = |ms: u64| {
-            let now = ClusterTime((1_000_000 + ms) * 1000);
-            let island = (0, if ms < 5000 { 60 } else { 0 }, if ms < 2000 { grid_mhz } else { 49_000 });
-            for (feeder, running, frequency_mhz) in [island, (1, 40, grid_mhz)] {
-                let seats = (0..running).map(|index| Seat { feeder, index });
-                for seat in seats.filter(|seat| u64::from(phase_ms(*seat)) == ms % 200) {
-                    let (window, arrived) = (now.window(), now);
-                    estimator
-                        .on_vote(now, &Vote { seat, rank: 0, rests: false, window, frequency_mhz, arrived });
-                }
-            }
-            (0..2).for_each(|relay| estimator.on_report(relay, now));
-            estimator.update(now);
-            estimator.frequency_mhz(now)
-        };
-        let estimates = Vec::from_iter((0..9000).map(each_ms));
-        assert_eq!(estimates[4900], Some(49_000));
-        let wrong = estimates.iter().rposition(|it| it.is_none_or(|mhz| mhz.abs_diff(grid_mhz) > 2));
-        assert!(wrong < Some(6500), "{grid_mhz}: until {wrong:?}");
-    }
-}

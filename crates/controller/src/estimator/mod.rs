@@ -361,10 +361,6 @@ impl Estimator {
         if is_back && polls {
             self.count_all(now_us);
         }
-        // Those who proved the estimate have gone, as in an island that went dark, and the rest dissent only from them.
-        if self.census.is_doubted && heard >= quorum && 2 * abstained > alive {
-            self.members.start_over();
-        }
         self.ranks = Some(quota);
         let (scheduled_us, listed) = self.scheduled;
         if now_us.abs_diff(scheduled_us) > if lets_rest { ROUND_US } else { RESCHEDULE_US }

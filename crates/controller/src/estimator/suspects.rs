@@ -1,8 +1,8 @@
 //! Members that have no say in a poll, so that they hold no step back. The census counts them all the same.
 
 use super::members::{Feeder, Member, Members};
-use super::record::{FeederRecord, Record, Suspects};
-use super::{MANY_MEMBERS, NEAR_MHZ, NOMINAL_MHZ};
+use super::record::Suspects;
+use super::{MANY_MEMBERS, NEAR_MHZ};
 
 /// Of the members heard, in percent. Fewer frozen ones hold no step back. More are no minority.
 const FROZEN_SHARE: std::ops::RangeInclusive<usize> = 10..=60;
@@ -10,8 +10,6 @@ const FROZEN_SHARE: std::ops::RangeInclusive<usize> = 10..=60;
 const FEEDER_VOTES: u32 = 16;
 /// By then the slower feeders have seen the same step.
 const FEEDER_DISSENT_US: u64 = 20_000;
-/// A grid without a disturbance is so near 50 Hz.
-const NORMAL_MHZ: u16 = 100;
 
 impl Member {
     /// A dissenter counts again once it agrees, and a frozen meter with its next new value.
@@ -60,18 +58,6 @@ impl Members {
                 (true, false) => &[Suspects::AndBehind, Suspects::AndFrozen, Suspects::Dissenters],
             };
         (suspects as u32, ways)
-    }
-
-    /// Takes the estimate back to 50 Hz. Dissenters get their say again, except those that would start a new activation.
-    pub fn start_over(&mut self) {
-        let was_mhz = std::mem::replace(&mut self.estimate_mhz, NOMINAL_MHZ);
-        let likely = was_mhz.min(NOMINAL_MHZ - NORMAL_MHZ)..=was_mhz.max(NOMINAL_MHZ + NORMAL_MHZ);
-        for row in self.rows.iter_mut().filter(|row| likely.contains(&row.mhz)) {
-            row.record = Record::new(row.mhz, NOMINAL_MHZ);
-        }
-        for feeder in self.feeders.iter_mut().filter(|feeder| likely.contains(&feeder.record.mhz)) {
-            feeder.record = FeederRecord::default();
-        }
     }
 
     /// Names the feeders that dissent, if those that agree have most of the members that run.
