@@ -116,6 +116,8 @@ impl Census {
         all.filter(move |it| it.is_used && now.since(it.came) >= SILENCE).map(move |it| {
             let mut last = it.last.clone();
             last.covers.iter_mut().for_each(|it| it.up_to = it.up_to.min(self.rolls[&it.roll].named));
+            last.covers.sort_by_key(|it| Reverse(it.life_ms));
+            last.covers.truncate(Kept::MOST_COVERS);
             Kept { relay: it.relay, age_ms: now.since(it.came).as_millis() as u32, last }
         })
     }

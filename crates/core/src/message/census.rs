@@ -146,6 +146,11 @@ pub struct Waiting {
     pub watt_ms: i64,
 }
 
+impl Kept {
+    /// One of a return's makes room for its other fields.
+    pub const MOST_COVERS: usize = Return::MOST_COVERS - 1;
+}
+
 impl Return {
     /// With so many covers it still fits a datagram.
     pub const MOST_COVERS: usize = 64;
@@ -249,7 +254,8 @@ mod tests {
             claims: claims.into(),
             covers: vec![cover; Return::MOST_COVERS].into(),
         };
-        let kept = Kept { relay: u16::MAX, age_ms: u32::MAX, last: one.clone() };
+        let mut kept = Kept { relay: u16::MAX, age_ms: u32::MAX, last: one.clone() };
+        kept.last.covers.truncate(Kept::MOST_COVERS);
         assert_eq!(Packed::lists([kept]).len(), 1);
         let messages = CensusMessage::returns(RegionId::MAX, std::iter::repeat_n(one, 2));
         let sizes = messages.into_iter().map(|it| postcard::to_stdvec(&Message::Census(it)).unwrap().len());
