@@ -81,7 +81,9 @@ fn least_role(method: &Method, path: &str) -> TokenRole {
     match (method.is_safe(), &parts[..]) {
         (false, ["enrolment" | "nodes" | "tokens", ..]) => TokenRole::Admin,
         (false, _) => TokenRole::Operator,
-        (true, ["regions" | "feeders" | "devices" | "placement", ..] | [.., "blocks"]) => TokenRole::Analyst,
+        (true, ["regions" | "feeders" | "devices" | "placement" | "commands", ..] | [.., "blocks"]) => {
+            TokenRole::Analyst
+        }
         (true, _) => TokenRole::Viewer,
     }
 }
@@ -138,6 +140,7 @@ mod tests {
         let refused = RefCell::new(0);
         for (method, path, role) in [
             (Method::GET, "/v1/status", TokenRole::Viewer),
+            (Method::GET, "/v1/commands?from=0", TokenRole::Analyst),
             (Method::GET, "/v1/devices/3/readings?from=0", TokenRole::Analyst),
             (Method::POST, "/v1/regions/1/disarm", TokenRole::Operator),
             (Method::POST, "/v1/enrolment?force=true", TokenRole::Admin),
