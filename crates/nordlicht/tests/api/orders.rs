@@ -34,7 +34,7 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
         "arm all",
         "droop 1 --deadband-mhz 10 --full-mhz 100",
         "batches 1 on",
-        "feeder-limit 3 --watts 5000",
+        "feeder-limit 3 --watts 5000 --force",
         "emergency-stop",
     ] {
         cluster.run(order);
