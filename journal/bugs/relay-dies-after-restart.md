@@ -16,3 +16,7 @@ It is a regression. In one run each, 0.4 passed `members-rebooted`, and had no r
 CI played none of these drills, which is why it went unseen. `audit/cases/drills.py` now plays all six, and judges their reversions.
 
 It was two bugs, each with its cause and fix: [the late steps](second-relay-loss-late.md), and [the reversions](new-controller-drops-tickets.md).
+
+With those fixes, a release build on four cores passed each drill once, without a reversion. Their slowest steps took 63, 65, 63, 88, 65 and 83 ms, in the table's order.
+A second run of `relay-during-turns` took 109 ms, which led to the last part of the fix for the late steps. The drills have not been played since that.
+A debug build fails `relay-during-turns`, probably because its relay takes over 100 ms to start.

@@ -20,4 +20,7 @@ The remedy saved about 40 ms after one fault. Its price after two was known, but
 **Fix.** The returning voters are polled as soon as the other relay's reports are 42 ms behind, and the schedule is made anew at once.
 The fear was that they come back in groups, and look like liars. After a restart they don't, since a vote needs no hello: they have been voting all along.
 
+That left one run in two of `relay-during-turns` at 109 ms. The other relay dies there within a window of the return, so the members that were due next had not been heard yet, and were in no schedule.
+They are now listed from memory for one window. In virtual time, three such moments had taken 98 to 108 ms, and now take under 100. Before either change, others took 288 to 470.
+
 **Tests.** `a_step_is_on_time_when_a_relay_dies_just_after_the_other_has_returned` in `rig/deterministic/tests/successors.rs`, and [the drills](relay-dies-after-restart.md).
