@@ -122,7 +122,9 @@ fn nothing_is_sealed_after_a_restore_until_one_of_two_gateways_that_may_be_cut_o
             world.order(Order::DrainNode { node: gateway(1) }).unwrap();
             // Until then, no token gives orders while a gateway is unheard.
             world.order(Order::EmergencyStop { stop: false }).unwrap();
-            assert!(!is_removed(&mut world, false) && is_removed(&mut world, true));
+            assert!(!is_removed(&mut world, false));
+            assert_eq!(catalogue(&world).sealed_until(), sealed_until);
+            assert!(is_removed(&mut world, true));
         }
         world.run(10_000);
         assert!(catalogue(&world).sealed_until() > sealed_until.plus(600));
