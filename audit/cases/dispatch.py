@@ -54,7 +54,17 @@ def reserve_counts_room_kept_for_others(stage: Stage) -> Wrong | None:
     fleet.collect(10)
     given_w = usual_w(fleet)
     evidence = f"the reserve is {reserve_w:.0f} W, and full activation gets {given_w:.0f} W"
-    return Wrong(evidence, 1 - given_w / reserve_w) if given_w < 0.9 * reserve_w else None
+    if given_w < 0.9 * reserve_w:
+        return Wrong(evidence, 1 - given_w / reserve_w)
+    cluster.order("clear-setpoint", "0")
+    wait_for("the droop", lambda: abs(fleet.given_w()) < 100)
+    dispatch(cluster, asked_w := 0.9 * reserve_w)
+    fleet.collect(10)
+    early_w = usual_w(fleet)  # The 30 may obey until their tickets end.
+    time.sleep(35)
+    late_w = usual_w(fleet)
+    evidence = f"a dispatch of {asked_w:.0f} W gets {early_w:.0f} W, and {late_w:.0f} W once the tickets have ended"
+    return Wrong(evidence) if early_w < 0.8 * asked_w * 20 / 50 or late_w < 0.8 * asked_w else None
 
 
 @timed_case
