@@ -42,6 +42,9 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 - [Two copies, counted once](replicated-log.md)
 - [Keeping both readings of a slot](keep-both.md)
+- [A folder names its format, and is held by its handle](folders-prove-what-they-are.md)
+- [Files with other bounds](misfits.md)
+- [One test for the removal of a gateway](one-test-for-a-removal.md)
 - [The log on disk](segments.md)
 - [How readings are encoded](column-encoding.md)
 - [Sealed files, and whether to encode readings twice](sealed-files.md)
@@ -78,6 +81,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 - [The lease and the fence](lease-and-fence.md)
 - [How long a lease lasts](lease-length.md)
+- [What a lease demands of a controller](leases-by-region.md)
+- [Dead and mute devices look alike](silent-devices.md)
 - [A holder that is slow, not dead](delayed-holder.md)
 - [Home sites](homes.md)
 - [The frequency estimator and the digest interval](estimator.md)
@@ -94,6 +99,9 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 
 - [Orders that hold](orders.md)
 - [A confirmed stop holds, and can always be given](stops.md)
+- [One date and one judge](order-dates.md)
+- [A tentative time ends nothing](undated-ends.md)
+- [Switching the rules of the log](format-gate.md)
 - [A voter that returns with a bad disk](disk-guard.md)
 - [Whose disk is this, and is it a backup?](data-folders.md)
 - [Gateways keep memos for a restore](restore-memos.md)

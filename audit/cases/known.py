@@ -7,6 +7,8 @@ from .case import CASES, ROOT, Case
 from .rust import TESTS
 
 WORST = {
+    "cut-off-gateway-refuses-reinstated": 100,
+    "lost-loads-move-no-feeder": 8,
     "seal-not-saved": 22,
     "site-split-quarter": 200,
     "torn-tail-unnoticed": 10,

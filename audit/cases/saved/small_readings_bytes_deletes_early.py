@@ -16,7 +16,7 @@ from ..case import Stage, Wrong, case, verdict
 @case
 def small_readings_bytes_deletes_early(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started(
-        [2] * 4, tables=f"[retention]\nreadings_bytes = {56_000 if stage.control else 5_600}", drill=True
+        [2] * 4, tables=f"[retention]\nreadings_bytes = {56_000 if stage.control else 5_600}\n", drill=True
     )
     words = subprocess.check_output([stage.binary, "config", "check", cluster.folder / "cluster.toml"], text=True)
     number, unit = re.findall(r"`readings_bytes` lasts ([\d.]+) (\w)", words)[0]
