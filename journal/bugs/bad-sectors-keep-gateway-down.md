@@ -1,0 +1,12 @@
+# bad-sectors-keep-gateway-down
+
+**Open.** Found by a tester of disks and load, in 0.5.0.
+
+**Hang.** Four segments of a gateway's log have one bad sector each, and the gateway restarts. The rest of its disk reads well.
+Expected: it drops those blocks and starts, as it does after 62 s with three. Got: "can't open the log" 150 times in 150 s. With two gateways, no device gets an ack. 2 of 2 runs.
+
+Promise: storage.md, "damage costs only the blocks that it hits. The other holder refills those".
+
+Cause: `gateway/src/driver.rs`, `open_log`, starts over at each error. `core/src/disk/watched.rs`, `look`, needs 20 s to prove each file's bad sector, and forgets the proof 40 s later. So the first has lapsed when the fourth is made.
+
+**Test:** `audit/cases/saved/bad_sectors_keep_gateway_down.py`.

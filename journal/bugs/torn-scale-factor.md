@@ -1,0 +1,12 @@
+# torn-scale-factor
+
+**Open.** Found by a tester of the agent, in 0.5.0.
+
+**Wrong answer.** A solar inverter of 5000 W feeds in 3260 to 3290 W. It changes `W` 250 ms before `W_SF`. The agent reads both in one request, so the fault starts in the inverter.
+5 of 30 saved readings were -32600 W, and others -329 W. 20 measurements gave 30 readings. 3 of 3 runs.
+
+It breaks "Each reading is a new measurement". The script asks only that nothing over twice the rating is saved.
+
+Cause: `Inverter::poll` trusts a poll in which the scale factor or its value alone has jumped, and `Sample::values` never compares the power with the rating.
+
+**Test:** `audit/cases/homes/torn_scale_factor.py`.
