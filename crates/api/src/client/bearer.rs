@@ -81,10 +81,9 @@ fn least_role(method: &Method, path: &str) -> TokenRole {
     match (method.is_safe(), &parts[..]) {
         (false, ["enrolment" | "nodes" | "tokens", ..]) => TokenRole::Admin,
         (false, _) => TokenRole::Operator,
-        (true, ["regions" | "feeders" | "devices" | "placement" | "commands", ..] | [.., "blocks"]) => {
-            TokenRole::Analyst
-        }
-        (true, _) => TokenRole::Viewer,
+        // Elsewhere a viewer may be refused, or get less than the whole answer.
+        (true, ["status" | "nodes" | "settings" | "audit" | "token" | "roster"]) => TokenRole::Viewer,
+        (true, _) => TokenRole::Analyst,
     }
 }
 
