@@ -1,6 +1,6 @@
 # known-liars-reverse-activation
 
-**Open.** It came with the fix of [island-collapse-blinds-region](island-collapse-blinds-region.md).
+It came with the fix of [island-collapse-blinds-region](island-collapse-blinds-region.md).
 
 **Found by** a tester of the fixes to control.
 
@@ -14,3 +14,5 @@
 **A wrong guess:** the median order was 0, so the estimate seemed to rest at 50 Hz. That was only the honest devices' own check, which the liars pass.
 
 **Test:** the case `known-liars-reverse-activation`.
+
+**Fix.** That change is undone, so dissenters stay silent when the other meters go dark.

@@ -1,5 +1,7 @@
 # made-up-loss-stays
 
+**Open in part.** The case `audit/cases/saved/made_up_loss_stays.py` shows what is left.
+
 **Found by** a tester of the core, by reading.
 
 **Showed:** in a test, the loss of a sealed file stayed although a supplement had all its readings.

@@ -1,5 +1,7 @@
 # rollback-unnoticed
 
+**Open in part.** The case `audit/cases/saved/rollback_unnoticed.py` shows what is left.
+
 **Found by** a review of the coordinators and a trial of the operator's tools, in 0.3.0.
 
 **Showed:** the fleet started armed on old orders after folders were put back with `mv`, with two unmounted disks, and with a touched log of 0.2.
