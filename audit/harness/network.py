@@ -7,10 +7,10 @@ from .deployment import Deployment
 
 
 def drop(*matches: str, hook: str = "input", heals: bool = True) -> None:
-    """Loses the packets that fit one of these matches of nftables."""
+    """Loses the packets that fit one of these matches of nftables. A fault that `heals` is one of IPv4 only."""
     rules = "".join(f"{match} drop; " for match in matches)
-    name = "faults" if heals else "lasting"
-    table = f"table ip {name} {{ chain at_{hook} {{ type filter hook {hook} priority 0; {rules}}}; }}"
+    name = "ip faults" if heals else "inet lasting"
+    table = f"table {name} {{ chain at_{hook} {{ type filter hook {hook} priority 0; {rules}}}; }}"
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 
 

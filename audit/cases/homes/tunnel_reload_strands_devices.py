@@ -9,11 +9,13 @@ import time
 from signal import SIGHUP
 from typing import Any
 
+from agent.home import udp_ports
 from harness import Deployment, Json, wait_for, within
+from harness.network import drop
 from harness.procedures import describe
 
 from ..case import Stage, Wrong, case, need, verdict
-from .tunnels import TUNNEL, block_udp, start_agent, start_tunnel, way
+from .tunnels import TUNNEL, start_agent, start_tunnel, way
 
 
 class DualSocket(socket.socket):
@@ -36,7 +38,7 @@ def tunnel_reload_strands_devices(stage: Stage) -> Wrong | None:
     fleet.switch_on(id + n for id in ids for n in range(1, 6))
     agent, _ = start_agent(cluster, ids)
     wait_for("UDP", lambda: all(way(cluster, id) == "direct" for id in ids))
-    block_udp(agent)
+    drop(*(f"udp {end} {set(udp_ports(agent.pid))}" for end in ("sport", "dport")), heals=False)
     wait_for("the tunnel", lambda: all(way(cluster, id) == "tunnel" for id in ids))
 
     public = "127.0.4.2:13001" if stage.control else "[::1]:13001"

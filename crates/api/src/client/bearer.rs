@@ -139,6 +139,7 @@ mod tests {
         let refused = RefCell::new(0);
         for (method, path, role) in [
             (Method::GET, "/v1/status", TokenRole::Viewer),
+            (Method::GET, "/v1/schedule", TokenRole::Analyst),
             (Method::GET, "/v1/commands?from=0", TokenRole::Analyst),
             (Method::GET, "/v1/devices/3/readings?from=0", TokenRole::Analyst),
             (Method::POST, "/v1/regions/1/disarm", TokenRole::Operator),
