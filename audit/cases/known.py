@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections import Counter
 
 from .case import CASES, ROOT, Case
 from .rust import TESTS
@@ -50,9 +51,11 @@ def disagreements() -> list[str]:
     expected = {name for name, line in LISTED.items() if UNTESTED not in line}
     failing = {case.issue for case in CASES if worst(case) is not None} | of_console()
     limits = {path.stem for path in (ROOT / "audit/scenarios/limits").glob("*.toml")}
+    names = Counter(case.name for case in CASES)
     return [
+        *(f"{count} cases are named {name}" for name, count in names.items() if count > 1),
         *(f"{name} is a known issue, and no test is expected to fail for it" for name in expected - failing),
         *(f"{name} is expected to fail, and the README doesn't list it as tested" for name in failing - expected),
         *(f"{name} has no journal entry" for name in LISTED if not (ROOT / f"journal/bugs/{name}.md").exists()),
-        *(f"{name} is no case" for name in (limits | WORST.keys()) - {case.name for case in CASES}),
+        *(f"{name} is no case" for name in (limits | WORST.keys()) - names.keys()),
     ]

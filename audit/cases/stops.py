@@ -88,7 +88,7 @@ def put_back_as_original(log: Path, content: bytes) -> bool:
 
 
 @case
-def rollback_unnoticed(stage: Stage) -> Wrong | None:
+def rollback_lifts_stop(stage: Stage) -> Wrong | None:
     """The disks of all servers go back to before a stop, while half of the devices reboot.
 
     It is right only once the servers have come back armed, and every device has held its stop against them.

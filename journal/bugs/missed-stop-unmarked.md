@@ -1,5 +1,7 @@
 # missed-stop-unmarked
 
+**Open in part.** The case was right with the fix below, and then showed unmarked answers for 1.8 s again. That run was not traced.
+
 **Found by** a tester who checked a record of clients' requests, in 0.5.0.
 
 **Showed:** for 1.9 s after a confirmed stop, an aggregator that was cut off showed the fleet as armed, with `settings_stale: false`.

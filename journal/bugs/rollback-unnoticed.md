@@ -1,6 +1,6 @@
 # rollback-unnoticed
 
-**Open in part.** The case `audit/cases/saved/rollback_unnoticed.py` shows what is left.
+**Open in part.** The case `audit/cases/saved/rollback_unnoticed.py` shows what is left, and `rollback-lifts-stop` what is fixed.
 
 **Found by** a review of the coordinators and a trial of the operator's tools, in 0.3.0.
 

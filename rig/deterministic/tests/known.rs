@@ -10,10 +10,10 @@ fn demand(seed: u64, sign: &str) {
     }
 }
 
+/// Its bug was never traced, so this pass may only mean that the seed's timing has shifted.
 #[test]
-#[ignore = "known issue"]
-fn known_stand_in_shows_short_window() {
-    demand(104022742, "readings were published, but");
+fn the_seed_at_which_a_stand_in_showed_a_short_window_passes() {
+    run(104022742).unwrap();
 }
 
 #[test]
