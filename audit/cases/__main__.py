@@ -101,7 +101,7 @@ def main() -> int:
     parser.add_argument("binary", type=lambda text: Path(text).resolve(strict=True))
     parser.add_argument("names", nargs="*", help="issues or cases; by default all that judge no speed")
     cores = len(os.sched_getaffinity(0))
-    parser.add_argument("--jobs", type=int, default=max(1, cores * 9 // 10), help="by default nearly one for each core")
+    parser.add_argument("--jobs", type=int, default=cores, help="by default one for each core")
     parser.add_argument("--control", action="store_true", help="leave the trigger out; the case must then be right")
     parser.add_argument("--here", type=Path, help=argparse.SUPPRESS)
     args = parser.parse_intermixed_args()
