@@ -25,6 +25,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The storm and half the fleet, at the freeze](figures-at-the-freeze.md)
 - [What still stands between 0.5 and its two aims](last-bottlenecks-of-0.5.md)
 - [The figures of 0.5](figures-of-0.5.md)
+- [What the fixes of 0.5.1 cost](cost-of-the-fixes.md)
 - [A quicker build](build.md)
 
 ## Devices

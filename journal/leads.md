@@ -179,3 +179,24 @@ Each was seen once.
 - A cluster's first, partial minute was not `final` 7 minutes after the next one was.
 
 Not tried: `deploy/machines` under systemd, `rotate api` over TLS, `history_bytes`, and cuts during a restore.
+
+## The first fixes of 0.5.1
+
+Seen once or twice, and not traced:
+
+- The outside check's `handovers` with seed 10223 broke `summaries` on crowded debug builds, and in one of two runs of 0.5.0.
+- A passing run of `streams-block-failover` had one takeover of 10 s, in which no device reverted.
+- On crowded cores, `outage-stays-unknown`, `returning-devices-overshoot-relief`, `reload-takes-cut-secrets` and three cases of held orders were each wrong once.
+- A dispatch dipped to 50% for under a second after a controller's restart, with one feeder dark.
+- After both aggregators' disks were mounted late, 15 of 156 windows seemed to lack their reserve.
+- After a staggered stop with both holders away and no device on, pages got 503 for over 90 s, not `stale` rows.
+
+From reading:
+
+- A constant `Idempotency-Key` still makes a second stop a retry. A stop that is dated in the future, after the time was set back, may refuse later orders.
+- A node over 32 maps behind gets the whole map, with no backing off. Under streams on a slow link it may never catch up.
+- A revoked token can order after an early `resume --dir`, until a gateway brings its revocation back.
+- A damaged, unlisted file with other bounds gets no named loss. See `missing::was_needed`.
+- A hybrid inverter whose solar power exceeds its battery's rating is not steered meanwhile.
+
+No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.

@@ -16,7 +16,8 @@ mod points;
 mod station;
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, &[u8])| {
-    let now = station::Now { steady: std::time::Instant::now(), wall_ms: 1_800_000_000_000 };
+    let steady = std::time::Instant::now();
+    let now = station::Now { steady, arrived: steady, wall_ms: 1_800_000_000_000 };
     let mut station = station::Station::new(1, points::Points::default_for([0, 1]), false);
     station.open(now, 0);
     let framed = (0u16..).zip(input.0).map(|(number, asdu)| {

@@ -1,18 +1,12 @@
 # known-liars-reverse-activation
 
-It came with the fix of [island-collapse-blinds-region](island-collapse-blinds-region.md).
+It was in no release.
 
-**Found by** a tester of the fixes to control.
+**Found by** a tester of the first fix for [island-collapse-blinds-region](island-collapse-blinds-region.md). The grid was at 49.8 Hz, and 25 of 100 meters kept saying 50.09. The other 75 lost their uplinks, and the fleet went from +225 kW to -100 kW.
 
-**Showed:** the grid was at 49.8 Hz, and 25 of a region's 100 meters kept saying 50.09 Hz. The fleet gave 225 kW. When the other 75 lost their uplinks, it drew up to 109 kW more than its baseline, and went the wrong way for as long as it was watched.
-0.5.0 stops commanding there, so devices take their safe defaults.
+**Cause.** That fix gave dissenters within 100 mHz of 50 Hz their say back, on the wrong guess that they could start no activation worth the name. The droop begins at 20 mHz, and FCR-N is full at 100.
+The tests with liars missed it, since those that leave liars alone start from a calm grid, or have them far off.
 
-**Promise:** a quarter of a region's meters may lie in any way without starting an activation.
+**Fix.** That change was undone: wrong power is worse than none.
 
-**Cause:** `Members::start_over` gives their say back to all dissenters within 100 mHz of 50 Hz. But the default droop begins at 20 mHz, and FCR-N is full at 100. Left alone, those meters prove their own value.
-
-**A wrong guess:** the median order was 0, so the estimate seemed to rest at 50 Hz. That was only the honest devices' own check, which the liars pass.
-
-**Test:** the case `known-liars-reverse-activation`.
-
-**Fix.** That change is undone, so dissenters stay silent when the other meters go dark.
+**Test.** `audit/cases/power/known_liars_reverse_activation.py`.
