@@ -2,6 +2,7 @@
 
 import csv
 import http.client
+import re
 import signal
 import subprocess
 import threading
@@ -87,7 +88,10 @@ class Day(Room):
         self.expect_kw(-3 + 10 + 8)
         silence.set()
         self.expect_kw(10 + 8)
-        self.assertEqual(wait_for("the audit log", lambda: self.cluster.cli("audit")).count("stream"), 1)
+        audit = wait_for("the audit log", lambda: self.cluster.cli("audit"))
+        # Only the first after another order. A setpoint that comes during the stop ends the one before it.
+        streams = [part.count("stream") for part in re.split(": emergency stop|: resume", audit)]
+        self.assertIn(streams, ([1, 0, 1], [1, 1, 1]), audit)
         self.cluster.order("schedule", "clear", "0")
         self.expect_kw(60)
 

@@ -12,4 +12,6 @@
 
 **A wrong guess:** that a reboot of all devices after the order would spare the test its wait. A seat's claim lasts as long as its longest ticket, so in its first minute a plain dispatch is as slow.
 
+**Planned fix:** `only_streams` spares relays a map only if the region had a dispatch before. `gateways_and_relays_fetch_no_map_for_a_streamed_setpoint_and_stay_up` must then let them fetch the first setpoint.
+
 **Test:** the case `stream-keeps-long-tickets`.

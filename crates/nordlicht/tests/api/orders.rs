@@ -61,7 +61,7 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
         "arm all regions",
         "droop from 10 to 100 mHz in region 1",
         "batches on in region 1",
-        "limit feeder 3 to 5000 W",
+        "limit feeder 3 to 5000 W (forced)",
         "emergency stop",
     ];
     assert_eq!(orders, given);
