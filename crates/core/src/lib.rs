@@ -1,5 +1,6 @@
 //! Types and messages that the server roles share.
 
+pub mod belief;
 pub mod catalogue;
 pub mod census;
 pub mod deaf_relays;

@@ -309,6 +309,26 @@ fn a_device_that_joins_does_so_once_by_the_time_that_it_is_counted() {
 }
 
 #[test]
+fn a_claim_beyond_belief_gets_no_ticket_until_the_limit_allows_for_it() {
+    let mut world = World::new(14, &SIZES);
+    world.devices[0].hello.claim.up_w = 2_000_000;
+    world.devices[12].hello.claim.baseline_w = -400_000;
+    assert_eq!(world.run(1000), [(11_000, 11_000), (11_000, 11_000), (12_000, 12_000)]);
+    world.map.settings.feeder_limits_w.insert(0, 1_000_000);
+    world.configure();
+    assert_eq!(world.run(1500)[0], (2_011_000, 2_011_000));
+}
+
+#[test]
+fn one_vast_store_adds_little_to_a_feeders_energy() {
+    let mut world = World::new(15, &SIZES);
+    world.devices.iter_mut().for_each(|it| it.hello.claim.up_wh = 100);
+    world.devices[0].hello.claim.up_wh = 1_000_000;
+    world.run(1000);
+    assert_eq!([0, 1].map(|feeder| world.controller.once(feeder).energy_up_wh), [1384, 1200]);
+}
+
+#[test]
 fn waits_are_summed_by_headroom_and_taken_out_again() {
     let mut world = World::new(12, &SIZES);
     for (wait, expected) in [(Wait::One, (2000, 1_700_000)), (Wait::None, (0, 0))] {

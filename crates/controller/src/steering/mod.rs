@@ -15,10 +15,11 @@ mod uncounted;
 
 use std::time::Duration;
 
+use nordlicht_core::belief::Stores;
 use nordlicht_core::census::Census;
 use nordlicht_core::message::census::Return;
 use nordlicht_core::message::control::{Load, Standing};
-use nordlicht_core::message::power::{Learned, Told};
+use nordlicht_core::message::power::{Headroom, Learned, Told};
 use nordlicht_core::products::Energy;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
@@ -255,7 +256,7 @@ impl Steering {
     pub fn standing(&self, now: Mono, dispatch_w: i64) -> Standing {
         let mut classes = [Swing::default(); 4];
         let (mut waiting_w, mut abstaining) = (0.0, Swing::default());
-        let (mut stored, mut stored_wh) = (Swing::default(), Swing::default());
+        let (mut stored, mut stores) = (Swing::default(), [Stores::default(); 2]);
         for feeder in &self.feeders {
             let obeying =
                 if self.is_ignored { feeder.seen_obeying(now).into_iter().sum() } else { feeder.obeying };
@@ -267,8 +268,9 @@ impl Steering {
             stored = stored + given(claims.stored.into());
             abstaining = abstaining + given(claims.abstaining.into());
             waiting_w += up * claims.waiting.iter().map(|it| it.headroom_w / 2).sum::<i64>() as f32;
-            let claimed_wh = Swing { up: claims.energy_up_wh as f32, down: claims.energy_down_wh as f32 };
-            stored_wh = stored_wh + claimed_wh * (obeying.size() / counted.size().max(1.0));
+            let running = |figure: i64| (figure as f32 * (obeying.size() / counted.size().max(1.0))) as u64;
+            stores[0].add(running(claims.stored.up_w), running(claims.energy_up_wh), 1);
+            stores[1].add(running(claims.stored.down_w), running(claims.energy_down_wh), 1);
             for (sum, class) in classes.iter_mut().zip(feeder.turnout.claims.headroom.map(Swing::from)) {
                 *sum = *sum + given(class);
             }
@@ -281,12 +283,18 @@ impl Steering {
             waiting_w: waiting_w as i64,
             abstaining: abstaining.into(),
             energy: Energy {
-                up_wh: stored_wh.up as i64,
-                down_wh: stored_wh.down as i64,
+                up_wh: stores[0].usable_wh(),
+                down_wh: stores[1].usable_wh(),
                 reserve: stored.into(),
             },
             ..Standing::default()
         }
+    }
+
+    /// The headroom that commands count, and the relief that its devices are told to give whatever is asked.
+    pub fn reach(&self) -> (Headroom, i64) {
+        let relief_w = self.feeders.iter().map(|it| it.may_obey.at(f32::from(it.told(0, None)) / FULL));
+        (self.all_counted.into(), relief_w.sum::<f32>() as i64)
     }
 
     fn note(&mut self, at: Mono, told: &Told) {

@@ -167,8 +167,10 @@ impl Gateway {
         let loads = self.feeders.all_owned().filter_map(|owned| {
             let (feeder, roll) = (owned.feeder, roster.roll(owned.feeder)?);
             let table = roll.table()?;
-            let load = owned.intake.headrooms.load(feeder, time, table)?;
-            let limit_w = || map.settings.feeder_limit_w(feeder, table.seats() - table.ended_count());
+            let enrolled = table.seats() - table.ended_count();
+            let most_w = nordlicht_core::belief::most_w(&map.settings, feeder, enrolled);
+            let load = owned.intake.headrooms.load(feeder, time, table, most_w)?;
+            let limit_w = || map.settings.feeder_limit_w(feeder, enrolled);
             owned.intake.allow_batches(&load, map.settings.batches(roll.region).then(limit_w));
             Some(load)
         });

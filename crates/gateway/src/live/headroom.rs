@@ -44,6 +44,8 @@ pub struct Headrooms {
     next_sweep: Window,
     /// Frames opened since windows were last sent.
     opened: usize,
+    /// The most that one device is believed, as of the last load.
+    most_w: Option<u32>,
 }
 
 impl Headrooms {
@@ -80,9 +82,16 @@ impl Headrooms {
     }
 
     /// The sum over each seat's newest reading, if any is heard or silent.
-    pub fn load(&self, feeder: FeederId, time: ClusterTime, table: &SeatTable) -> Option<Load> {
+    pub fn load(
+        &mut self,
+        feeder: FeederId,
+        time: ClusterTime,
+        table: &SeatTable,
+        most_w: u32,
+    ) -> Option<Load> {
+        self.most_w = Some(most_w);
         let is_taken = |index: SeatId| table.term(index).is_some_and(|term| term.covers(time.window()));
-        let load = Load { feeder, ..latest::load(&self.seats, time, is_taken) };
+        let load = Load { feeder, ..latest::load(&self.seats, time, most_w, is_taken) };
         (load.devices + load.silent.devices > 0).then_some(load)
     }
 
@@ -141,7 +150,8 @@ impl Headrooms {
     ) {
         // One window ahead, since a device's clock may be.
         if count > 0 && (now.plus(2).minus(WINDOWS + self.wait_windows(now))..now.plus(2)).contains(&window) {
-            self.open[(window.0 % RING) as usize].add(window, interval.eighths(), paired, count);
+            let most_w = self.most_w.unwrap_or(u32::MAX);
+            self.open[(window.0 % RING) as usize].add(window, interval.eighths(), paired, count, most_w);
         }
     }
 
@@ -166,11 +176,11 @@ impl Headrooms {
 
 impl Open {
     #[inline(never)]
-    fn add(&mut self, window: Window, eighths: u8, paired: &Paired, count: usize) {
+    fn add(&mut self, window: Window, eighths: u8, paired: &Paired, count: usize, most_w: u32) {
         if self.window != window {
             *self = Self { window, ..Self::default() };
         }
-        let (known, classes) = latest::power(paired, count);
+        let (known, classes) = latest::power(paired, count, most_w);
         self.eighths += u32::from(eighths) * count as u32;
         self.known_eighths += u32::from(eighths) * known;
         for (class, sums) in self.classes.iter_mut().zip(classes) {
@@ -295,11 +305,11 @@ mod tests {
         headrooms.add((head.window(), head.interval), NOW, &one(paired), 1);
     }
 
-    fn load(headrooms: &Headrooms, ended: &[(SeatId, bool)]) -> Load {
+    fn load(headrooms: &mut Headrooms, ended: &[(SeatId, bool)]) -> Load {
         let roster = nordlicht_core::Roster::numbered(&[10], 1);
         let table = roster.table(0).unwrap();
         let table = table.changed(table.ids_with(&[]), ended, NOW.minus(1));
-        headrooms.load(0, ClusterTime(NOW.start_ms() * 1000), &table).unwrap()
+        headrooms.load(0, ClusterTime(NOW.start_ms() * 1000), &table, u32::MAX).unwrap()
     }
 
     #[test]
@@ -308,7 +318,7 @@ mod tests {
         for (seat, age_ms, power_w) in [(0, 450, 3000), (0, 650, 1), (1, 1850, 1), (1, 1650, 2000)] {
             read(&mut headrooms, seat, (age_ms, 0), Mode::Scheduled, power_w);
         }
-        let Load { devices, power_w, age_ms, .. } = load(&headrooms, &[]);
+        let Load { devices, power_w, age_ms, .. } = load(&mut headrooms, &[]);
         assert_eq!((devices, power_w, age_ms), (2, 5000, 1050));
     }
 
@@ -320,9 +330,9 @@ mod tests {
         read(&mut headrooms, 1, (5000, 1), Mode::Following, -2500);
         read(&mut headrooms, 2, (5000, 0), Mode::Scheduled, 11_000);
         read(&mut headrooms, 3, (SILENT_MS as u64, 0), Mode::Scheduled, 11_000);
-        let Load { devices, silent, .. } = load(&headrooms, &[]);
+        let Load { devices, silent, .. } = load(&mut headrooms, &[]);
         assert_eq!((devices, silent.devices, silent.draw_w, silent.feed_w), (0, 3, 11_500, 20));
-        assert_eq!(load(&headrooms, &[(2, true)]).silent.draw_w, 500);
+        assert_eq!(load(&mut headrooms, &[(2, true)]).silent.draw_w, 500);
     }
 
     #[test]
@@ -347,7 +357,7 @@ mod tests {
             );
             read(&mut headrooms, index, (age_ms, 1), Mode::Scheduled, 0);
         }
-        let silent = load(&headrooms, &[]).silent;
+        let silent = load(&mut headrooms, &[]).silent;
         assert_eq!((silent.devices, silent.awaited, silent.overdue), (5, 2, 2));
     }
 
@@ -358,7 +368,7 @@ mod tests {
             report(&mut headrooms, seat, (1, 1), 3000);
             read(&mut headrooms, seat, (100, 1), Mode::Following, power_w);
         }
-        let Load { quick, .. } = load(&headrooms, &[]);
+        let Load { quick, .. } = load(&mut headrooms, &[]);
         assert_eq!((quick.delivered_w, quick.moved.up_w, quick.moved.down_w), (460, 1500, 1000));
     }
 
@@ -369,7 +379,7 @@ mod tests {
             report(&mut headrooms, seat, (1, 1), 3000);
             read(&mut headrooms, seat, (100, named), Mode::Following, -1000);
         }
-        let Load { quick, .. } = load(&headrooms, &[]);
+        let Load { quick, .. } = load(&mut headrooms, &[]);
         assert_eq!((quick.headroom.up_w, quick.outdated.up_w, quick.delivered_w), (9000, 6000, 1500));
         let [window] = sums(&mut headrooms, &[], NOW)[..] else { panic!("not one window") };
         assert_eq!((window.known_eighths, window.classes[0].delivered_w), (8, 1500));

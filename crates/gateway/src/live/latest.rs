@@ -182,6 +182,22 @@ impl Latest {
         [side(self.sides & 0xFFFF, EMPTY), side(self.sides >> 16, FULL)]
     }
 
+    /// Without what is [beyond belief](nordlicht_core::belief::most_w). Such a power counts as 0, and either voids the report.
+    #[inline(always)]
+    fn believed(self, most_w: u32) -> Self {
+        let units = (self.sides & 0xFFFF).max(self.sides >> 16);
+        let reported_w =
+            units.wrapping_mul(self.unit_w().cast_unsigned()).max(self.baseline_w().unsigned_abs());
+        let [of_power, of_report] = [self.power_w().unsigned_abs(), reported_w]
+            .map(|watts| u32::from(watts <= most_w).wrapping_neg());
+        Self {
+            // Its meter stays known.
+            report: self.report & (of_power & of_report | 0xF000),
+            reading: self.reading & (of_power | ((1 << POWER_SHIFT) - 1)),
+            ..self
+        }
+    }
+
     fn add_silent(&self, now_ms: u32, Load { silent, .. }: &mut Load) {
         let demand_w =
             if self.is_current() && self.holds_command() { self.baseline_w() } else { self.power_w() };
@@ -194,11 +210,11 @@ impl Latest {
 }
 
 /// The sum over a feeder's seats. One that is silent counts only if it `is_taken`.
-pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bool) -> Load {
+pub fn load(seats: &[Latest], time: ClusterTime, most_w: u32, is_taken: impl Fn(SeatId) -> bool) -> Load {
     let (mut load, mut ages_ms, now_ms) = (Load { time, ..Load::default() }, 0, time.ms() as u32);
     for (first, seats) in (0..).step_by(SUMMED_AT_ONCE).zip(seats.chunks(SUMMED_AT_ONCE)) {
         prefetch_all(seats);
-        let heard = heard_among(seats, now_ms);
+        let heard = heard_among(seats, now_ms, most_w);
         heard.add_to(&mut load);
         ages_ms += heard.ages_ms as u64;
         if heard.others == 0 {
@@ -206,7 +222,7 @@ pub fn load(seats: &[Latest], time: ClusterTime, is_taken: impl Fn(SeatId) -> bo
         }
         for (index, seat) in (first..).zip(seats) {
             if seat.is_silent(time) && is_taken(index) {
-                seat.add_silent(now_ms, &mut load);
+                seat.believed(most_w).add_silent(now_ms, &mut load);
             }
         }
     }
@@ -234,13 +250,13 @@ impl Default for Paired {
 
 /// How many of the first `count` readings name their report, and by class what those offer each way and deliver.
 #[multiversion(targets = "simd")]
-pub fn power(paired: &Paired, count: usize) -> (u32, [[i32; 3]; 4]) {
+pub fn power(paired: &Paired, count: usize, most_w: u32) -> (u32, [[i32; 3]; 4]) {
     let (mut known, mut classes) = (0, [[0; 3]; 4]);
     // Whole vectors, since the last few readings would take longer one by one than all the others.
     for index in 0..count.next_multiple_of(16).min(Paired::MOST) {
         let [sides, report, reading] = paired.0.each_ref().map(|column| column[index]);
         let report = report & u32::from((index as u32) < count as u32).wrapping_neg();
-        let reading = Latest { sides, report, reading, time_ms: 0 };
+        let reading = Latest { sides, report, reading, time_ms: 0 }.believed(most_w);
         let [up_w, down_w] = reading.offered_w().map(|watts| only_if(!reading.is_faulty(), watts));
         let delivered_w = only_if(reading.holds_command(), reading.delivered_w());
         add(&mut known, reading.is_current(), 1);
@@ -280,9 +296,10 @@ struct Held {
 
 /// Inlined into [`load`], it was vectorised only in builds with one codegen unit. It is five times slower if not.
 #[multiversion(targets = "simd")]
-fn heard_among(seats: &[Latest], now_ms: u32) -> Heard {
+fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32) -> Heard {
     let mut sums = Heard::default();
-    for &seat in seats {
+    for seat in seats {
+        let seat = seat.believed(most_w);
         let (age_ms, offered_w) = (seat.age_ms(now_ms), seat.offered_w());
         // A reading is further ahead only after cluster time was set back.
         let is_heard = seat.has_reading() & (age_ms >= -(MAX_AHEAD_MS as i32)) & (age_ms < HEARD_MS);
@@ -435,14 +452,36 @@ mod tests {
             seat
         }));
         expected.age_ms = (ages_ms / u64::from(expected.devices)) as u16;
-        assert_eq!(load(&seats, NOW, |_| false), expected);
+        assert_eq!(load(&seats, NOW, u32::MAX, |_| false), expected);
+    }
+
+    #[test]
+    fn figures_beyond_belief_add_nothing_whether_their_device_is_heard_or_silent() {
+        let device = |baseline_w, up_w, power_w| {
+            let mut seat = reported(wire::Headroom { baseline_w, up_w, down_w: 0 }.into());
+            read(&mut seat, NOW_MS, 1, State::new(Class::Battery, true, 7), power_w);
+            seat
+        };
+        let seats = [
+            device(900, 3000, 700),
+            device(0, 3000, -400_000),
+            device(500_000, 0, 30),
+            device(0, 2_000_000, 4),
+        ];
+        let Load { devices, power_w, quick, .. } = load(&seats, NOW, 100_000, |_| true);
+        assert_eq!((devices, power_w, quick.headroom.up_w, quick.delivered_w), (4, 734, 3000, 200));
+        let silent = load(&seats, ClusterTime(NOW.0 + 5_000_000), 100_000, |_| true).silent;
+        assert_eq!((silent.draw_w, silent.feed_w, silent.headroom.up_w), (934, 0, 3000));
+        let mut paired = Paired::default();
+        seats.into_iter().enumerate().for_each(|(index, seat)| paired.set(index, seat));
+        assert_eq!(power(&paired, 4, 100_000), (1, [[3000, 0, 200], [0; 3], [0; 3], [0; 3]]));
     }
 
     #[test]
     fn the_largest_devices_overflow_no_sum() {
         let mut seat = reported(wire::Headroom { baseline_w: i32::MIN, up_w: u32::MAX, down_w: 0 }.into());
         read(&mut seat, NOW_MS, 1, State::new(Class::Solar, true, 0), Values::MAX_POWER_W);
-        let Load { quick, power_w, .. } = load(&vec![seat; 10_000], NOW, |_| true);
+        let Load { quick, power_w, .. } = load(&vec![seat; 10_000], NOW, u32::MAX, |_| true);
         assert_eq!(
             [power_w, quick.headroom.up_w, quick.moved.down_w],
             [10_000_000_000, 20_971_200_000, 20_485_760_000]
@@ -454,11 +493,11 @@ mod tests {
         let mut seat = Latest::default();
         read(&mut seat, NOW_MS, 0, State(0), 7);
         seat.expire(ClusterTime((NOW_MS + SILENT_MS as u64) * 1000));
-        assert_eq!(load(&[seat], ClusterTime((NOW_MS + (1 << 32)) * 1000), |_| true).devices, 0);
+        assert_eq!(load(&[seat], ClusterTime((NOW_MS + (1 << 32)) * 1000), u32::MAX, |_| true).devices, 0);
 
         read(&mut seat, NOW_MS + 60_000, 0, State(0), 8);
-        assert_eq!(load(&[seat], NOW, |_| true), Load { time: NOW, ..Load::default() });
+        assert_eq!(load(&[seat], NOW, u32::MAX, |_| true), Load { time: NOW, ..Load::default() });
         read(&mut seat, NOW_MS, 0, State(0), 9);
-        assert_eq!(load(&[seat], NOW, |_| true).power_w, 9);
+        assert_eq!(load(&[seat], NOW, u32::MAX, |_| true).power_w, 9);
     }
 }

@@ -13,7 +13,7 @@ use nordlicht_core::message::census::{CensusMessage, Entry};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::settings::LIMIT_TARGET;
-use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster, belief};
 use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
 use rustc_hash::FxHashMap;
 
@@ -35,6 +35,7 @@ const SHORTEST_LIFE_S: u32 = 9;
 const SHORT_HELLOS_PER_S: u32 = 2000;
 /// For the drift between two relays' clocks in a ticket's life.
 const DRIFT_MS: u32 = 250;
+const WARNING_EVERY: Duration = Duration::from_secs(10);
 
 struct Feeder {
     id: FeederId,
@@ -47,6 +48,8 @@ struct Feeder {
     /// Its region has a dispatch or a schedule, though that may have run out.
     has_watts: bool,
     enrolled: u32,
+    /// No figure of a claim is believed beyond this.
+    most_w: u32,
     table: Option<Arc<SeatTable>>,
 }
 
@@ -103,6 +106,9 @@ pub struct Census {
     /// They last 13 years.
     rounds: u32,
     next_round: Mono,
+    /// The claims that it has not believed, and when it may next log one.
+    pub disbelieved: u64,
+    next_warning: Mono,
 }
 
 /// No two in a cluster are alike but by chance, and none is 0.
@@ -129,6 +135,8 @@ impl Census {
             short_life_s,
             rounds: 0,
             next_round: Mono(0),
+            disbelieved: 0,
+            next_warning: Mono(0),
         }
     }
 
@@ -168,6 +176,7 @@ impl Census {
                 default_limit_w,
                 has_watts,
                 enrolled,
+                most_w: belief::most_w(settings, id, enrolled),
                 table,
             });
             regions.entry(roll.region).or_default().push(id);
@@ -197,8 +206,8 @@ impl Census {
         self.newcomers.drain(..)
     }
 
-    /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's. A device
-    /// that `may_rest` gets a long one, unless room is short.
+    /// Takes the claim of a genuine hello. There is no ticket for a feeder that is not this relay's, nor for a
+    /// claim that is beyond belief, so that device doesn't push. One that `may_rest` gets a long one, unless room is short.
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello, may_rest: bool) -> Option<Ticket> {
         let Hello { device, boot, counter, claim, missed, lacks_acks, is_steady, is_joining, .. } = *hello;
         let entry = Entry { device, hello: (boot, counter), ..Entry::default() };
@@ -209,6 +218,17 @@ impl Census {
         }
         let feeder =
             self.feeders.get_mut(seat.feeder).filter(|it| !it.register.has_left(seat.index, device))?;
+        if claim.baseline_w.unsigned_abs().max(claim.up_w).max(claim.down_w) > feeder.most_w {
+            self.disbelieved += 1;
+            if now >= self.next_warning {
+                self.next_warning = now + WARNING_EVERY;
+                let Feeder { id, most_w, .. } = feeder;
+                tracing::warn!(
+                    "device {device} gets no orders, since it claims over {most_w} W. Check its units, or raise the limit of feeder {id}"
+                );
+            }
+            return None;
+        }
         let longest_s = if may_rest { LONG_LIFE_S } else { USUAL_LIFE_S };
         let life_s = match self.short_life_s {
             [life_s, _] if feeder.is_tight() => life_s,

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
+use nordlicht_core::belief::Stores;
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Covers, Entry, Place, Return};
 use nordlicht_core::message::packed::Encoded;
 use nordlicht_core::message::power::Headroom;
@@ -50,7 +51,9 @@ pub struct Register {
     pub rank: usize,
     rounds: u32,
     seats: Vec<Seat>,
+    /// Their energy is that of `stores`, up and down, as of the last return.
     sums: Claims,
+    stores: Box<[Stores; 2]>,
     /// `None` once they have changed.
     encoded: Option<Encoded<Claims>>,
     /// Each with the time at which its last ticket runs out.
@@ -86,9 +89,8 @@ fn headroom(claim: &Claim, sign: i32) -> Headroom {
 }
 
 /// Adds a claim to the sums, or with a `sign` of -1 takes it out.
-fn count(sums: &mut Claims, Entry { claim, lacks_acks, is_steady, .. }: &Entry, sign: i32) {
-    let Some(claim) = claim else { return };
-    let signed = |figure: u32| i64::from(sign) * i64::from(figure);
+fn count(sums: &mut Claims, stores: &mut [Stores; 2], entry: &Entry, sign: i32) {
+    let Entry { claim: Some(claim), lacks_acks, is_steady, .. } = entry else { return };
     let headroom = headroom(claim, sign);
     sums.seats = sums.seats.strict_add_signed(sign);
     sums.baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
@@ -111,17 +113,17 @@ fn count(sums: &mut Claims, Entry { claim, lacks_acks, is_steady, .. }: &Entry, 
     sums.add_waiting(claim, headroom);
     if claim.up_wh < Claim::UNLIMITED_WH {
         sums.stored.up_w += headroom.up_w;
-        sums.energy_up_wh += signed(claim.up_wh);
+        stores[0].add(claim.up_w.into(), claim.up_wh.into(), sign.into());
     }
     if claim.down_wh < Claim::UNLIMITED_WH {
         sums.stored.down_w += headroom.down_w;
-        sums.energy_down_wh += signed(claim.down_wh);
+        stores[1].add(claim.down_w.into(), claim.down_wh.into(), sign.into());
     }
 }
 
 impl Register {
     pub fn new(feeder: FeederId, id: u32) -> Self {
-        let (seats, sums, covers, log, copied) = Default::default();
+        let (seats, sums, stores, covers, log, copied) = Default::default();
         Self {
             feeder,
             id,
@@ -129,6 +131,7 @@ impl Register {
             rounds: 0,
             seats,
             sums,
+            stores,
             covers,
             log,
             log_start: 0,
@@ -188,9 +191,9 @@ impl Register {
         if is_news {
             seat.is_left = entry.claim.is_none();
             if seat.until.is_some() {
-                count(&mut self.sums, &seat.entry, -1);
+                count(&mut self.sums, &mut self.stores, &seat.entry, -1);
             }
-            count(&mut self.sums, &entry, 1);
+            count(&mut self.sums, &mut self.stores, &entry, 1);
             self.encoded = None;
             let now_s = (now.0 / 1_000_000) as u32;
             seat.missing = entry.missed[self.rank].then(|| (seat.missing.map_or(now_s, |it| it.0), now_s));
@@ -230,7 +233,12 @@ impl Register {
 
     pub fn make_return(&mut self, now: Mono) -> Return {
         self.rounds += 1;
-        let claims = self.encoded.get_or_insert_with(|| self.sums.into()).clone();
+        let encode = || {
+            [self.sums.energy_up_wh, self.sums.energy_down_wh] =
+                self.stores.each_ref().map(Stores::usable_wh);
+            self.sums.into()
+        };
+        let claims = self.encoded.get_or_insert_with(encode).clone();
         Return {
             feeder: self.feeder,
             register: self.id,
@@ -303,7 +311,7 @@ impl Register {
         let (now_s, mut missing) = ((now.0 / 1_000_000) as u32, 0);
         for seat in &mut self.seats {
             if seat.until.take_if(|until| now >= *until).is_some() {
-                count(&mut self.sums, &seat.entry, -1);
+                count(&mut self.sums, &mut self.stores, &seat.entry, -1);
                 (seat.missing, self.encoded) = (None, None);
             }
             let lasts = |span: (u32, u32)| has_lasted(span) && now_s <= span.1 + MISSING_S;

@@ -1,0 +1,29 @@
+# How far one device is believed
+
+Control summed whatever devices said. One figure in mW then overloaded a feeder, or took a region's response. The roster has no ratings to check a figure against.
+
+## Power
+
+| Option | Outcome |
+|---|---|
+| Clamp a claim, and give its ticket | On paper. An honest large device would push uncounted |
+| Clamp a reading | On paper. What is left still calls for relief that nobody needs |
+| Hold a device against its neighbours | On paper. One large site among homes is common, and tests have it |
+| Hold its claim against its measured response | On paper. A device that has every figure in mW agrees with itself |
+| **Hold it against its feeder's line** | Built |
+
+A device is believed up to twice the higher of its feeder's limit and the default, and at least up to 100 kW. Twice the limit takes a feeder from one limit to the other, so no more can be of use.
+The default counts too, since an operator may set a limit far below a real device's power in order to curtail it.
+
+Relays give no ticket beyond that, count the claim in `relay_refused_claims`, and log the device. Gateways leave such figures out of loads and of delivered megawatts.
+
+**Cost:** an honest device beyond the bound is neither steered nor relieved until the limit or the default is raised. A false figure within the bound is still believed, and on a feeder of 125 homes or more that is any valid reading.
+Loads take a few more vector operations for each seat, which was not measured.
+
+## Energy
+
+Each store gives only its own power, so a few large ones don't make a fleet last. Relays sort a feeder's stores into bands by how long each lasts, and controllers sort the feeders in the same way.
+None counts for longer than two to four times what over a quarter of the power lasts. No message changes, and stores that last 10 to 200 minutes count in full.
+
+The exact figure depends on the power that is sold, so it would need the bands in each return and each logged command. That was not built.
+**Cost:** if three quarters of the power is nearly empty and the rest could carry a small sale for hours, the endurance is too low, and recharging starts early.
