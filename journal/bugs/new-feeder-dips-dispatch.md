@@ -1,0 +1,14 @@
+# new-feeder-dips-dispatch
+
+**Open.** **Found by** a tester of the core, in 0.5.1. Its case passes on 0.5.0.
+
+**Showed:** 40 batteries gave a dispatch of 60 kW, and a new feeder was enrolled with 40 devices that were still off. The region gave 30 kW for 2.3 s, with no fault.
+
+**Promise:** a dispatch is met within 5%.
+
+**Cause:** the fix of [quick-restart-pushes-past-limit](quick-restart-pushes-past-limit.md). `Census::is_young` goes by the age of a feeder's registers, and those of a new feeder are new.
+So `Feeder::take_stock` in `controller/src/steering/feeder.rs` takes all its devices to hold an older command, at the region's mean headroom, and the watts are divided among them too. Sold products are divided by the same sum.
+
+**Wrong guess:** that the dark feeder would dip the dispatch again at the restart of one relay or controller.
+
+**Test:** the case `new-feeder-dips-dispatch`.
