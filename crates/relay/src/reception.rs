@@ -353,6 +353,7 @@ impl Reception {
             ("relay_refused_replayed", replayed),
             ("relay_refused_not_enrolled", not_enrolled),
             ("relay_refused_stray_votes", stray_votes),
+            ("relay_refused_claims", self.census.disbelieved),
             ("votes_dropped", self.digester.dropped),
         ];
         report.counters.extend(counters.map(|(name, count)| (name.into(), count)));
