@@ -3,6 +3,7 @@
 import contextlib
 import ipaddress
 import itertools
+import math
 import select
 import socket
 import ssl
@@ -11,7 +12,7 @@ import threading
 import time
 
 SILENCE_S, TRIAL_S, STALL_S = 2, 10, 5
-ANSWERED = (0x10, 0x50, 0xE0)
+ASKING, ANSWERS, ROUTE = (0x10, 0x50, 0xE0, 0xF0), (0x20, 0x60), 0x40
 OF_RELAYS = (0x50, 0x60, 0x80, 0x90, 0xC0)
 
 
@@ -20,27 +21,40 @@ class Lane:
 
     def __init__(self, tunnels: list[str], authority: str | None) -> None:
         self.tried_udp: float | None = None
-        self.unanswered_since: float | None = None
+        self.unanswered, self.unanswered_since, self.last_heard, self.calls = 0, 0.0, 0.0, 0
+        self.only_relay: tuple[str, int] | None = None
         self.tls = ssl.create_default_context(cadata=authority)
         self.end, self.threads_end = socket.socketpair(type=socket.SOCK_DGRAM)
         threading.Thread(target=self.run, args=[tunnels], daemon=True).start()
 
-    def tunnels(self, frame: bytes) -> bool:
+    def tunnels(self, frame: bytes, server: tuple[str, int]) -> bool:
         now = time.monotonic()
-        if frame[0] & 0xF0 in ANSWERED:
-            self.unanswered_since = self.unanswered_since or now
-            if now - self.unanswered_since >= SILENCE_S:
-                self.tried_udp, self.unanswered_since = None if self.tried_udp else now, now
+        if frame[0] & 0xF0 in ASKING:
+            if self.unanswered and self.has_failed(now):
+                self.tried_udp, self.unanswered = None if self.tried_udp else now, 0
+                self.calls += self.tried_udp is not None
+            if not self.unanswered:
+                self.unanswered_since, self.only_relay = now, server if frame[0] & 0xF0 in OF_RELAYS else None
+            elif server != self.only_relay:
+                self.only_relay = None
+            self.unanswered += 1
             if self.tried_udp and now - self.tried_udp >= TRIAL_S:
                 self.tried_udp = now
                 return False
         return self.tried_udp is not None
 
-    def on_received(self, by_udp: bool) -> None:
-        if by_udp:
-            self.tried_udp = self.unanswered_since = None
-        elif self.tried_udp:
-            self.unanswered_since = None
+    def has_failed(self, now: float) -> bool:
+        waited_s = now - self.unanswered_since
+        if now - self.last_heard >= SILENCE_S:
+            return waited_s >= SILENCE_S
+        doublings = 1 if self.tried_udp else min(self.calls + 1, 4)
+        return waited_s >= SILENCE_S << doublings and self.unanswered >= 4 and not self.only_relay
+
+    def on_received(self, datagram: bytes, by_udp: bool) -> None:
+        if datagram[0] & 0xF0 in ANSWERS and (by_udp or self.tried_udp):
+            self.tried_udp, self.unanswered, self.calls = None if by_udp else self.tried_udp, 0, 0
+        if by_udp == (self.tried_udp is None):
+            self.last_heard = time.monotonic()
 
     def run(self, tunnels: list[str]) -> None:
         for tunnel in itertools.cycle(tunnels):
@@ -58,12 +72,14 @@ class Lane:
 
     def carry(self, stream: ssl.SSLSocket) -> None:
         stream.setblocking(False)
-        received = b""
-        while True:
-            readable = select.select([stream, self.threads_end], [], [])[0]
+        received, stalls_at = b"", math.inf
+        while time.monotonic() < stalls_at:
+            readable = select.select([stream, self.threads_end], [], [], 0.5)[0]
             if self.threads_end in readable:
                 datagram = self.threads_end.recv(1218)
                 stream.sendall(struct.pack("<H", len(datagram)) + datagram)
+                if datagram[18] & 0xF0 in ASKING:
+                    stalls_at = min(stalls_at, time.monotonic() + STALL_S)
             if stream in readable:
                 # A record need not hold data.
                 with contextlib.suppress(ssl.SSLWantReadError):
@@ -71,6 +87,8 @@ class Lane:
                         return
                     received += more
             while len(received) >= (end := 2 + int.from_bytes(received[:2], "little")):
+                if end > 2 and received[2] & 0xF0 != ROUTE:
+                    stalls_at = math.inf
                 self.threads_end.send(received[2:end])
                 received = received[end:]
 
@@ -88,7 +106,7 @@ class Uplink:
         host, port = server
         mapped, lane = host if ":" in host else f"::ffff:{host}", self.lanes.get(frame[0] & 0xF0 in OF_RELAYS)
         with contextlib.suppress(OSError):  # A link that is down is loss like any other.
-            if lane and lane.tunnels(frame):
+            if lane and lane.tunnels(frame, server):
                 lane.end.send(
                     ipaddress.ip_address(mapped).packed + struct.pack("<H", port) + frame, socket.MSG_DONTWAIT
                 )
@@ -99,6 +117,6 @@ class Uplink:
         for source in select.select([self.udp, *(lane.end for lane in self.lanes.values())], [], [], wait_s)[0]:
             datagram = source.recv(1200)
             if datagram and (lane := self.lanes.get(datagram[0] & 0xF0 in OF_RELAYS)):
-                lane.on_received(source is self.udp)
+                lane.on_received(datagram, source is self.udp)
             return datagram
         return None

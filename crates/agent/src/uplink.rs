@@ -1,13 +1,13 @@
 //! A device's way to the servers: UDP, or a tunnel while that is blocked.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
 use nordlicht_device::{Fallback, Lane};
-use nordlicht_tunnel::Dialler;
+use nordlicht_tunnel::{Dialler, open_socket};
 use nordlicht_wire::wrap_envelope;
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc::{self, Receiver, Sender};
 use tracing::{debug, info};
@@ -40,7 +40,7 @@ impl Uplink {
     /// The device treats a failure as any other lost datagram.
     pub fn send(&mut self, server: SocketAddr, frame: &[u8]) {
         if let Some((fallback, tunnel)) = self.lanes.get_mut(Lane::of(frame) as usize)
-            && fallback.tunnels(now(), frame)
+            && fallback.tunnels(now(), server, frame)
         {
             _ = tunnel.try_send([&wrap_envelope(server), frame].concat());
         } else if let Err(error) = SockRef::from(&self.socket).send_to(frame, &server.into()) {
@@ -55,7 +55,7 @@ impl Uplink {
             Some(datagram) = self.from_tunnel.recv() => (datagram, false),
         };
         if let Some((fallback, _)) = self.lanes.get_mut(Lane::of(&datagram) as usize) {
-            fallback.on_received(by_udp);
+            fallback.on_received(now(), &datagram, by_udp);
         }
         if self.lanes.iter().any(|(fallback, _)| fallback.is_tunnelled()) != self.is_tunnelled {
             self.is_tunnelled ^= true;
@@ -66,17 +66,4 @@ impl Uplink {
         }
         Ok(datagram)
     }
-}
-
-/// One socket for both families, or for IPv4 on a machine that has no IPv6.
-fn open_socket() -> io::Result<UdpSocket> {
-    let bind = |address: SocketAddr| {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.bind(&address.into())?;
-        UdpSocket::from_std(socket.into())
-    };
-    bind((Ipv6Addr::UNSPECIFIED, 0).into()).or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into()))
 }

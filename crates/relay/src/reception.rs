@@ -10,10 +10,10 @@ use nordlicht_core::message::control::{ControlMessage, Listener};
 use nordlicht_core::message::digest;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::panel::{Panel, region_sizes};
-use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{
-    FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, MasterKeys, Place, RegionId, Rejected,
-    Seat, Values, Vote, Welcome, frames,
+    FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, ListedServer, MasterKeys, Place, RegionId,
+    Rejected, Seat, ServerList, Values, Vote, Welcome, frames,
 };
 use rustc_hash::FxHashMap;
 
@@ -60,6 +60,12 @@ impl Feeder {
         self.subscriptions.set_relays(me.index, map.placement(id).map_or(&[], |placed| &placed.relays));
         self.addresses = addresses(id, map);
     }
+}
+
+fn listed_servers(map: &ClusterMap) -> impl Iterator<Item = ListedServer> {
+    let servers = map.nodes.iter().filter(|(id, _)| matches!(id.role, Role::Gateway | Role::Relay));
+    servers
+        .filter_map(|(id, it)| Some(ListedServer { address: it.public?, is_relay: id.role == Role::Relay }))
 }
 
 fn addresses(feeder: FeederId, map: &ClusterMap) -> Option<Addresses> {
@@ -213,8 +219,9 @@ impl Reception {
         (from, age, datagram): (SocketAddr, Duration, &[u8]),
         mut reply: impl FnMut(&[u8]),
     ) {
-        if self.map.is_none() {
-            return;
+        let Some(map) = &self.map else { return };
+        if let Some(question) = ServerList::parse_question(datagram) {
+            return reply(&question.answer(listed_servers(map)));
         }
         let mut sheds = None;
         for frame in frames(datagram) {

@@ -6,16 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use nordlicht_device::Lane;
 use nordlicht_runtime::TUNNEL_NAME;
+use nordlicht_wire::{Kind, unwrap_envelope};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, Receiver, Sender};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::{STALL, read_datagram, tune, write_datagram};
+use crate::framing::{read_datagram, write_datagram};
+use crate::{STALL, tune};
 
 /// More datagrams than these don't wait for a connection: the device sends again what matters.
 const QUEUE: usize = 16;
@@ -47,7 +51,7 @@ impl Dialler {
         tokio::spawn(async move {
             for tunnel in dialler.tunnels.iter().cycle() {
                 let Some(first) = up.recv().await else { return };
-                if let Err(error) = dialler.carry(*tunnel, &first, &mut up, &down).await {
+                if let Err(error) = dialler.carry(*tunnel, first, &mut up, &down).await {
                     tracing::debug!("the tunnel at {tunnel} has failed: {error}");
                 }
                 sleep(REDIAL).await;
@@ -59,7 +63,7 @@ impl Dialler {
     async fn carry(
         &self,
         tunnel: SocketAddr,
-        first: &[u8],
+        first: Vec<u8>,
         up: &mut Receiver<Vec<u8>>,
         down: &Sender<Vec<u8>>,
     ) -> io::Result<()> {
@@ -69,18 +73,38 @@ impl Dialler {
             self.connector.connect(TUNNEL_NAME.try_into().expect("it is a DNS name"), tcp).await
         };
         let (mut from_tunnel, mut to_tunnel) = tokio::io::split(timeout(STALL, connect).await??);
+        let (is_owed, mut owed) = watch::channel(false);
         let sending = async {
-            write_datagram(&mut to_tunnel, first).await?;
-            while let Some(datagram) = up.recv().await {
+            let mut next = Some(first);
+            while let Some(datagram) = next {
+                let asks = unwrap_envelope(&datagram).is_some_and(|(_, frame)| Lane::asks(frame));
+                is_owed.send_if_modified(|it| asks && !std::mem::replace(it, true));
                 write_datagram(&mut to_tunnel, &datagram).await?;
+                next = up.recv().await;
             }
             Ok(())
         };
         let receiving = async {
-            while down.send(read_datagram(&mut from_tunnel).await?).await.is_ok() {}
-            Ok(())
+            loop {
+                let datagram = read_datagram(&mut from_tunnel).await?;
+                // Any gateway sends routes, even if this tunnel can't reach the device's own.
+                if datagram.first().is_some_and(|first| first & 0xF0 != Kind::Route as u8) {
+                    is_owed.send_replace(false);
+                }
+                if down.send(datagram).await.is_err() {
+                    return Ok(());
+                }
+            }
+        };
+        // The kernel of a tunnel that hangs goes on confirming what it is sent.
+        let stalling = async {
+            loop {
+                let patience = if *owed.borrow_and_update() { STALL } else { Duration::MAX };
+                _ = timeout(patience, owed.changed()).await?;
+            }
         };
         tokio::select! {
+            ended = stalling => ended,
             ended = sending => ended,
             ended = receiving => ended,
         }

@@ -1,7 +1,6 @@
 //! The far end. Like a NAT, it gives each connection a UDP port of its own, so servers see a direct device.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,24 +9,24 @@ use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nordlicht_runtime::TunnelConfig;
 use nordlicht_wire::{MAX_DATAGRAM, unwrap_envelope};
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::{STALL, read_datagram, tune, write_datagram};
+use crate::framing::{read_datagram, write_datagram};
+use crate::servers::{Servers, keep_asking};
+use crate::{STALL, open_socket, tune};
 
 /// Each takes one of the 28,000 ports that Linux gives out.
 const MAX_CONNECTIONS: usize = 20_000;
 /// A connection ends when no server has answered it for this long.
 const IDLE: Duration = Duration::from_secs(30);
 
-type Servers = watch::Receiver<Vec<SocketAddr>>;
-
 /// It keeps no state, so it runs until it is killed.
 pub async fn run(path: &Path) -> Result<()> {
-    let TunnelConfig { listen, servers, tls } = TunnelConfig::load(path)?;
+    let TunnelConfig { listen, servers: of_file, tls } = TunnelConfig::load(path)?;
     let acceptor = TlsAcceptor::from(tls.server_config().with_context(|| path.display().to_string())?);
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
@@ -35,7 +34,9 @@ pub async fn run(path: &Path) -> Result<()> {
     let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
     nordlicht_runtime::start_logging();
     tracing::info!(%listen, "started");
-    let (servers, room) = (watch::Sender::new(servers), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let (servers, room) = (watch::Sender::new(Servers::default()), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    servers.send_modify(|it| it.of_file = of_file);
+    tokio::spawn(keep_asking(open_socket().context("cannot open a UDP socket")?, servers.clone()));
     let mut refused = 0_u64;
     loop {
         let caller = tokio::select! {
@@ -62,25 +63,21 @@ pub async fn run(path: &Path) -> Result<()> {
     }
 }
 
-fn reload(path: &Path, servers: &watch::Sender<Vec<SocketAddr>>) {
+fn reload(path: &Path, servers: &watch::Sender<Servers>) {
     match TunnelConfig::load(path) {
         Ok(config) => {
-            servers.send_replace(config.servers);
+            servers.send_modify(|it| it.of_file = config.servers);
             tracing::info!("reloaded `servers`; any other change needs a restart");
         }
         Err(error) => tracing::warn!("the old settings stay in force: {error:#}"),
     }
 }
 
-async fn carry(tcp: TcpStream, acceptor: TlsAcceptor, servers: Servers) -> io::Result<()> {
+async fn carry(tcp: TcpStream, acceptor: TlsAcceptor, servers: watch::Receiver<Servers>) -> io::Result<()> {
     tune(&tcp)?;
     let (mut from_device, mut to_device) = tokio::io::split(timeout(STALL, acceptor.accept(tcp)).await??);
-    let any: IpAddr = match servers.borrow().iter().all(SocketAddr::is_ipv4) {
-        true => Ipv4Addr::UNSPECIFIED.into(),
-        false => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let socket = UdpSocket::bind((any, 0)).await?;
-    let is_server = |it: SocketAddr| servers.borrow().contains(&(it.ip().to_canonical(), it.port()).into());
+    let socket = open_socket()?;
+    let is_server = |it| servers.borrow().contains(it);
     let up = async {
         loop {
             let datagram = read_datagram(&mut from_device).await?;
