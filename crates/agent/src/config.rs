@@ -31,7 +31,7 @@ impl<const MIN: u16, const MAX: u16, const DEFAULT: u16> TryFrom<i64> for Within
     }
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Address {
     /// An IPv6 address keeps its brackets.
@@ -46,7 +46,7 @@ impl FromStr for Address {
         let parts =
             text.trim().rsplit_once(':').filter(|(host, _)| !host.is_empty() && !host.contains(['/', ' ']));
         let address =
-            parts.and_then(|(host, port)| Some(Self { host: host.into(), port: port.parse().ok()? }));
+            parts.and_then(|(host, port)| Some(Self { host: host.to_lowercase(), port: port.parse().ok()? }));
         address.ok_or("write a host and a port, such as 192.168.1.40:502")
     }
 }
@@ -68,6 +68,19 @@ impl fmt::Display for Address {
 pub enum Link {
     Sunspec(sunspec::Config),
     Mqtt(Box<mqtt::Config>),
+}
+
+impl Link {
+    /// Refuses a second link to the same appliance.
+    fn place_beside(&mut self, other: &Self) -> Result<(), &'static str> {
+        match (self, other) {
+            (Self::Sunspec(own), Self::Sunspec(other)) => own.place_beside(other),
+            (Self::Mqtt(own), Self::Mqtt(other)) if own.overlaps(other) => {
+                Err("an appliance above has the same `power` or `setpoint`, so it would count twice")
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -108,12 +121,15 @@ pub fn load(path: &Path) -> Result<Vec<Linked>> {
     let source = Source::read(path)?;
     let File { appliance: all } = source.parse()?;
     ensure!(!all.is_empty(), "{} has no [[appliance]]", path.display());
-    let link = |table: Spanned<Appliance>| {
+    let mut linked = Vec::<Linked>::new();
+    for table in all {
         let (span, mut appliance) = (table.span(), table.into_inner());
         appliance.keys = folder_of(path).join(&appliance.keys);
-        Linked::try_from(appliance).map_err(|cause| source.error(Some(span), cause))
-    };
-    all.into_iter().map(link).collect()
+        let checked = Linked::try_from(appliance)
+            .and_then(|mut new| linked.iter().try_for_each(|it| new.1.place_beside(&it.1)).map(|()| new));
+        linked.push(checked.map_err(|cause| source.error(Some(span), cause))?);
+    }
+    Ok(linked)
 }
 
 #[cfg(test)]
@@ -139,6 +155,10 @@ mod tests {
     fn a_mistake_is_named_with_its_line() {
         for (line, expected) in [
             ("sunspec.address = 'a:1'\n[[appliance]]\nkeys = 'b'", ":4: an appliance needs either"),
+            (
+                "sunspec.address = 'a:1'\n[[appliance]]\nkeys = 'b'\nsunspec.address = 'A:1'",
+                ":4: an appliance above",
+            ),
             ("delay_ms = 50", ":3: write a number from 200 to 60000, not 50"),
             ("sunspec.address = 'inverter'", ":3: write a host and a port"),
             ("dealy_ms = 500", ":3: unknown field"),

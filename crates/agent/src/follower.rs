@@ -3,20 +3,17 @@
 use nordlicht_device::DeviceTime;
 use nordlicht_wire::{Claim, Class, Meter, Values, WINDOW_MS, Wait};
 
+use crate::baseline::Baseline;
 use crate::ms_between;
-use crate::port::Refresh;
-use crate::sample::Ratings;
+use crate::port::{LONGEST_GAP_MS, Refresh};
+use crate::sample::{Ratings, Sample};
 
-/// The device checks each order against its meter, so it takes none while that is silent for longer.
-const LONGEST_GAP_MS: u64 = 2500;
 /// For this long after a gap, the meter may leave another.
 const UNEVEN_MS: u64 = 60_000;
 /// A sample waits for the next slot, and a little longer if the wake is late. Then it would be dated wrongly.
 const FRESH_MS: u64 = WINDOW_MS + 50;
 /// From here a reading's charge is 15 fifteenths, which gateways take for full.
 const FULL_PERCENT: f64 = 14.5 / 0.15;
-/// A smaller order can't be told from noise, so it proves no wrong sign.
-const CLEAR_ORDER_W: f64 = 200.0;
 
 pub struct Follower {
     delay_ms: u16,
@@ -29,12 +26,7 @@ pub struct Follower {
     abstains: bool,
     /// The end of the last gap that was too long for a [`Meter::Slow`].
     long_gap: Option<DeviceTime>,
-    /// The power when it was last on its own schedule. That can't be seen while it holds a setpoint.
-    baseline_w: Option<f64>,
-    /// The setpoint less the baseline.
-    asked_w: f64,
-    opposed_since: Option<DeviceTime>,
-    has_wrong_sign: bool,
+    baseline: Baseline,
 }
 
 impl Follower {
@@ -47,30 +39,18 @@ impl Follower {
             unread: None,
             abstains: true,
             long_gap: None,
-            baseline_w: None,
-            asked_w: 0.0,
-            opposed_since: None,
-            has_wrong_sign: false,
+            baseline: Baseline::new(delay_ms),
         }
     }
 
     pub fn on_refresh(&mut self, refresh: Refresh) {
         let Some(values) = refresh.sample.values() else { return };
-        // Two thirds are given after one delay, so 95% or more after three.
-        let settle_ms = 3 * u64::from(self.delay_ms);
-        let has_lasted =
-            |since: Option<DeviceTime>, ms| since.is_some_and(|it| ms_between(it, refresh.at) >= ms);
-        if self.last.as_ref().is_some_and(|last| ms_between(last.at, refresh.at) > LONGEST_GAP_MS) {
-            self.baseline_w = None;
+        let gap_ms = self.last.as_ref().map_or(0, |last| ms_between(last.at, refresh.at));
+        if gap_ms > LONGEST_GAP_MS {
+            self.baseline.watts = None;
         }
-        if has_lasted(refresh.released, settle_ms) {
-            self.baseline_w = Some(refresh.sample.power_w);
-        }
-        let given_w = self.baseline_w.map_or(0.0, |baseline_w| refresh.sample.power_w - baseline_w);
-        let opposes = self.asked_w.abs() >= CLEAR_ORDER_W && given_w / self.asked_w < -0.5;
-        self.opposed_since = opposes.then(|| self.opposed_since.unwrap_or(refresh.at));
-        self.has_wrong_sign |= has_lasted(self.opposed_since, settle_ms.max(LONGEST_GAP_MS));
-        if self.last.as_ref().is_some_and(|last| ms_between(last.at, refresh.at) > Meter::Slow.gap_ms()) {
+        self.baseline.on_refresh(&refresh);
+        if gap_ms > Meter::Slow.gap_ms() {
             self.long_gap = Some(refresh.at);
         }
         self.unread = Some(values);
@@ -99,21 +79,38 @@ impl Follower {
         }
     }
 
+    /// How many percent a battery may still discharge and charge.
+    fn percent_left(&self, sample: &Sample, ratings: &Ratings) -> Option<[f64; 2]> {
+        let percent = sample.charge_percent.filter(|_| sample.class == Class::Battery)?;
+        Some([percent - self.reserve_percent.max(ratings.reserve_percent), FULL_PERCENT - percent])
+    }
+
+    /// The least and the most that a setpoint may have it draw.
+    fn span_w(&self, sample: &Sample, ratings: &Ratings) -> [f64; 2] {
+        let left = self.percent_left(sample, ratings).unwrap_or([100.0; 2]);
+        [0, 1].map(|way| if left[way] > 0.0 { [-ratings.feed_w, ratings.draw_w][way] } else { 0.0 })
+    }
+
     /// Its ratings, or why it can't be steered now.
     pub fn ratings(&self, now: DeviceTime) -> Result<Ratings, &str> {
         let last = self.last.as_ref().filter(|it| ms_between(it.at, now) <= LONGEST_GAP_MS);
         let Refresh { sample, at, .. } = last.ok_or("it gives no new, valid values")?;
         let ratings = *sample.ratings.as_ref().map_err(String::as_str)?;
-        if self.has_wrong_sign {
+        let is_beyond = |[least_w, most_w]: [f64; 2]| {
+            self.baseline.watts.is_some_and(|it| (it - it.clamp(least_w, most_w)).abs() > ratings.room_w())
+        };
+        if self.baseline.has_wrong_sign() {
             Err("it moved against its setpoint; check the signs of both, and restart the agent")
         } else if sample.has_fault {
             Err("it reports a fault")
         } else if self.previous.is_some_and(|previous| ms_between(previous, *at) > LONGEST_GAP_MS) {
             Err("its values come over 2.5 s apart")
-        } else if self.baseline_w.is_none() || self.previous.is_none() {
+        } else if self.baseline.watts.is_none() || self.previous.is_none() {
             Err("its baseline is not known yet")
-        } else if self.baseline_w.is_some_and(|watts| !ratings.admit(watts)) {
+        } else if is_beyond([-ratings.feed_w, ratings.draw_w]) {
             Err("its own power is beyond its ratings")
+        } else if is_beyond(self.span_w(sample, &ratings)) {
+            Err("its own schedule takes it below its reserve, or above 96.7%")
         } else {
             Ok(ratings)
         }
@@ -128,15 +125,16 @@ impl Follower {
             ..Claim::default()
         };
         let Some(Refresh { sample, .. }) = &self.last else { return claim };
-        let baseline_w = self.baseline_w.unwrap_or(sample.power_w);
+        let baseline_w = self.baseline.watts.unwrap_or(sample.power_w);
         (claim.class, claim.baseline_w) = (sample.class, baseline_w.round() as i32);
         let Ok(ratings) = self.ratings(now) else { return claim };
         let mut watts = [baseline_w + ratings.feed_w, ratings.draw_w - baseline_w];
         let mut energy = [f64::from(Claim::UNLIMITED_WH); 2];
-        match (sample.class, sample.charge_percent) {
+        match (sample.class, self.percent_left(sample, &ratings)) {
             (Class::Solar, _) => watts[0] = 0.0,
-            (Class::Battery, Some(percent)) => {
-                let left = [percent - self.reserve_percent, FULL_PERCENT - percent];
+            // It may have no car, or a full one.
+            (Class::Charger, _) if baseline_w.abs() <= ratings.room_w() => watts = [0.0; 2],
+            (_, Some(left)) => {
                 watts = [0, 1].map(|way| if left[way] > 0.0 { watts[way] } else { 0.0 });
                 energy = left.map(|percent| percent / 100.0 * ratings.capacity_wh.unwrap_or(0.0));
             }
@@ -152,16 +150,20 @@ impl Follower {
     pub fn steer(&mut self, now: DeviceTime, activation: i16) -> Option<f64> {
         let claim = self.claim(now);
         let headroom_w = if activation > 0 { claim.up_w } else { claim.down_w };
-        self.asked_w = -f64::from(activation) * f64::from(headroom_w) / 1000.0;
-        let ratings = self.ratings(now).ok().filter(|_| self.asked_w != 0.0)?;
-        Some((f64::from(claim.baseline_w) + self.asked_w).clamp(-ratings.feed_w, ratings.draw_w))
+        let asked_w = -f64::from(activation) * f64::from(headroom_w) / 1000.0;
+        let steered = self.ratings(now).ok().zip(self.last.as_ref()).filter(|_| asked_w != 0.0);
+        let setpoint_w = steered.map(|(ratings, last)| {
+            let [least_w, most_w] = self.span_w(&last.sample, &ratings);
+            (f64::from(claim.baseline_w) + asked_w).clamp(least_w, most_w)
+        });
+        self.baseline.on_steered(now, setpoint_w);
+        setpoint_w
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sample::Sample;
 
     fn at(ms: u64) -> DeviceTime {
         DeviceTime(ms * 1000)
@@ -174,7 +176,12 @@ mod tests {
             frequency_hz: 50.0,
             charge_percent: Some(percent),
             has_fault: false,
-            ratings: Ok(Ratings { draw_w: 3000.0, feed_w: 4000.0, capacity_wh: Some(10_000.0) }),
+            ratings: Ok(Ratings {
+                draw_w: 3000.0,
+                feed_w: 4000.0,
+                capacity_wh: Some(10_000.0),
+                reserve_percent: 0.0,
+            }),
         };
         Refresh { sample, at: at(ms), released: released_ms.map(at) }
     }
@@ -267,5 +274,50 @@ mod tests {
             follower.on_refresh(refresh(second * 1000, 1750.0, 60.0, None));
         }
         assert_eq!(follower.steer(at(8000), 500), None);
+    }
+
+    /// A minute under one order, in which `power_w` gives what it draws at each second and setpoint. Returns the setpoints.
+    fn play(activation: i16, power_w: impl Fn(u64, Option<f64>) -> f64) -> Vec<Option<f64>> {
+        let (mut follower, mut released) = (settled(), None);
+        Vec::from_iter((4..64).map(|second| {
+            let setpoint_w = follower.steer(at(second * 1000), activation);
+            released = released.or(Some(second * 1000)).filter(|_| setpoint_w.is_none());
+            follower.on_refresh(refresh(second * 1000 + 1000, power_w(second, setpoint_w), 60.0, released));
+            setpoint_w
+        }))
+    }
+
+    #[test]
+    fn a_wrong_sign_ends_its_steering_for_good_and_a_halt_or_a_pause_does_not() {
+        let steered = |setpoints: Vec<Option<f64>>| setpoints.iter().flatten().count();
+        assert_eq!(steered(play(-1000, |_, setpoint_w| setpoint_w.map_or(500.0, |it| -it))), 4);
+        assert_eq!(steered(play(-200, |_, setpoint_w| setpoint_w.map_or(500.0, |_| 0.0))), 8);
+        assert_eq!(play(-200, |_, _| 0.0)[59], Some(600.0));
+        let pausing =
+            |second, setpoint_w: Option<f64>| if second % 20 < 5 { 0.0 } else { setpoint_w.unwrap_or(500.0) };
+        assert_eq!(play(-200, pausing)[54], Some(1000.0));
+    }
+
+    #[test]
+    fn a_brief_release_can_disprove_the_baseline() {
+        for (power_w, setpoint_w) in [(-3000.0, None), (-1000.0, None), (0.0, Some(-1750.0))] {
+            let mut follower = settled();
+            follower.steer(at(4000), 500);
+            follower.on_refresh(refresh(5000, -1750.0, 60.0, None));
+            follower.steer(at(5000), 0);
+            follower.on_refresh(refresh(6500, power_w, 60.0, Some(5000)));
+            assert_eq!(follower.steer(at(6500), 500), setpoint_w);
+        }
+    }
+
+    #[test]
+    fn no_setpoint_holds_a_baseline_through_the_reserve_or_a_full_charge() {
+        for (baseline_w, percent, activation) in [(-3000.0, 10.0, -100), (3000.0, 97.0, 100)] {
+            let mut follower = settled();
+            follower.on_refresh(refresh(5000, baseline_w, 60.0, Some(0)));
+            let held_w = follower.steer(at(5000), activation).unwrap();
+            follower.on_refresh(refresh(6000, held_w, percent, None));
+            assert_eq!(follower.steer(at(6000), activation), None);
+        }
     }
 }

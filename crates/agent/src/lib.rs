@@ -4,6 +4,7 @@
 //! watts. A link, `sunspec` or `mqtt`, talks to the appliance. They share only the newest sample and the newest
 //! setpoint, through a `port`. So nothing queues, and an appliance that stalls holds up no datagram.
 
+mod baseline;
 pub mod cli;
 mod config;
 mod driver;

@@ -5,9 +5,11 @@ use std::time::Duration;
 use nordlicht_device::DeviceTime;
 use tokio::sync::watch;
 
-use crate::now;
 use crate::sample::Sample;
+use crate::{ms_between, now};
 
+/// The device checks each order against its meter, so it takes none while that is silent for longer.
+pub const LONGEST_GAP_MS: u64 = 2500;
 /// A setpoint is written again this often, which restarts the appliance's timer.
 const RENEW_US: u64 = 1_000_000;
 /// A smaller change waits for the next renewal.
@@ -65,17 +67,26 @@ pub struct Port {
     setpoint: watch::Receiver<Option<Setpoint>>,
     /// `None` while it is unknown what the appliance holds.
     last: Option<(DeviceTime, Write)>,
+    released: Option<DeviceTime>,
+    /// Until then the appliance may hold a setpoint in spite of a release, which is therefore repeated.
+    doubt_until: DeviceTime,
 }
 
 pub fn pair() -> (Plug, Port) {
     let (up, down) = (watch::channel(None), watch::channel(None));
-    (Plug { refreshes: up.1, setpoint: down.0 }, Port { refreshes: up.0, setpoint: down.1, last: None })
+    let port =
+        Port { refreshes: up.0, setpoint: down.1, last: None, released: None, doubt_until: DeviceTime(0) };
+    (Plug { refreshes: up.1, setpoint: down.0 }, port)
 }
 
 impl Port {
-    pub fn report(&self, sample: Sample) {
-        let released = self.last.filter(|(_, write)| *write == Write::Release).map(|(at, _)| at);
-        self.refreshes.send_replace(Some(Refresh { sample, at: now(), released }));
+    pub fn report(&mut self, sample: Sample) {
+        let heard = self.refreshes.borrow().as_ref().map(|it| it.at);
+        if heard.is_some_and(|at| at < self.doubt_until && ms_between(at, now()) > LONGEST_GAP_MS) {
+            // It was away, so it has missed the releases.
+            self.on_unknown();
+        }
+        self.refreshes.send_replace(Some(Refresh { sample, at: now(), released: self.released }));
     }
 
     /// Waits until a write is due. `None` once the device has gone and the appliance is released. Safe to cancel.
@@ -83,7 +94,9 @@ impl Port {
         loop {
             let (now, is_closed) = (now(), self.is_closed());
             let wanted = self.setpoint.borrow_and_update().filter(|_| !is_closed);
-            let wait = match next_write(now, self.last, wanted) {
+            let doubted = self.last.filter(|&(at, _)| at < self.doubt_until && !is_closed);
+            let repeat = doubted.map(|(at, write)| (DeviceTime(at.0 + RENEW_US), write));
+            let wait = match next_write(now, self.last, wanted).or(repeat) {
                 Some((at, write)) if at <= now => return Some(write),
                 Some((at, _)) => Duration::from_micros(at.0 - now.0),
                 None if is_closed => return None,
@@ -93,13 +106,19 @@ impl Port {
         }
     }
 
-    pub fn on_written(&mut self, write: Write) {
-        self.last = Some((now(), write));
+    pub fn on_written(&mut self, began: DeviceTime, write: Write) {
+        self.last = Some((began, write));
+        self.released = (write == Write::Release).then(|| self.released.unwrap_or_else(now));
+    }
+
+    /// For a link on which nothing confirms a release: the appliance's timer may run for so long.
+    pub fn doubt_for(&mut self, seconds: u16) {
+        self.doubt_until = DeviceTime(now().0 + u64::from(seconds) * 1_000_000);
     }
 
     /// What the appliance holds is no longer known.
     pub fn on_unknown(&mut self) {
-        self.last = None;
+        (self.last, self.released) = (None, None);
     }
 
     pub async fn closed(&self) {

@@ -21,13 +21,14 @@ pub struct Ratings {
     pub draw_w: f64,
     pub feed_w: f64,
     pub capacity_wh: Option<f64>,
+    /// The charge that a battery itself keeps back.
+    pub reserve_percent: f64,
 }
 
 impl Ratings {
-    /// With a little room for the meter's error, and for what the appliance itself uses.
-    pub fn admit(&self, power_w: f64) -> bool {
-        let room_w = 0.05 * self.draw_w.max(self.feed_w);
-        (-self.feed_w - room_w..=self.draw_w + room_w).contains(&power_w)
+    /// For the meter's error, and for what the appliance itself uses.
+    pub fn room_w(&self) -> f64 {
+        0.05 * self.draw_w.max(self.feed_w)
     }
 }
 

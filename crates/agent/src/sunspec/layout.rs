@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use super::map::Refused;
 use super::points::Point::{self, I16, I32, U16, U32};
 use super::points::Scaled;
+use super::refusal::Refused;
 
 /// Timers count whole seconds, so one of 2 may end just after 1 s, before its renewal has come.
 pub const TIMER_S: f64 = 3.0;

@@ -1,57 +1,23 @@
-//! One Modbus TCP connection, and where its SunSpec models are.
+//! One Modbus unit, and where its SunSpec models are.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use socket2::SockRef;
-use tokio::net::TcpStream;
-use tokio::time::timeout;
-use tokio_modbus::ExceptionCode;
-use tokio_modbus::client::{self, Reader, Writer};
-use tokio_modbus::slave::{Slave, SlaveContext};
+use anyhow::{Result, anyhow, bail, ensure};
+use tokio_modbus::{Request, Response};
 
+use super::Config;
+use super::line::PATIENCE;
 use super::points::Sources;
-use crate::config::Address;
+use super::refusal::{Passing, Refused, refusal, refused};
 
-const PATIENCE: Duration = Duration::from_secs(2);
-const SILENT: &str = "no answer within 2 s";
 /// Most makers use the first. SMA uses the second.
 const USUAL_UNITS: [u8; 6] = [1, 126, 2, 3, 100, 247];
 const BASES: [u16; 3] = [40_000, 0, 50_000];
 /// "SunS".
 const MARKER: [u16; 2] = [0x5375, 0x6E53];
-const LONGEST_READ: u16 = 125;
+/// A server may refuse a read that ends inside a point. Only model 701 is longer, and its last point begins here.
+const LONGEST_READ: u16 = 121;
 const MOST_MODELS: usize = 200;
-
-/// The appliance has answered, but not as asked. The connection is still good.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Refused(pub String);
-
-/// The cause of a [`Refused`] that says nothing of the request: the appliance is busy, or away.
-#[derive(Debug, thiserror::Error)]
-#[error("that may pass")]
-pub struct Passing;
-
-fn refused(what: &str, code: ExceptionCode) -> anyhow::Error {
-    use ExceptionCode::{Acknowledge, GatewayPathUnavailable, GatewayTargetDevice, ServerDeviceBusy};
-    let refused = Refused(format!("{what}: {code}"));
-    match code {
-        Acknowledge | ServerDeviceBusy | GatewayPathUnavailable | GatewayTargetDevice => {
-            anyhow!(Passing).context(refused)
-        }
-        _ => refused.into(),
-    }
-}
-
-/// Sets a refusal apart from a failure of the connection.
-pub fn refusal<T>(outcome: Result<T>) -> Result<Result<T, String>> {
-    outcome.map(Ok).or_else(|error| error.downcast().map(|Refused(why)| Err(why)))
-}
-
-pub fn unless_refused_for_good(error: anyhow::Error) -> Result<()> {
-    if error.is::<Refused>() && !error.is::<Passing>() { Ok(()) } else { Err(error) }
-}
 
 struct Model {
     id: u16,
@@ -60,30 +26,27 @@ struct Model {
     words: Vec<u16>,
 }
 
-pub struct Map {
-    modbus: client::Context,
+pub struct Map<'a> {
+    config: &'a Config,
+    /// Those of the line when the map was found.
+    breaks: u32,
     pub unit: u8,
     pub base: u16,
     models: Vec<Model>,
 }
 
-impl Map {
-    pub async fn find(address: &Address, unit: Option<u8>) -> Result<Self> {
+impl<'a> Map<'a> {
+    pub async fn find(config: &'a Config, unit: Option<u8>) -> Result<Self> {
         let units = if unit.is_some() { unit.as_slice() } else { &USUAL_UNITS };
-        let mut open = None;
+        // A unit that is away holds up its neighbours only briefly, and for a tenth of the time.
+        let (patience, rests) = if config.has_neighbours() { (PATIENCE / 2, 9) } else { (PATIENCE, 0) };
         for (base, &unit) in BASES.into_iter().flat_map(|base| units.iter().map(move |unit| (base, unit))) {
-            let mut modbus = match open.take() {
-                Some(modbus) => modbus,
-                None => connect(address).await.context("cannot connect")?,
-            };
-            modbus.set_slave(Slave(unit));
-            let mut map = Self { modbus, unit, base, models: Vec::new() };
-            match refusal(map.registers(base, 2).await) {
-                Ok(Ok(words)) if words == MARKER => return map.list_models().await.map(|()| map),
-                Ok(_) => open = Some(map.modbus),
-                // A late answer would be taken for the next, so the connection goes.
-                Err(_) => {}
+            let mut map = Self { config, breaks: config.line.breaks.get(), unit, base, models: Vec::new() };
+            let asked = Instant::now();
+            if map.registers(base, 2, patience).await.is_ok_and(|words| words == MARKER) {
+                return map.list_models().await.map(|()| map);
             }
+            tokio::time::sleep(asked.elapsed().min(patience) * rests).await;
         }
         Err(anyhow!("no SunSpec map in units {units:?}; turn SunSpec on in the inverter, or set `unit`"))
     }
@@ -92,7 +55,7 @@ impl Map {
         let mut next = Some(self.base + 4);
         while let Some(start) = next.filter(|_| self.models.len() < MOST_MODELS) {
             // Some maps end with a refusal or with zeros, in place of the end marker.
-            let header = match self.registers(start - 2, 2).await {
+            let header = match self.registers(start - 2, 2, PATIENCE).await {
                 Err(error) if error.is::<Passing>() => return Err(error),
                 answer => refusal(answer)?,
             };
@@ -121,7 +84,7 @@ impl Map {
             return Ok(&[]);
         };
         let Model { start, length, .. } = self.models[place];
-        self.models[place].words = self.registers(start, length.min(LONGEST_READ)).await?;
+        self.models[place].words = self.registers(start, length.min(LONGEST_READ), PATIENCE).await?;
         Ok(&self.models[place].words)
     }
 
@@ -153,26 +116,29 @@ impl Map {
         let model = self.model(id).filter(|it| usize::from(offset) + words.len() <= it.length.into());
         let at = model.and_then(|it| it.start.checked_add(offset));
         let at = at.ok_or_else(|| Refused(format!("model {id} is too short")))?;
-        let answer = timeout(PATIENCE, self.modbus.write_multiple_registers(at, words))
-            .await
-            .ok()
-            .context(SILENT)??;
-        answer.map_err(|code| refused(&format!("it refuses a write to model {id}, at {at}"), code))
+        let request = Request::WriteMultipleRegisters(at, words.into());
+        self.ask(request, PATIENCE, || format!("a write to model {id}, at {at}")).await.map(drop)
     }
 
-    async fn registers(&mut self, at: u16, count: u16) -> Result<Vec<u16>> {
-        let answer =
-            timeout(PATIENCE, self.modbus.read_holding_registers(at, count)).await.ok().context(SILENT)??;
-        let words = answer.map_err(|code| refused(&format!("it refuses a read at {at}"), code))?;
-        ensure!(words.len() == usize::from(count), "it gave {} registers for {count}", words.len());
-        Ok(words)
+    async fn registers(&self, at: u16, count: u16, patience: Duration) -> Result<Vec<u16>> {
+        match self
+            .ask(Request::ReadHoldingRegisters(at, count), patience, || format!("a read at {at}"))
+            .await?
+        {
+            Response::ReadHoldingRegisters(words) if words.len() == usize::from(count) => Ok(words),
+            _ => bail!("it did not give {count} registers at {at}"),
+        }
     }
-}
 
-async fn connect(address: &Address) -> Result<client::Context> {
-    let stream = timeout(PATIENCE, TcpStream::connect(address.to_string())).await.ok().context(SILENT)??;
-    stream.set_nodelay(true)?;
-    // Otherwise the kernel would go on sending a setpoint after the agent has given the connection up.
-    SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-    Ok(client::tcp::attach(stream))
+    async fn ask(
+        &self,
+        request: Request<'_>,
+        patience: Duration,
+        what: impl Fn() -> String,
+    ) -> Result<Response> {
+        let Config { line, address, .. } = self.config;
+        ensure!(line.breaks.get() == self.breaks, "the connection has broken");
+        let answer = line.ask(address, self.unit, request, patience).await?;
+        answer.map_err(|code| refused(&format!("it refuses {}", what()), code))
+    }
 }

@@ -1,13 +1,17 @@
-//! An inverter that speaks SunSpec over Modbus TCP. It gets one connection, since some take no more.
+//! An inverter that speaks SunSpec over Modbus TCP.
 
 mod control;
 mod layout;
+mod line;
 mod map;
+mod metering;
 mod points;
 mod record;
+mod refusal;
 mod tenancy;
 
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,12 +19,18 @@ use nordlicht_device::DeviceTime;
 use nordlicht_wire::Class;
 use serde::Deserialize;
 use tokio::time::{Interval, MissedTickBehavior};
+use tracing::warn;
 
 use self::control::Control;
 use self::layout::{Kind, LAYOUTS, TIMER_S};
-use self::map::{Map, Passing, Refused, refusal, unless_refused_for_good};
-use self::points::{CHARGE_PERCENT, METERS, MOST_W, Meter, WATCHED};
+use self::line::Line;
+use self::map::Map;
+use self::metering::Metering;
+use self::points::{
+    CAPACITY_WH, CHARGE_PERCENT, CHARGING_W, HALTS, METERS, MOST_W, Meter, NAMEPLATE_W, WATCHED,
+};
 pub use self::record::Record;
+use self::refusal::{Passing, Refused, refusal, unless_refused_for_good};
 pub use self::tenancy::Tenancy;
 use crate::config::{Address, Within};
 use crate::port::{Port, Setpoint, Write};
@@ -29,8 +39,6 @@ use crate::{ms_between, now};
 
 /// An appliance that has refused a write offers nothing for so long.
 const REFUSED_MS: u64 = 60_000;
-/// If a poll or its answer is this late, as after a pause, nothing says when the change that it shows took place.
-const LATE_MS: u64 = 1000;
 /// One of the [`WATCHED`] models is read this often.
 const WATCH_MS: u64 = 2000;
 const COMMON: u16 = 1;
@@ -48,11 +56,34 @@ pub struct Config {
     invert_power: bool,
     #[serde(default)]
     invert_setpoint: bool,
+    #[serde(skip)]
+    line: Rc<Line>,
 }
 
 impl Config {
     pub fn at(address: Address) -> Self {
-        Self { address, unit: None, poll_ms: Within::default(), invert_power: false, invert_setpoint: false }
+        Self {
+            address,
+            unit: None,
+            poll_ms: Within::default(),
+            invert_power: false,
+            invert_setpoint: false,
+            line: Rc::default(),
+        }
+    }
+
+    /// Shares the line of another unit at the same address.
+    pub fn place_beside(&mut self, other: &Self) -> Result<(), &'static str> {
+        if self.address == other.address {
+            let units = self.unit.zip(other.unit).filter(|(own, other)| own != other);
+            units.ok_or("an appliance above has the same `address`, so give each a `unit` of its own")?;
+            self.line = other.line.clone();
+        }
+        Ok(())
+    }
+
+    fn has_neighbours(&self) -> bool {
+        Rc::strong_count(&self.line) > 1
     }
 
     fn polls(&self) -> Interval {
@@ -64,14 +95,10 @@ impl Config {
 
 struct Inverter<'a> {
     config: &'a Config,
-    map: Map,
-    meter: (u16, &'static Meter),
-    /// The meter's model, as last read.
-    measured: Vec<u16>,
-    /// When that was asked for.
-    asked: DeviceTime,
-    /// A battery that sleeps may show none, and is still no solar inverter.
-    has_shown_charge: bool,
+    map: Map<'a>,
+    metering: Metering,
+    /// A battery that sleeps may show no sign of storage, and is still no solar inverter.
+    has_stored: bool,
     tenancy: &'a mut Tenancy,
     /// When a watched model was last read, and how many have been.
     watched: (DeviceTime, usize),
@@ -79,7 +106,7 @@ struct Inverter<'a> {
 }
 
 impl<'a> Inverter<'a> {
-    async fn scan(config: &'a Config, mut map: Map, tenancy: &'a mut Tenancy) -> Result<Self> {
+    async fn scan(config: &'a Config, mut map: Map<'a>, tenancy: &'a mut Tenancy) -> Result<Self> {
         for id in WATCHED {
             map.read(id).await.map(drop).or_else(unless_refused_for_good)?;
         }
@@ -88,12 +115,10 @@ impl<'a> Inverter<'a> {
             let (asked, measured) = (now(), map.read(id).await?.to_vec());
             if meter.power.read(&measured).and(meter.frequency.read(&measured)).is_some() {
                 return Ok(Self {
-                    has_shown_charge: map.figure(CHARGE_PERCENT).is_some(),
+                    has_stored: stores(&map),
                     config,
                     map,
-                    meter: (id, meter),
-                    measured,
-                    asked,
+                    metering: Metering::new(id, meter, measured, [asked, now()]),
                     tenancy,
                     watched: (asked, 0),
                     refused: None,
@@ -108,13 +133,10 @@ impl<'a> Inverter<'a> {
         )
     }
 
-    /// Whether the meter has refreshed. Registers carry no time, so the only proof is that some have changed: the model
-    /// also has voltages, currents and energy, which never all stand still.
+    /// Whether the meter has refreshed.
     async fn poll(&mut self) -> Result<bool> {
-        let unchanged_at = std::mem::replace(&mut self.asked, now());
-        let measured = self.map.read(self.meter.0).await?.to_vec();
-        let is_timely = ms_between(unchanged_at, now()) <= u64::from(self.config.poll_ms.0) + LATE_MS;
-        Ok(std::mem::replace(&mut self.measured, measured) != self.measured && is_timely)
+        let (asked, words) = (now(), self.map.read(self.metering.model).await?.to_vec());
+        Ok(self.metering.on_poll(words, [asked, now()]))
     }
 
     /// Reads the charge, and now and then one of the other models.
@@ -132,32 +154,54 @@ impl<'a> Inverter<'a> {
         if LAYOUTS.iter().any(|it| self.tenancy.is_anothers(it, self.map.last(it.model))) {
             self.tenancy.disown().await?;
         }
-        self.has_shown_charge |= self.map.figure(CHARGE_PERCENT).is_some();
+        self.has_stored |= stores(&self.map);
         Ok(())
     }
 
     fn class(&self) -> Class {
-        // Solar inverters list model 124 too, with no charge.
-        let stores = self.map.has(713) || self.map.has(802) || self.has_shown_charge;
-        if stores { Class::Battery } else { Class::Solar }
+        if self.has_stored { Class::Battery } else { Class::Solar }
+    }
+
+    /// Why it would follow no setpoint now.
+    fn halt(&self) -> Option<String> {
+        let is_battery = self.class() == Class::Battery;
+        // A solar inverter may shut down because it is capped to nothing.
+        let counts = |id| match id == self.metering.model {
+            true => is_battery || !self.tenancy.is_borrowing(),
+            false => is_battery && WATCHED.contains(&id),
+        };
+        let said = HALTS.iter().find_map(|(models, point, states, why)| {
+            let id = models.iter().find(|&&id| counts(id))?;
+            states.contains(&point.read(self.map.last(*id))?).then(|| format!("model {id} {why}"))
+        });
+        said.or_else(|| {
+            self.metering.is_slow.then(|| "its answers take too long to keep a setpoint renewed".into())
+        })
     }
 
     fn control(&self) -> Result<Control, Refused> {
-        Control::choose(&self.map, self.class(), self.tenancy)
+        let control = Control::choose(&self.map, self.class(), self.tenancy)?;
+        self.halt().map_or(Ok(control), |why| Err(Refused(why)))
     }
 
-    fn sample(&self) -> Option<Sample> {
-        let Meter { power, frequency, fault, .. } = self.meter.1;
+    fn sample(&self) -> Result<Sample, &'static str> {
+        let Metering { meter: Meter { power, frequency, fault, .. }, words, .. } = &self.metering;
+        let measured = power.read(words).zip(frequency.read(words));
+        let (power_w, frequency_hz) = measured.ok_or("its power or frequency has gone missing")?;
+        // Its scale factor is wrong. A rating of under 100 W is in the wrong unit itself.
+        if self.map.figure(NAMEPLATE_W).is_some_and(|it| it >= 100.0 && power_w.abs() > 2.0 * it) {
+            return Err("its power is over twice its rating");
+        }
         let ratings = match &self.refused {
             Some((at, why)) if ms_between(*at, now()) < REFUSED_MS => Err(why.clone()),
             _ => self.control().map(|control| control.ratings).map_err(|Refused(why)| why),
         };
-        Some(Sample {
+        Ok(Sample {
             class: self.class(),
-            power_w: power.read(&self.measured)? * if self.config.invert_power { 1.0 } else { -1.0 },
-            frequency_hz: frequency.read(&self.measured)?,
-            charge_percent: self.map.figure(CHARGE_PERCENT),
-            has_fault: fault.0.read(&self.measured) == Some(fault.1),
+            power_w: if self.config.invert_power { power_w } else { -power_w },
+            frequency_hz,
+            charge_percent: self.map.figure(CHARGE_PERCENT).filter(|_| self.has_stored),
+            has_fault: fault.0.read(words) == Some(fault.1),
             ratings,
         })
     }
@@ -196,15 +240,19 @@ impl<'a> Inverter<'a> {
     async fn serve(mut self, port: &mut Port) -> Result<()> {
         let mut polls = self.config.polls();
         // When a release was first sent that has yet to read back. It is sent again after each poll.
-        let (mut releasing, mut must_poll) = (None, false);
+        let (mut releasing, mut must_poll, mut logged) = (None, false, None);
         loop {
             tokio::select! {
+                biased;
                 write = port.due(), if !must_poll => {
                     let Some(write) = write else { return self.tenancy.disown().await };
+                    let began = now();
                     self.write(write).await?;
-                    must_poll = write == Write::Release && self.tenancy.is_borrowing();
-                    releasing = must_poll.then(|| releasing.unwrap_or_else(now));
-                    if must_poll { port.on_unknown() } else { port.on_written(write) }
+                    let is_pending = write == Write::Release && self.tenancy.is_borrowing();
+                    releasing = is_pending.then(|| releasing.unwrap_or_else(now));
+                    if is_pending { port.on_unknown() } else { port.on_written(began, write) }
+                    // Writes and polls take turns once both are due.
+                    must_poll = is_pending || ms_between(self.metering.asked, now()) >= self.config.poll_ms.0.into();
                 }
                 _ = polls.tick() => {
                     must_poll = false;
@@ -212,11 +260,11 @@ impl<'a> Inverter<'a> {
                     let is_stuck = releasing.is_some_and(|at| ms_between(at, now()) as f64 > 1000.0 * TIMER_S);
                     ensure!(!(is_stuck && port.is_closed()), UNRELEASED);
                     if self.poll().await? {
-                        if let Some(mut sample) = self.sample() {
-                            if is_stuck {
-                                sample.ratings = Err(UNRELEASED.into());
-                            }
-                            port.report(sample);
+                        match self.sample() {
+                            Ok(sample) if is_stuck => port.report(Sample { ratings: Err(UNRELEASED.into()), ..sample }),
+                            Ok(sample) => port.report(sample),
+                            Err(why) if logged.replace(why) != Some(why) => warn!("a measurement is left out: {why}"),
+                            Err(_) => {}
                         }
                         // These are read afterwards, so that the sample doesn't age meanwhile.
                         self.watch().await?;
@@ -234,7 +282,7 @@ impl<'a> Inverter<'a> {
             polls.tick().await;
             refreshes += u32::from(self.poll().await?);
         }
-        let sample = self.sample().context("its power or frequency has gone missing")?;
+        let sample = self.sample().map_err(anyhow::Error::msg)?;
         let by = self.control().map(|it| format!(", by model {}", it.layout.model)).unwrap_or_default();
         let lines = [
             format!("inverter   {} {} at {}", maker.trim(), product.trim(), self.config.address),
@@ -244,11 +292,18 @@ impl<'a> Inverter<'a> {
                 self.map.base,
                 Vec::from_iter(self.map.ids())
             ),
-            format!("refreshes  {refreshes} times in 3 s, in model {}", self.meter.0),
+            format!("refreshes  {refreshes} times in 3 s, in model {}", self.metering.model),
             format!("{sample}{by}"),
         ];
         Ok(lines.join("\n"))
     }
+}
+
+/// Solar inverters list storage models too, which are blank or all 0.
+fn stores(map: &Map<'_>) -> bool {
+    let [charge, capacity, charging] = [CHARGE_PERCENT, CAPACITY_WH, CHARGING_W].map(|it| map.figure(it));
+    let is_rated = capacity > Some(0.0) || charging > Some(0.0);
+    charge > Some(0.0) || is_rated && (charge.is_some() || map.has(713) || map.has(802))
 }
 
 fn text(model: &[u16], place: Range<usize>) -> String {
@@ -259,18 +314,28 @@ fn text(model: &[u16], place: Range<usize>) -> String {
 /// Serves one connection, until it fails or the device has gone.
 pub async fn serve(config: &Config, tenancy: &mut Tenancy, port: &mut Port) -> Result<()> {
     let outcome = async {
-        let mut map = Map::find(&config.address, config.unit.or(tenancy.record.unit())).await?;
+        let given_up = async {
+            port.closed().await;
+            tokio::time::sleep(line::PATIENCE).await;
+        };
+        let mut map = tokio::select! {
+            map = Map::find(config, config.unit.or(tenancy.record.unit())) => map?,
+            () = given_up => return Ok(()),
+        };
         let serial = text(map.read(COMMON).await?, 48..64);
         tenancy.record.recognise(map.unit, serial.trim().into()).await?;
         Inverter::scan(config, map, tenancy).await?.serve(port).await
     }
     .await;
+    if !config.has_neighbours() {
+        config.line.hang_up().await;
+    }
     outcome.with_context(|| format!("inverter {}", config.address))
 }
 
 pub async fn probe(config: &Config) -> Result<String> {
     let outcome = async {
-        let map = Map::find(&config.address, config.unit).await?;
+        let map = Map::find(config, config.unit).await?;
         Inverter::scan(config, map, &mut Tenancy::default()).await?.describe().await
     }
     .await;

@@ -99,6 +99,18 @@ pub static METERS: [Meter; 3] = [
 /// Those that say what an appliance is, can do and is told. Any of that may change while it runs.
 pub const WATCHED: [u16; 8] = [120, 121, 123, 124, 702, 704, 713, 802];
 
+/// The states in which an inverter follows no setpoint. Sleep and standby are not among them, since a setpoint ends those.
+pub const HALTS: [(&[u16], Point, &[f64], &str); 8] = [
+    (&[701], U16(1), &[0.0], "says that it is off"),
+    (&[701], U16(2), &[0.0, 2.0, 5.0], "says that it is off, starting or shutting down"),
+    (&[701], U16(3), &[0.0], "says that it is disconnected"),
+    (METERS[1].models, U16(46), &[1.0, 3.0, 6.0], "says that it is off, starting or shutting down"),
+    (METERS[2].models, U16(36), &[1.0, 3.0, 6.0], "says that it is off, starting or shutting down"),
+    (&[713], U16(4), &[2.0], "says that the battery has an error"),
+    (&[802], U16(15), &[1.0], "says that the battery is under local control"),
+    (&[802], U16(20), &[1.0, 2.0, 6.0, 99.0], "says that the battery is not connected"),
+];
+
 /// The models that may have a figure, best first, each with its point.
 pub type Sources = &'static [(u16, Scaled)];
 
@@ -112,12 +124,20 @@ pub const CHARGE_PERCENT: Sources = &[at(713, 2, 6), at(802, 9, 54), at(124, 6, 
 pub const CAPACITY_WH: Sources = &[at(713, 0, 5), at(802, 1, 51), at(120, 17, 18)];
 /// `WMax`, `WMax`, `WMaxRtg`, `WRtg`.
 pub const MOST_W: Sources = &[at(121, 0, 20), at(702, 24, 43), at(702, 0, 43), at(120, 1, 2)];
+/// `WMaxRtg`, `WRtg`.
+pub const NAMEPLATE_W: Sources = &[MOST_W[2], MOST_W[3]];
 /// `WChaMax`.
 pub const STORAGE_W: Sources = &[at(124, 0, 16)];
 /// `WChaRteMaxRtg`, `WChaRteMax`.
 pub const CHARGING_W: Sources = &[at(702, 8, 43), at(802, 2, 52), STORAGE_W[0]];
 /// `WDisChaRteMaxRtg`, `WDisChaRteMax`.
 pub const DISCHARGING_W: Sources = &[at(702, 9, 43), at(802, 3, 52), STORAGE_W[0]];
+/// The owner's `WChaRteMax`.
+pub const SET_CHARGING_W: Sources = &[at(702, 32, 43)];
+/// The owner's `WDisChaRteMax`.
+pub const SET_DISCHARGING_W: Sources = &[at(702, 33, 43)];
+/// `SoCRsvMin`, `MinRsvPct`.
+pub const RESERVE_PERCENT: Sources = &[at(802, 8, 54), at(124, 5, 19)];
 
 #[cfg(test)]
 mod tests {

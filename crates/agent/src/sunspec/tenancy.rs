@@ -7,9 +7,14 @@ use anyhow::{Result, ensure};
 use nordlicht_device::DeviceTime;
 
 use super::layout::{Kind, LAYOUTS, Layout, TIMER_S};
-use super::map::{Map, refusal, unless_refused_for_good};
+use super::map::Map;
+use super::points::Point;
 use super::record::Record;
-use crate::now;
+use super::refusal::{refusal, unless_refused_for_good};
+use crate::{ms_between, now};
+
+/// Some inverters show a write only after a while. One that doesn't show it after so long has not taken it.
+const READ_BACK_MS: u64 = 2500;
 
 /// It outlives each connection.
 #[derive(Default)]
@@ -18,6 +23,8 @@ pub struct Tenancy {
     borrowed: Option<&'static Layout>,
     /// The values that it last sent there.
     written: Vec<u16>,
+    /// When it first wrote settings that have yet to read back.
+    unconfirmed: Option<DeviceTime>,
     has_looked: bool,
 }
 
@@ -28,7 +35,7 @@ impl Tenancy {
 
     /// Takes over a model that an earlier agent has not given back. The timer marks one, since it is written first and
     /// put back last. An inverter that has restarted too may have kept the setpoint without it.
-    pub fn on_connected(&mut self, map: &Map) {
+    pub fn on_connected(&mut self, map: &Map<'_>) {
         if !std::mem::replace(&mut self.has_looked, true) {
             self.borrowed = LAYOUTS.into_iter().find(|it| {
                 let model = map.last(it.model);
@@ -65,7 +72,7 @@ impl Tenancy {
     /// The model must just have been read, and be nobody else's.
     pub async fn set(
         &mut self,
-        map: &mut Map,
+        map: &mut Map<'_>,
         layout: &'static Layout,
         values: Vec<u16>,
         until: DeviceTime,
@@ -77,19 +84,27 @@ impl Tenancy {
                 self.borrowed.is_none(),
                 layout.refuse("must wait until the other model has dropped its setpoint")
             );
-            self.record.keep_found(id, layout.touched(map.last(id))).await?;
-            self.borrowed = Some(layout);
+            // It may still show our timer, although that has just been put back.
+            let is_behind = layout.has_our_timer(map.last(id)) && !self.record.found(id).is_empty();
+            if is_behind {
+                write(map, id, (layout.timer, TIMER_S)).await?;
+            } else {
+                self.record.keep_found(id, layout.touched(map.last(id))).await?;
+            }
+            (self.borrowed, self.unconfirmed) = (Some(layout), None);
         }
         // The appliance may have restarted since the last write.
         if let unset @ [_, ..] = &layout.unset(map.last(id))[..] {
-            for &(point, wanted) in unset {
-                map.write(id, point.offset(), &point.encode(wanted).expect("settings are small")).await?;
+            for &setting in unset {
+                write(map, id, setting).await?;
             }
-            ensure!(
-                layout.unset(map.read(id).await?).is_empty(),
-                layout.refuse("does not keep its timer or its mode")
-            );
+            if !layout.unset(map.read(id).await?).is_empty() {
+                let waited_ms = ms_between(*self.unconfirmed.get_or_insert_with(now), now());
+                ensure!(waited_ms < READ_BACK_MS, layout.refuse("does not keep its timer or its mode"));
+                return Ok(());
+            }
         }
+        self.unconfirmed = None;
         // Each answer may have taken longer than the hold had left. The release then comes next.
         if now() < until {
             self.written = values;
@@ -103,7 +118,7 @@ impl Tenancy {
     }
 
     /// Ends the setpoint. The model stays borrowed until that reads back, and all else is as it was found.
-    pub async fn release(&mut self, map: &mut Map) -> Result<()> {
+    pub async fn release(&mut self, map: &mut Map<'_>) -> Result<()> {
         let Some(layout @ &Layout { model: id, value, enable: (switch, _), .. }) = self.borrowed else {
             return Ok(());
         };
@@ -126,7 +141,8 @@ impl Tenancy {
         let settings = layout.settings.iter().map(|it| it.0).chain([layout.timer]);
         let settings = settings.filter_map(|point| Some((point.offset(), point.encode(point.read(found)?)?)));
         for (offset, words) in values.map(|it| (value.0.offset(), it.to_vec())).into_iter().chain(settings) {
-            if !model.get(usize::from(offset)..).is_some_and(|it| it.starts_with(&words)) {
+            let is_shown = model.get(usize::from(offset)..).is_some_and(|it| it.starts_with(&words));
+            if !is_shown || self.unconfirmed.is_some() {
                 // It need not take back the words that it left the factory with.
                 map.write(id, offset, &words).await.or_else(unless_refused_for_good)?;
             }
@@ -134,4 +150,8 @@ impl Tenancy {
         self.borrowed = None;
         Ok(())
     }
+}
+
+async fn write(map: &mut Map<'_>, model: u16, (point, value): (Point, f64)) -> Result<()> {
+    map.write(model, point.offset(), &point.encode(value).expect("settings are small")).await
 }

@@ -3,6 +3,8 @@
 //! A broker may keep and repeat messages, which would make old values look new. So sessions are clean, all is sent at
 //! QoS 0 and never retained, and retained values are ignored.
 
+mod input;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,8 +14,9 @@ use rumqttc::{
     AsyncClient, Event, EventLoop, LastWill, MqttOptions, Outgoing, Packet, Publish, QoS, SubscribeReasonCode,
 };
 use serde::{Deserialize, Deserializer, de};
-use serde_json::Value;
+use tracing::warn;
 
+use self::input::{Input, Unread};
 use crate::config::{Address, Within};
 use crate::port::{Port, Write};
 use crate::sample::{Ratings, Sample};
@@ -40,15 +43,6 @@ pub struct Config {
     charge: Option<Input>,
     capacity_wh: Option<u32>,
     setpoint: Option<Output>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Input {
-    topic: String,
-    /// The path to the number in a JSON payload, with dots between its steps.
-    field: Option<String>,
-    scale: Option<f64>,
 }
 
 #[derive(Deserialize)]
@@ -94,6 +88,14 @@ impl Config {
         }
     }
 
+    /// Whether both would report the same power, or send the same setpoints.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let outputs = self.setpoint.as_ref().zip(other.setpoint.as_ref());
+        self.broker == other.broker
+            && ((&self.power.topic, &self.power.field) == (&other.power.topic, &other.power.field)
+                || outputs.is_some_and(|(a, b)| (&a.topic, &a.payload) == (&b.topic, &b.payload)))
+    }
+
     fn inputs(&self) -> [Option<&Input>; 3] {
         [Some(&self.power), Some(&self.frequency), self.charge.as_ref()]
     }
@@ -127,16 +129,6 @@ impl Config {
     }
 }
 
-impl Input {
-    fn read(&self, payload: &[u8]) -> Option<f64> {
-        let whole: Value = serde_json::from_slice(payload).ok()?;
-        let pointer = self.field.as_ref().map(|path| format!("/{}", path.replace('.', "/")));
-        let value = whole.pointer(&pointer.unwrap_or_default())?;
-        let number = value.as_f64().or_else(|| value.as_str()?.parse().ok())?;
-        Some(number * self.scale.unwrap_or(1.0))
-    }
-}
-
 impl Output {
     fn text(&self, write: Write) -> String {
         let Write::Set(setpoint) = write else { return self.release.clone() };
@@ -148,24 +140,41 @@ impl Output {
     }
 }
 
-/// The newest of each of [`NAMES`]. A power or a frequency goes into one sample only.
 #[derive(Default)]
-struct Gathered([Option<(DeviceTime, f64)>; 3]);
+struct Gathered {
+    /// The newest of each of [`NAMES`]. A power or a frequency goes into one sample only.
+    values: [Option<(DeviceTime, f64)>; 3],
+    /// What has been logged, by its place in [`NAMES`].
+    logged: Vec<(usize, Unread)>,
+}
 
 impl Gathered {
     fn on_message(&mut self, now: DeviceTime, config: &Config, message: &Publish) -> Option<Sample> {
-        for ((known, input), good_ms) in self.0.iter_mut().zip(config.inputs()).zip(GOOD_FOR_MS) {
-            *known = match input.filter(|it| it.topic == message.topic && !message.retain) {
-                Some(input) => input.read(&message.payload).map(|value| (now, value)),
-                None => known.filter(|(at, _)| ms_between(*at, now) <= good_ms),
+        for (place, input) in config.inputs().into_iter().enumerate() {
+            let input = input.filter(|it| it.topic == message.topic && !message.retain);
+            let read = input.map(|it| it.read(&message.payload));
+            self.values[place] = match read {
+                Some(Ok(value)) => Some((now, value)),
+                None | Some(Err(Unread::Absent)) => {
+                    self.values[place].filter(|(at, _)| ms_between(*at, now) <= GOOD_FOR_MS[place])
+                }
+                Some(Err(_)) => None,
             };
+            if let (Some(Err(why)), None) = (read, self.values[place])
+                && !self.logged.contains(&(place, why))
+            {
+                self.logged.push((place, why));
+                let start = String::from_utf8_lossy(&message.payload[..message.payload.len().min(80)]);
+                warn!("a message on {} gives no `{}`, since {why}: {start:?}", message.topic, NAMES[place]);
+            }
         }
-        let [Some((_, power_w)), Some((_, frequency_hz)), charge] = self.0 else { return None };
-        self.0 = [None, None, charge];
+        let [Some((_, power_w)), Some((_, frequency_hz)), charge] = self.values else { return None };
+        self.values = [None, None, charge];
         let ratings = config.output().map_err(String::from).map(|it| Ratings {
             draw_w: it.max_draw_w.into(),
             feed_w: it.max_feed_w.into(),
             capacity_wh: config.capacity_wh.map(f64::from),
+            reserve_percent: 0.0,
         });
         let charge_percent = charge.map(|(_, percent)| percent);
         Some(Sample { class: config.class, power_w, frequency_hz, charge_percent, has_fault: false, ratings })
@@ -202,7 +211,8 @@ pub async fn serve(config: &Config, id: DeviceId, port: &mut Port) -> Result<()>
         first = gathered.next(config, &mut events) => drop(first?),
         () = port.closed() => return Ok(()),
     }
-    let mut is_ending = false;
+    let (timer_s, mut is_ending) = (output.and_then(|it| it.timer_s).map_or(0, |it| it.0), false);
+    port.doubt_for(timer_s);
     loop {
         let mut next = std::pin::pin!(gathered.next(config, &mut events));
         let sample = loop {
@@ -214,7 +224,10 @@ pub async fn serve(config: &Config, id: DeviceId, port: &mut Port) -> Result<()>
                         if let Some(it) = output {
                             client.try_publish(&it.topic, QoS::AtMostOnce, false, it.text(write))?;
                         }
-                        port.on_written(write);
+                        if write != Write::Release {
+                            port.doubt_for(timer_s);
+                        }
+                        port.on_written(now(), write);
                     }
                     None => is_ending = client.try_disconnect().map(|()| true)?,
                 },
@@ -237,7 +250,7 @@ pub async fn probe(config: &Config) -> Result<String> {
     let (mut gathered, mut samples) = (Gathered::default(), Vec::new());
     while samples.len() < 2 {
         let Ok(sample) = tokio::time::timeout(PROBE_FOR, gathered.next(config, &mut events)).await else {
-            let name = NAMES[usize::from(gathered.0[0].is_some())];
+            let name = NAMES[usize::from(gathered.values[0].is_some())];
             bail!("no `{name}` has come from {} in 10 s; check its `topic` and `field`", config.broker);
         };
         samples.push((now(), sample?.context("the broker has gone")?));

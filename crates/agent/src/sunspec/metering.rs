@@ -1,0 +1,94 @@
+//! Which polls of an inverter's meter show a new measurement. It owns no socket or clock.
+
+use nordlicht_device::DeviceTime;
+
+use super::points::Meter;
+use crate::ms_between;
+use crate::port::LONGEST_GAP_MS;
+
+/// If an answer is this late, as after a pause, nothing says when it was true.
+const LATE_MS: u64 = 1000;
+/// Up to seven requests lie between two renewals, and between two polls. If answers take longer than the first of these,
+/// they don't fit into the revert timer or the meter's longest gap. They must then get back below the second.
+const SLOW_MS: [f64; 2] = [300.0, 250.0];
+
+pub struct Metering {
+    pub model: u16,
+    pub meter: &'static Meter,
+    /// As last read.
+    pub words: Vec<u16>,
+    /// When those were asked for.
+    pub asked: DeviceTime,
+    usual_answer_ms: f64,
+    pub is_slow: bool,
+    /// Whether it has been seen to change the scale factor apart from the power.
+    tears: bool,
+}
+
+impl Metering {
+    pub fn new(
+        model: u16,
+        meter: &'static Meter,
+        words: Vec<u16>,
+        [asked, answered]: [DeviceTime; 2],
+    ) -> Self {
+        let usual_answer_ms = ms_between(asked, answered) as f64;
+        Self { model, meter, words, asked, usual_answer_ms, is_slow: false, tears: false }
+    }
+
+    /// Whether the meter has refreshed. Registers carry no time, so the only proof is that some have changed: the model
+    /// also has voltages, currents and energy, which never all stand still.
+    pub fn on_poll(&mut self, words: Vec<u16>, [asked, answered]: [DeviceTime; 2]) -> bool {
+        let took_ms = ms_between(asked, answered);
+        self.usual_answer_ms += (took_ms.min(LATE_MS) as f64 - self.usual_answer_ms) / 16.0;
+        self.is_slow = self.usual_answer_ms > SLOW_MS[usize::from(self.is_slow)];
+        let unchanged_at = std::mem::replace(&mut self.asked, asked);
+        let is_timely = took_ms <= LATE_MS && ms_between(unchanged_at, answered) <= LONGEST_GAP_MS;
+        let before = std::mem::replace(&mut self.words, words);
+        !self.is_torn(&before) && before != self.words && is_timely
+    }
+
+    /// Whether the power has moved by one digit, in an inverter whose scale factor may yet follow.
+    fn is_torn(&mut self, before: &[u16]) -> bool {
+        let power = self.meter.power;
+        let Some((old, new)) = power.0.read(before).zip(power.0.read(&self.words)) else { return false };
+        let is_rescaled = power.unit(before) != power.unit(&self.words);
+        self.tears |= is_rescaled && old == new && new != 0.0;
+        self.tears && !is_rescaled && ((new / old).log10().abs() - 1.0).abs() < 0.15
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sunspec::points::METERS;
+
+    fn words(watts: i16, exponent: i16) -> Vec<u16> {
+        [vec![0; 12], vec![watts as u16, exponent as u16]].concat()
+    }
+
+    fn times(asked_ms: u64, took_ms: u64) -> [DeviceTime; 2] {
+        [asked_ms, asked_ms + took_ms].map(|ms| DeviceTime(ms * 1000))
+    }
+
+    #[test]
+    fn a_power_that_runs_ahead_of_its_scale_factor_is_no_measurement() {
+        let mut metering = Metering::new(103, &METERS[2], words(32_600, 0), times(0, 0));
+        let polls = [(32_600, -1), (3290, -1), (3290, 0), (32_600, 0), (32_600, -1), (1000, -1)];
+        let news = polls.map(|(watts, exponent)| metering.on_poll(words(watts, exponent), times(0, 0)));
+        assert_eq!(news, [true, false, true, false, true, true]);
+    }
+
+    #[test]
+    fn the_agents_own_requests_cost_no_reading_and_a_pause_does() {
+        let mut metering = Metering::new(103, &METERS[2], words(0, 0), times(0, 200));
+        assert!(metering.on_poll(words(1, 0), times(1400, 200)));
+        assert!(!metering.on_poll(words(2, 0), times(1600, 1500)));
+        assert!(!metering.on_poll(words(3, 0), times(9000, 200)));
+        assert!(!metering.is_slow);
+        for (took_ms, is_slow) in [(450, true), (280, true), (100, false)] {
+            (0..50).for_each(|_| _ = metering.on_poll(words(0, 0), times(9000, took_ms)));
+            assert_eq!(metering.is_slow, is_slow);
+        }
+    }
+}
