@@ -1,6 +1,6 @@
 # dialogs-untrue
 
-**Open. Found by** a tester of the console.
+**Fixed. Found by** a tester of the console.
 
 **Shows:**
 
@@ -12,4 +12,7 @@
 
 **Cause:** `order-form.js` has one text for every kind of order, whatever is in force. `api.js` drops a refusal's lines.
 
-**Tests:** clearing a schedule, and the setpoint under a stop, in `crates/aggregator/console/test/known.test.js`.
+**Fix:** each dialog is worded from the picture, in `consequences.js`. A refusal is headed REFUSED, and has the first ten bad lines. "Done" has its time, and goes with the next order.
+A file is read before its dialog opens, so one that has changed since it was chosen is named as such. A limit's dialog has the present limit in kW, and the hint at watts is left out.
+
+**Tests:** `crates/aggregator/console/test/wording.test.js`. [Four older assertions](../changed-tests/refused-orders.md) have the new heading.

@@ -1,6 +1,6 @@
 # shown-values-mislead
 
-**Open. Found by** a tester of the console.
+**Fixed. Found by** a tester of the console.
 
 **Shows:**
 
@@ -12,4 +12,9 @@
 
 **Cause** of the first: `dom.js` rounds to a fixed number of digits. The others were not traced.
 
-**Test:** the small setpoint, in `crates/aggregator/console/test/known.test.js`.
+**Fix:** orders are shown to the thousandth and to the watt. A shortfall has its end, zone and direction, and its sale is red in the chart. A share of no devices is a dash, and the banner has a confirmed order until the status does.
+A viewer's banner says that overloads are not in view, since naming them would tell a feeder's load.
+
+No minimum is stored for a minute, so the long charts draw the mean beside the median, and say to zoom in for dips.
+
+**Tests:** `crates/aggregator/console/test/wording.test.js`. They cover the orders' figures and the banner, but not the charts.

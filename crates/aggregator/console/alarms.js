@@ -1,8 +1,8 @@
 // What needs an operator's attention, the gravest first.
 
+import { dispatchOf, setpointOf } from "./consequences.js";
 import { byId, count, date, fill, make, some } from "./dom.js";
 import { load } from "./heat.js";
-import { dispatchOf, setpointOf } from "./orders.js";
 import { PROMISED_MS } from "./timeline.js";
 
 /** A takeover or an election is over sooner. */
@@ -28,12 +28,14 @@ export class Alarms {
   /** @type {HTMLElement[]} */
   #raised = [];
 
-  /** @param {Picture} picture @param {string[]} urgent what is wrong with the page itself, or with an order */
-  draw(picture, urgent) {
+  /** @param {Picture} picture @param {string[]} urgent what is wrong with the page itself, or with an order
+   * @param {string[]} notices what the picture lacks */
+  draw(picture, urgent, notices = []) {
     for (const [key, [, last]] of this.#spells)
       if (performance.now() - last > LULL_MS) this.#spells.delete(key);
     this.#raised = [];
     for (const text of urgent) this.#raise("grave", text);
+    for (const text of notices) this.#raise("warning", text);
     const { status } = picture;
     if (status) {
       this.#control(status, picture);
@@ -42,7 +44,9 @@ export class Alarms {
       this.#feeders(status, picture);
     }
     const raised = this.#raised.toSorted((a, b) => a.className.localeCompare(b.className));
-    const calm = status ? "No alarms." : "Connecting…";
+    const calm = status
+      ? `No alarms.${picture.feeders.length ? "" : " Feeders' overloads are not in view."}`
+      : "Connecting…";
     fill(byId("alarms"), ...(raised.length ? raised : [make("p", "calm", calm)]));
     makeRoom();
     byId("alarm-count").textContent = raised.length ? `${raised.length} raised` : "";

@@ -1,5 +1,8 @@
 // Calls to the aggregators, starting with the one that served this page.
 
+/** Of a file that is refused. */
+const NAMED_LINES = 10;
+
 export class ApiError extends Error {
   /** @param {number} status @param {string} message */
   constructor(status, message) {
@@ -53,8 +56,9 @@ async function call(origin, path, request) {
       throw new ApiError(0, "the aggregator does not answer");
     },
   );
-  if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
-  return response;
+  if (response.ok) return response;
+  const { error, lines = [] } = await response.json();
+  throw new ApiError(response.status, [error, ...lines.slice(0, NAMED_LINES)].join("; "));
 }
 
 /** @param {string} path */

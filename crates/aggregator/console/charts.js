@@ -47,11 +47,12 @@ const CHARTS = [
     doubt,
     lines: [
       { name: "median", colour: "#4fd8a4", value: ({ window }) => window?.median_hz },
-      // Old history has no median.
+      // Old history has no median, and a minute's median hides a dip.
       {
         name: "mean",
         colour: "#93a4b8",
-        value: ({ window }) => (window?.median_hz ? null : window?.frequency_hz),
+        value: ({ window, start, end }) =>
+          window?.median_hz && end - start <= 1000 ? null : window?.frequency_hz,
       },
     ],
   },
@@ -154,7 +155,8 @@ export class Charts {
         return number === null ? [] : [text];
       });
       const known = id === "response" && window ? [mark(megawattDoubt(window)), knownFor(window)] : [];
-      fill(byId(`${id}-values`), ...values, ...known);
+      const lacks = id === "activation" && point.someCommanded && !values.length;
+      fill(byId(`${id}-values`), ...values, ...known, lacks ? "a region has no commands; choose one" : "");
     }
   }
 

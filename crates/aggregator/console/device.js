@@ -18,12 +18,19 @@ async function facts(id) {
   ];
 }
 
-export function offerSearch() {
+/** @param {Picture} picture */
+export function offerSearch(picture) {
+  let searches = 0;
   byId("find").onsubmit = async (event) => {
     event.preventDefault();
     const id = /** @type {HTMLInputElement} */ (byId("device-id")).value;
     byId("device").replaceChildren();
-    const found = [["Device", id], ...(await facts(id).catch((error) => [["Error", error.message]]))];
+    const [search, asked] = [++searches, date(picture.status?.time ?? 0)];
+    const found = [
+      ["Device", `${id}, at ${asked} UTC`],
+      ...(await facts(id).catch((error) => [["Error", error.message]])),
+    ];
+    if (search !== searches) return;
     byId("device").replaceChildren(
       ...found.flatMap(([name, value]) => [make("dt", "", name), make("dd", "", value)]),
     );

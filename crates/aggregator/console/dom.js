@@ -72,11 +72,17 @@ export function knownFor({ headroom_coverage, asked_coverage }) {
   return `known for ${all}${asked === all ? "" : `, asked for ${asked}`}`;
 }
 
-/** A feeder without readings has no load, which is not a load of 0. @param {Aggregate} window @param {string} text */
+/** Without readings a figure is unknown, and not 0. @param {Aggregate} window @param {string} text */
 export const ifHeard = (window, text) => (window.devices ? text : "–");
 
 /** @param {number} activation */
 export const share = (activation) => `${signed(activation * 100, 0)}%`;
+
+/** An order's, which has thousandths. @param {number} activation */
+export const exactShare = (activation) => `${signed(activation * 100, 1).replace(/\.0$/, "")}%`;
+
+/** An order's, to the watt. @param {number} watts */
+export const exactMegawatts = (watts) => signed(watts / 1e6, 6).replace(/0{1,3}$/, "");
 
 /** @param {string} word */
 export const mark = (word) => (word ? make("span", "mark", word.toUpperCase()) : "");

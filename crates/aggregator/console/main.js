@@ -81,7 +81,7 @@ function draw() {
   main.classList.toggle("frozen", Boolean(late));
   const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];
   picture.stoppedBy = status ? audit.author(status, "stop") : "";
-  alarms.draw(picture, [...orders.unconfirmed(), ...frozen]);
+  alarms.draw(picture, [...orders.unconfirmed(), ...frozen], orders.unseen(status));
   byId("stop").hidden = byId("order-form").hidden = !mayOrder;
   const isStopped = status?.emergency_stop || status?.regions.some((region) => region.held_devices);
   byId("resume").hidden = !(mayOrder && isStopped);
@@ -115,6 +115,7 @@ function signOut(cause) {
   if (!state.signedIn) return;
   state.signedIn = false;
   setToken("");
+  orders.onSignedOut();
   main.hidden = byId("stop").hidden = byId("resume").hidden = true;
   byId("login").hidden = false;
   byId("login-error").textContent = cause;
@@ -227,6 +228,7 @@ document.addEventListener("click", ({ target }) => {
     drawSchedule();
   }
   if (order) orders.give(switching(order, region, picture), picture);
+  if (order || end) byId("granted").replaceChildren();
   if (end) orders.give(ending(end, picture), picture);
   state.worstBy = by ?? state.worstBy;
   draw();
@@ -234,23 +236,25 @@ document.addEventListener("click", ({ target }) => {
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(/** @type {HTMLInputElement} */ (byId("token")).value);
-  location.reload();
+  if (aggregator() === location.origin) location.reload();
+  else openThere();
 });
 byId("dismiss").onclick = () => orders.dismissFailed();
 byId("sign-out").onclick = () => signOut("");
-byId("move").onclick = () => {
-  const link = `${aggregator()}/#token=${token()}`;
+byId("move").onclick = openThere;
+function openThere() {
+  const link = `${aggregator()}/#token=${encodeURIComponent(token())}`;
   // A sign-out over there can't reach what this origin has stored.
   signOut("");
   location.assign(link);
-};
+}
 offerOrders((order) => {
   // While cluster time is tentative, only a version can date an order. But a stream's next setpoint outdates any version.
   const { regions = [], map_version } = picture.status ?? {};
   const isStreaming = regions.some((region) => region.dispatch?.streamed);
   return orders.give({ ...order, seen: isStreaming ? undefined : map_version }, picture);
-});
-offerSearch();
+}, picture);
+offerSearch(picture);
 addEventListener("hashchange", () => adoptLinkedToken() && location.reload());
 
 adoptLinkedToken();

@@ -1,6 +1,7 @@
 // The form for orders that have values.
 
-import { byId, make } from "./dom.js";
+import { ofGiving, suspension } from "./consequences.js";
+import { byId, clock, make } from "./dom.js";
 import { readId, readNumber } from "./numbers.js";
 
 /** @typedef {Record<string, number>} Values */
@@ -17,7 +18,7 @@ const KINDS = {
     name: "Dispatch",
     fields: { ...REGION, mw: "MW", ...LENGTH, ramp_s: "Ramp, s" },
     order: ({ id, ...body }) => [
-      `Dispatch ${body.mw} MW in region ${id} for ${body.for_s} s${way(body.mw)}`,
+      `Dispatch ${body.mw} MW in region ${id} for ${body.for_s} s${body.ramp_s ? `, ramped over ${body.ramp_s} s` : ""}${way(body.mw)}`,
       `regions/${id}/dispatch`,
       body,
     ],
@@ -75,8 +76,8 @@ function fieldsOf(kind) {
   return [field("CSV", { name: "file", type: "file" }), field("Time zone", { name: "zone", value: zone })];
 }
 
-/** @param {string} kind @param {FormData} form @returns {[string, string, BodyInit]} */
-function read(kind, form) {
+/** @param {string} kind @param {FormData} form @returns {Promise<[string, string, BodyInit]>} */
+async function read(kind, form) {
   if (kind in KINDS) {
     const values = Object.entries(KINDS[kind].fields).map(([name, label]) => [
       name,
@@ -89,12 +90,14 @@ function read(kind, form) {
   return [
     `Load the schedule ${file.name}, with times in ${zone}`,
     `schedule?zone=${encodeURIComponent(zone)}`,
-    new Blob([file]),
+    await file.arrayBuffer().catch(() => {
+      throw new Error(`${file.name} has changed since it was chosen; choose it again`);
+    }),
   ];
 }
 
-/** @param {(order: Order) => Promise<{ runs_out_in_s?: number } | undefined>} give */
-export function offerOrders(give) {
+/** @param {(order: Order) => Promise<{ runs_out_in_s?: number } | undefined>} give @param {Picture} picture */
+export function offerOrders(give, picture) {
   const form = /** @type {HTMLFormElement} */ (byId("order-form"));
   const [kind, force] = [
     /** @type {HTMLSelectElement} */ (byId("kind")),
@@ -109,12 +112,13 @@ export function offerOrders(give) {
   showFields();
   const submit = async () => {
     const data = new FormData(form);
-    const [what, plain, body] = read(kind.value, data);
+    const [what, plain, body] = await read(kind.value, data);
+    const [given, id] = [kind.value, data.has("id") ? Number(data.get("id")) : /** @type {const} */ ("all")];
     const path = force.checked ? `${plain}${plain.includes("?") ? "&" : "?"}force=true` : plain;
-    const consequence = `It replaces any such order before it.${force.checked ? " It is not checked for mistakes." : ""}`;
+    const consequence = `${ofGiving(given, id, picture)}${force.checked ? " It is not checked for mistakes." : ""}`;
     [force.checked, byId("granted").textContent] = [false, ""];
     const reply = await give({
-      subject: `${kind.value}/${data.get("id") ?? "all"}`,
+      subject: `${given}/${id}`,
       verb: "Give",
       what,
       consequence,
@@ -123,7 +127,9 @@ export function offerOrders(give) {
     });
     const empty =
       typeof reply?.runs_out_in_s === "number" ? ` THE ENERGY RUNS OUT after ${reply.runs_out_in_s} s.` : "";
-    if (reply) byId("granted").textContent = `Done: ${what}.${empty}`;
+    const [suspended, at] = [suspension(given, id, picture), clock(picture.status?.time ?? 0).slice(0, 8)];
+    const held = suspended && given !== "clear-schedule" ? ` It was SUSPENDED by ${suspended}.` : "";
+    if (reply) byId("granted").textContent = `${at} UTC. Done: ${what}.${held}${empty}`;
   };
   form.onsubmit = (event) => {
     event.preventDefault();

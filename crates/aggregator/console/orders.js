@@ -1,56 +1,18 @@
 // Asks before an order, gives it, and remembers one that was not confirmed.
 
-import { post } from "./api.js";
-import { byId, clock, share, signed, some } from "./dom.js";
+import { ApiError, post } from "./api.js";
+import { ofSwitching } from "./consequences.js";
+import { byId } from "./dom.js";
 
 /** @type {Record<string, string>} */
 const VERBS = { arm: "Arm", disarm: "Disarm", "emergency-stop": "Stop", resume: "Resume" };
-
-/** @param {Region} region */
-export const setpointOf = ({ setpoint }) =>
-  setpoint && `${share(setpoint.activation)} until ${clock(setpoint.until).slice(0, 8)}`;
-
-/** @param {Region} region */
-export const dispatchOf = ({ dispatch }) =>
-  dispatch && `${dispatch.test ? "a test of " : ""}${signed(dispatch.power_w / 1e6, 2)} MW`;
-
-/** What a region does while it is armed, if that is not just to follow the frequency. @param {Region} region */
-function standing(region) {
-  if (region.setpoint) return `a setpoint of ${setpointOf(region)}`;
-  return region.dispatch ? `a dispatch of ${dispatchOf(region)}` : "";
-}
-
-/** What an order will do, by the picture that the operator sees. @param {string} order @param {string | undefined} id @param {Picture} picture */
-function consequence(order, id, { status, settings }) {
-  if (order === "emergency-stop")
-    return "Every device will return to its own schedule, until an operator resumes.";
-  const regions = status?.regions ?? [];
-  if (order === "resume") {
-    const jumping = regions.filter((it) => standing(it) && settings?.regions[it.id]?.armed !== false);
-    const items = jumping.map((it) => `${it.id} (${standing(it)})`);
-    const others = "regions will follow the grid's frequency again.";
-    return items.length
-      ? `Suspended orders will act at once in ${some("region", items, 12)}. Other armed ${others}`
-      : `Armed ${others}`;
-  }
-  const region = regions[Number(id)];
-  const given = region ? standing(region) : "";
-  if (status?.emergency_stop)
-    return `It will ${order === "arm" ? "start" : "stay off"} when the fleet is resumed.`;
-  if (order === "arm")
-    return given
-      ? `Its devices will at once carry out ${given}.`
-      : "Its devices will follow the grid's frequency.";
-  const kept = given && ` It has ${given}, which is only suspended.`;
-  return `Its devices will return to their own schedules, and stop supporting the frequency.${kept}`;
-}
 
 /** An arming, a disarming, a stop or a resume. @param {string} name @param {string | undefined} region @param {Picture} picture @returns {Order} */
 export const switching = (name, region, picture) => ({
   subject: region ? `arming/${region}` : "stop/all",
   verb: VERBS[name],
   what: `${VERBS[name]} ${region ? `region ${region}` : "the whole fleet"}`,
-  consequence: consequence(name, region, picture),
+  consequence: ofSwitching(name, region, picture),
   path: region ? `regions/${region}/${name}` : name,
   seen: ["arm", "resume"].includes(name) ? (picture.status?.map_version ?? 0) : undefined,
 });
@@ -64,6 +26,19 @@ export class Orders {
   #waiting = new Map();
   /** What was asked for before this says nothing of an order that has failed. */
   #failedAt = 0;
+  /** The last order that was confirmed, until the status has it. @type {{ what: string, version: number } | null} */
+  #unseen = null;
+
+  /** @param {Status | null} status */
+  unseen(status) {
+    if (status && !(status.map_version < (this.#unseen?.version ?? 0))) this.#unseen = null;
+    return this.#unseen ? [`DONE, AND NOT YET SHOWN HERE: ${this.#unseen.what}.`] : [];
+  }
+
+  /** Whoever was about to stop the fleet must learn that it has failed, so that dialog stays. */
+  onSignedOut() {
+    if (byId("yes").textContent !== "Stop") /** @type {HTMLDialogElement} */ (byId("confirm")).close();
+  }
 
   unconfirmed() {
     return [...this.#open.values()].flatMap((open) => {
@@ -117,9 +92,14 @@ export class Orders {
     try {
       const reply = await post(order, { everywhere: isStop, givenAt, withdrawn: request.signal });
       if (this.#open.get(subject) === open) this.#open.delete(subject);
+      this.#unseen = { what, version: reply.map_version };
       return reply;
     } catch (error) {
-      open.text = failure(/** @type {Error} */ (error).message);
+      const cause = /** @type {Error} */ (error).message.replace(", and limits are in watts", "");
+      open.text =
+        error instanceof ApiError && error.isRefusal && !isStop
+          ? `REFUSED: ${what}: ${cause}.`
+          : failure(cause);
       this.#failedAt = performance.now();
     } finally {
       this.#waiting.delete(open);

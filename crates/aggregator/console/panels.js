@@ -7,6 +7,7 @@ import {
   doubt,
   fill,
   fillTable,
+  ifHeard,
   knownFor,
   make,
   mark,
@@ -51,7 +52,7 @@ export function drawTiles(status, chosen) {
     tile(
       "Delivered, MW",
       megawatts(now.delivered_w),
-      `${percent(now.following)} following`,
+      `${ifHeard(now, percent(now.following))} following`,
       megawattDoubt(now),
     ),
     tile(
@@ -122,7 +123,7 @@ export function drawRegions(status, settings, chosen, mayOrder) {
       megawatts(asked_w),
       megawatts(delivered_w),
       ...[reserve_up_w, reserve_down_w].map((watts) => megawatts(watts).replace("+", "")),
-      percent(region.following),
+      ifHeard(region, percent(region.following)),
       coverage(region),
       condition(region, armed),
       mayOrder ? order : "",

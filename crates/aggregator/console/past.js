@@ -84,7 +84,7 @@ export class Past {
     if (!windows.some((page) => page.windows.length))
       return lacks("unknown") ? "UNKNOWN: no owner has this time" : "";
     const note = `by ${step}${lacks("unknown") || lacks("deleted") ? "; WINDOWS HAVE GAPS" : ""}`;
-    if (timeline.step !== WINDOW_MS) return `${note}; zoom in for orders`;
+    if (timeline.step !== WINDOW_MS) return `${note}; zoom in for dips and orders`;
     const log = await pages(`commands?${region}`, timeline.start - HOLD_MS, timeline.end);
     for (const page of log) timeline.addCommands(page.commands);
     return `${note}${log.some((page) => page.stale) ? "; orders have gaps" : ""}`;

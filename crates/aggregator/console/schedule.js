@@ -14,6 +14,13 @@ function committed(commitments, time, way) {
   return running.reduce((sum, it) => sum + it.mw, 0);
 }
 
+/** @param {Schedule["shortfalls"][number]} shortfall */
+function inWords({ region, from, until, up_w, down_w }) {
+  const ways = Object.entries({ up: up_w, down: down_w }).filter(([, watts]) => watts > 0);
+  const amounts = ways.map(([way, watts]) => `${(watts / 1e6).toFixed(3)} MW ${way}`).join(" and ");
+  return `${region} from ${date(from).slice(0, 16)} to ${date(until).slice(0, 16)} UTC (short of at most ${amounts})`;
+}
+
 export class Outlook {
   /** @type {import("uplot")} */
   #plot;
@@ -21,6 +28,7 @@ export class Outlook {
   constructor() {
     const paths = window.uPlot.paths.stepped?.({ align: 1 });
     const sold = { stroke: "#c39bff", fill: "#c39bff40", paths, points: { show: false } };
+    const short = { ...sold, stroke: "#ff7b72", fill: "#ff7b72a0", width: 0 };
     const reserve = { stroke: "#93a4b8", dash: [4, 3], points: { show: false } };
     /** @type {import("uplot").Axis.DynamicValues} */
     const values = (_, times) => times.map((time) => date(time * 1000).slice(5, 16));
@@ -34,7 +42,7 @@ export class Outlook {
         { ...AXIS, size: 26, space: 100, values },
         { ...AXIS, size: 52 },
       ],
-      series: [{}, sold, sold, reserve, reserve],
+      series: [{}, sold, sold, reserve, reserve, short, short],
     });
   }
 
@@ -45,19 +53,30 @@ export class Outlook {
     const times = Array.from({ length: QUARTERS + 1 }, (_, quarter) => first + quarter * QUARTER_MS);
     const sold = schedule.commitments.filter((it) => isShown(it.region) && it.from <= times[QUARTERS]);
     const { reserve_up_w: up, reserve_down_w: down } = total(status.regions.filter((it) => isShown(it.id)));
+    /** One region's reserve doesn't cover another's sale. @param {number} time @param {"up" | "down"} way */
+    const uncovered = (time, way) =>
+      schedule.shortfalls
+        .filter((it) => isShown(it.region) && it.from <= time && time < it.until && it[`${way}_w`] > 0)
+        .reduce(
+          (sum, { region }) =>
+            sum +
+            committed(
+              sold.filter((it) => it.region === region),
+              time,
+              way,
+            ),
+          0,
+        );
     this.#plot.setData([
       times.map((time) => time / 1000),
       times.map((time) => committed(sold, time, "up")),
       times.map((time) => -committed(sold, time, "down")),
       times.map(() => up && up / 1e6),
       times.map(() => down && -down / 1e6),
+      times.map((time) => uncovered(time, "up")),
+      times.map((time) => -uncovered(time, "down")),
     ]);
-    const short = schedule.shortfalls
-      .filter((it) => isShown(it.region))
-      .map(
-        (it) =>
-          `${it.region} from ${date(it.from).slice(0, 16)} (${(Math.max(it.up_w, it.down_w) / 1e6).toFixed(3)} MW short)`,
-      );
+    const short = schedule.shortfalls.filter((it) => isShown(it.region)).map(inWords);
     const unchecked = schedule.unchecked_regions.filter(isShown);
     const troubles = [
       short.length && `NOT COVERED: ${some("region", short)}.`,

@@ -1,13 +1,18 @@
 // The orders in force, each with its value, end and author.
 
-import { byId, count, date, fillTable, make, share, signed } from "./dom.js";
-import { dispatchOf, setpointOf } from "./orders.js";
+import { dispatchOf, setpointOf, suspension, underSetpoint } from "./consequences.js";
+import { byId, count, date, exactMegawatts, exactShare, fillTable, make } from "./dom.js";
+
+/** Each row's author. The audit log lags behind every new order, and a row that stays the same keeps its own. */
+let authors = new Map();
 
 /** A button's `data-end` names what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {boolean} mayOrder */
-export function drawStanding({ status, settings }, audit, mayOrder) {
+export function drawStanding(picture, audit, mayOrder) {
+  const [{ status, settings }, before] = [picture, authors];
   if (!status || !settings) return;
   /** @type {{ className: string, cells: (Node | string)[] }[]} */
   const rows = [];
+  authors = new Map();
   /** @param {string} name @param {string} kind @param {number | "all"} id @param {string} value @param {number} [until] */
   const add = (name, kind, id, value, until) => {
     const place = id === "all" ? "all" : `${kind === "limit" ? "feeder" : "region"} ${id}`;
@@ -15,27 +20,31 @@ export function drawStanding({ status, settings }, audit, mayOrder) {
     end.dataset.end = `${kind}/${id}`;
     end.setAttribute("aria-label", `End the ${kind} of ${place}`);
     const mayEnd = mayOrder && ["setpoint", "dispatch", "limit"].includes(kind);
-    const author = audit.author(status, kind, id) || "–";
+    const key = [name, place, ...(name === "Stream" ? [] : [value, until])].join();
+    const author = audit.author(status, kind, id) || before.get(key) || "–";
+    authors.set(key, author);
+    const suspended = value && suspension(kind, id, picture);
     rows.push({
       className: "",
-      cells: [name, place, value, until ? date(until) : "–", author, mayEnd ? end : ""],
+      cells: [
+        name,
+        place,
+        suspended ? `${value}, suspended by ${suspended}` : value,
+        until ? date(until) : "–",
+        author,
+        mayEnd ? end : "",
+      ],
     });
   };
   if (status.emergency_stop) add("Emergency stop", "stop", "all", "");
   for (const { id, armed } of settings.regions) if (!armed) add("Disarmed", "arming", id, "");
-  for (const { id, armed, setpoint, dispatch } of status.regions) {
-    if (setpoint)
-      add(
-        "Setpoint",
-        "setpoint",
-        id,
-        share(setpoint.activation) + (armed ? "" : ", suspended"),
-        setpoint.until,
-      );
+  for (const { id, setpoint, dispatch } of status.regions) {
+    if (setpoint) add("Setpoint", "setpoint", id, exactShare(setpoint.activation), setpoint.until);
     if (!dispatch) continue;
-    const clamp =
-      dispatch.clamped_to_w === null ? "" : `, clamped to ${signed(dispatch.clamped_to_w / 1e6, 3)}`;
-    const value = `${signed(dispatch.power_w / 1e6, 3)} MW${armed && !setpoint ? clamp : ", suspended"}`;
+    const { power_w, clamped_to_w, ramp_s } = dispatch;
+    const isClamped = clamped_to_w !== null && !suspension("dispatch", id, picture);
+    const clamp = isClamped ? `, clamped to ${exactMegawatts(clamped_to_w)}` : "";
+    const value = `${exactMegawatts(power_w)} MW${ramp_s ? `, ramped over ${ramp_s} s` : ""}${clamp}`;
     add(
       dispatch.test ? "Test, at most" : dispatch.streamed ? "Stream" : "Dispatch",
       "dispatch",
@@ -45,7 +54,8 @@ export function drawStanding({ status, settings }, audit, mayOrder) {
     );
   }
   const laws = settings.regions.map(({ droop }) => `${droop.deadband_mhz} to ${droop.full_mhz} mHz`);
-  if (new Set(laws).size === 1) add("Droop", "droop", "all", laws[0]);
+  if (new Set(laws.map((law, id) => law + suspension("droop", id, picture))).size === 1)
+    add("Droop", "droop", "all", laws[0]);
   else for (const [id, law] of laws.entries()) add("Droop", "droop", id, law);
   add("Default limit", "default-limit", "all", `${count(settings.limit_w_per_device)} W a device`);
   for (const [id, watts] of Object.entries(settings.feeder_limits_w))
@@ -70,6 +80,7 @@ export function ending(subject, { status, settings }) {
   }
   const region = status?.regions[Number(id)];
   const value = region && (kind === "setpoint" ? setpointOf : dispatchOf)(region);
+  const freed = kind === "setpoint" && region?.armed && underSetpoint(region);
   // A stream's next setpoint is always on its way, and is the same order to whoever ends it.
   const isStream = kind === "dispatch" && region?.dispatch?.streamed;
   return {
@@ -78,7 +89,7 @@ export function ending(subject, { status, settings }) {
     what: `End the ${kind} of region ${id}`,
     consequence: isStream
       ? "Whatever dispatch it has by then ends at once, until the stream's next setpoint."
-      : `${value ? `It is ${value}, and` : "It"} ends at once, without a ramp.`,
+      : `${value ? `It is ${value}, and` : "It"} ends at once, without a ramp.${freed ? ` That starts ${freed} again.` : ""}`,
     path: `regions/${id}/${kind}/clear`,
     seen: isStream ? undefined : (status?.map_version ?? 0),
   };

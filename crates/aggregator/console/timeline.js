@@ -146,6 +146,7 @@ export class Timeline {
         window: parts.length && !lacking ? total(parts) : null,
         lacking,
         activation: held.length && ids.every(isCommanded) ? ordered / held.length : null,
+        someCommanded: held.length > 0,
         loop: this.#loops.findLast(([at]) => at <= end && at > start - 1000)?.[1] ?? null,
       });
     }

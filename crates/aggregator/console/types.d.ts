@@ -37,11 +37,12 @@ interface Region extends Aggregate {
   dispatch: {
     power_w: number;
     until: number;
+    ramp_s: number;
     streamed: boolean;
     test: object | null;
     clamped_to_w: number | null;
   } | null;
-  schedule: { missed: boolean; next_shortfall: object | null } | null;
+  schedule: { in_force: boolean; missed: boolean; next_shortfall: object | null } | null;
   setpoint: { activation: number; until: number } | null;
   held_devices: number;
   not_following: boolean;
@@ -134,6 +135,7 @@ interface Point {
   /** A region's window may exist, and the page doesn't have it. */
   lacking: boolean;
   activation: number | null;
+  someCommanded: boolean;
   loop: number | null;
 }
 
@@ -166,7 +168,7 @@ interface Commitment {
 
 interface Schedule {
   commitments: Commitment[];
-  shortfalls: { region: number; from: number; up_w: number; down_w: number }[];
+  shortfalls: { region: number; from: number; until: number; up_w: number; down_w: number }[];
   unchecked_regions: number[];
   settings_stale: boolean;
 }

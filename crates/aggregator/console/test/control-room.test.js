@@ -31,9 +31,9 @@ test("an order shows with its value, end and author, and can be ended", async ()
   assert.deepEqual([status().regions[3].setpoint, status().regions[4].dispatch], [null, null]);
 
   await give(page, "Dispatch", { Region: 4, MW: 900, "For, s": 60, Ramp: 0 });
-  await alarm(page, /NOT CONFIRMED: Dispatch 900 MW.*reserve/).waitFor();
+  await alarm(page, /REFUSED: Dispatch 900 MW.*reserve/).waitFor();
   await click(page, "Dismiss failed orders");
-  await alarm(page, "NOT CONFIRMED").waitFor({ state: "detached" });
+  await alarm(page, "REFUSED").waitFor({ state: "detached" });
 
   const tomorrow = new Date(Date.now() + 86_400_000).toISOString().slice(0, 10);
   const buffer = Buffer.from(`region;product;from;mw\r\n2;fcr_n;${tomorrow} 12:00;50\r\n`);

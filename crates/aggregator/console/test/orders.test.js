@@ -43,7 +43,7 @@ test("a resume that hangs at a paused aggregator doesn't lift a later stop", asy
       run("emergency-stop");
     },
   );
-  await alarm(page, "NOT CONFIRMED: Resume").waitFor();
+  await alarm(page, "REFUSED: Resume").waitFor();
   assert.equal(status().emergency_stop, true);
   run("resume");
   await finish(page, "paused-resume");
@@ -64,7 +64,7 @@ test("nor does it when it goes on to the other aggregator", async () => {
       const answer = page.waitForResponse((it) => isPassedOn(new URL(it.url())));
       await click(page, "Resume", "Resume");
       assert.equal((await answer).status(), 412);
-      await alarm(page, "NOT CONFIRMED: Resume").waitFor();
+      await alarm(page, "REFUSED: Resume").waitFor();
     },
   );
   assert.equal(status().emergency_stop, true);
@@ -95,7 +95,7 @@ test("an arming that is held on its way doesn't undo a later disarming", async (
   const release = await held;
   run("disarm", "all");
   assert.equal(await release(), 412);
-  await alarm(page, "NOT CONFIRMED: Arm region 1: an order on the same subject has been given").waitFor();
+  await alarm(page, "REFUSED: Arm region 1: an order on the same subject has been given").waitFor();
   assert.equal(status().regions[1].armed, false);
   run("arm", "all");
   await finish(page, "held-arm");

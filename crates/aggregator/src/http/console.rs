@@ -20,6 +20,7 @@ pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         "audit.js",
         "charts.js",
         "device.js",
+        "consequences.js",
         "numbers.js",
         "order-form.js",
         "schedule.js",

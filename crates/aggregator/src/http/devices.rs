@@ -47,7 +47,7 @@ struct Device {
     /// `direct`, `concentrator` or `tunnel`, as it last told its gateway, which it does every 20 s.
     #[schema(value_type = Option<String>)]
     connection: Option<Connection>,
-    /// Whether its newest reading says that it follows a command. Null if that is old.
+    /// Whether its newest reading says that it follows a command. Null unless it is `reporting`.
     following: Option<bool>,
 }
 
@@ -103,6 +103,7 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
     } else {
         DeviceState::Silent
     };
+    let following = following.filter(|_| matches!(state, DeviceState::Reporting));
     Ok(Json(Device {
         id,
         state,

@@ -1,0 +1,116 @@
+// Dialogs, rows and figures say only what is so.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { alarm, api, click, open, openAs } from "./browser.js";
+import { run, status, whilePaused } from "./cluster.js";
+
+/** Gives an order for the length of a test. */
+function during(t, order, undoing) {
+  t.after(() => run(...undoing.split(" ")));
+  run(...order.split(" "));
+}
+
+const row = (page, hasText) => page.locator("#standing tr", { hasText });
+
+/** Fills the order form in, up to its dialog. */
+async function propose(page, kind, values) {
+  await page.selectOption("#kind", kind);
+  for (const [name, value] of Object.entries(values)) await page.fill(`#fields [name=${name}]`, value);
+  await page.locator("#order-form [type=submit]").click();
+  await page.locator("#confirm").waitFor();
+}
+
+test("a disarmed region's limit is marked as suspended", async (t) => {
+  const page = await openAs("operator");
+  during(t, "feeder-limit 0 --watts 120000 --force", "feeder-limit 0 --default");
+  during(t, "disarm 0", "arm 0");
+  await row(page, "Disarmed").waitFor();
+  assert.match(await row(page, "120 kW").textContent(), /suspended/i);
+});
+
+test("a setpoint under a stop is said to be suspended", async (t) => {
+  const page = await openAs("operator");
+  t.after(() => run("clear-setpoint", "3"));
+  during(t, "emergency-stop", "resume");
+  await alarm(page, "EMERGENCY STOP").waitFor();
+  await propose(page, "setpoint", { id: "3", percent: "100", for_s: "60" });
+  await page.click("#yes");
+  assert.match(await page.locator("#granted:not(:empty)").textContent(), /suspended/i);
+});
+
+test("clearing a schedule is not said to replace an order", async () => {
+  const page = await openAs("operator");
+  await propose(page, "clear-schedule", { id: "3" });
+  assert.doesNotMatch(await page.textContent("#consequence"), /replaces/);
+});
+
+test("a small setpoint is shown as it was given", async (t) => {
+  const page = await openAs("operator");
+  during(t, "setpoint 1 --activation 0.004 --for-s 60", "clear-setpoint 1");
+  assert.match(await row(page, "Setpoint").textContent(), /0\.4%/);
+});
+
+test("a dialog closes when its token ends", async () => {
+  const page = await openAs("operator");
+  await click(page, "Disarm region 2");
+  run("revoke-token", await page.evaluate(() => sessionStorage.getItem("token")));
+  await page.getByText("the token has been revoked").waitFor({ state: "attached" });
+  await page.locator("#confirm").waitFor({ state: "hidden", timeout: 2000 });
+});
+
+test("a setpoint's dialogs name the dispatch that it suspends, whose row has its watts and its ramp", async (t) => {
+  const page = await openAs("operator");
+  during(t, "dispatch 4 --mw=-0.0004 --for-s 600 --ramp-s 5 --force", "clear-dispatch 4");
+  await row(page, "−0.0004 MW, ramped over 5 s").waitFor();
+  await propose(page, "setpoint", { id: "4", percent: "-12.5", for_s: "60" });
+  assert.match(await page.textContent("#consequence"), /suspends its dispatch of −0.0004 MW/);
+  await page.click("#yes");
+  await row(page, /Droopregion 4.*suspended by a setpoint/).waitFor();
+  await click(page, "End the setpoint of region 4");
+  assert.match(await page.textContent("#consequence"), /−12.5%.*starts its dispatch/);
+  await page.click("#yes");
+  await row(page, /^Setpoint/).waitFor({ state: "detached" });
+  assert.equal(await page.textContent("#granted"), "");
+});
+
+test("a refused schedule has its bad lines named", async () => {
+  const page = await openAs("operator");
+  await page.selectOption("#kind", "schedule");
+  const buffer = Buffer.from("region,product,from,mw\n2,fcr_x,2999-01-01 12:00,1\n");
+  await page.getByLabel("CSV").setInputFiles({ name: "plan.csv", mimeType: "text/csv", buffer });
+  await click(page, "Give order");
+  await page.getByText("What it leaves out stays sold").waitFor();
+  await click(page, "Give");
+  await alarm(page, /^REFUSED: Load the schedule.*line 2/).waitFor();
+});
+
+test("a confirmed stop is in the banner before the status has it", async (t) => {
+  const page = await openAs("operator");
+  t.after(() => run("resume"));
+  const json = status();
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await click(page, "Emergency stop", "Stop");
+  await alarm(page, "DONE, AND NOT YET SHOWN HERE: Stop the whole fleet").waitFor();
+});
+
+test("signing in gets past the page's own paused aggregator", async () => {
+  const [page, token] = [await openAs("operator"), run("token", "--role", "viewer", "--name", "Guest")];
+  await whilePaused(
+    (node) => api.endsWith(node.public),
+    async () => {
+      await page.locator("#move").waitFor();
+      await click(page, "Sign out");
+      await page.getByLabel("Token").fill(token);
+      await click(page, "Sign in");
+      await page.getByText("Guest (viewer").waitFor();
+    },
+  );
+});
+
+// An open bug. The `todo` names its entry in journal/bugs.
+test("a token for one region is not offered the stop", { todo: "console-small" }, async () => {
+  const page = await open(`#token=${run("token", "--role", "operator", "--regions", "1")}`);
+  await page.getByLabel("Disarm region 1", { exact: true }).waitFor();
+  assert.equal(await page.locator("#stop").isVisible(), false);
+});
