@@ -35,6 +35,7 @@ class Outcome(Enum):
     WORSE = "WORSE"
     FIXED = "FIXED"
     NO_VERDICT = "NO VERDICT"
+    TIMED_OUT = "TIMED OUT"
     BROKEN = "BROKEN"
 
     @property
@@ -46,8 +47,10 @@ def play_here(case: Case, stage: Stage) -> tuple[Outcome, str]:
     worst = None if stage.control else known.worst(case)
     try:
         wrong = case.play(stage)
-    except (NoVerdict, TimeoutError) as error:
-        return Outcome.NO_VERDICT if worst is None else Outcome.NOT_SHOWN, str(error)
+    except NoVerdict as error:
+        return Outcome.NO_VERDICT, str(error)
+    except TimeoutError as error:
+        return Outcome.TIMED_OUT, str(error)
     except Exception as error:
         return Outcome.BROKEN, traceback.format_exc() + str(getattr(error, "stderr", None) or "")
     if not wrong and known.always_shows(case):
@@ -76,7 +79,7 @@ def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
             subprocess.run(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, timeout=limit_s, cwd=ROOT)
         name, text = json.loads(result.read_text()) if result.exists() else ("BROKEN", log.read_text()[-4000:])
     except subprocess.TimeoutExpired:
-        name, text = "NO_VERDICT", f"it was ended after {limit_s} s"
+        name, text = "TIMED_OUT", f"it was ended after {limit_s} s"
     if (outcome := Outcome[name]).fails:
         text += f"\nIts files are in {folder}"
     else:
@@ -88,11 +91,11 @@ def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
 
 
 def play_all(binary: Path, control: bool, cases: list[Case], jobs: int) -> dict[Case, Outcome]:
-    """A case that came to no verdict beside the others gets one more try, alone. A verdict is never replayed."""
+    """A case whose set-up has failed beside the others gets one more try, alone. Nothing else is replayed."""
     together = sorted((case for case in cases if not case.cores), key=lambda case: not case.is_long)
     with ThreadPoolExecutor(jobs) as pool:
         outcomes = dict(zip(together, pool.map(partial(play_apart, binary, control), together), strict=True))
-    again = [case for case in together if outcomes[case] in (Outcome.VOID, Outcome.NO_VERDICT)]
+    again = [case for case in together if outcomes[case] == Outcome.NO_VERDICT]
     return outcomes | {case: play_apart(binary, control, case) for case in again + [it for it in cases if it.cores]}
 
 

@@ -74,12 +74,15 @@ class Stage:
 
     def start(self, cluster: Deployment, running: int, appliances: Sequence[Appliance] = ()) -> Fleet:
         """Starts the nodes that don't run yet, and the first devices."""
-        start_without(cluster, *cluster.running)
-        fleet = Fleet(cluster)
-        fleet.appliances.update(enumerate(appliances))
-        fleet.switch_on(range(running))
-        fleet.wait_until_steady()
-        cluster.wait_until_healthy()
+        try:
+            start_without(cluster, *cluster.running)
+            fleet = Fleet(cluster)
+            fleet.appliances.update(enumerate(appliances))
+            fleet.switch_on(range(running))
+            fleet.wait_until_steady()
+            cluster.wait_until_healthy()
+        except TimeoutError as error:
+            raise NoVerdict(f"at its start, it {error}") from error
         return fleet
 
     def drill(self, scenario: str) -> Path:

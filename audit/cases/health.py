@@ -66,7 +66,7 @@ def behind_firewall(stage: Stage, *matches: str) -> Wrong | None:
 
 @case
 def stale_outlasts_fault(stage: Stage) -> Wrong | None:
-    """After each fault, every window since the start loses its mark. The judges of drills bound how soon."""
+    """After each fault, every window since the start loses its mark within 3 s of the cluster being well."""
     cluster, fleet = stage.started([2] * 12, regions=2)
     start = fleet.collect(25)[0][0] // 1000 * 1000 + 1000
     site = [name for name, node in cluster.nodes.items() if node["site"] == "site-1"]
@@ -86,9 +86,8 @@ def stale_outlasts_fault(stage: Stage) -> Wrong | None:
         time.sleep(4)
         cluster.start_nodes(*names)
         cluster.wait_until_healthy()
-        fleet.collect(15)
         try:
-            wait_for("no mark", lambda: not stale(), 20)
+            wait_for("no mark", lambda: not stale(), 3)
         except TimeoutError:
             return Wrong(f"{stale()} windows stay stale after a restart of {', '.join(names)}")
     return None

@@ -119,8 +119,7 @@ class Day(Room):
         time.sleep(0.5)
         self.cluster.order("stream", "1", "--mw=-0.01")
         late.send(body)
-        # On a machine that stalls, it may also time out.
-        self.assertIn(late.getresponse().status, (412, 408, 503))
+        self.assertEqual(late.getresponse().status, 412)
         self.expect_kw(-10, region=1)
 
     def plan(self, master: Master) -> None:
@@ -138,17 +137,12 @@ class Day(Room):
         wait_for("the same in the status", lambda: short in self.cluster.cli("status"))
         metric = b'nordlicht_region_schedule_short{region="1"} 1'
         wait_for("the same in the metrics", lambda: metric in self.cluster.open("/metrics").read())
-
-        def is_refused_for_the_schedule() -> bool:
-            """After a stall it may be refused for the reserve. It is never taken."""
-            with self.assertRaises(subprocess.CalledProcessError) as refusal:
-                self.cluster.cli("dispatch", "0", "--mw", "0.02", "--for-s", "60")
-            return "has committed" in refusal.exception.stderr
-
-        wait_for("the refusal of a dispatch", is_refused_for_the_schedule)
+        with self.assertRaises(subprocess.CalledProcessError) as refusal:
+            self.cluster.cli("dispatch", "0", "--mw", "0.02", "--for-s", "60")
+        self.assertIn("has committed", refusal.exception.stderr)
 
         stored_wh = 20 * self.fleet.appliances[0].energy_wh()[0]
         master.wait_for("energy_up_mwh", stored_wh / 1e6, 1e-4)
         master.wait_for("endurance_up_min", 60 * stored_wh / 35_000, 0.2)
         all_day = ("dispatch", "0", "--mw", "-0.02", "--for-s", "86400")
-        self.assertIn("RUNS OUT", wait_for("a dispatch", lambda: self.cluster.cli(*all_day)))
+        self.assertIn("RUNS OUT", self.cluster.cli(*all_day))
