@@ -138,7 +138,8 @@ impl Agent {
             stop: host.saved.stop,
         };
         let mut device = Device::boot(&provision, host.saved.boot, now(), VecDeque::new());
-        let mut logged = String::new();
+        // The last line says why it doesn't follow, so that is repeated after one about its readings.
+        let mut logged = (String::new(), None);
         loop {
             let wait = Duration::from_micros(device.next_wake().0.saturating_sub(now().0));
             tokio::select! {
@@ -167,9 +168,9 @@ impl Agent {
                 }
                 _ => ("following", "a command counts it"),
             };
-            if logged != cause {
+            if (logged.0.as_str(), logged.1) != (cause, host.verdict) {
                 info!("{state}: {cause}");
-                cause.clone_into(&mut logged);
+                logged = (cause.into(), host.verdict);
             }
             self.flash.keep(&host.saved).await?;
         }
