@@ -2,7 +2,7 @@
 
 **Open.** **Found by** a tester of the core, in 0.5.1. Its case passes on 0.5.0.
 
-**Showed:** 40 batteries gave a dispatch of 60 kW, and a new feeder was enrolled with 40 devices that were still off. The region gave 30 kW for 2.3 s, with no fault.
+**Showed:** 40 batteries gave a dispatch of 60 kW, and a new feeder was enrolled with 40 devices that were still off. The region gave 30 kW for 2.3 s, with no fault. Moving 15 running devices to a new feeder gave about 70% for 2 s.
 
 **Promise:** a dispatch is met within 5%.
 

@@ -1,0 +1,14 @@
+# gateway-restart-forgets-deaf-devices
+
+**Open.** **Found by** a tester of the core, in 0.5.1. 0.5.0 has it too.
+
+**Showed:** a third of a region's batteries got no commands, and the others made up for them. Their gateway crashed and started again at once. The dispatch fell to 65%, and was met again after 14 s.
+
+**Promise:** a dispatch is met within 5%, and devices that are heard without commands are made up for within 6 s.
+
+**Cause,** from reading: devices send no headroom report after a gap of under a second in their acks, so the gateway lacks each one for up to 20 s. A load's `idle` has only devices with a report.
+`Turnout::obeying` in `controller/src/steering/turnout.rs` gives all unexplained headroom to the devices that hold a command, so the deaf ones seem to obey.
+
+**Wrong guess:** that the restart of a controller, a relay or an aggregator would do the same.
+
+**Test:** the case `gateway-restart-forgets-deaf-devices`.
