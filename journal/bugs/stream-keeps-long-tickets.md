@@ -1,7 +1,5 @@
 # stream-keeps-long-tickets
 
-**Open.**
-
 **Found by** a tester of the fixes to control.
 
 **Showed:** a stream asked 60 kW of 80 batteries in a region without a schedule, and half of those on each feeder died. The rest gave 30 kW for 40 s, and 60 kW only after a minute. Under `dispatch`, that took 10 s.
@@ -12,6 +10,6 @@
 
 **A wrong guess:** that a reboot of all devices after the order would spare the test its wait. A seat's claim lasts as long as its longest ticket, so in its first minute a plain dispatch is as slow.
 
-**Planned fix:** `only_streams` spares relays a map only if the region had a dispatch before. `gateways_and_relays_fetch_no_map_for_a_streamed_setpoint_and_stay_up` must then let them fetch the first setpoint.
+**Fix:** relays and gateways are told of a setpoint if its region had no dispatch before.
 
-**Test:** the case `stream-keeps-long-tickets`.
+**Test:** `gateways_and_relays_fetch_no_map_for_a_streamed_setpoint_and_stay_up`, and the case `stream-keeps-long-tickets`.

@@ -48,13 +48,13 @@ impl Maps {
 }
 
 /// Whether nothing but streamed setpoints has happened between two maps. Gateways and relays don't read those, and
-/// are not told of such a map, since every region may get one every few seconds.
+/// are not told of such a map, since every region may get one every few seconds. Relays do read whether a region has any.
 pub fn only_streams(old: &ClusterMap, new: &ClusterMap) -> bool {
     let ClusterMap { version, nodes, placements, owners, roster_version, settings } = new;
     let (mut expected, mut has_streamed) =
         (Settings { version: settings.version, ..old.settings.clone() }, false);
     for (expected, region) in expected.regions.iter_mut().zip(&settings.regions) {
-        if region.dispatch.is_some_and(Dispatch::is_streamed) {
+        if expected.dispatch.is_some() && region.dispatch.is_some_and(Dispatch::is_streamed) {
             has_streamed |= std::mem::replace(&mut expected.dispatch, region.dispatch) != region.dispatch;
         }
     }

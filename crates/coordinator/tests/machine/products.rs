@@ -183,7 +183,11 @@ fn a_setpoint_from_before_a_rebuild_holds_up_no_new_one() {
 fn gateways_and_relays_fetch_no_map_for_a_streamed_setpoint_and_stay_up() {
     let mut world = World::start(founding(3, 2, 6, 2));
     world.run(3000);
-    let (before, moves) = (world.map().version, world.moves);
+    let moves = world.moves;
+    // They need a region's first, since it shortens the tickets.
+    world.order(stream(0, 9)).unwrap();
+    world.run(1000);
+    let before = world.map().version;
     for power_w in 1..6 {
         world.order(stream(0, power_w)).unwrap();
         world.run(1000);
