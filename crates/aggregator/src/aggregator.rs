@@ -134,6 +134,7 @@ impl Aggregator {
                 }
             }
             (Role::Gateway, Message::Power(PowerMessage::Feeders(feeders))) => {
+                self.loads.on_power(from);
                 let (Some(time), Some(fleet)) = (self.member.time(now), &self.fleet) else { return };
                 for power in &feeders {
                     if let Some((region, place)) = fleet.layout.place(power.feeder)
@@ -164,6 +165,10 @@ impl Aggregator {
                 }
             }
             (Role::Gateway, Message::Control(ControlMessage::Loads { region, loads })) => {
+                self.loads.on_datagram(from);
+                self.member.map().into_iter().for_each(|map| self.loads.on_loads(map, region, &loads));
+            }
+            (Role::Gateway, Message::Control(ControlMessage::StreamedLoads { region, loads })) => {
                 self.member.map().into_iter().for_each(|map| self.loads.on_loads(map, region, &loads));
             }
             (Role::Gateway, Message::Windows(WindowsMessage::Publish(publish))) => {

@@ -24,7 +24,14 @@ pub fn of_regions<T: Copy>(all: &[(RegionId, T)], regions: &[RegionId]) -> Vec<T
     all.iter().filter(|(region, _)| regions.binary_search(region).is_ok()).map(|(_, it)| *it).collect()
 }
 
-pub fn send_loads(loads: &[(RegionId, Load)], tenure: Tenure, to: &Receivers, out: &mut Outbox) {
+/// A receiver that `lacks` them gets them by its stream too.
+pub fn send_loads(
+    loads: &[(RegionId, Load)],
+    tenure: Tenure,
+    to: &Receivers,
+    lacks: impl Fn(&NodeId) -> bool,
+    out: &mut Outbox,
+) {
     let mut sorted = Vec::from_iter(loads);
     sorted.sort_by_key(|(region, _)| *region);
     for of_region in sorted.chunk_by(|one, next| one.0 == next.0) {
@@ -32,6 +39,10 @@ pub fn send_loads(loads: &[(RegionId, Load)], tenure: Tenure, to: &Receivers, ou
         for loads in Packed::with_trailer(of_region.iter().map(|(_, load)| *load), &tenure) {
             for (node, _) in to.iter().filter(|(_, regions)| regions.binary_search(&region).is_ok()) {
                 out.send(*node, Message::Control(ControlMessage::Loads { region, loads: loads.clone() }));
+                if lacks(node) {
+                    let streamed = ControlMessage::StreamedLoads { region, loads: loads.clone() };
+                    out.send(*node, Message::Control(streamed));
+                }
             }
         }
     }

@@ -48,6 +48,10 @@ pub enum ControlMessage {
     AskListeners(Vec<FeederId>),
     /// A part of the answer.
     Listeners { region: RegionId, listeners: Vec<Listener> },
+    /// Aggregator to a gateway whose stream gets through, while its datagrams don't.
+    LacksLoads,
+    /// The answer, for a while: [`Self::Loads`] once more, by the stream.
+    StreamedLoads { region: RegionId, loads: Packed<Load> },
 }
 
 impl ControlMessage {
@@ -56,6 +60,8 @@ impl ControlMessage {
             Self::Issued(_)
             | Self::Recall { .. }
             | Self::Recalled { .. }
+            | Self::LacksLoads
+            | Self::StreamedLoads { .. }
             | Self::Repeat { .. }
             | Self::Repeated { .. } => Lane::Bulk,
             // A region and its points take at most 8 bytes, and 3 more if it is uninformed.

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::member::Member;
+use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::roster::RosterAnswer;
@@ -156,6 +157,9 @@ impl Gateway {
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
             (Role::Aggregator, Message::Power(PowerMessage::Repeat { region, windows })) => {
                 self.live.repeat_power(from, region, windows, out);
+            }
+            (Role::Aggregator, Message::Control(ControlMessage::LacksLoads)) => {
+                self.live.on_lacking_loads(from)
             }
             (Role::Gateway, Message::Power(PowerMessage::Silent { feeder, seats })) => {
                 self.feeders.of(feeder).heritage.told = seats;

@@ -7,6 +7,7 @@ mod power_files;
 mod power_log;
 pub mod publisher;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 pub use latest::{Latest, Paired};
@@ -19,9 +20,14 @@ use nordlicht_wire::{FeederId, RegionId, Window};
 pub use power_files::{PowerFiles, PowerJob};
 use power_log::PowerLog;
 
+/// An aggregator that lacks loads gets so many rounds of them by its stream.
+const STREAMED_ROUNDS: u8 = 30;
+
 pub struct LiveView {
     regions: Vec<RegionId>,
     aggregators: Receivers,
+    /// Those that lack its loads, with the rounds that they have left.
+    lacking: BTreeMap<NodeId, u8>,
     /// The devices of each of the last loads.
     pub heard: Vec<(FeederId, u32)>,
     sent: PowerLog,
@@ -35,6 +41,7 @@ impl LiveView {
         Self {
             regions: Vec::new(),
             aggregators: Receivers::new(),
+            lacking: BTreeMap::new(),
             heard: Vec::new(),
             sent: PowerLog::default(),
             jobs: None,
@@ -83,11 +90,25 @@ impl LiveView {
         std::mem::take(self.jobs.get_or_insert_default())
     }
 
+    pub fn on_lacking_loads(&mut self, aggregator: NodeId) {
+        self.lacking.insert(aggregator, STREAMED_ROUNDS);
+    }
+
     /// Call it ten times a second.
     pub fn send_loads(&mut self, loads: impl Iterator<Item = Load>, tenure: Tenure, out: &mut Outbox) {
         self.heard.clear();
         let loads = loads.inspect(|load| self.heard.push((load.feeder, load.devices)));
         let placed = loads.filter_map(|load| Some((*self.regions.get(usize::from(load.feeder))?, load)));
-        send_loads(&Vec::from_iter(placed), tenure, &self.aggregators, out);
+        send_loads(
+            &Vec::from_iter(placed),
+            tenure,
+            &self.aggregators,
+            |it| self.lacking.contains_key(it),
+            out,
+        );
+        self.lacking.retain(|_, rounds| {
+            *rounds -= 1;
+            *rounds > 0
+        });
     }
 }
