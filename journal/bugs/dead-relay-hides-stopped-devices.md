@@ -1,7 +1,5 @@
 # dead-relay-hides-stopped-devices
 
-**Open.**
-
 **Found by** a tester of the core, from a lead.
 
 **Showed:** 40 batteries gave a dispatch of 30 kW, in a cluster with two relays. One relay was killed. Then 12 batteries that had voted through it were switched off.
@@ -15,4 +13,6 @@ The reserve is "what its obeying devices would give".
 So `Turnout::on_votes` takes the 12 for devices that run unheard and obey, though they send no readings either. By reading, that lasts until their tickets end, which takes up to 60 s, or until another relay has replaced the dead one.
 [dead-relay-counts-off-devices](dead-relay-counts-off-devices.md) mended this only for devices that stop before the relay does.
 
-**Test:** the case `dead-relay-hides-stopped-devices`.
+**Fix:** a device that runs unheard tells its other relay that it lacks acks. So while just one of a feeder's relays sends returns, silent devices that have not said so within 6 s count as stopped.
+
+**Test:** the case `dead-relay-hides-stopped-devices`, which [has changed](../changed-tests/dead-relay.md).

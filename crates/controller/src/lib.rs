@@ -142,6 +142,12 @@ impl Controller {
                     region.steering.on_returns(now, from.index, feeders.iter());
                 }
             }
+            (Role::Relay, Message::Census(CensusMessage::Via { relay, message }))
+                if self.relays.is_reached(now, relay) =>
+            {
+                let via = CensusMessage::Via { relay: from.index, message };
+                out.send(Role::Relay.node(relay), Message::Census(via));
+            }
             (Role::Controller, Message::Census(CensusMessage::Kept { region, returns })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
                     region.steering.census_mut().on_kept(now, returns.iter());

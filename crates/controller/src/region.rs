@@ -127,6 +127,7 @@ impl Region {
         let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
         let feeders: Vec<_> = self.steering.feeders().filter_map(with_relays).collect();
         self.estimator.configure(&feeders);
+        self.steering.census_mut().place(feeders.iter().map(|&(feeder, _, relays)| (feeder, relays)));
         self.pairs.clear();
         feeders.iter().for_each(|(_, enrolled, pair)| *self.pairs.entry(*pair).or_default() += enrolled);
         self.pace.configure(self.steering.feeders().map(|(_, enrolled)| enrolled).sum());

@@ -38,6 +38,8 @@ pub struct Census {
     /// In the order of their ids, and each in one piece, since every pass over them finds the cache cold.
     feeders: Vec<Feeder>,
     ids: Vec<FeederId>,
+    /// Each feeder's relays, by the map.
+    placed: BTreeMap<FeederId, [u16; 2]>,
     next_mark: Mono,
     rolls: BTreeMap<u32, Roll>,
     counted: Vec<Counted>,
@@ -58,6 +60,17 @@ struct Known {
     claims: Claims,
     /// Whether the last settling needed it.
     is_used: bool,
+}
+
+impl Known {
+    fn is_heard(&self, now: Mono) -> bool {
+        now.since(self.came) < SILENCE
+    }
+}
+
+/// An old return keeps the devices that have gone since, so a few more don't make it the better one.
+fn has_far_more(seats: u32, than: &Claims) -> bool {
+    seats > than.seats + than.seats / 10
 }
 
 /// Rolls, each with how far it had got.
@@ -102,18 +115,47 @@ impl Census {
     }
 
     /// Whether all its registers are newer than a command's hold. Devices that they lack may then still hold an older command.
-    pub fn is_young(&self, feeder: FeederId) -> bool {
-        self.feeder(feeder).is_some_and(|it| it.returns.iter().all(|it| it.last.round <= YOUNG_ROUNDS))
+    /// `None` without a return.
+    pub fn is_young(&self, feeder: FeederId) -> Option<bool> {
+        self.feeder(feeder).map(|it| it.returns.iter().all(|it| it.last.round <= YOUNG_ROUNDS))
     }
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
-        returns.into_iter().for_each(|it| self.take(now, relay, it));
+        for it in returns {
+            if !self.is_superseded(now, relay, &it) {
+                self.take(now, relay, it);
+            }
+        }
+    }
+
+    /// Call it with each map.
+    pub fn place(&mut self, relays: impl IntoIterator<Item = (FeederId, [u16; 2])>) {
+        self.placed = relays.into_iter().collect();
+    }
+
+    /// A relay that has missed its replacement has tickets which no other will ever copy. If they were named, its return
+    /// would have to be added to theirs. But the map may be the older one, so a successor must have about as many devices.
+    fn is_superseded(&self, now: Mono, relay: u16, it: &Return) -> bool {
+        let Some(placed) = self.placed.get(&it.feeder).filter(|placed| !placed.contains(&relay)) else {
+            return false;
+        };
+        let seats = it.claims.decode().map_or(0, |claims| claims.seats);
+        let mut known = self.feeder(it.feeder).into_iter().flat_map(|feeder| &feeder.returns);
+        known.any(|it| placed.contains(&it.relay) && it.is_heard(now) && !has_far_more(seats, &it.claims))
+    }
+
+    /// Whether just one of its relays is heard.
+    pub fn lacks_a_relay(&self, now: Mono, feeder: FeederId) -> bool {
+        self.placed.get(&feeder).is_some_and(|[one, other]| one != other)
+            && self
+                .feeder(feeder)
+                .is_some_and(|it| it.returns.iter().filter(|it| it.is_heard(now)).count() == 1)
     }
 
     /// The returns that it needs, and that no relay sends any more.
     pub fn kept(&self, now: Mono) -> impl Iterator<Item = Kept> {
         let all = self.feeders.iter().flat_map(|feeder| &feeder.returns);
-        all.filter(move |it| it.is_used && now.since(it.came) >= SILENCE).map(move |it| {
+        all.filter(move |it| it.is_used && !it.is_heard(now)).map(move |it| {
             let mut last = it.last.clone();
             last.covers.iter_mut().for_each(|it| it.up_to = it.up_to.min(self.rolls[&it.roll].named));
             last.covers.sort_by_key(|it| Reverse(it.life_ms));
@@ -212,7 +254,7 @@ impl Feeder {
         });
         self.returns.shrink_to_fit();
         // What only a silent relay has is not due, or the other would be behind as soon as that one spoke again.
-        let heard = self.returns.iter().filter(|it| now.since(it.came) < SILENCE);
+        let heard = self.returns.iter().filter(|it| it.is_heard(now));
         let mut furthest = Mark::new();
         for cover in heard.flat_map(|it| &it.last.covers) {
             match furthest.iter_mut().find(|it| it.0 == cover.roll) {
@@ -260,8 +302,7 @@ impl Feeder {
         for known @ Known { came, last: other, claims, .. } in others {
             if lacks_named(&united, known) || !is_silent(*came) && lacks_due(&united, other) {
                 **sum.get_or_insert_with(|| Box::new(best.claims)) += *claims;
-                // An old return keeps the devices that have gone since, so a few more don't make it the better one.
-                if claims.seats > fullest.seats + fullest.seats / 10 {
+                if has_far_more(claims.seats, &fullest) {
                     fullest = Claims { joined: fullest.joined, ..*claims };
                 }
                 used.push(other.register);

@@ -41,6 +41,8 @@ struct World {
     loss: f64,
     delay_ms: u64,
     relays_are_apart: bool,
+    /// Whether the controller passes their messages on. One of 0.5.0 doesn't.
+    forwards: bool,
     /// Its welcomes reach nobody.
     mute: Option<u16>,
     /// What it sends to the controller, and to other relays, takes so many milliseconds longer.
@@ -91,6 +93,7 @@ impl World {
             loss: 0.0,
             delay_ms: 0,
             relays_are_apart: false,
+            forwards: false,
             mute: None,
             slow: (0, [0; 2]),
             rests: |_| false,
@@ -134,7 +137,10 @@ impl World {
                     || postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES
             );
             let Message::Census(message) = message else { panic!("{message:?}") };
-            if !(self.rng.random_bool(self.loss) || self.relays_are_apart && to.role == Role::Relay) {
+            if !self.forwards && matches!(message, CensusMessage::Via { .. }) {
+                continue;
+            }
+            if !(self.rng.random_bool(self.loss) || self.relays_are_apart && to.role == from.role) {
                 let slow_ms =
                     u64::from(from.index == self.slow.0) * self.slow.1[usize::from(to.role == Role::Relay)];
                 let delay = Duration::from_millis(slow_ms + self.rng.random_range(0..=self.delay_ms));
@@ -162,6 +168,10 @@ impl World {
             match (message, &mut self.relays[usize::from(to.index)]) {
                 (CensusMessage::Returns { feeders, .. }, _) => {
                     self.controller.on_returns(self.now, from.index, feeders.iter())
+                }
+                (CensusMessage::Via { relay, message }, _) if to.role == Role::Controller => {
+                    let via = CensusMessage::Via { relay: from.index, message };
+                    out.send(Role::Relay.node(relay), Message::Census(via));
                 }
                 (message, Some(relay)) => relay.on_message(self.now, from, message, &mut out),
                 (_, None) => {}
@@ -368,6 +378,38 @@ fn relays_that_cannot_hear_each_other_keep_every_device_counted_and_agree_again_
 }
 
 #[test]
+fn they_count_every_device_once_if_both_reach_the_controller() {
+    let mut world = World { forwards: true, delay_ms: 30, ..World::new(3, &SIZES) };
+    world.map.settings.feeder_limits_w.insert(0, 5000);
+    world.configure();
+    world.run(1000);
+    world.relays_are_apart = true;
+    world.holds(70_000);
+    world.start(0);
+    world.holds(10_000);
+}
+
+#[test]
+fn a_replaced_relay_that_is_heard_again_makes_no_device_count_twice() {
+    let mut world = World::new(16, &SIZES);
+    world.run(19_000);
+    // It is cut off from the other servers, and not from the devices.
+    let mut cut_off = world.relays[0].take().unwrap();
+    for device in &mut world.devices {
+        device.hello.counter += 2;
+        cut_off.on_hello(world.now, device.seat, &device.hello, false);
+    }
+    (world.map.placements[0].relays, world.map.placements[2].relays) = ([2, 1], [2, 1]);
+    world.configure();
+    world.controller.place((0..).zip(world.map.placements.iter().map(|it| it.relays)));
+    world.holds(5000);
+    world.relays[0] = Some(cut_off);
+    world.holds(3000);
+    world.configure();
+    world.holds(60_000);
+}
+
+#[test]
 fn room_comes_back_at_once_with_a_claim_of_nothing_and_soon_after_a_silence_where_it_is_short() {
     let mut world = World::new(4, &SIZES);
     world.map.settings.feeder_limits_w.insert(0, 5000);
@@ -499,63 +541,95 @@ fn a_relay_learns_that_its_devices_do_not_hear_it_but_not_from_a_restart() {
     assert!(unreached(&world, 0).is_empty());
 }
 
+/// Everything fails, and then mends. A second later all devices greet, and 3 s after that all push.
+fn after_any_faults(seed: u64, forwards: bool) -> World {
+    let mut world = World { forwards, ..World::new(seed, &SIZES) };
+    world.map.settings.feeder_limits_w.insert(seed as u16 % 4, 5000);
+    for _ in 0..150 {
+        let (relay, index) = (world.rng.random_range(0..3), world.rng.random_range(0..36));
+        match world.rng.random_range(0..12) {
+            0 => world.relays[usize::from(relay)] = None,
+            1 | 2 => world.start(relay),
+            3 => {
+                world.map.placements[index % 3].relays = [relay, world.rng.random_range(0..3)];
+                // The others have the old map for now.
+                world.relays[index / 12].iter_mut().for_each(|it| it.configure(&world.map, &world.roster));
+            }
+            4 => {
+                world.configure();
+                let placed = (0..).zip(world.map.placements.iter().map(|it| it.relays));
+                world.controller.place(placed.filter(|_| forwards));
+            }
+            5 => world.controller = Default::default(),
+            6 => {
+                (world.loss, world.delay_ms) = (world.rng.random_range(0.0..0.6), 20 << relay << (index % 5))
+            }
+            7 => world.relays_are_apart = relay == 0,
+            8 => {
+                let device = &mut world.devices[index];
+                (device.is_on, device.tickets) = (!device.is_on, Vec::new());
+                (device.hello.boot, device.hello.counter) = (device.hello.boot + 1, 0);
+            }
+            _ => {
+                for index in
+                    (index % 4..36).step_by(4).filter(|it| world.devices[*it].is_on).collect::<Vec<_>>()
+                {
+                    world.devices[index].hello.claim.up_w = world.rng.random_range(0..9000);
+                    world.greet(index);
+                }
+            }
+        }
+        let ms = world.rng.random_range(STEP_MS..600);
+        world.run(ms);
+    }
+    (world.loss, world.delay_ms, world.relays_are_apart) = (0.0, 0, false);
+    world.map.placements.iter_mut().for_each(|it| it.relays = [0, 1]);
+    (0..3)
+        .filter(|it| world.relays[usize::from(*it)].is_none())
+        .collect::<Vec<_>>()
+        .into_iter()
+        .for_each(|it| world.start(it));
+    world.configure();
+    world.controller.place((0..3).map(|feeder| (feeder, [0, 1])).filter(|_| forwards));
+    world.run(1000);
+    for index in 0..36 {
+        (world.devices[index].is_on, world.devices[index].hello.claim.up_w) = (true, 1000);
+        world.greet(index);
+    }
+    assert!(world.run(3000).iter().all(|(pushes, _)| *pushes == 12_000));
+    world
+}
+
 #[test]
 fn no_device_can_push_uncounted_whatever_fails_and_all_count_once_afterwards() {
     for seed in 0..60 {
-        let mut world = World::new(seed, &SIZES);
-        world.map.settings.feeder_limits_w.insert(seed as u16 % 4, 5000);
-        for _ in 0..150 {
-            let (relay, index) = (world.rng.random_range(0..3), world.rng.random_range(0..36));
-            match world.rng.random_range(0..12) {
-                0 => world.relays[usize::from(relay)] = None,
-                1 | 2 => world.start(relay),
-                3 => {
-                    world.map.placements[index % 3].relays = [relay, world.rng.random_range(0..3)];
-                    // The others have the old map for now.
-                    world.relays[index / 12]
-                        .iter_mut()
-                        .for_each(|it| it.configure(&world.map, &world.roster));
-                }
-                4 => world.configure(),
-                5 => world.controller = Default::default(),
-                6 => {
-                    (world.loss, world.delay_ms) =
-                        (world.rng.random_range(0.0..0.6), 20 << relay << (index % 5))
-                }
-                7 => world.relays_are_apart = relay == 0,
-                8 => {
-                    let device = &mut world.devices[index];
-                    (device.is_on, device.tickets) = (!device.is_on, Vec::new());
-                    (device.hello.boot, device.hello.counter) = (device.hello.boot + 1, 0);
-                }
-                _ => {
-                    for index in
-                        (index % 4..36).step_by(4).filter(|it| world.devices[*it].is_on).collect::<Vec<_>>()
-                    {
-                        world.devices[index].hello.claim.up_w = world.rng.random_range(0..9000);
-                        world.greet(index);
-                    }
-                }
-            }
-            let ms = world.rng.random_range(STEP_MS..600);
-            world.run(ms);
-        }
-        (world.loss, world.delay_ms, world.relays_are_apart) = (0.0, 0, false);
-        world.map.placements.iter_mut().for_each(|it| it.relays = [0, 1]);
-        (0..3)
-            .filter(|it| world.relays[usize::from(*it)].is_none())
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|it| world.start(it));
-        world.configure();
-        world.run(1000);
-        for index in 0..36 {
-            (world.devices[index].is_on, world.devices[index].hello.claim.up_w) = (true, 1000);
-            world.greet(index);
-        }
-        assert!(world.run(3000).iter().all(|(pushes, _)| *pushes == 12_000));
+        let mut world = after_any_faults(seed, false);
         // Registers that were lost count on for half of a ticket's life.
         world.run(27_000);
         world.holds(1000);
     }
+}
+
+#[test]
+fn nor_can_one_under_a_controller_that_forwards_claims_and_goes_by_an_old_map() {
+    for seed in 60..100 {
+        let mut world = after_any_faults(seed, true);
+        // A lost register's last return may have been on its way for 1.3 s, and so may the copies that it had.
+        world.run(30_000);
+        world.holds(1000);
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_lost_registers_count_twice() {
+    let is_exact = |seed: &u64| {
+        let mut world = after_any_faults(*seed, false);
+        (0..1000 / STEP_MS).all(|_| world.step() == [(12_000, 12_000); 3])
+    };
+    let exact = (0..60).filter(is_exact).count();
+    assert!(
+        exact == 60,
+        "known issue: 4 s after the faults, devices count just once in only {exact} runs of 60"
+    );
 }

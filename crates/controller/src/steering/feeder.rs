@@ -77,6 +77,8 @@ pub struct Feeder {
     /// Its census is so new that devices which it lacks may still hold a command. They have about this headroom.
     pub is_young: bool,
     lingering: Swing,
+    /// This controller has seen it enrolled, or has had an older census of it. So it knows of every ticket that was counted.
+    pub is_watched: bool,
     /// The counted headroom that is not seen to obey, and that which is seen not to.
     missing: Lasting<Swing>,
     refusing: Lasting<Swing>,
@@ -93,8 +95,8 @@ pub struct Feeder {
 }
 
 impl Feeder {
-    pub fn new(id: FeederId) -> Self {
-        Self { id, ..Self::default() }
+    pub fn new(id: FeederId, is_watched: bool) -> Self {
+        Self { id, is_watched, ..Self::default() }
     }
 
     pub fn configure(&mut self, enrolled: u32, limit_w: impl Fn(u32) -> f32) {
@@ -403,7 +405,7 @@ mod tests {
     /// 100 devices would draw 2 kW each, and their limit takes an order of 214.
     #[test]
     fn relief_holds_while_a_new_gateway_has_yet_to_hear_a_few() {
-        let mut feeder = Feeder { enrolled: 100, limit_w: 140_000.0, ..Feeder::new(0) };
+        let mut feeder = Feeder { enrolled: 100, limit_w: 140_000.0, ..Feeder::default() };
         let mut claims = Claims { seats: 100, baseline_w: 200_000, ..Claims::default() };
         (claims.headroom[0].up_w, claims.headroom[0].down_w) = (300_000, 300_000);
         feeder.on_claims(Mono(0), claims, claims.total().into());

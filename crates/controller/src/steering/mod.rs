@@ -103,11 +103,13 @@ pub struct Steering {
 
 impl Steering {
     pub fn configure(&mut self, now: Mono, region: RegionId, roster: &Roster, settings: &Settings) {
+        let is_watched = !self.feeders.is_empty();
         let mut known = std::mem::take(&mut self.feeders).into_iter().peekable();
         for (id, roll) in (0..=FeederId::MAX).zip(roster.feeders()).filter(|(_, roll)| roll.region == region)
         {
             while known.next_if(|feeder| feeder.id < id).is_some() {}
-            let mut feeder = known.next_if(|feeder| feeder.id == id).unwrap_or_else(|| Feeder::new(id));
+            let mut feeder =
+                known.next_if(|feeder| feeder.id == id).unwrap_or_else(|| Feeder::new(id, is_watched));
             feeder.configure(roll.open(), |devices| settings.feeder_limit_w(id, devices) as f32);
             self.feeders.push(feeder);
         }
@@ -193,7 +195,9 @@ impl Steering {
         }
         self.census.settle(now);
         for feeder in &mut self.feeders {
-            feeder.is_young = self.census.is_young(feeder.id);
+            let is_young = self.census.is_young(feeder.id);
+            feeder.is_watched |= is_young == Some(false);
+            feeder.is_young = is_young == Some(true) && !feeder.is_watched;
             feeder.on_claims(now, self.census.once(feeder.id), self.census.of(feeder.id).total().into());
         }
         if let Some(voting) = running {
@@ -205,6 +209,7 @@ impl Steering {
             for feeder in &mut self.feeders {
                 let load = *feeder.load(now);
                 feeder.turnout.on_votes(&load, share, running_on(feeder.id));
+                feeder.turnout.on_hellos(now, &load, self.census.lacks_a_relay(now, feeder.id));
             }
         }
         self.take_stock(now);

@@ -19,6 +19,9 @@ const LARGEST: f32 = 4.0;
 /// A device that lacks acks because it is not heard has a newest reading at least so much older than the others'.
 const UNHEARD_MS: f32 = 600.0;
 
+/// A device that runs has told its relays that it lacks acks within so many seconds of becoming silent.
+const TELLING_S: usize = 6;
+
 /// What hellos say of a demand that a load is too old or too new to have. Watts are drawn.
 #[derive(Clone, Copy)]
 pub struct Claimed {
@@ -62,6 +65,8 @@ pub struct Turnout {
     /// Those that don't vote, and have said of late that they lack acks. The hello that ends that may overtake the load.
     unacked_abstainers: u32,
     lately_unacked: Lasting<u32>,
+    /// The silent ones that don't say so.
+    speechless: Lasting<u32, { TELLING_S + 1 }>,
 }
 
 impl Turnout {
@@ -128,6 +133,16 @@ impl Turnout {
         let running = votes.map(|voting| voting + self.running_abstainers(load));
         let [least, most] = running.map(|running| ((running - heard) / unheard.max(1.0)).clamp(0.0, 1.0));
         self.stopped = unheard * (1.0 - share.clamp(least, most));
+    }
+
+    /// Call it after [`Self::on_votes`]. While the votes through one relay are only guessed, hellos must bear them out.
+    pub fn on_hellos(&mut self, now: Mono, load: &Load, lacks_a_relay: bool) {
+        let silent = self.unheard(load).min(load.silent.devices);
+        let speechless = silent.saturating_sub(self.claims.unacked_seats);
+        let lasting = self.speechless.note(now, speechless, Duration::from_secs(1), u32::min);
+        if lacks_a_relay {
+            self.stopped = self.stopped.max(lasting as f32);
+        }
     }
 
     /// The headroom of slow meters that are taken to run only because their silence is short.

@@ -2,6 +2,7 @@
 //! the reserve says what that leaves.
 
 use nordlicht_controller::steering::{Asked, Steering};
+use nordlicht_core::message::census::{Claims, Return};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::settings::Droop;
@@ -143,6 +144,22 @@ fn a_feeder_that_all_devices_have_left_is_not_limited() {
         steering.on_load(now, time, &Load { time, devices: DEVICES, power_w: 50_000_000, ..Load::default() });
         let told = steering.order(now, time, Some(Asked { response: 300, offset: 0, share: 300 }));
         assert_eq!(told.limits.len(), usize::from(enrolled > 0));
+    }
+}
+
+#[test]
+fn a_new_feeder_whose_devices_are_off_takes_no_part_of_a_dispatch() {
+    let (mut steering, settings) = (Steering::default(), Settings::new(1, Droop::default()));
+    let mut claims = Claims { seats: DEVICES, ..Claims::default() };
+    claims.headroom[0].up_w = 3_000_000;
+    for round in 1..80 {
+        let (now, feeders) = (Mono(100_000 * u64::from(round)), 1 + usize::from(round > 40));
+        steering.configure(now, 0, &Roster::numbered(&[DEVICES; 2][..feeders], 1), &settings);
+        let old = Return { round, claims: claims.into(), ..Return::default() };
+        let new = Return { feeder: 1, round: round.saturating_sub(40), ..Return::default() };
+        steering.on_returns(now, 0, [old, new].into_iter().take(feeders));
+        steering.follow(now, None, |_| [0.0; 2]);
+        assert_eq!(steering.response(600_000), 200, "in round {round}");
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! [`crate::census`] says what the parts mean together.
 
+use bytes::Bytes;
 use nordlicht_wire::{Claim, DeviceId, FeederId, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -25,12 +26,28 @@ pub enum CensusMessage {
         region: RegionId,
         returns: Packed<Kept>,
     },
+    /// An encoded `Ask` or `Answer` between relays that don't hear each other. On its way to a controller it names the
+    /// relay that it is for, and from there on the one that it is from.
+    Via {
+        relay: u16,
+        message: Bytes,
+    },
 }
 
 impl CensusMessage {
     /// Without returns no device pushes for long, so they need no more of the network than commands do.
     pub fn lane(&self) -> Lane {
         if matches!(self, Self::Returns { .. } | Self::Kept { .. }) { Lane::Urgent } else { Lane::Bulk }
+    }
+
+    /// For a controller to pass on to this relay.
+    pub fn via(&self, relay: u16) -> Self {
+        Self::Via { relay, message: postcard::to_stdvec(self).expect("plain data always encodes").into() }
+    }
+
+    /// What a [`Self::Via`] holds.
+    pub fn decode(message: &[u8]) -> Option<Self> {
+        postcard::from_bytes(message).ok()
     }
 
     /// As many as it takes for each to fit its lane.

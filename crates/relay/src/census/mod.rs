@@ -35,6 +35,8 @@ const SHORTEST_LIFE_S: u32 = 9;
 const SHORT_HELLOS_PER_S: u32 = 2000;
 /// For the drift between two relays' clocks in a ticket's life.
 const DRIFT_MS: u32 = 250;
+/// After so many asks without an answer, it also asks through a controller. That is before its returns would be added to the other's.
+const UNANSWERED_ASKS: u32 = 3;
 const WARNING_EVERY: Duration = Duration::from_secs(10);
 
 struct Feeder {
@@ -60,6 +62,14 @@ impl Feeder {
         let most_w = (claims.baseline_w + claims.total().down_w).max(claims.total().up_w - claims.baseline_w);
         self.default_limit_w.is_none_or(|limit_w| most_w as f32 > LIMIT_TARGET * limit_w as f32)
     }
+}
+
+/// Another relay that has some of its feeders.
+#[derive(Default)]
+struct Partner {
+    next_ask: Mono,
+    /// The asks since its last direct answer.
+    unanswered: u32,
 }
 
 /// In the order of regions and ids, so that a round walks through memory once.
@@ -99,8 +109,7 @@ pub struct Census {
     /// The devices that have a claim on a seat which has ended. Each pushes by that until it greets.
     leaving: FxHashMap<DeviceId, Seat>,
     newcomers: Vec<(DeviceId, Seat)>,
-    /// When each of the other relays is asked next.
-    asks: BTreeMap<u16, Mono>,
+    partners: BTreeMap<u16, Partner>,
     /// That of tickets on tight feeders, and on the others that have watts to give.
     short_life_s: [u32; 2],
     /// They last 13 years.
@@ -121,7 +130,7 @@ fn draw_id(me: NodeId, ids: &mut (u64, u64)) -> u32 {
 
 impl Census {
     pub fn new(me: NodeId, boot: u64) -> Self {
-        let (feeders, rolls, leaving, asks) = Default::default();
+        let (feeders, rolls, leaving, partners) = Default::default();
         let short_life_s = [USUAL_LIFE_S; 2];
         Self {
             me,
@@ -131,7 +140,7 @@ impl Census {
             rolls,
             leaving,
             newcomers: Vec::new(),
-            asks,
+            partners,
             short_life_s,
             rounds: 0,
             next_round: Mono(0),
@@ -190,7 +199,11 @@ impl Census {
             rolls.controllers = homes.controllers(region);
             self.rolls.insert(region, rolls);
         }
-        self.asks = self.feeders.all.iter().filter_map(|it| Some((it.partner?, Mono(0)))).collect();
+        let partner = |relay| {
+            let unanswered = self.partners.get(&relay).map_or(0, |it| it.unanswered);
+            (relay, Partner { unanswered, ..Partner::default() })
+        };
+        self.partners = self.feeders.all.iter().filter_map(|it| it.partner).map(partner).collect();
         self.choose_life();
     }
 
@@ -245,6 +258,22 @@ impl Census {
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: CensusMessage, out: &mut Outbox) {
+        let answer = match (from.role, message) {
+            (Role::Controller, CensusMessage::Via { relay, message }) => CensusMessage::decode(&message)
+                .and_then(|message| self.answer(now, relay, message))
+                .map(|answer| answer.via(relay)),
+            (Role::Relay, message) => {
+                if matches!(message, CensusMessage::Answer(_)) {
+                    self.partners.entry(from.index).and_modify(|it| it.unanswered = 0);
+                }
+                self.answer(now, from.index, message)
+            }
+            _ => None,
+        };
+        answer.into_iter().for_each(|answer| out.send(from, Message::Census(answer)));
+    }
+
+    fn answer(&mut self, now: Mono, relay: u16, message: CensusMessage) -> Option<CensusMessage> {
         match message {
             CensusMessage::Ask(asked) => {
                 let mut room = ENTRIES_PER_ANSWER;
@@ -253,11 +282,11 @@ impl Census {
                     self.rolls[&feeder.region].cover(&mut feeder.register);
                     Some(feeder.register.changes(now, ask, &mut room))
                 });
-                out.send(from, Message::Census(CensusMessage::Answer(changes.collect())));
+                return Some(CensusMessage::Answer(changes.collect()));
             }
             CensusMessage::Answer(all) => {
                 if all.iter().any(|changes| changes.covers.is_none()) {
-                    self.asks.entry(from.index).and_modify(|due| *due = now);
+                    self.partners.entry(relay).and_modify(|it| it.next_ask = now);
                 }
                 for changes in all {
                     if let Some(feeder) = self.feeders.get_mut(changes.feeder) {
@@ -265,16 +294,23 @@ impl Census {
                     }
                 }
             }
-            CensusMessage::Returns { .. } | CensusMessage::Kept { .. } => {}
+            CensusMessage::Returns { .. } | CensusMessage::Kept { .. } | CensusMessage::Via { .. } => {}
         }
+        None
     }
 
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
-        for (&partner, due) in self.asks.iter_mut().filter(|(_, due)| now >= **due) {
-            *due = now + ROUND;
-            let asked =
-                self.feeders.all.iter().filter(|it| it.partner == Some(partner)).map(|it| it.register.ask());
-            out.send(Role::Relay.node(partner), Message::Census(CensusMessage::Ask(asked.collect())));
+        for (&relay, partner) in self.partners.iter_mut().filter(|(_, it)| now >= it.next_ask) {
+            let mut shared = self.feeders.all.iter().filter(|it| it.partner == Some(relay));
+            let ask = CensusMessage::Ask(shared.clone().map(|it| it.register.ask()).collect());
+            if let Some(turn) = partner.unanswered.checked_sub(UNANSWERED_ASKS)
+                && let Some(controllers) = shared.next().map(|it| &self.rolls[&it.region].controllers)
+                && let Some(place) = (turn as usize).checked_rem(controllers.len())
+            {
+                out.send(controllers[place], Message::Census(ask.via(relay)));
+            }
+            out.send(Role::Relay.node(relay), Message::Census(ask));
+            *partner = Partner { next_ask: now + ROUND, unanswered: partner.unanswered + 1 };
         }
         if now < self.next_round {
             return;
