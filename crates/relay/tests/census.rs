@@ -628,6 +628,7 @@ fn known_lost_registers_count_twice() {
         (0..1000 / STEP_MS).all(|_| world.step() == [(12_000, 12_000); 3])
     };
     let exact = (0..60).filter(is_exact).count();
+    assert!(exact >= 22, "it has got worse: {exact} runs");
     assert!(
         exact == 60,
         "known issue: 4 s after the faults, devices count just once in only {exact} runs of 60"
