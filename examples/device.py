@@ -17,7 +17,7 @@ import random
 import struct
 import time
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from cryptography.exceptions import InvalidSignature
@@ -32,6 +32,7 @@ MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
 READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x54, 0x60
 COMMAND, KEY_LIST, HEADROOM, VOTE, BATCH, LIVE_BATCH = 0x80, 0x90, 0xB0, 0xC0, 0xE0, 0xF0
 STRETCH = 25
+HELD = 0x80
 LENGTHS = {ACK: 58, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
 BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
@@ -328,7 +329,7 @@ class Device:
         self.tickets: list[Ticket] = []
         self.ticket: Ticket | None = None
         self.applied = self.hold_until = self.checked = now
-        self.is_counted = self.overruled = self.undated = False
+        self.is_counted = self.overruled = self.has_agreed = self.undated = False
         self.held_by = 0
 
     @property
@@ -550,6 +551,7 @@ class Device:
         self.checked, self.frequency_mhz = now, self.battery.frequency_mhz()
         if self.command:
             self.overruled = self.command.is_contradicted(self.frequency_mhz)
+            self.has_agreed |= not self.overruled
 
     def sample(self, now: int, seat: Seat) -> None:
         self.sampled_window = self.window
@@ -745,6 +747,11 @@ class Device:
         was_acting, was_uncounted = self.order is not None, self.is_asked() and not self.is_counted
         if now >= self.hold_until and any(it == feeder and not low <= 0 <= high for it, low, high in command.limits):
             self.tickets, self.ticket, self.came_back, self.must_greet = [], None, now, True
+        if command.classes & HELD and self.command and self.command.classes & HELD:
+            if not self.has_agreed:
+                command = replace(command, frequency_mhz=self.command.frequency_mhz)
+        else:
+            self.has_agreed = not command.is_contradicted(self.frequency_mhz)
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
         self.undated = False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose, Standing};
-use nordlicht_core::message::power::{Activations, PowerMessage, Told};
+use nordlicht_core::message::power::{Activations, PowerMessage, Reach, Told};
 use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
 use nordlicht_lease::{Contact, Lease, TERM};
@@ -229,7 +229,7 @@ impl Region {
                 response,
                 offset,
                 boost,
-                classes,
+                classes: if call.is_held() { classes | CommandHead::HELD } else { classes },
                 quota,
                 estimate_mhz: frequency_mhz,
                 hold_ms: MAX_HOLD_MS,
@@ -275,6 +275,11 @@ impl Region {
             };
             logbook.enter(issued, map, out);
         }
+        let (counted, relief_w) = self.steering.reach();
+        for aggregator in map.owners(self.id).receivers() {
+            let reach = PowerMessage::Reach { region: self.id, time, reach: Reach { counted, relief_w } };
+            out.send(Role::Aggregator.node(aggregator), Message::Power(reach));
+        }
         let feeders = self.steering.share(now, &told);
         for &standby in &self.line.rivals {
             out.send(standby, Message::Power(PowerMessage::Told(Box::new((told.clone(), self.activations)))));
@@ -305,8 +310,8 @@ impl Region {
             }
         };
         if let Some((basis, offset)) = overridden {
-            self.activations = Activations::default();
-            return Wanted { basis, response: 0, answers_mhz: NOMINAL_MHZ, offset, call: Call::default() };
+            let call = Call::suspended((settings, self.id), time, frequency_mhz, &mut self.activations);
+            return Wanted { basis, response: 0, answers_mhz: NOMINAL_MHZ, offset, call };
         }
         let capacity = || {
             if now >= self.capacity.0 {

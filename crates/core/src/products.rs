@@ -59,6 +59,10 @@ pub struct Trigger {
     pub hold_s: u16,
 }
 
+impl Trigger {
+    pub const HIGHEST_MHZ: u16 = 49_900;
+}
+
 impl Default for Trigger {
     fn default() -> Self {
         Self { at_mhz: 49_700, hold_s: 30 }

@@ -7,7 +7,8 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, RegionId, Switch, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
-use crate::products::{NOMINAL_MHZ, Schedules, Trial};
+use crate::message::power::Headroom;
+use crate::products::{Capacity, Committed, NOMINAL_MHZ, Schedules, Trial};
 use crate::ranges::overlap;
 
 /// The load aimed at, as a share of a feeder's limit. The margin is for a load that moves between two commands.
@@ -181,6 +182,24 @@ pub struct Dispatch {
 impl Dispatch {
     pub fn is_streamed(self) -> bool {
         self.streamed.is_some()
+    }
+
+    /// What it may take of a region that has sold so much.
+    pub fn room(self, capacity: &Capacity, committed: &Committed) -> Headroom {
+        if self.is_streamed() { capacity.for_stream(committed) } else { capacity.free(committed) }
+    }
+
+    /// The room to which it is cut down, if it is: a stream's setpoint always, and under a schedule any dispatch.
+    pub fn limit(self, capacity: &Capacity, scheduled: Option<&Committed>) -> Option<Headroom> {
+        (scheduled.is_some() || self.is_streamed())
+            .then(|| self.room(capacity, &scheduled.copied().unwrap_or_default()))
+    }
+
+    /// [`Self::asked_w`] under a limit. That cuts both ends of a ramp, which so keeps its length.
+    pub fn asked_within(self, time: ClusterTime, limit: Option<Headroom>) -> Option<i64> {
+        let clamp = |watts| limit.map_or(watts, |it| it.clamp(watts));
+        let cut = Self { power_w: clamp(self.power_w), earlier_w: clamp(self.earlier_w), ..self };
+        if self.trial.is_some() { self.asked_w(time).map(clamp) } else { cut.asked_w(time) }
     }
 
     /// `None` once it has ended.

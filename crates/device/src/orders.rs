@@ -38,6 +38,17 @@ pub struct Order {
     is_counted: bool,
     /// The device's own meter contradicts the frequency that the command answers, so it drops `response`.
     pub is_overruled: bool,
+    held: Held,
+}
+
+/// Whether the response is kept up as the frequency recovers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Held {
+    #[default]
+    No,
+    /// The meter has yet to show the frequency with which that began. Samples are still held against that one.
+    Unseen,
+    Seen,
 }
 
 impl Order {
@@ -59,6 +70,13 @@ impl Order {
     #[inline]
     pub fn response_acted_on(&self) -> i16 {
         self.response * i16::from(!self.is_overruled)
+    }
+
+    #[inline(always)]
+    fn look_for_held_event(&mut self) {
+        if self.held == Held::Unseen && self.sample_mhz != 0 && !self.is_contradicted() {
+            self.held = Held::Seen;
+        }
     }
 
     #[inline]
@@ -232,6 +250,7 @@ impl Orders {
     #[inline(always)]
     pub fn on_sample(&mut self, now: DeviceTime, sample_mhz: u16) -> bool {
         self.order.sample_mhz = sample_mhz;
+        self.order.look_for_held_event();
         if self.order.is_contradicted() == self.order.is_overruled {
             return false;
         }
@@ -283,8 +302,15 @@ impl Orders {
         let is_counted = !self.must_count && self.ticket.is_counted(command, hold_until)
             || self.count(command, hold_until, standing);
         let order = &mut self.order;
+        (order.held, order.frequency_mhz) = match order.held {
+            _ if head.classes & CommandHead::HELD == 0 => (Held::No, head.frequency_mhz),
+            Held::Unseen if now < order.hold_until => (Held::Unseen, order.frequency_mhz),
+            Held::Seen if now < order.hold_until => (Held::Seen, head.frequency_mhz),
+            _ => (Held::Unseen, head.frequency_mhz),
+        };
         (order.fence, order.hold_until, order.is_counted) = (head.fence, hold_until, is_counted);
-        (order.response, order.frequency_mhz) = (head.response, head.frequency_mhz);
+        order.response = head.response;
+        order.look_for_held_event();
         (order.activations, order.quota) = (asked.activations, head.quota);
         order.estimate_mhz = head.estimate_mhz;
         order.acts = head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0;

@@ -75,7 +75,7 @@ pub struct CommandHead {
     pub offset: i16,
     /// Makes up for what limited feeders can't give.
     pub boost: i16,
-    /// The [`crate::Class::bit`]s of the classes that act. The others keep to their own schedule.
+    /// The [`crate::Class::bit`]s of the classes that act. The others keep to their own schedule. And [`Self::HELD`].
     pub classes: u8,
     /// These two are a [`crate::Summons`].
     pub quota: u8,
@@ -90,6 +90,9 @@ pub struct CommandHead {
 }
 
 impl CommandHead {
+    /// Set in `classes` while `response` is kept up as the frequency recovers, as FFR is.
+    pub const HELD: u8 = 1 << 7;
+
     /// What the region is asked, before boost and limits.
     #[inline]
     pub fn activation(&self) -> i16 {

@@ -18,11 +18,9 @@ pub fn follow<'a>(
 ) -> Option<(Activated, Trigger)> {
     let sold_at = |time| committed_at(time).filter(|it| it.watts(Product::Ffr) > 0);
     let is_low = sold_at(time).is_some_and(|it| frequency_mhz <= it.trigger.at_mhz);
-    // An estimate that wavers about the trigger is still the same event.
-    let has_recovered = sold_at(time).is_none_or(|it| frequency_mhz > it.trigger.at_mhz + 50);
     *state = match *state {
         Ffr::Ready if is_low => Ffr::Fired(time),
-        Ffr::Spent if has_recovered => Ffr::Ready,
+        Ffr::Spent if has_recovered(frequency_mhz, committed_at(time)) => Ffr::Ready,
         same => same,
     };
     let Ffr::Fired(fired) = *state else { return None };
@@ -36,4 +34,17 @@ pub fn follow<'a>(
         *state = Ffr::Spent;
     }
     held
+}
+
+/// In a suspension it doesn't fire, and a hold's time runs on for as long as its event lasts.
+pub fn suspend(state: &mut Ffr, frequency_mhz: u16, committed: Option<&Committed>) {
+    if has_recovered(frequency_mhz, committed) {
+        *state = Ffr::Ready;
+    }
+}
+
+/// An estimate that wavers about the trigger is still the same event. While none is sold, any trigger may come next.
+fn has_recovered(frequency_mhz: u16, committed: Option<&Committed>) -> bool {
+    let sold = committed.filter(|it| it.watts(Product::Ffr) > 0);
+    frequency_mhz > sold.map_or(Trigger::HIGHEST_MHZ, |it| it.trigger.at_mhz) + 50
 }

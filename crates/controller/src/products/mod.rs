@@ -55,11 +55,7 @@ impl Call {
         let capacity = if needs_capacity { capacity() } else { Capacity::default() };
         let committed = scheduled.copied().unwrap_or_default();
 
-        let room = match is_streamed {
-            true => Some(capacity.for_stream(&committed)),
-            false => scheduled.map(|it| capacity.free(it)),
-        };
-        let dispatch_w = asked_w.map(|watts| room.map_or(watts, |room| room.clamp(watts)));
+        let dispatch_w = dispatch.and_then(|it| it.asked_within(time, it.limit(&capacity, scheduled)));
 
         let (mut lowest_mhz, mut highest_mhz) =
             scheduled.map_or_else(|| droop.span_mhz(), Committed::span_mhz).into_inner();
@@ -87,6 +83,23 @@ impl Call {
             is_test,
             recharge_w: recharge::follow(&mut state.recharge, time, frequency_mhz, &committed, &capacity),
         }
+    }
+
+    /// For a region that is stopped, disarmed or under a manual setpoint. It asks nothing, and moves `state` on.
+    pub fn suspended(
+        (settings, region): (&Settings, RegionId),
+        time: ClusterTime,
+        frequency_mhz: u16,
+        state: &mut Activations,
+    ) -> Self {
+        ffr::suspend(&mut state.ffr, frequency_mhz, settings.schedules.at(region, time));
+        state.recharge = Default::default();
+        Self::default()
+    }
+
+    /// Whether the response is kept up as the frequency recovers.
+    pub fn is_held(&self) -> bool {
+        self.ffr_w.is_some() && self.response_w > 0
     }
 
     /// What is asked whatever the frequency, if anything is.

@@ -1,4 +1,4 @@
-use nordlicht_core::message::power::Headroom;
+use nordlicht_core::message::power::{Ffr, Headroom};
 use nordlicht_core::products::{Booking, Energy, Quarter, Trigger};
 use nordlicht_core::settings::Droop;
 
@@ -28,7 +28,8 @@ impl Plant {
         let mut settings = Settings::new(1, Droop::default());
         settings.schedules =
             settings.schedules.with(Quarter(0), &Vec::from_iter(products.iter().map(book))).unwrap();
-        Self { settings, state: Activations::default(), second: 0, stored_wh: 8e6, size_wh: 16e6 }
+        let state = Activations { ffr: Ffr::Ready, ..Activations::default() };
+        Self { settings, state, second: 0, stored_wh: 8e6, size_wh: 16e6 }
     }
 
     fn step(&mut self, frequency_mhz: u16) -> Call {
@@ -58,6 +59,45 @@ fn ffr_holds_through_the_recovery_lets_go_by_fifths_and_fires_once_for_each_even
     assert_eq!(plant.response_mw([50_400, 49_601, 49_600, 49_800, 50_000, 50_020]), [0, 0, 5, 5, 5, 5]);
     assert_eq!(plant.response_mw([49_500; 8]), [5, 5, 4, 3, 2, 1, 0, 0]);
     assert_eq!(plant.response_mw([49_610, 49_590, 49_900, 49_590, 50_060, 50_000]), [0, 0, 0, 5, 0, 0]);
+}
+
+#[test]
+fn ffr_fires_once_through_a_suspension_a_new_sale_and_a_new_controller() {
+    let mishaps: [fn(&mut Plant); 3] = [
+        |it| _ = Call::suspended((&it.settings, 0), ClusterTime(0), 49_550, &mut it.state),
+        |it| {
+            let sold = std::mem::take(&mut it.settings.schedules);
+            it.step(49_550);
+            it.settings.schedules = sold;
+        },
+        |it| it.state = Activations::default(),
+    ];
+    for mishap in mishaps {
+        let mut plant = Plant::selling(&[(Product::Ffr, 5)], 1);
+        assert_eq!(plant.response_mw([49_550; 11]), [5, 5, 5, 5, 5, 5, 4, 3, 2, 1, 0]);
+        mishap(&mut plant);
+        assert_eq!(plant.response_mw([49_550, 49_660, 49_550]), [0, 0, 5]);
+    }
+}
+
+#[test]
+fn a_suspended_hold_has_only_its_rest_and_ends_with_its_event() {
+    for (meanwhile_mhz, expected) in [(49_550, [5, 4]), (50_000, [0, 5])] {
+        let mut plant = Plant::selling(&[(Product::Ffr, 5)], 1);
+        plant.response_mw([49_550; 5]);
+        Call::suspended((&plant.settings, 0), ClusterTime(0), meanwhile_mhz, &mut plant.state);
+        assert_eq!(plant.response_mw([meanwhile_mhz, 49_550]), expected);
+    }
+}
+
+#[test]
+fn a_ramp_that_a_sale_has_cut_down_takes_all_its_time_both_ways() {
+    let mut plant = Plant::selling(&[(Product::Droop, 6)], 1);
+    let (from, until, streamed, trial) = (ClusterTime(0), ClusterTime(4_000_000), None, None);
+    let (earlier_w, power_w) = (9 * MW, -8 * MW);
+    plant.settings.regions[0].dispatch =
+        Some(Dispatch { power_w, earlier_w, from, until, ramp_s: 4, reserve_w: 0, streamed, trial });
+    assert_eq!([(); 8].map(|()| plant.step(50_000).offset_w().unwrap() / MW), [4, 2, 0, -2, -4, -3, -2, -1]);
 }
 
 #[test]

@@ -80,13 +80,14 @@ pub fn obey(
         }
         _ => {
             let map = Arc::make_mut(&mut cluster.map);
-            change_settings(map, at, order, precondition.given)?;
+            change_settings(map, at, order, precondition.given, state.format)?;
             if let Order::Schedule { bookings } = order {
                 done.1 = format!("{} in all", bookings.len());
-                if state.format >= Format::V5 {
-                    done.1.extend(
-                        end_tests(&mut map.settings, at).map(|it| format!("; ends the test of region {it}")),
-                    );
+            }
+            if state.format >= Format::V5 {
+                for region in end_tests(&mut map.settings, at) {
+                    let and = if done.1.is_empty() { "" } else { "; " };
+                    done.1 += &format!("{and}ends the test of region {region}");
                 }
             }
             if let Some(before) = state.cluster.as_ref().filter(|_| state.format >= Format::V4) {
@@ -104,6 +105,7 @@ fn change_settings(
     at: ClusterTime,
     order: &Order,
     given: Option<ClusterTime>,
+    format: Format,
 ) -> Result<(), Refusal> {
     let settings = &mut map.settings;
     settings.version = map.version;
@@ -136,7 +138,7 @@ fn change_settings(
             let until = ClusterTime(at.0 + u64::from(for_s) * 1_000_000);
             for region in regions(settings, Some(region))? {
                 let earlier_w = region.dispatch.and_then(|earlier| earlier.asked_w(at)).unwrap_or(0);
-                let is_clamped = region.dispatch.is_some_and(Dispatch::is_streamed);
+                let is_clamped = format >= Format::V5 || region.dispatch.is_some_and(Dispatch::is_streamed);
                 let earlier_w = if is_clamped { for_stream.clamp(earlier_w) } else { earlier_w };
                 region.dispatch = Some(Dispatch {
                     power_w,
@@ -170,7 +172,11 @@ fn change_settings(
         Order::Test { region, capacity_w, trial } => {
             trial.check().map_err(Refusal::Invalid)?;
             require((1..1 << 40).contains(&capacity_w), || "a test's capacity must be over 0".into())?;
-            let until = ClusterTime(at.0 + u64::from(trial.length_s()) * 1_000_000);
+            let length_s = match trial.period_s.filter(|_| format < Format::V5) {
+                Some(period) => (period * (1 + (trial.hold_s / period).clamp(2, 5))).into(),
+                None => trial.length_s(),
+            };
+            let until = ClusterTime(at.0 + u64::from(length_s) * 1_000_000);
             if has_sold(settings, region, at..until) {
                 return Err(Refusal::Conflict(format!(
                     "region {region} has committed its reserve during the test"
@@ -250,12 +256,14 @@ fn has_sold(settings: &Settings, region: RegionId, during: Range<ClusterTime>) -
     quarters.any(|(it, sold)| it.start_ms() < during.end.ms() && sold.products().next().is_some())
 }
 
-/// Ends those that would run into a sale, and returns their regions.
+/// Ends those that would run into a sale, and those that are suspended, and so spoilt. Returns their regions.
 fn end_tests(settings: &mut Settings, at: ClusterTime) -> impl Iterator<Item = RegionId> {
     (0..settings.regions.len() as RegionId).filter(move |&id| {
         let test =
             settings.regions[usize::from(id)].dispatch.filter(|it| it.trial.is_some() && at < it.until);
-        let ends = test.is_some_and(|test| has_sold(settings, id, at..test.until));
+        let ends = test.is_some_and(|test| {
+            has_sold(settings, id, at..test.until) || settings.obstacle(id, at).is_some()
+        });
         settings.regions[usize::from(id)].dispatch.take_if(|_| ends).is_some()
     })
 }

@@ -97,7 +97,7 @@ fn a_ramp_starts_from_a_setpoint_as_it_was_clamped() {
     let dispatch =
         |ramp_s| Order::Dispatch { region: 0, power_w: 900, for_s: 60, ramp_s, reserve_w: 900, for_stream };
     for (earlier, start_w) in
-        [(stream(0, 5000), 200), (stream(0, -5000), -300), (stream(0, 7), 7), (dispatch(0), 900)]
+        [(stream(0, 5000), 200), (stream(0, -5000), -300), (stream(0, 7), 7), (dispatch(0), 200)]
     {
         give(&mut state, "scada", 1, earlier);
         give(&mut state, "anna", 2, dispatch(30));
@@ -228,5 +228,20 @@ fn a_sale_ends_the_test_that_would_run_into_it_and_no_other() {
     for (sold, runs_on) in [(&bookings[8..], true), (&bookings[..], false)] {
         world.order(Order::Schedule { bookings: sold.into() }).unwrap();
         assert_eq!([0, 1].map(|it| world.map().settings.regions[it].dispatch.is_some()), [true, runs_on]);
+    }
+}
+
+#[test]
+fn whatever_suspends_a_test_ends_it_and_a_dispatch_stays() {
+    let trial = Trial { product: Product::FcrN, period_s: Some(10), hold_s: 60 };
+    let manual = Order::Manual { region: None, activation: 0, for_s: 1 };
+    for order in [Order::EmergencyStop { stop: true }, Order::Arm { region: None, armed: false }, manual] {
+        let mut state = (*World::start(founding(2, 2, 4, 2)).state).clone();
+        give(&mut state, "anna", 1, Order::Test { region: 0, capacity_w: 1000, trial });
+        give(&mut state, "scada", 1, stream(1, 5));
+        give(&mut state, "anna", 2, order);
+        let regions = &state.cluster.as_ref().unwrap().map.settings.regions;
+        assert_eq!([0, 1].map(|it| regions[it].dispatch.is_some()), [false, true]);
+        assert_eq!(state.audit.back().unwrap().note, "ends the test of region 0");
     }
 }

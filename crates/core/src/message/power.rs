@@ -23,6 +23,8 @@ pub enum PowerMessage {
     Learned { region: RegionId, feeders: Vec<Learned> },
     /// Gateway to gateway: all of a feeder's silent seats, for whoever owns it next.
     Silent { feeder: FeederId, seats: Vec<SilentSeat> },
+    /// A region's holder to its aggregators, with each command.
+    Reach { region: RegionId, time: ClusterTime, reach: Reach },
 }
 
 impl PowerMessage {
@@ -32,12 +34,22 @@ impl PowerMessage {
             | Self::Repeat { .. }
             | Self::Repeated { .. }
             | Self::Learned { .. }
-            | Self::Silent { .. } => Lane::Bulk,
+            | Self::Silent { .. }
+            | Self::Reach { .. } => Lane::Bulk,
             // A limit takes at most 9 bytes, and the rest 90.
             Self::Told(told) if 9 * told.0.limits.len() + 90 > Lane::URGENT_BYTES => Lane::Bulk,
             Self::Told(_) => Lane::Urgent,
         }
     }
+}
+
+/// Whom a command moves, and how far unasked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// The headroom of the devices that it lets push, heard or not.
+    pub counted: Headroom,
+    /// What they are told to give to relieve their feeders, beside what the region is asked.
+    pub relief_w: i64,
 }
 
 /// The last report and reading of a device that is no longer heard.
@@ -78,6 +90,11 @@ impl Headroom {
     /// The side that an order of this sign draws on.
     pub fn towards(self, order: f64) -> f64 {
         (if order < 0.0 { self.down_w } else { self.up_w }) as f64
+    }
+
+    /// By how much it exceeds the other, each way.
+    pub fn beyond(self, other: Self) -> Self {
+        Self { up_w: (self.up_w - other.up_w).max(0), down_w: (self.down_w - other.down_w).max(0) }
     }
 
     /// As much of these watts as it has room for.
@@ -149,10 +166,10 @@ pub struct Activations {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ffr {
-    #[default]
     Ready,
     Fired(ClusterTime),
-    /// It has let go, and the frequency has yet to recover.
+    /// It may have answered the present event, under this controller or another. The frequency has yet to recover.
+    #[default]
     Spent,
 }
 

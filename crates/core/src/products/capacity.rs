@@ -46,19 +46,19 @@ impl Capacity {
 
     /// What is left for a dispatch.
     pub fn free(&self, committed: &Committed) -> Headroom {
-        beyond(self.reserve, self.kept(committed))
+        self.reserve.beyond(self.kept(committed))
     }
 
     /// What a stream of setpoints may ask: the band of aFRR as far as the other products leave it, or else what is free.
     pub fn for_stream(&self, committed: &Committed) -> Headroom {
-        let lacking = beyond(self.kept(committed), self.reserve);
-        committed.band().map_or_else(|| self.free(committed), |band| beyond(band, lacking))
+        let lacking = self.kept(committed).beyond(self.reserve);
+        committed.band().map_or_else(|| self.free(committed), |band| band.beyond(lacking))
     }
 
     /// What the reserve lacks for these commitments, with the part of FFR that would come too late.
     pub fn shortfall(&self, committed: &Committed) -> Headroom {
         let late = (1.0 - MOST_FFR_ORDERED * self.quick_share()).max(0.0);
-        let mut lacking = beyond(self.kept(committed), self.reserve);
+        let mut lacking = self.kept(committed).beyond(self.reserve);
         lacking.up_w += (late * committed.watts(Product::Ffr) as f64) as i64;
         lacking
     }
@@ -103,9 +103,4 @@ impl Capacity {
     fn quick_share(&self) -> f64 {
         if self.reserve.up_w > 0 { self.quick_w as f64 / self.reserve.up_w as f64 } else { 1.0 }
     }
-}
-
-/// By how much one exceeds the other, each way.
-fn beyond(one: Headroom, other: Headroom) -> Headroom {
-    Headroom { up_w: (one.up_w - other.up_w).max(0), down_w: (one.down_w - other.down_w).max(0) }
 }

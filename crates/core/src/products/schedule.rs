@@ -62,7 +62,7 @@ impl Booking {
             format!("it ends over {} days from now", Self::MOST_DAYS_AHEAD)
         } else if !(0..=1_000_000_000_000).contains(&self.watts) {
             "its megawatts must be from 0 to a million; the product gives the direction".into()
-        } else if !(49_000..=49_900).contains(&at_mhz) || !(1..=900).contains(&hold_s) {
+        } else if !(49_000..=Trigger::HIGHEST_MHZ).contains(&at_mhz) || !(1..=900).contains(&hold_s) {
             "FFR fires at 49.0 to 49.9 Hz, and holds for 1 to 900 s".into()
         } else if !(droop.deadband_mhz.saturating_add(10)..=5000).contains(&droop.full_mhz) {
             "full_mhz must be at least 10 over deadband_mhz, and at most 5000".into()

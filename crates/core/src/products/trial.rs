@@ -13,7 +13,7 @@ pub struct Trial {
     pub product: Product,
     /// That of a sine. Without one, FCR-N gets the steps, and FCR-D the ramps.
     pub period_s: Option<u16>,
-    /// How long each level is held to settle. A sine is measured for about as long.
+    /// How long each level is held to settle. A sine is measured for up to half as long again, in 2 to 5 cycles.
     pub hold_s: u16,
 }
 
@@ -53,7 +53,9 @@ impl Trial {
     /// When each step or ramp runs, in seconds from the start. Of a sine, the cycle to settle and then those to measure.
     pub fn parts(self) -> Vec<Range<f64>> {
         let lengths = match self.period_s {
-            Some(period) => [period, period * (self.hold_s / period).clamp(2, 5)].map(f64::from).into(),
+            Some(period) => {
+                [period, period * (3 * self.hold_s / 2 / period).clamp(2, 5)].map(f64::from).into()
+            }
             None => Vec::from_iter(self.levels().iter().map(|level| level.0)),
         };
         lengths
@@ -114,5 +116,14 @@ mod tests {
         assert_eq!(up, [49_900, 49_760, 49_450, 49_540, 49_500, 49_660, 49_000, 49_890]);
         assert_eq!(full(Product::FcrDDown).asked_w(1000, 1100.0), -500);
         assert_eq!([Product::FcrN, Product::FcrDUp].map(|it| full(it).length_s()), [1260, 1650]);
+    }
+
+    #[test]
+    fn each_full_sine_is_measured_for_the_nordic_number_of_cycles() {
+        let cycles = [10, 15, 25, 40, 50, 60, 70, 90, 150, 300].map(|period| {
+            let trial = Trial { product: Product::FcrN, period_s: Some(period), hold_s: Trial::FULL_HOLD_S };
+            trial.length_s() / u32::from(period) - 1
+        });
+        assert_eq!(cycles, [5, 5, 5, 5, 5, 5, 5, 5, 3, 2]);
     }
 }
