@@ -17,6 +17,7 @@ mod readings;
 mod report;
 mod retry;
 mod selection;
+mod signals;
 mod source;
 mod table;
 #[cfg(test)]

@@ -6,17 +6,20 @@ mod rules;
 use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use nordlicht_api::client::{Client, Error, Scope};
-use nordlicht_api::reply::{Aggregate, Dispatched, Granted};
+use nordlicht_api::reply::{Aggregate, Dispatched, Done};
 use nordlicht_api::{Target, moment, request};
+use nordlicht_core::lock;
 use nordlicht_core::products::{Product, Trial};
 use nordlicht_wire::{RegionId, Window};
 
 use self::rules::Played;
 use crate::retry::retry;
+use crate::signals::Fatal;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -52,6 +55,38 @@ fn trials(product: Product, periods: &[u16], hold_s: u16) -> Vec<Trial> {
     [None].into_iter().chain(sines).map(|period_s| Trial { product, period_s, hold_s }).collect()
 }
 
+/// The orders of one run. Another's that has come since the last stands, and ends the series.
+struct Series {
+    client: Client,
+    region: RegionId,
+    /// The map version of the last test.
+    last: Mutex<Option<u64>>,
+}
+
+impl Series {
+    /// Returns the order's map version.
+    fn order(&self, test: &request::Test) -> Result<u64> {
+        let (path, body) = (format!("/v1/regions/{}/test", self.region), serde_json::to_vec(test)?);
+        let mut last = lock(&self.last);
+        let Done { map_version } = match *last {
+            Some(version) => self.client.post_after(version, &path, "application/json", &body)?,
+            None => self.client.post(&path, "application/json", &body)?,
+        };
+        Ok(*last.insert(map_version))
+    }
+
+    /// A test that nobody judges would go on in place of the answer to the true frequency.
+    fn abandon(&self) {
+        let (last, region) = (lock(&self.last), self.region);
+        let path = format!("/v1/regions/{region}/dispatch/clear");
+        let cleared =
+            last.map(|version| self.client.post_after::<Done>(version, &path, "application/json", b""));
+        if let Some(Err(Error::Unavailable(_))) = cleared {
+            eprintln!("warning: the test may still run. `nordlicht clear-dispatch {region}` ends it.");
+        }
+    }
+}
+
 impl Options {
     pub fn run(self) -> Result<ExitCode> {
         let (wanted, full) =
@@ -72,11 +107,12 @@ impl Options {
             "This moves real power for {minutes} min. `nordlicht clear-dispatch {}` ends it at once.",
             self.region
         );
-        let mut last = None;
-        let played = wanted
-            .iter()
-            .map(|trial| self.play(&client, *trial, &mut last).with_context(|| format!("in {trial}")));
-        let played = played.collect::<Result<Vec<_>>>()?;
+        let series = Arc::new(Series { client, region: self.region, last: Mutex::default() });
+        let interrupted = series.clone();
+        Fatal::catch()?.first(move || interrupted.abandon());
+        let played =
+            wanted.iter().map(|trial| self.play(&series, *trial).with_context(|| format!("in {trial}")));
+        let played = played.collect::<Result<Vec<_>>>().inspect_err(|_| series.abandon())?;
         let findings = rules::judge(self.product, &played);
         if let Some(rules::Finding { rule, .. }) = findings.iter().find(|it| it.value.is_nan()) {
             anyhow::bail!("the test is void: too many windows are stale or partial for \"{rule}\"");
@@ -88,18 +124,15 @@ impl Options {
         Ok(ExitCode::from(u8::from(!findings.iter().all(rules::Finding::passes))))
     }
 
-    /// `last` is the map version of the test before. An order that has come since stands, and ends the series.
-    fn play(&self, client: &Client, trial: Trial, last: &mut Option<u64>) -> Result<Played> {
+    fn play(&self, series: &Series, trial: Trial) -> Result<Played> {
         eprintln!("Playing {trial}, for {} s", trial.length_s());
-        let (Trial { product, period_s, hold_s }, path) =
-            (trial, format!("/v1/regions/{}/test", self.region));
-        let order = serde_json::to_vec(&request::Test { product, mw: self.mw, period_s, hold_s })?;
-        let Granted { map_version, .. } = match *last {
-            Some(version) => client.post_after(version, &path, "application/json", &order)?,
-            None => client.post(&path, "application/json", &order)?,
-        };
-        *last = Some(map_version);
+        let (Trial { product, period_s, hold_s }, client) = (trial, &series.client);
+        let map_version = series.order(&request::Test { product, mw: self.mw, period_s, hold_s })?;
         let Dispatched { from, until, .. } = self.await_end(client, map_version, trial)?;
+        ensure!(
+            until - from >= 1000 * u64::from(trial.length_s()),
+            "the coordinators have played too few cycles; upgrade them all first"
+        );
         let range = Window::of_ms(from).plus(1)..Window::of_ms(until);
         let windows = retry(|_| {
             let mut windows = client.windows(Scope::Regions, &[self.region], range.clone())?;

@@ -8,6 +8,8 @@ use num_complex::Complex64;
 
 /// A test's frequency starts in the controller. So all power counts as this much later, for the meters' way there.
 const SENSING_S: f64 = 0.1;
+/// No measured power is quite level. This is what the rules allow a settled one to lack.
+const RIPPLE: f64 = 0.05;
 const WINDOW_S: f64 = nordlicht_wire::WINDOW_MS as f64 / 1000.0;
 
 /// One trial, with the second from its start and the power of each window.
@@ -47,6 +49,13 @@ impl Played {
         self.mean(second - 0.3..second + 0.3, |power| power)
     }
 
+    /// The least of [`Self::at`] that this time holds. NaN if too many of its windows are missing.
+    fn least(&self, time: Range<f64>) -> f64 {
+        let (all, inner) = (self.mean(time.clone(), |power| power), time.start + 0.3..time.end - 0.3);
+        let powers = self.during(inner).map(|(at_s, _)| self.at(at_s));
+        if all.is_nan() { all } else { powers.fold(all, f64::min) }
+    }
+
     fn sequence(&self) -> Vec<Finding> {
         let parts = self.trial.parts();
         let settled = |part: usize| {
@@ -73,6 +82,11 @@ impl Played {
                 3.2..=f64::INFINITY,
             ),
             finding("Energy after the nadir, in seconds of the capacity", overshoot, 0.0..=2.5),
+            finding(
+                "Fall from the power after 7.5 s, of the capacity",
+                (self.at(fall + 7.5) - self.least(fall + 7.5..parts[5].end)).clamp(0.0, f64::MAX),
+                0.0..=RIPPLE,
+            ),
         ]
     }
 
@@ -164,9 +178,28 @@ mod tests {
             Vec::from_iter(Played { trial, given }.sequence().iter().map(|it| it.value.is_nan()))
         };
         let (fall, nadir) = (trial.parts()[5].start, trial.parts()[1].start + 4.4);
-        assert_eq!(unknown(fall + 1.0..fall + 1.2), [false; 4]);
-        assert_eq!(unknown(fall + 7.3..fall + 7.9), [false, true, false, false]);
-        assert_eq!(unknown(fall..fall + 2.0), [false, false, true, false]);
-        assert_eq!(unknown(nadir - 0.4..nadir + 0.2), [false, false, false, true]);
+        assert_eq!(unknown(fall + 1.0..fall + 1.2), [false; 5]);
+        assert_eq!(unknown(fall + 7.3..fall + 7.9), [false, true, false, false, true]);
+        assert_eq!(unknown(fall..fall + 2.0), [false, false, true, false, false]);
+        assert_eq!(unknown(nadir - 0.4..nadir + 0.2), [false, false, false, true, false]);
+        assert_eq!(unknown(fall + 20.0..fall + 30.0), [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn a_fleet_that_drops_out_before_the_next_ramp_fails() {
+        for product in [Product::FcrDUp, Product::FcrDDown] {
+            let trial = Trial { product, period_s: None, hold_s: Trial::FULL_HOLD_S };
+            for out in [9.0..10.0, 20.0..30.0, 58.0..70.0] {
+                let is_in = |at_s: f64| !out.contains(&(at_s - trial.parts()[5].start));
+                let times = (0..trial.length_s() * 5).map(|it| f64::from(it) * WINDOW_S + 0.05);
+                let given =
+                    times.map(|it| (it, trial.asked_w(if is_in(it) { 1000 } else { 900 }, it) as f64 / 1e3));
+                let findings = Played { trial, given: given.collect() }.sequence();
+                assert!(
+                    findings.iter().filter(|it| !it.passes()).map(|it| &it.rule[..4]).eq(["Fall"]),
+                    "{out:?}"
+                );
+            }
+        }
     }
 }
