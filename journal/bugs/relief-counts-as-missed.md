@@ -1,7 +1,5 @@
 # relief-counts-as-missed
 
-**Open.**
-
 **Found by** a tester of the core, by reading.
 
 **Showed:** one of two feeders would draw 30 kW, and was relieved to its limit of 20 kW. A dispatch of 15 kW then added its 15 kW, as the controller means it to. There was no fault.
@@ -14,3 +12,5 @@ The mark does follow power.md's formula, which compares all delivered power with
 By reading, relief can also hide a true shortfall of the same size, and `products_missed` goes by the same function.
 
 **Test:** the case `relief-counts-as-missed`. An earlier form asked only once, and found no mark in one run on a crowded machine. That was not traced.
+
+**Fix:** the controller tells the aggregators the relief with each command, and [the verdict](../delivery.md) takes it off what was delivered.

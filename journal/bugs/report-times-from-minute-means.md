@@ -1,6 +1,6 @@
 # report-times-from-minute-means
 
-**Open.** Found by a tester of the clients and connectors.
+Found by a tester of the clients and connectors.
 
 **Shows:** devices answer a setpoint of 15 s with a dead time of 4 s. `report --from -3h` gives response times of 0.0 s for both 50% and 90%, and calls the event complete. `report --from -3m` gives the true ones.
 
@@ -12,3 +12,6 @@ A delay within a minute doesn't change its mean.
 **Wrong guess:** the first case had its event in the cluster's first whole minute, and passed. Most likely the event's start counted as unseen, so that it had no times.
 
 **Test:** `audit/cases/answers/report_times_from_minute_means.py`.
+
+**Fix:** a time is no finer than its windows. Those of 1 s give whole seconds, and those of a minute none, which the page says.
+Fetching 200 ms windows for the timing would not do: one event of the minutes' means can be dozens of those windows, in both directions.

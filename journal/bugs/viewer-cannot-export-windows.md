@@ -1,6 +1,6 @@
 # viewer-cannot-export-windows
 
-**Open.** Found by a tester of the clients and connectors.
+Found by a tester of the clients and connectors.
 
 **Shows:** with a viewer's token, `export windows --by region` and `report` exit 2: "exact windows can show a household". `export commands` works.
 
@@ -10,3 +10,5 @@
 Exported files have no column for `rounded_to_w`, so a fix must also say that their figures are rounded.
 
 **Test:** `audit/cases/answers/viewer_cannot_export_windows.py`.
+
+**Fix:** a viewer is answered in JSON. The regions' windows and the report's table have a last column `rounded_to_w`, and the page says so too. Rounded figures give no response times, and `export products` refuses them.

@@ -148,6 +148,11 @@ impl Aggregator {
                     }
                 }
             }
+            (Role::Controller, Message::Power(PowerMessage::Reach { region, time, reach })) => {
+                if let Some(region) = self.regions.get_mut(&region) {
+                    region.balancer.turnouts.reach.insert(time.window(), reach);
+                }
+            }
             (_, Message::Enrolment(message)) => {
                 self.member
                     .map()

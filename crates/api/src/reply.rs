@@ -30,6 +30,19 @@ pub fn activation(thousandths: i16) -> f64 {
     f64::from(thousandths) / f64::from(FULL_ACTIVATION)
 }
 
+/// A figure of a [`Command`], unless it is withheld.
+pub fn shown(figure: f64) -> Option<f64> {
+    Some(figure).filter(|it| !it.is_nan())
+}
+
+fn null_as_nan<'de, D: Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
+    if from.is_human_readable() {
+        Ok(Option::deserialize(from)?.unwrap_or(f64::NAN))
+    } else {
+        f64::deserialize(from)
+    }
+}
+
 /// One window of one feeder or region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(remote = "Self")]
@@ -361,7 +374,8 @@ pub struct Region {
     /// The controller that holds its lease; null if none does.
     pub controller: Option<u16>,
     /// What the newest command asks, from -1 to 1. Positive raises the frequency.
-    /// Null if there has been none for two seconds.
+    /// Null if there has been none for two seconds. While it serves a dispatch or a product, a viewer gets the share
+    /// that the rounded `asked_w` is of the rounded reserve.
     pub activation: Option<f64>,
     #[schema(value_type = Option<BasisSchema>)]
     pub basis: Option<Basis>,
@@ -382,9 +396,12 @@ pub struct Region {
     #[serde(default)]
     pub withheld_feeders: Option<WithheldFeeders>,
     /// A dispatch is in force, and the devices can't give 95% of it, or what they deliver was over 5% from what was
-    /// asked in most of the last 5 s.
+    /// asked in most of the last 5 s, whatever the unheard ones gave.
     #[serde(default)]
     pub dispatch_missed: bool,
+    /// A dispatch is in force, and too little is heard to tell whether it is met.
+    #[serde(default)]
+    pub dispatch_unconfirmed: bool,
     pub dispatch: Option<Dispatched>,
     /// Null if nothing is scheduled from now on.
     #[serde(default)]
@@ -639,9 +656,14 @@ pub struct Command {
     pub controller: u16,
     pub epoch: u64,
     pub seq: u64,
-    /// From -1 to 1. Positive raises the frequency.
+    /// From -1 to 1. Positive raises the frequency. It is withheld from a viewer while it serves a dispatch or a
+    /// product. It is then null, or NaN in postcard.
+    #[serde(deserialize_with = "null_as_nan")]
+    #[schema(value_type = Option<f64>, required)]
     pub activation: f64,
-    /// Added to `activation`, to make up for limited feeders.
+    /// Added to `activation`, to make up for limited feeders. It is withheld from a viewer unless it is 0.
+    #[serde(deserialize_with = "null_as_nan")]
+    #[schema(value_type = Option<f64>, required)]
     pub boost: f64,
     #[schema(value_type = BasisSchema)]
     pub basis: Basis,
@@ -654,7 +676,9 @@ pub struct Command {
     pub limited_feeders: u32,
     /// What each of them was told instead. Empty for a viewer, and where the log was stored in format 1.
     pub limits: Vec<FeederOrder>,
-    /// The part of `activation` that serves a dispatch.
+    /// The part of `activation` that serves a dispatch. It is withheld from a viewer unless it is 0.
+    #[serde(deserialize_with = "null_as_nan")]
+    #[schema(value_type = Option<f64>, required)]
     pub dispatch: f64,
     /// What each product had committed, and was asked.
     #[serde(default)]
@@ -786,9 +810,13 @@ pub struct Dispatched {
     #[serde(default)]
     #[schema(value_type = Option<Object>)]
     pub test: Option<nordlicht_core::products::Trial>,
-    /// What is asked instead of `power_w`, while a stream's setpoint is beyond what the region can spare.
+    /// What is asked instead of `power_w`, while that is beyond what the region can spare.
     #[serde(default)]
     pub clamped_to_w: Option<i64>,
+    /// What it asks at this moment of its ramp or test, after clamping, and 0 while it is suspended. Null in the
+    /// settings, and while the clamping is unknown.
+    #[serde(default)]
+    pub asked_w: Option<i64>,
 }
 
 /// An order has been agreed by the coordinators, and has entered the audit log.

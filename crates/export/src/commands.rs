@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use nordlicht_api::client::{Client, Error, Scope};
 use nordlicht_api::reply::{Command, Gap, GapCause, Step};
@@ -12,7 +12,7 @@ use nordlicht_wire::{RegionId, Window};
 use crate::history::each_page;
 use crate::omissions::span;
 use crate::output::Output;
-use crate::retry::retry;
+use crate::retry::{Doubt, retry};
 use crate::selection::Selection;
 
 /// Returns its warnings.
@@ -47,23 +47,26 @@ pub fn each_command(
             if page.repairing {
                 Err(Error::Unavailable("they have just started, and may lack some commands".into()))?;
             }
+            // A gap is judged whole, with the page in which it ends. A controller that was held up may yet fill it.
+            let all = merged(gaps.iter().copied().chain(page.gaps.iter().map(|&[start, end]| (start, end))));
+            let ends = from.start_ms()..page.next.unwrap_or(u64::MAX);
+            for &(start, end) in all.iter().filter(|gap| !selection.allow_missing && ends.contains(&gap.1)) {
+                if may_have_had_devices(client, &regions, start..end)? {
+                    bail!(Doubt(format!(
+                        "commands may be missing {}: retention has deleted them, or a controller has stopped before \
+                         it had passed on its last. Give another range, or --allow-missing to write the rest",
+                        span(start..end)
+                    )));
+                }
+            }
+            gaps = all;
             Ok(page)
         })?;
         for command in page.commands.into_iter().filter(addressed) {
             take(command)?;
         }
-        gaps.extend(page.gaps.into_iter().map(|[start, end]| (start, end)));
         Ok(page.next)
     })?;
-    let gaps = merged(gaps);
-    for &(start, end) in gaps.iter().filter(|_| !selection.allow_missing) {
-        ensure!(
-            !may_have_had_devices(client, &regions, start..end)?,
-            "commands may be missing {}: retention has deleted them, or a controller has stopped before it had \
-             passed on its last. Give another range, or --allow-missing to write the rest",
-            span(start..end)
-        );
-    }
     let warning = |&(start, end): &(u64, u64)| {
         let what = "commands may be missing where the cluster was off or a controller died";
         format!("warning: {what}. Gaps: {}, the last {}", gaps.len(), span(start..end))
@@ -74,22 +77,14 @@ pub fn each_command(
 /// Whether devices may have been heard in a gap, other than in its last minute after a time without any: a
 /// cluster takes readings a little before its controllers have started.
 fn may_have_had_devices(client: &Client, regions: &[RegionId], gap: Range<u64>) -> Result<bool> {
-    for (step, windows, must_be_kept) in parts_to_check(gap) {
-        let has_any = |_| {
-            for page in client.window_pages(Scope::Regions, regions, windows.clone(), step) {
-                let page = page?;
-                let is_doubt = |gap: &Gap| {
-                    gap.cause == GapCause::Unknown || must_be_kept && gap.cause == GapCause::Deleted
-                };
-                if page.gaps.iter().any(is_doubt) || page.windows.iter().any(|it| it.revision > 0 || it.stale)
-                {
-                    return Ok(true);
-                }
+    for (step, windows, must_be_kept) in parts_to_check(gap).into_iter().filter(|it| !it.1.is_empty()) {
+        let is_doubt =
+            |gap: &Gap| gap.cause == GapCause::Unknown || must_be_kept && gap.cause == GapCause::Deleted;
+        for page in client.window_pages(Scope::Regions, regions, windows, step) {
+            let page = page?;
+            if page.gaps.iter().any(is_doubt) || page.windows.iter().any(|it| it.revision > 0 || it.stale) {
+                return Ok(true);
             }
-            Ok(false)
-        };
-        if !windows.is_empty() && retry(has_any)? {
-            return Ok(true);
         }
     }
     Ok(false)

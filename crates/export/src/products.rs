@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::reply::{Command, Step};
@@ -111,6 +111,10 @@ pub fn fetch(client: &Client, selection: &Selection, bar: &ProgressBar) -> Resul
 
     let mut regions = BTreeMap::<_, (u64, [f64; 2])>::new();
     let omissions = each_window(client, selection, (Scope::Regions, Step::Minute), bar, |minute| {
+        ensure!(
+            minute.rounded_to_w.is_none(),
+            "a viewer's figures are rounded, so settlement takes an analyst's token"
+        );
         let is_whole = !minute.stale && minute.headroom_partial == Some(false);
         if let Some((asked_w, delivered_w)) = minute.asked_w.zip(minute.delivered_w).filter(|_| is_whole) {
             let (from, ms) = (minute.window_start, minute.window_end - minute.window_start);

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use nordlicht_api::reply::{Aggregate, Command, StaleCause};
+use nordlicht_api::reply::{Aggregate, Command, StaleCause, shown};
 use nordlicht_store::Row;
 use nordlicht_wire::{DeviceId, FeederId, Mode, RegionId};
 
@@ -102,9 +102,12 @@ const MARKS: Table<Window> = &[
     ("time_unsure", Flag(|window| window.aggregate.time_unsure)),
 ];
 
+const ROUNDING: Table<Window> =
+    &[("rounded_to_w", Real(|window| window.aggregate.rounded_to_w.map(f64::from)))];
+
 pub static FEEDER_WINDOWS: LazyLock<Vec<Column<Window>>> = LazyLock::new(|| [WINDOWS, MARKS].concat());
 pub static REGION_WINDOWS: LazyLock<Vec<Column<Window>>> =
-    LazyLock::new(|| [&WINDOWS[1..], MEGAWATTS, MARKS].concat());
+    LazyLock::new(|| [&WINDOWS[1..], MEGAWATTS, MARKS, ROUNDING].concat());
 
 pub const COMMANDS: Table<Command> = &[
     ("time", Time(|command| command.time)),
@@ -112,14 +115,14 @@ pub const COMMANDS: Table<Command> = &[
     ("controller", Int(|command| command.controller.into())),
     ("epoch", Long(|command| command.epoch as i64)),
     ("seq", Long(|command| command.seq as i64)),
-    ("activation", Real(|command| Some(command.activation))),
-    ("boost", Real(|command| Some(command.boost))),
+    ("activation", Real(|command| shown(command.activation))),
+    ("boost", Real(|command| shown(command.boost))),
     ("basis", Word(|command| command.basis.name())),
     ("frequency_hz", Real(|command| Some(command.frequency_hz))),
     ("first_feeder", Int(|command| command.first_feeder.into())),
     ("last_feeder", Int(|command| command.last_feeder.into())),
     ("limited_feeders", Long(|command| command.limited_feeders.into())),
-    ("dispatch", Real(|command| Some(command.dispatch))),
+    ("dispatch", Real(|command| shown(command.dispatch))),
 ];
 
 #[cfg(test)]

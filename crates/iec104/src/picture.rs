@@ -104,9 +104,10 @@ impl Picture {
             Measure::Asked => megawatts(window.asked_w)?,
             Measure::Delivered => megawatts(window.delivered_w)?,
             Measure::Dispatch => {
-                let watts = region.dispatch.map_or(0, |it| it.clamped_to_w.unwrap_or(it.power_w));
-                let may_be_clamped = region.commands_stale && region.dispatch.is_some_and(|it| it.streamed);
-                (watts as f64 / 1e6, region.settings_stale || may_be_clamped)
+                let watts =
+                    region.dispatch.map_or(0, |it| it.asked_w.or(it.clamped_to_w).unwrap_or(it.power_w));
+                let may_be_other = region.dispatch.is_some_and(|it| it.asked_w.is_none());
+                (watts as f64 / 1e6, region.settings_stale || may_be_other)
             }
             Measure::EnergyUp => (region.energy?.up_wh as f64 / 1e6, window.partial),
             Measure::EnergyDown => (region.energy?.down_wh as f64 / 1e6, window.partial),
@@ -136,7 +137,8 @@ impl Picture {
             }),
             Flag::ScheduleMissed => state().map(|(it, quality)| {
                 let is_missed = it.schedule.as_ref().is_some_and(|it| it.missed);
-                (is_missed, doubted(quality, it.commands_stale || it.settings_stale))
+                let is_unconfirmed = it.schedule.as_ref().is_some_and(|it| it.unconfirmed);
+                (is_missed, doubted(quality, is_unconfirmed || it.commands_stale || it.settings_stale))
             }),
         }
     }

@@ -214,6 +214,7 @@ fn region(region: &Region) -> String {
         (region.capped_feeders.len() + withheld.capped > 0, "  CAPPED"),
         (region.dispatch_missed, "  DISPATCH MISSED"),
         (region.schedule.as_ref().is_some_and(|it| it.missed), "  SCHEDULE MISSED"),
+        (region.schedule.as_ref().is_some_and(|it| it.unconfirmed), "  SCHEDULE UNCONFIRMED"),
         (region.unreachable, "  NO AGGREGATOR"),
         (region.commands_stale && !region.unreachable, "  COMMANDS UNKNOWN"),
         (window.time_unsure, "  TIME UNSURE"),
@@ -284,9 +285,7 @@ fn remarks(region: &Region) -> Vec<String> {
         Some(Basis::Manual) => ", SUSPENDED by a setpoint",
         _ if region.commands_stale => ", UNCONFIRMED: its commands are not heard",
         _ if region.dispatch_missed => ", MISSED by over 5%",
-        _ if region.window.headroom_coverage.is_none_or(|known| known < 0.9) => {
-            ", UNCONFIRMED: under 90% of its devices are heard with their headroom"
-        }
+        _ if region.dispatch_unconfirmed => ", UNCONFIRMED: too little of its power is measured",
         _ => "",
     };
     let dispatch = region.dispatch.map(|it| {

@@ -87,7 +87,12 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
     let checked = checked.flatten();
     let runs_out_in_s =
         checked.as_ref().ok().and_then(|(_, capacity)| runs_out_in_s(capacity, power_w, for_s));
-    let order = checked.map(|(free_w, capacity)| order(free_w, capacity.for_stream(&view.committed(region))));
+    let order = checked.map(|(free_w, capacity)| {
+        let earlier = view.map.settings.regions[usize::from(region)].dispatch;
+        // An earlier order that has yet to show here is most likely a stream's.
+        let committed = view.committed(region);
+        order(free_w, earlier.map_or(capacity.for_stream(&committed), |it| it.room(&capacity, &committed)))
+    });
     let Json(Done { map_version }) = settle(caller, id, order).await?;
     Ok(Json(Granted { map_version, power_w: Some(power_w), clamped: Some(false), runs_out_in_s }))
 }

@@ -13,8 +13,9 @@ use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::{Api, Lane};
+use crate::live::feed::BACKLOG_AFTER;
 use crate::query::silence::{PROBE_EVERY, Silence};
-use crate::query::{Part, Query, Question, Subscriptions, Wanted};
+use crate::query::{Parts, Query, Question, Subscriptions, Wanted, decode_parts, encode_parts};
 use crate::{Unknown, View};
 
 /// Beyond these a query is dropped, and its sender turns to the other owner.
@@ -25,8 +26,6 @@ const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 /// An answer about more feeders is made on the low-priority threads.
 const FEW: usize = 100;
 
-/// In the order of the query's regions.
-pub type Parts = Vec<Result<Part, String>>;
 type Asked = (NodeId, u64, Bytes);
 
 pub struct Peers {
@@ -99,7 +98,7 @@ pub async fn ask(api: &Arc<Api>, me: NodeId, owner: u16, query: Query) -> Parts 
     lock(&api.peers.waiting).insert(id, sender);
     send(api, owner, id, &query);
     let bytes = reply.await.unwrap_or_default();
-    let decode = move || postcard::from_bytes(&bytes).unwrap_or_default();
+    let decode = move || decode_parts(&bytes);
     if let Some(lane) = lane { lane.run(decode).await } else { decode() }
 }
 
@@ -141,7 +140,7 @@ pub async fn serve(api: Arc<Api>) {
         let Ok(place) = ROOM[usize::from(query.question.reads_history())].try_acquire() else { continue };
         let node = api.node.clone();
         tokio::spawn(answer(api.clone(), query, move |parts| {
-            let parts = postcard::to_stdvec(&parts).expect("answers encode").into();
+            let parts = encode_parts(&parts).into();
             node.send(from, &Message::History(HistoryMessage::Answer { id, parts }));
             drop(place);
         }));
@@ -164,17 +163,19 @@ async fn answer<T: Send + 'static>(
     then: impl FnOnce(Parts) -> T + Send + 'static,
 ) -> T {
     let (mut views, lane) = (api.views.clone(), lane(&query));
+    let asked = views.borrow().as_ref().map(|view| view.time_at(api.node.now())).unwrap_or_default();
     let is_due = |view: &View| {
-        query
-            .regions
-            .iter()
-            .all(|it| view.served(it.region).is_none_or(|view| query.question.is_due(view, it)))
+        let mut served = query.regions.iter().filter_map(|it| Some((view.served(it.region)?, it)));
+        served.all(|(view, it)| query.question.is_due(view, it) && !query.question.awaits_acks(view, asked))
     };
-    _ = timeout(VIEW_PATIENCE, views.wait_for(|view| view.as_deref().is_some_and(is_due))).await;
+    let patience =
+        VIEW_PATIENCE + if query.question.reads_history() { BACKLOG_AFTER } else { Duration::ZERO };
+    _ = timeout(patience, views.wait_for(|view| view.as_deref().is_some_and(is_due))).await;
     let view = views.borrow().clone();
     let make = move || {
         let one = |wanted: &Wanted| {
-            let region = view.as_ref().and_then(|view| view.served(wanted.region)).ok_or(Unknown::Behind)?;
+            let region = view.as_ref().and_then(|view| view.served(wanted.region));
+            let region = region.filter(|it| !query.question.awaits_acks(it, asked)).ok_or(Unknown::Behind)?;
             query.question.answer(region, (query.scope, wanted), &api.store, &api.peers.subscriptions)
         };
         then(query.regions.iter().map(|wanted| one(wanted).map_err(|it| it.to_string())).collect())

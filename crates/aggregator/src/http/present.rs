@@ -78,6 +78,7 @@ impl Present {
     }
 
     pub fn regions(mut self, view: &View, sight: Sight) -> Vec<Region> {
+        self.responses.values_mut().for_each(|it| sight.blur_commands(it.command.as_mut_slice()));
         let region = |window: Aggregate| view.region(window, self.responses.remove(&window.id));
         let mut regions = Vec::from_iter(self.windows.into_iter().map(region));
         sight.blur_regions(&mut regions);

@@ -9,7 +9,7 @@ use std::slice::from_mut;
 use axum::http::StatusCode;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{
-    ActiveProduct, Aggregate, Command, FeederPlacement, Region, Shortfall, WithheldFeeders,
+    ActiveProduct, Aggregate, Command, FeederPlacement, Region, Shortfall, WithheldFeeders, shown,
 };
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_wire::WINDOW_MS;
@@ -34,12 +34,10 @@ impl Sight {
         if token.role != TokenRole::Viewer || is_for_status { Self::Exact } else { Self::Rounded }
     }
 
-    /// The compact form has no room to say that it is rounded.
-    pub fn allowing(self, scope: Scope, compact: bool) -> Result<Self, Failure> {
-        match (scope, compact) {
-            (Scope::Regions, false) => Ok(self),
-            (Scope::Feeders, _) => self.require_exact("the windows of feeders"),
-            (Scope::Regions, true) => self.require_exact("exact windows"),
+    pub fn allowing(self, scope: Scope) -> Result<Self, Failure> {
+        match scope {
+            Scope::Regions => Ok(self),
+            Scope::Feeders => self.require_exact("the windows of feeders"),
         }
     }
 
@@ -64,10 +62,12 @@ impl Sight {
     }
 
     /// Whatever follows from the reserve would give it away. And a feeder's bound, or only the activation at which it
-    /// has one, shows its demand.
+    /// has one, shows its demand. The regions must be made from blurred commands.
     pub fn blur_regions(self, regions: &mut [Region]) {
         for region in regions.iter_mut().filter(|_| self == Self::Rounded) {
             self.blur(from_mut(&mut region.window));
+            region.activation =
+                region.activation.map(|it| shown(it).unwrap_or_else(|| asked_share(&region.window)));
             region.energy = None;
             region.withheld_feeders = Some(WithheldFeeders {
                 disagreeing: take(&mut region.disagreeing_feeders).len(),
@@ -76,6 +76,7 @@ impl Sight {
             });
             if let Some(dispatch) = &mut region.dispatch {
                 dispatch.clamped_to_w = dispatch.clamped_to_w.map(round_whole);
+                dispatch.asked_w = dispatch.asked_w.map(round_whole);
             }
             if let Some(schedule) = &mut region.schedule {
                 schedule.recharge_w = round_whole(schedule.recharge_w);
@@ -85,8 +86,15 @@ impl Sight {
         }
     }
 
+    /// Known watts over the activation that gives them are the reserve. And a boost is what the limited feeders lack.
     pub fn blur_commands(self, commands: &mut [Command]) {
         for command in commands.iter_mut().filter(|_| self == Self::Rounded) {
+            if command.dispatch != 0.0 || !command.products.is_empty() {
+                command.activation = f64::NAN;
+            }
+            for part in [&mut command.dispatch, &mut command.boost].into_iter().filter(|it| **it != 0.0) {
+                *part = f64::NAN;
+            }
             command.limits.clear();
             round_products(&mut command.products);
         }
@@ -118,6 +126,12 @@ impl Sight {
                 (None, None, Some(ROUNDED_TO_W));
         }
     }
+}
+
+fn asked_share(window: &Aggregate) -> f64 {
+    let asked_w = window.asked_w.unwrap_or(0.0);
+    let reserve_w = if asked_w < 0.0 { window.reserve_down_w } else { window.reserve_up_w };
+    (1e3 * asked_w / reserve_w.unwrap_or(0.0).max(asked_w.abs()).max(1.0)).round() / 1e3
 }
 
 fn round(watts: f64) -> f64 {

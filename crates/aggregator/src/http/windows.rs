@@ -80,7 +80,7 @@ struct CommandQuery {
 }
 
 async fn present(caller: &Viewer, scope: Scope, ids: &[u16]) -> Result<Present, Failure> {
-    Sight::of(&caller.token).allowing(scope, false)?;
+    Sight::of(&caller.token).allowing(scope)?;
     Present::of(&caller.api, &caller.view, scope, ids).await?.known()
 }
 
@@ -159,8 +159,9 @@ async fn windows(
     scope: Scope,
     query: WindowQuery,
 ) -> Result<Response, Failure> {
-    let (view, compact) = (&caller.view, super::accepts_postcard(headers));
-    let sight = Sight::of(&caller.token).allowing(scope, compact)?;
+    let (view, sight) = (&caller.view, Sight::of(&caller.token).allowing(scope)?);
+    // The compact form has no room to say that it is rounded.
+    let compact = super::accepts_postcard(headers) && sight == Sight::Exact;
     let selection = params::select(view, scope, &params::ids(query.ids.as_deref())?)?;
     let range = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let (step, limit) = (query.step.unwrap_or_default(), params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?);

@@ -14,7 +14,7 @@ use crate::window::doubts::Doubts;
 /// A gateway speaks ten times a second, so this is three missed in a row.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
 /// A gateway that has died is replaced sooner, and a late reading may take about this long to be counted anyway.
-const BACKLOG_AFTER: Duration = Duration::from_millis(1500);
+pub const BACKLOG_AFTER: Duration = Duration::from_millis(1500);
 /// A healthy gateway has published all of a window this long after its end.
 pub const LAST_PIECE_MS: u64 = 600;
 /// Windows that were still being published when a gateway fell silent.
@@ -32,7 +32,7 @@ pub fn republished_from(window: Window) -> Window {
 
 /// The first window that may get a reading which a word of this time doesn't cover. A gateway names commits that
 /// have been under way for half a span.
-fn open_from(window: Window) -> Window {
+pub fn open_from(window: Window) -> Window {
     window.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
 }
 
@@ -186,6 +186,11 @@ impl Feed {
         Some(now.since(self.heard)).filter(|pause| *pause < SILENT_AFTER)
     }
 
+    /// How long ago it spoke, unless that is long enough to cast doubt on every window that it may revise.
+    pub fn unmarked_silence(&self, now: Mono) -> Option<Duration> {
+        Some(now.since(self.heard)).filter(|silence| *silence < BACKLOG_AFTER)
+    }
+
     /// The first window that it was still publishing when it fell silent, or [`Window::NEVER`] while it is heard.
     pub fn silent_from(&self, now: Mono, window: Window) -> Window {
         let silent = Window::of_ms(now.since(self.heard).as_millis() as u64).0;
@@ -198,7 +203,7 @@ impl Feed {
 
     /// The same for the feeders that it owns. While it isn't heard, it may be saving backlogs of any window.
     fn owned_until(&self, now: Mono, window: Window) -> Window {
-        let may_have_backlogs = now.since(self.heard) >= BACKLOG_AFTER;
+        let may_have_backlogs = self.unmarked_silence(now).is_none();
         self.silent_from(now, window).minus(if may_have_backlogs { HORIZON_WINDOWS } else { 0 })
     }
 

@@ -267,6 +267,12 @@ impl Feeds {
         streams.filter_map(|feed| feed.pause(now)).max().unwrap_or_default()
     }
 
+    /// For how long its gateways may have acked readings that no window counts, and that no mark stands for.
+    pub fn unmarked_silence(&self, now: Mono, window: Window) -> Duration {
+        let running = self.gateways(None, window).into_iter().filter(|it| is_up(&self.map, *it));
+        running.filter_map(|it| self.streams.get(&it)?.unmarked_silence(now)).max().unwrap_or_default()
+    }
+
     /// Asks for the refills that are due.
     pub fn ask(&mut self, now: Mono, region: RegionId, out: &mut Outbox) {
         for (gateway, feed) in &mut self.streams {

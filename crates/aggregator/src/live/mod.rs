@@ -2,6 +2,7 @@
 
 pub mod balancer;
 mod debt;
+pub mod delivery;
 pub mod feed;
 pub mod feeds;
 pub mod loads;

@@ -214,6 +214,10 @@ impl OwnedRegion {
             known_from: self.known_from,
             newest: self.newest.as_ref().map(|(at, command)| (now.since(*at), command.clone())),
             standing: self.standing.clone(),
+            turnouts: self.balancer.turnouts.clone(),
+            acks_counted_to: ClusterTime(
+                time.0.saturating_sub(self.feeds.unmarked_silence(now, time.window()).as_micros() as u64),
+            ),
         }
     }
 

@@ -14,6 +14,7 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::copies::{Copies, first_with_devices, repeats_of};
+use crate::live::delivery::{Turnouts, Verdict};
 use crate::live::feed::republished_from;
 use crate::live::packed::HeldChunk;
 use crate::query::unknown::Unknown;
@@ -55,6 +56,9 @@ pub struct RegionView {
     pub(crate) newest: Option<(Duration, Logged)>,
     /// What the controller said with it.
     pub(crate) standing: Arc<Standing>,
+    pub(crate) turnouts: Turnouts,
+    /// A window that is not stale has every reading that was acked before this time.
+    pub acks_counted_to: ClusterTime,
     pub(crate) cache: Cache,
 }
 
@@ -357,7 +361,11 @@ impl RegionView {
             };
             break_down(&mut aggregate, cells.iter());
             if let (Scope::Regions, Some(balance)) = (group.scope, &found.row.balance) {
-                add_balance(&mut aggregate, balance);
+                // Like silent devices, windows that have no balance add nothing to the means.
+                add_balance(
+                    &mut aggregate,
+                    &Balance { windows: (windows.end.0 - windows.start.0) as u32, ..*balance },
+                );
             }
             aggregate
         })
@@ -417,4 +425,20 @@ pub struct Response {
     pub products_missed: bool,
     /// Feeders with devices whose coverage is below 90%.
     pub partial_feeders: usize,
+    /// Whether the dispatch is known to be met, and the products. Between aggregators, these follow all parts of an answer.
+    #[serde(skip)]
+    pub confirmed: [bool; 2],
+}
+
+impl Response {
+    /// On the dispatch, and on the products with any stream.
+    pub fn verdicts(&self) -> [Verdict; 2] {
+        [(self.dispatch_missed, self.confirmed[0]), (self.products_missed, self.confirmed[1])].map(|it| {
+            match it {
+                (true, _) => Verdict::Missed,
+                (_, true) => Verdict::Met,
+                _ => Verdict::Unconfirmed,
+            }
+        })
+    }
 }

@@ -1,14 +1,14 @@
 //! A region's schedule and dispatch, held against the capacity that its controller has logged.
 
-use nordlicht_api::reply::{ActiveProduct, Energy, RegionSchedule, Shortfall};
+use nordlicht_api::reply::{ActiveProduct, Dispatched, Energy, RegionSchedule, Shortfall};
 use nordlicht_core::message::control::Basis;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::products::{Capacity, Committed, Product, Quarter};
 use nordlicht_wire::RegionId;
 
 use crate::View;
+use crate::live::delivery::{TOLERANCE, Verdict};
 use crate::live::region_view::Response;
-use crate::live::response::TOLERANCE;
 
 /// So a shortfall tomorrow night is told today at noon.
 const NOTICE_MS: u64 = 36 * 3_600_000;
@@ -26,6 +26,36 @@ impl View {
         self.map.settings.schedules.at(region, self.time).copied().unwrap_or_default()
     }
 
+    /// A region's dispatch as its controller carries it out, with the verdict on it unless it is suspended.
+    pub(crate) fn dispatch_in_force(
+        &self,
+        region: RegionId,
+        response: Option<&Response>,
+    ) -> Option<(Dispatched, Option<Verdict>)> {
+        let (settings, shown) = (&self.map.settings, self.dispatch(region)?);
+        let (order, capacity) =
+            (settings.regions[usize::from(region)].dispatch?, response.and_then(Response::capacity));
+        let limit = order.limit(&capacity.unwrap_or_default(), settings.schedules.at(region, self.time));
+        let known_limit = capacity.and(limit).filter(|_| order.trial.is_none());
+        let clamped_to_w = known_limit.map(|it| it.clamp(order.power_w)).filter(|it| *it != order.power_w);
+        if settings.obstacle(region, self.time).is_some() {
+            let clamped_to_w = clamped_to_w.filter(|_| order.is_streamed());
+            return Some((Dispatched { clamped_to_w, asked_w: Some(0), ..shown }, None));
+        }
+        let asked_w = order.asked_within(self.time, limit).filter(|_| capacity.is_some() || limit.is_none());
+        let [of_dispatch, of_stream] = response.map_or([Verdict::Unconfirmed; 2], Response::verdicts);
+        let verdict = match clamped_to_w {
+            _ if order.asked_w(self.time) == Some(0) && response.is_none_or(|it| it.command.is_none()) => {
+                Verdict::Met
+            }
+            // A stream's setpoint is meant to be clamped, and a dispatch is not.
+            _ if order.is_streamed() => of_stream,
+            Some(watts) if (watts as f64 / order.power_w as f64) < 1.0 - TOLERANCE => Verdict::Missed,
+            _ => of_dispatch,
+        };
+        Some((Dispatched { clamped_to_w, asked_w, ..shown }, Some(verdict)))
+    }
+
     /// None if the region has nothing scheduled from now on. Without a `response`, no owner was in reach.
     pub(crate) fn schedule(&self, region: RegionId, response: Option<&Response>) -> Option<RegionSchedule> {
         let schedules = &self.map.settings.schedules;
@@ -35,7 +65,7 @@ impl View {
             let logged = response.and_then(|it| it.standing.products.iter().find(|it| it.product == product));
             ActiveProduct { product, committed_w, asked_w: logged.map(|it| it.asked_w) }
         };
-        let is_missed = |(response, capacity): (&Response, Capacity)| {
+        let judge = |(response, capacity): (&Response, Capacity)| {
             let (lacking, mut sold) = (capacity.shortfall(&committed), committed.lasting());
             sold.up_w += committed.watts(Product::Ffr);
             // Room for recharging is wanted, and yet no part of what was sold.
@@ -44,13 +74,20 @@ impl View {
                     > TOLERANCE * sold.towards(way)
             };
             let is_steered = response.command.as_ref().is_some_and(|it| it.basis == Basis::Droop);
-            !is_steered || response.products_missed || is_short(1.0) || is_short(-1.0)
+            if !is_steered || is_short(1.0) || is_short(-1.0) {
+                Verdict::Missed
+            } else {
+                response.verdicts()[1]
+            }
         };
+        let verdict =
+            committed.products().next().map(|_| response.zip(capacity).map_or(Verdict::Unconfirmed, judge));
         Some(RegionSchedule {
             in_force: schedules.at(region, self.time).is_some(),
             products: committed.products().map(active).collect(),
             recharge_w: response.map_or(0, |it| it.standing.recharge_w),
-            missed: committed.products().count() > 0 && response.zip(capacity).is_some_and(is_missed),
+            missed: verdict == Some(Verdict::Missed),
+            unconfirmed: verdict == Some(Verdict::Unconfirmed),
             next_shortfall: capacity
                 .and_then(|it| self.shortfalls(region, it, self.time.ms() + NOTICE_MS).next()),
         })

@@ -11,6 +11,7 @@ use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::history::HistoryStore;
+use crate::live::feed::open_from;
 use crate::live::recent::LIVE_WINDOWS;
 use crate::live::region_view::{Group, RegionView, Response};
 use crate::query::reader::Reader;
@@ -82,6 +83,24 @@ impl Part {
     }
 }
 
+/// In the order of the query's regions.
+pub type Parts = Vec<Result<Part, String>>;
+
+/// What release 0.5.0 doesn't know comes last, where it doesn't look.
+pub fn encode_parts(parts: &Parts) -> Vec<u8> {
+    let confirmed = parts.iter().flatten().filter_map(|part| Some(part.response.as_ref()?.confirmed));
+    postcard::to_stdvec(&(parts, Vec::from_iter(confirmed))).expect("answers encode")
+}
+
+/// Empty if they can't be read.
+pub fn decode_parts(bytes: &[u8]) -> Parts {
+    let (mut parts, rest): (Parts, _) = postcard::take_from_bytes(bytes).unwrap_or_default();
+    let confirmed: Vec<[bool; 2]> = postcard::from_bytes(rest).unwrap_or_default();
+    let responses = parts.iter_mut().flatten().filter_map(|part| part.response.as_mut());
+    responses.zip(confirmed).for_each(|(response, confirmed)| response.confirmed = confirmed);
+    parts
+}
+
 /// The view from which each live stream was last told of each region, and up to which window.
 #[derive(Default)]
 pub struct Subscriptions(Mutex<HashMap<(u64, RegionId), Subscription>>);
@@ -107,6 +126,13 @@ impl Question {
             _ => true,
         };
         has_settled && view.time >= wanted.not_before
+    }
+
+    /// Whether it is for a time range to which the gateways may have acked readings before `asked` that this view has
+    /// neither counted nor marked as lacking. No ack waits for an aggregator, so the question does.
+    pub fn awaits_acks(&self, view: &RegionView, asked: ClusterTime) -> bool {
+        matches!(self, Self::Windows { range, .. } if range.end > open_from(asked.window()))
+            && view.acks_counted_to < asked
     }
 
     pub fn answer(

@@ -16,6 +16,7 @@ use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::cluster::copies::Copies;
 use crate::cluster::reports::FRESH;
+use crate::live::delivery::Verdict;
 use crate::live::region_view::Response;
 use crate::query::view::View;
 
@@ -45,21 +46,30 @@ impl View {
     pub fn doubts_settings(&self) -> bool {
         let is_newer = |report: &Report| report.settings.version > self.map.settings.version;
         let mut controllers = self.map.with_role(Role::Controller).map(|(node, _)| self.report(node));
-        self.time.0 > self.copies.current_at.0 + FRESH.as_micros() as u64
+        !self.hears_coordinators()
             && (controllers.any(|report| report.is_none())
                 || self.map.nodes.keys().filter_map(|node| self.report(*node)).any(is_newer))
     }
 
-    /// Whether the coordinators' word is late for a request of that time, but not yet by so much that [`Self::doubts_settings`] does without it.
+    /// Whether the word that it goes by is late for a request of that time, and yet it has no [doubt](Self::doubts_settings) to show.
     pub fn awaits_word_of_settings(&self, asked: ClusterTime) -> bool {
         // An order succeeds once most of them have applied it, so it takes no leader to tell.
         let vouched = self.cluster.currency.voters.half(|voter| {
             let (_, overview) = self.cluster.overviews.get(&Role::Coordinator.node(voter))?;
             (overview.map_version <= self.map.version).then_some(overview.time)
         });
-        let current_at = self.copies.current_at;
-        asked.0 >= vouched.unwrap_or_default().max(current_at).0 + LATE_WORD_US
-            && self.time.0 <= current_at.0 + FRESH.as_micros() as u64
+        let is_late = |word: ClusterTime| asked.0 >= word.0 + LATE_WORD_US;
+        let mut controllers =
+            self.map.with_role(Role::Controller).filter_map(|(it, _)| self.cluster.reports.get(&it));
+        let reported =
+            |heard| ClusterTime(self.time.0.saturating_sub(self.now.since(heard).as_micros() as u64));
+        is_late(vouched.unwrap_or_default().max(self.copies.current_at))
+            && (self.hears_coordinators() || controllers.any(|(heard, _)| is_late(reported(*heard))))
+            && !self.doubts_settings()
+    }
+
+    fn hears_coordinators(&self) -> bool {
+        self.time.0 <= self.copies.current_at.0 + FRESH.as_micros() as u64
     }
 
     /// Every coordinator, with the leader first and the silent ones last.
@@ -80,16 +90,7 @@ impl View {
         let (lease, unreachable) = (self.lease(window.id), response.is_none());
         let schedule = self.schedule(window.id, response.as_ref());
         let energy = response.as_ref().and_then(|it| self.energy(window.id, it));
-        let room = response
-            .as_ref()
-            .and_then(Response::capacity)
-            .map(|it| it.for_stream(&self.committed(window.id)));
-        let dispatch = self.dispatch(window.id).map(|it| Dispatched {
-            clamped_to_w: room
-                .map(|room| room.clamp(it.power_w))
-                .filter(|watts| it.streamed && *watts != it.power_w),
-            ..it
-        });
+        let (dispatch, verdict) = self.dispatch_in_force(window.id, response.as_ref()).unzip();
         let Response {
             epoch,
             command,
@@ -98,8 +99,6 @@ impl View {
             disagreeing_feeders,
             limited_feeders,
             standing,
-            dispatch_missed,
-            products_missed,
             ..
         } = response.unwrap_or_default();
         let settings = &self.map.settings;
@@ -125,9 +124,8 @@ impl View {
             limited_feeders,
             capped_feeders: standing.capped,
             dispatch,
-            // A stream passes through 0 all day, and no meter can confirm 5% of next to nothing.
-            dispatch_missed: dispatch
-                .is_some_and(|it| if it.streamed { products_missed } else { dispatch_missed }),
+            dispatch_missed: verdict == Some(Some(Verdict::Missed)),
+            dispatch_unconfirmed: verdict == Some(Some(Verdict::Unconfirmed)),
             schedule,
             energy,
             setpoint: self.setpoint(window.id),
@@ -182,6 +180,7 @@ impl View {
             streamed: dispatch.is_streamed(),
             test: dispatch.trial,
             clamped_to_w: None,
+            asked_w: None,
         })
     }
 

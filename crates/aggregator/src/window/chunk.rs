@@ -6,7 +6,7 @@ use std::sync::Arc;
 use nordlicht_api::reply::{ActiveProduct, Basis, Command, FeederOrder, Step, activation};
 use nordlicht_core::message::control::Issued;
 use nordlicht_core::message::history::ChunkSummary;
-use nordlicht_core::products::Activated;
+use nordlicht_core::products::{Activated, Product};
 use nordlicht_core::{NodeId, Totals};
 use nordlicht_wire::{FeederId, Fence, Limit, RegionId, Window};
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,18 @@ impl Logged {
             products: issued.standing.products[..].into(),
             recharge_w: issued.standing.recharge_w,
         }
+    }
+
+    /// What it asks: a share of all headroom, and watts on top. The activation that serves watts is raised to make up
+    /// for some devices, so it doesn't say how many they are.
+    pub fn asked(&self) -> (f64, f64) {
+        // A hold of FFR that outlasts the schedule is not logged apart from the region's own droop.
+        if self.products.iter().all(|it| it.committed_w == 0) {
+            return (activation(self.activation - self.dispatch), self.dispatch_w as f64);
+        }
+        let responses =
+            self.products.iter().filter(|it| !matches!(it.product, Product::AfrrUp | Product::AfrrDown));
+        (0.0, (self.dispatch_w + responses.map(|it| it.asked_w).sum::<i64>()) as f64)
     }
 
     pub fn to_reply(&self) -> Command {

@@ -1,6 +1,7 @@
 //! The aggregator's state machines, in simulated time.
 
 mod commands;
+mod delivery;
 mod disks;
 mod finality;
 mod gaps;

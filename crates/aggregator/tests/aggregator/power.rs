@@ -79,6 +79,21 @@ fn they_are_unknown_for_silent_devices_and_for_a_time_without_aggregators() {
 }
 
 #[test]
+fn a_minute_adds_up_the_windows_that_have_megawatts_and_is_not_scaled_up_for_the_others() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_s(&mut world, 90);
+    (0..2).for_each(|index| world.kill(index));
+    run_s(&mut world, 4);
+    world.start(0);
+    run_s(&mut world, 60);
+    let (minute, parts) =
+        (read(&world, 0, Step::Minute, (60, 120))[0], read(&world, 0, Step::Window, (60, 120)));
+    let mean_w = parts.iter().filter_map(|it| it.delivered_w).sum::<f64>() / 300.0;
+    assert!(mean_w < 37e4 && minute.delivered_w == Some(mean_w.round()), "{mean_w} {minute:?}");
+}
+
+#[test]
 fn an_owner_that_was_cut_off_from_a_gateway_gets_the_megawatts_from_the_other() {
     let mut world = World::after(2.0);
     world.holder = Some(0);
@@ -214,18 +229,18 @@ fn products_are_missed_by_a_twentieth_of_what_is_sold_and_never_by_the_blur_of_t
 fn what_slow_meters_give_between_their_readings_is_no_miss() {
     let mut world = World::after(2.0);
     (world.holder, world.reporting[1], world.reporting[3]) = (Some(0), 0, SIZES[3] / 2);
-    // The windows show 390 kW, and the reserve is 800.
-    let mut is_missed = |asked_w, slow_w| {
-        (world.activation, world.dispatch, world.standing.abstaining.up_w) = (400, (400, asked_w), slow_w);
-        world.standing.reserve[0].up_w = 800_000;
+    // The windows show 390 kW, from 1 MW of headroom.
+    let mut is_missed = |asked_w, slow_w: i64| {
+        (world.activation, world.dispatch) = (400, (400, asked_w));
+        world.standing.reserve[3].up_w = 200_000 + slow_w;
         run_s(&mut world, 6);
         let question = Question::Window(world.view(0).current);
         let part = world.ask(0, (Scope::Regions, &[1]), &question, None).unwrap().remove(0);
         part.response.unwrap().dispatch_missed
     };
-    assert!(!is_missed(650_000, 400_000));
-    assert!(is_missed(650_000, 200_000), "more lacks than their part");
-    assert!(is_missed(300_000, 400_000), "they explain no excess");
+    assert!(!is_missed(650_000, 1_000_000));
+    assert!(is_missed(650_000, 333_000), "more lacks than their part");
+    assert!(is_missed(300_000, 1_000_000), "they explain no excess");
 }
 
 /// All but `asked_w` and the reserve, which need the commands.

@@ -107,6 +107,24 @@ fn settings_are_doubted_without_the_word_of_the_coordinators_or_of_every_control
 }
 
 #[test]
+fn a_request_waits_until_the_doubt_shows_though_the_controllers_were_heard_last() {
+    let mut world = World::after(3.0);
+    world.cut_from_coordinator = vec![0];
+    world.run_s(0.3);
+    for index in 0..2 {
+        let report = MemberMessage::Report(report(&world, (0, &[])));
+        world.deliver(Role::Controller.node(index), 0, Message::Member(report));
+    }
+    world.run_s(0.5);
+    for _ in 0..30 {
+        let view = world.view(0);
+        assert_ne!(view.awaits_word_of_settings(view.time), view.doubts_settings());
+        world.run_s(0.1);
+    }
+    assert!(world.view(0).doubts_settings());
+}
+
+#[test]
 fn it_takes_the_coordinators_the_other_aggregators_or_most_nodes_to_agree() {
     let most = [Role::Gateway.node(0), Role::Gateway.node(1), Role::Controller.node(0)];
     for heard in [&[Role::Coordinator.node(0)][..], &[Role::Aggregator.node(1)], &most] {

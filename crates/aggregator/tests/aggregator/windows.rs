@@ -393,3 +393,25 @@ fn devices_that_two_gateways_have_heard_count_once_and_only_while_those_report()
     world.run_s(3.0);
     assert_eq!(world.view(0).region(Default::default(), None).heard_coverage, 0.0);
 }
+
+#[test]
+fn a_question_about_a_time_range_waits_until_what_was_acked_before_it_is_counted_or_marked() {
+    for cuts in [vec![], vec![(0, 0)]] {
+        let mut world = World::after(2.0);
+        world.reporting[0] = 0;
+        world.run_s(20.0);
+        let (asked, range) = (ClusterTime(world.view(0).time.0 + 1), World::span(10, 11));
+        world.cuts = cuts;
+        world.publish(0, range.start, 7);
+        let question =
+            Question::Windows { step: Step::Window, range: range.clone(), now: world.window(), rows: 9 };
+        let waited = (0..20).find(|_| {
+            let awaits = question.awaits_acks(world.view(0).served(0).unwrap(), asked);
+            world.run_s(if awaits { 0.1 } else { 0.0 });
+            !awaits
+        });
+        let window = world.read(0, Step::Window, range).unwrap()[0];
+        let expected = if world.cuts.is_empty() { (Some(1), 7, false) } else { (Some(15), 0, true) };
+        assert_eq!((waited, window.revision, window.stale), expected);
+    }
+}

@@ -16,6 +16,9 @@ pub struct RegionSchedule {
     pub recharge_w: i64,
     /// Something is committed now, and the region can't give 95% of it, or is measured not to give what is asked.
     pub missed: bool,
+    /// Something is committed now, and too little is heard to tell whether it is given.
+    #[serde(default)]
+    pub unconfirmed: bool,
     /// The first time within 36 hours that the present reserve would not cover.
     pub next_shortfall: Option<Shortfall>,
 }

@@ -64,17 +64,23 @@ pub fn part(
                 return Ok(fetched);
             }
         }
-        from(&every_holder(client, &group.feeders)?)
+        // The feeders may have moved since the plan was made.
+        let named = holders(client, &group.feeders, &published.reach())?;
+        let fetched = from(&Vec::from_iter(named.iter().copied()))?;
+        if fetched.missing.is_none() && !named.is_empty() {
+            return Ok(fetched);
+        }
+        let nodes = client.nodes()?.nodes;
+        let running = nodes.iter().filter(|node| node.role == Role::Gateway && node.state != NodeState::Down);
+        from(&Vec::from_iter(&named | &running.map(|node| node.id).collect()))
     })
 }
 
-/// The gateways that should have the feeders, and all that run: after a move, any may.
-fn every_holder(client: &Client, feeders: &[FeederId]) -> Result<Vec<u16>> {
-    let (nodes, placements) = (client.nodes()?.nodes, client.placement()?.feeders);
-    let running = nodes.iter().filter(|node| node.role == Role::Gateway && node.state != NodeState::Down);
+/// The gateways that have the feeders' readings of these windows between them.
+fn holders(client: &Client, feeders: &[FeederId], windows: &Range<Window>) -> Result<BTreeSet<u16>> {
+    let placements = client.placement_of(windows)?.feeders;
     let named = feeders.iter().filter_map(|&feeder| placements.get(usize::from(feeder)));
-    let all = running.map(|node| node.id).chain(named.flat_map(|placement| placement.read_from.clone()));
-    Ok(all.collect::<BTreeSet<_>>().into_iter().collect())
+    Ok(named.flat_map(|placement| placement.read_from.iter().copied()).collect())
 }
 
 /// The counted readings, and the late ones.
@@ -129,7 +135,7 @@ pub fn first_window(client: &Client, selection: &Selection) -> Result<(Window, V
         if !selection.allow_missing {
             require_whole("region", [].iter(), &before(first))?;
         }
-        for gateway in every_holder(client, &selection.feeders)? {
+        for gateway in holders(client, &selection.feeders, &selection.windows)? {
             // A log is nearly in the order of time, so its first page nearly always has the answer.
             while start < first {
                 let mut pages = client.block_pages(gateway, selection.feeder_ids(), start..first);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use nordlicht_api::reply::{Aggregate, ClassBalance};
-use nordlicht_wire::Class;
+use nordlicht_wire::{Class, WINDOW_MS};
 
 use super::series::balance;
 
@@ -11,6 +11,9 @@ use super::series::balance;
 const LEAST_SHARE: f64 = 0.01;
 /// The shares of the most that was asked for which a response is timed.
 pub const LEVELS: [f64; 2] = [0.5, 0.9];
+/// Devices that give a little more than they say reach a level before it is asked. With less than this share of it asked,
+/// something else has delivered it.
+const LEAST_ASKED: f64 = 0.5;
 
 /// Consecutive windows that ask for power in one direction.
 pub struct Event {
@@ -39,6 +42,16 @@ pub struct Response {
 
 fn reserve_w(balance: &ClassBalance, sign: f64) -> f64 {
     if sign > 0.0 { balance.reserve_up_w } else { balance.reserve_down_w }
+}
+
+/// The decimals of a second to which such windows can time a response. A delay within a minute doesn't change its mean.
+pub fn decimals(window: &Aggregate) -> Option<usize> {
+    match window.window_end - window.window_start {
+        _ if window.rounded_to_w.is_some() => None,
+        ..=WINDOW_MS => Some(2),
+        1000 => Some(0),
+        _ => None,
+    }
 }
 
 pub fn events(windows: &[Aggregate]) -> Vec<Event> {
@@ -85,7 +98,10 @@ impl Event {
                 (reaches(timed, asked, level_w)?, reaches(timed, delivered, level_w)?);
             let window_s = (timed[0].window_end - timed[0].window_start) as f64 / 1000.0;
             let was_delivered = delivered(&timed[0]).is_some_and(|watts| watts >= level_w);
-            (!was_delivered && delivered_s + window_s >= asked_s).then_some((delivered_s - asked_s).max(0.0))
+            let is_answer = delivered_s + window_s >= reaches(timed, asked, LEAST_ASKED * level_w)?;
+            let steps = 10_f64.powi(decimals(&timed[0])? as i32);
+            (!was_delivered && is_answer)
+                .then_some(((delivered_s - asked_s).max(0.0) * steps).round() / steps)
         };
         Response {
             most_asked_w: sign * most_asked_w,
@@ -185,5 +201,24 @@ mod tests {
         assert_eq!(seen(&windows), [[false, true, false, true], [true, false, true, false]]);
         windows[9].asked_w = None;
         assert_eq!(seen(&windows)[0], [true, true, false, false], "a command may be missing");
+    }
+
+    #[test]
+    fn devices_that_are_a_little_ahead_of_a_ramp_take_no_time() {
+        let ramp = |s: f64| (s - 2.0).max(0.0) * 3e4;
+        let windows = windows(ramp, |s| 1.05 * ramp(s));
+        assert_eq!(events(&windows)[0].response(&windows, None).seconds, [Some(0.0); 2]);
+    }
+
+    #[test]
+    fn a_time_is_no_finer_than_its_windows() {
+        let step = |at: f64| move |s: f64| if s < at { 0.0 } else { 5e5 };
+        for (stretch, expected) in [(5, Some(2.0)), (300, None)] {
+            let mut windows = windows(step(2.0), step(2.45));
+            for it in &mut windows {
+                (it.window_start, it.window_end) = (stretch * it.window_start, stretch * it.window_end);
+            }
+            assert_eq!(events(&windows)[0].response(&windows, None).seconds[0], expected);
+        }
     }
 }

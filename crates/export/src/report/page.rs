@@ -6,7 +6,7 @@ use nordlicht_core::ranges::merged;
 use nordlicht_wire::WINDOW_MS;
 use serde_json::{Value, json};
 
-use super::events::{Event, Response, events};
+use super::events::{Event, LEVELS, Response, decimals, events};
 use super::series::{PARTS, Series, balance, name};
 use crate::omissions::{explain, span};
 use crate::products;
@@ -111,6 +111,7 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
             "have the megawatts of under 90% of the devices",
         ),
         (count(Aggregate::lacks_command), "have no record of a command"),
+        (count(|it| it.rounded_to_w.is_some()), "have their power rounded for a viewer"),
     ];
     let doubts = doubts.into_iter().filter(|(count, _)| *count > 0);
     let left_out = [GapCause::Off, GapCause::Deleted, GapCause::Unknown].into_iter().filter_map(|cause| {
@@ -122,6 +123,7 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
     let doubts = doubts.map(|(count, what)| format!("{count} {what}")).chain(left_out);
     let doubts: String = doubts.map(|doubt| format!(" <mark>{doubt}.</mark>")).collect();
     let has_seen_all = gaps.is_empty()
+        && count(|it| it.rounded_to_w.is_some()) == 0
         && count(|it| it.enrolled > 0 && !it.has_whole_megawatts() || it.lacks_command()) == 0;
 
     // The mean of a longer window may hide power that was asked for both ways.
@@ -182,7 +184,8 @@ fn event_rows(event: &Event, windows: &[Aggregate]) -> String {
         least(|it| Some(it.coverage)),
         least(|it| it.headroom_coverage) + &mark(event.is_partial, "partial"),
     ];
-    let mut shared: String = shared.map(|cell| format!("<td rowspan={}>{cell}", PARTS.len())).concat();
+    let parts = Vec::from_iter(PARTS.into_iter().filter(|part| balance(&inside[0], *part).is_some()));
+    let mut shared: String = shared.map(|cell| format!("<td rowspan={}>{cell}", parts.len())).concat();
     let row = |part| {
         let Response { most_asked_w, mean_reserve_w, most_delivered_w, asked_wh, delivered_wh, seconds } =
             event.response(windows, part);
@@ -196,16 +199,18 @@ fn event_rows(event: &Event, windows: &[Aggregate]) -> String {
         ];
         let figures =
             figures.map(|figure| format!("<td>{:.3}", (figure * 1000.0).round() / 1000.0 + 0.0)).concat();
-        let never = match event.is_whole() {
-            _ if most_asked_w == 0.0 => "<td>",
-            true => "<td>not reached",
-            false => "<td>unknown",
+        let time = |(seconds, level): (Option<f64>, f64)| match (seconds, decimals(&inside[0])) {
+            _ if most_asked_w == 0.0 => "<td>".to_owned(),
+            (_, None) => "<td>windows too coarse".to_owned(),
+            (Some(seconds), Some(decimals)) => format!("<td>{seconds:.decimals$}"),
+            _ if !event.is_whole() => "<td>unknown".to_owned(),
+            _ if most_delivered_w / most_asked_w >= level => "<td>given unasked".to_owned(),
+            _ => "<td>not reached".to_owned(),
         };
-        let seconds =
-            seconds.map(|seconds| seconds.map_or(never.to_owned(), |s| format!("<td>{s:.2}"))).concat();
+        let seconds: String = seconds.into_iter().zip(LEVELS).map(time).collect();
         format!("<tr>{}<td>{}{figures}{seconds}", std::mem::take(&mut shared), name(part))
     };
-    format!("<tbody>{}</tbody>", PARTS.map(row).concat())
+    format!("<tbody>{}</tbody>", parts.into_iter().map(row).collect::<String>())
 }
 
 #[cfg(test)]

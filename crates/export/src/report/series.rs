@@ -95,7 +95,8 @@ fn sum(windows: &[&Aggregate]) -> Aggregate {
         reserve_down_w: all.map(|all| all.reserve_down_w),
         asked_w: all.and_then(|all| all.asked_w),
         delivered_w: all.map(|all| all.delivered_w),
-        class_balance: all.map(|_| classes.map(Option::unwrap_or_default).into()),
+        rounded_to_w: windows[0].rounded_to_w,
+        class_balance: classes[0].map(|_| classes.map(Option::unwrap_or_default).into()),
         ..Aggregate::default()
     };
     sum.set_headroom_coverage(share(|window| window.headroom_coverage));

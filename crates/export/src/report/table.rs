@@ -45,6 +45,7 @@ pub const COLUMNS: Table<Row> = &[
     ("response_90_s", Real(|row| row.response_s[1])),
     ("headroom_partial", Flag(|row| !row.window.has_whole_megawatts())),
     ("event_incomplete", Flag(|row| row.event_incomplete)),
+    ("rounded_to_w", Real(|row| row.window.rounded_to_w.map(f64::from))),
 ];
 
 pub fn write(regions: &[Series], output: Output<Row>) -> Result<()> {
@@ -55,11 +56,7 @@ pub fn write(regions: &[Series], output: Output<Row>) -> Result<()> {
             let mut marks = vec![(0, false, [None; LEVELS.len()]); windows.len()];
             for (number, event) in (1..).zip(&events) {
                 let seconds = event.response(windows, part).seconds;
-                marks[event.places.clone()].fill((
-                    number,
-                    !event.is_whole(),
-                    seconds.map(|s| Some((s? * 100.0).round() / 100.0)),
-                ));
+                marks[event.places.clone()].fill((number, !event.is_whole(), seconds));
             }
             for (&window, (event, event_incomplete, response_s)) in windows.iter().zip(marks) {
                 batch.push(Row { window, part, event, event_incomplete, response_s })?;

@@ -369,7 +369,12 @@ fn direct_setpoints_keep_their_order_and_the_cluster_says_what_it_has_clamped() 
     bench.station.on_outcome(subject, Outcome::Done);
     assert_eq!(bench.order(), Some((subject, -3.5)));
     bench.station.on_outcome(subject, Outcome::Done);
-    for (clamped_to_w, expected) in [(None, [-3.5, 0.0]), (Some(-3_000_000), [-3.0, 1.0])] {
+    // The last is on a ramp.
+    for (clamped_to_w, asked_w, expected) in [
+        (None, -3_500_000, [-3.5, 0.0]),
+        (Some(-3_000_000), -3_000_000, [-3.0, 1.0]),
+        (None, -500_000, [-0.5, 0.0]),
+    ] {
         bench.now.wall_ms += 200;
         let dispatch = Dispatched {
             test: None,
@@ -379,6 +384,7 @@ fn direct_setpoints_keep_their_order_and_the_cluster_says_what_it_has_clamped() 
             ramp_s: 0,
             streamed: true,
             clamped_to_w,
+            asked_w: Some(asked_w),
         };
         bench.window(|region| region.dispatch = Some(dispatch));
         let sample =

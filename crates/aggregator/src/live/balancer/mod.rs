@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use missed::Missed;
 pub use missed::{Answers, add_newest};
-use nordlicht_api::reply::activation;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::power::{FeederPower, Headroom};
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
 
+use crate::live::delivery::Turnouts;
 use crate::live::recent::Recent;
 use crate::window::balance::{Balance, Evidence, Watts};
 use crate::window::chunk::{ChunkKey, Logged, Row};
@@ -25,7 +25,7 @@ const OPEN_WINDOWS: u64 = 15;
 /// Just after a start, it has not heard every gateway or the commands in force. It asks for these windows again.
 const WARMING_WINDOWS: u64 = 5;
 /// A command can hold in so many windows after its own.
-const HOLD_WINDOWS: u64 = MAX_HOLD_MS as u64 / WINDOW_MS;
+pub const HOLD_WINDOWS: u64 = MAX_HOLD_MS as u64 / WINDOW_MS;
 /// The next command comes within so many, through a takeover too. A longer silence may be this aggregator's alone.
 const RENEWED_WITHIN_WINDOWS: u64 = 4;
 
@@ -63,6 +63,7 @@ pub struct Balancer {
     /// Earlier windows are no longer open.
     closed: Window,
     pub missed: Missed,
+    pub turnouts: Turnouts,
     /// Gateways send a window so many windows later, since its readings come in live batches.
     pub wait: u64,
 }
@@ -114,8 +115,11 @@ impl Balancer {
         self.open.retain(|window, _| *window >= closed);
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
-            recent.revise_balance(window, balance(window, Sums::of(open.feeders.iter().flatten()), recent));
+            let sums = Sums::of(open.feeders.iter().flatten());
+            self.turnouts.heard.insert(window, sums.offered.into_iter().sum());
+            recent.revise_balance(window, balance(window, sums, recent));
         }
+        self.turnouts.forget(time.window());
     }
 
     /// A command of this window has come, perhaps late. It holds in the next ones too.
@@ -208,12 +212,11 @@ impl Sums {
     fn close(mut self, commands: &[(&Logged, f64)]) -> Balance {
         let offered: Headroom = self.offered.into_iter().sum();
         for &(command, share) in commands {
-            let (droop, dispatch_w) =
-                (activation(command.activation - command.dispatch), command.dispatch_w as f64);
+            let (droop, ordered_w) = command.asked();
             for (watts, class) in self.watts.iter_mut().zip(self.offered) {
-                // Where no headroom is known, the classes share a dispatch alike.
-                let part = (class.towards(dispatch_w) + 0.25) / (offered.towards(dispatch_w) + 1.0);
-                watts.asked += (share * (class.at(droop) + part * dispatch_w)).round() as i64;
+                // Where no headroom is known, the classes share watts alike.
+                let part = (class.towards(ordered_w) + 0.25) / (offered.towards(ordered_w) + 1.0);
+                watts.asked += (share * (class.at(droop) + part * ordered_w)).round() as i64;
             }
             for (watts, [up_w, down_w]) in self.watts.iter_mut().zip(command.reserve.unwrap_or_default()) {
                 watts.reserve_up += (share * up_w as f64).round() as i64;
