@@ -329,7 +329,8 @@ class Device:
         self.tickets: list[Ticket] = []
         self.ticket: Ticket | None = None
         self.applied = self.hold_until = self.checked = now
-        self.is_counted = self.overruled = self.has_agreed = self.undated = False
+        self.is_counted = self.overruled = self.undated = False
+        self.unseen_mhz = 0  # The frequency with which a held response began, until the meter has shown it.
         self.held_by = 0
 
     @property
@@ -551,7 +552,7 @@ class Device:
         self.checked, self.frequency_mhz = now, self.battery.frequency_mhz()
         if self.command:
             self.overruled = self.command.is_contradicted(self.frequency_mhz)
-            self.has_agreed |= not self.overruled
+            self.unseen_mhz *= self.overruled
 
     def sample(self, now: int, seat: Seat) -> None:
         self.sampled_window = self.window
@@ -747,11 +748,12 @@ class Device:
         was_acting, was_uncounted = self.order is not None, self.is_asked() and not self.is_counted
         if now >= self.hold_until and any(it == feeder and not low <= 0 <= high for it, low, high in command.limits):
             self.tickets, self.ticket, self.came_back, self.must_greet = [], None, now, True
-        if command.classes & HELD and self.command and self.command.classes & HELD:
-            if not self.has_agreed:
-                command = replace(command, frequency_mhz=self.command.frequency_mhz)
-        else:
-            self.has_agreed = not command.is_contradicted(self.frequency_mhz)
+        if not command.classes & HELD:
+            self.unseen_mhz = 0
+        elif self.unseen_mhz:
+            command = replace(command, frequency_mhz=self.unseen_mhz)
+        elif not (self.command and self.command.classes & HELD) and command.is_contradicted(self.frequency_mhz):
+            self.unseen_mhz = command.frequency_mhz
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
         self.undated = False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)

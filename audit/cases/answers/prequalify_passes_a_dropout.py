@@ -50,7 +50,7 @@ def prequalify_passes_a_dropout(stage: Stage) -> Wrong | None:
         stage.folder / "evidence",
     )
     dropped_s = homes[0].dropped_s
-    need("Region 0" in done.said and (stage.control or dropped_s > 5), "the test did not end, or nothing tripped")
+    need("Region 0" in done.said and (stage.control or dropped_s > 5), f"no end, or no trip: {done.said}")
     return verdict(
         done.code == (0 if stage.control else 1),
         f"the fleet gave nothing for {dropped_s:.1f} s of the ramp to 49.0 Hz; prequalify exited {done.code}, "

@@ -304,7 +304,7 @@ impl Orders {
         let order = &mut self.order;
         (order.held, order.frequency_mhz) = match order.held {
             _ if head.classes & CommandHead::HELD == 0 => (Held::No, head.frequency_mhz),
-            Held::Unseen if now < order.hold_until => (Held::Unseen, order.frequency_mhz),
+            Held::Unseen => (Held::Unseen, order.frequency_mhz),
             Held::Seen if now < order.hold_until => (Held::Seen, head.frequency_mhz),
             _ => (Held::Unseen, head.frequency_mhz),
         };

@@ -48,9 +48,8 @@ fn a_viewer_sees_no_power_but_that_of_regions_rounded() {
         );
     }
     let client = Client::new(cluster.client.urls().to_vec(), &viewer, None).unwrap();
-    assert!(
-        client.get::<Value>("/v1/regions/windows").unwrap_err().to_string().contains("analyst or operator")
-    );
+    let page = client.get::<Value>("/v1/regions/windows").unwrap();
+    assert!(page["windows"][0]["rounded_to_w"] == 100_000 && powers(&page).iter().all(|it| it % 1e5 == 0.0));
     assert!(cluster.client.status().unwrap().regions.iter().all(|it| it.window.rounded_to_w.is_none()));
 }
 
