@@ -114,7 +114,9 @@ impl Picture {
             Measure::EnduranceUp => (region.energy?.endurance_up_min, window.partial),
             Measure::EnduranceDown => (region.energy?.endurance_down_min, window.partial),
         };
-        Some((value, doubted(quality, is_doubtful)))
+        let is_rounded =
+            window.rounded_to_w.is_some() && !matches!(measure, Measure::Frequency | Measure::Coverage);
+        Some((value, doubted(quality, is_doubtful || is_rounded)))
     }
 
     fn flag(&self, now: Instant, id: Option<u16>, flag: Flag) -> Option<(bool, Quality)> {

@@ -169,8 +169,9 @@ impl Options {
                 _ if status.map_version < map_version => {}
                 _ => {
                     first = first.or(running);
-                    let is_running =
-                        running.is_some() && running == first && region.armed && region.setpoint.is_none();
+                    let is_running = running.zip(first).is_some_and(|(it, first)| it.from == first.from)
+                        && region.armed
+                        && region.setpoint.is_none();
                     ensure!(
                         is_running,
                         "another order has ended or suspended the test at {}",

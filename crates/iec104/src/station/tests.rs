@@ -7,7 +7,7 @@ use serde_json::json;
 use super::commands::SELECTION;
 use super::*;
 use crate::link::*;
-use crate::picture::{TOPICAL, VALID};
+use crate::picture::{Quality, TOPICAL, VALID};
 use crate::points::Control;
 
 /// 2027-01-15T08:00:00Z, a Friday.
@@ -457,4 +457,15 @@ proptest! {
             prop_assert!(!bench.ask(&asdu).is_empty() && bench.order().is_none());
         }
     }
+}
+
+#[test]
+fn megawatts_that_are_rounded_for_a_viewer_are_not_good() {
+    let mut bench = Bench::new();
+    bench.window(|region| region.window.rounded_to_w = Some(100_000));
+    let sample =
+        |address| bench.station.picture.sample(bench.now.steady, &Points::default_for([0]).0[&address]);
+    let are_good =
+        [FREQUENCY, POWER, DELIVERED, COVERAGE].map(|it| sample(it).unwrap().quality == Quality::Good);
+    assert_eq!(are_good, [true, false, false, true]);
 }
