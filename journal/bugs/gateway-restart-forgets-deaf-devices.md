@@ -1,6 +1,6 @@
 # gateway-restart-forgets-deaf-devices
 
-**Open.** **Found by** a tester of the core, in 0.5.1. 0.5.0 has it too.
+**Found by** a tester of the core, in 0.5.1. 0.5.0 has it too.
 
 **Showed:** a third of a region's batteries got no commands, and the others made up for them. Their gateway crashed and started again at once. The dispatch fell to 65%, and was met again after 14 s.
 
@@ -10,5 +10,9 @@
 `Turnout::obeying` in `controller/src/steering/turnout.rs` gives all unexplained headroom to the devices that hold a command, so the deaf ones seem to obey.
 
 **Wrong guess:** that the restart of a controller, a relay or an aggregator would do the same.
+
+**Fix:** the gateway [inherits the reports](offline-in-failover-overloads-feeder.md) from its copy.
+
+**Left:** if both start again at once, the reports are lost as before.
 
 **Test:** the case `gateway-restart-forgets-deaf-devices`.

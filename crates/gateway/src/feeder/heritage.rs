@@ -1,22 +1,67 @@
-//! What a feeder's next owner must know of the devices that it won't hear.
+//! What a feeder's next owner must know, and won't hear from the devices in time.
 //!
 //! A device that has gone offline may still draw, so a load counts it for ten minutes. The owner tells its copy of all
 //! such seats, with their reports. What nobody has told a new owner, it reads from its log, which has only readings.
+//! So the copy is told each new report too, since any device may go offline in the move, or not notice it.
 
+use std::time::Duration;
+
+use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::SilentSeat;
 use nordlicht_wire::{SeatId, WINDOW_MS, Window};
 
 use super::Ledger;
+use crate::live::Latest;
 use crate::live::headroom::Headrooms;
+
+/// A seat's index has three bytes.
+const MAX_SEATS: SeatId = 1 << 24;
+/// Each device reports three times in this, so an owner that has told nothing for so long has told another.
+const REPORTS_LAST: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Heritage {
-    /// What it was last told, until it is the owner.
-    pub told: Vec<SilentSeat>,
+    /// What it has been told, until it is the owner: the silent seats, and each seat's last report.
+    silent: Vec<SilentSeat>,
+    reports: Vec<[u32; 2]>,
+    told: Mono,
     /// The beat on which an owner next tells its copy, and whether it last told of any seat.
     pub due: u64,
     pub has_told: bool,
+}
+
+impl Heritage {
+    /// Takes all silent seats, and new reports. Those have no reading.
+    pub fn on_told(&mut self, now: Mono, mut seats: Vec<SilentSeat>) {
+        self.expire(now);
+        for SilentSeat { seat, latest: [sides, report, ..] } in
+            seats.extract_if(.., |it| !Latest::from_words(it.latest).has_reading())
+        {
+            if seat < MAX_SEATS {
+                self.reports.resize(self.reports.len().max(seat as usize + 1), [0; 2]);
+                self.reports[seat as usize] = [sides, report];
+            }
+        }
+        (self.silent, self.told) = (seats, now);
+    }
+
+    pub fn expire(&mut self, now: Mono) {
+        if now.since(self.told) >= REPORTS_LAST {
+            self.reports = Vec::new();
+        }
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = SilentSeat> {
+        let reports = (0..)
+            .zip(&self.reports)
+            .map(|(seat, &[sides, report])| SilentSeat { seat, latest: [sides, report, 0, 0] });
+        self.silent.iter().copied().chain(reports)
+    }
+
+    pub fn forget(&mut self) {
+        (self.silent, self.reports) = Default::default();
+    }
 }
 
 /// A new intake searches the log twice.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::message::power::{PowerMessage, SilentSeat};
-use nordlicht_core::{ClusterTime, Message, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, Outbox, Role};
 use nordlicht_wire::{FeederId, SeatId};
 
 use super::Gateway;
@@ -27,24 +27,31 @@ fn tell(to: u16, feeder: FeederId, seats: Vec<SilentSeat>, out: &mut Outbox) {
 
 impl Gateway {
     /// An owner takes what it was told, and tells its copy. One that hands over tells its successor. Call it before loads are summed.
-    pub(super) fn pass_heritage(&mut self, time: ClusterTime, out: &mut Outbox) {
+    pub(super) fn pass_heritage(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
+            heritage.expire(now);
             let (heir, is_owner) = (role.partner(), role.as_owner().is_some());
             let (Some(owned), Some((heir, _))) = (role.taking_mut(), heir) else { continue };
             if owned.table_revision.is_none() {
                 continue;
             }
-            if is_owner && !heritage.told.is_empty() {
-                let told = heritage.told.drain(..).map(|it| (it.seat, Latest::from_words(it.latest)));
+            if is_owner && heritage.seats().next().is_some() {
+                let told = heritage.seats().map(|it| (it.seat, Latest::from_words(it.latest)));
                 let seats = owned.intake.seats();
-                owned.intake.headrooms.inherit(told.filter(|(_, it)| it.is_silent(time)), seats);
+                owned
+                    .intake
+                    .headrooms
+                    .inherit(told.filter(|(_, it)| it.is_silent(time) || !it.has_reading()), seats);
+                heritage.forget();
             }
             if self.rhythm.beats >= heritage.due {
-                let seats = owned.intake.headrooms.silent(time);
+                let mut seats = owned.intake.headrooms.silent(time);
                 let pause_s = (1 + seats.len() as u64 / SEATS_A_SECOND).min(LONGEST_PAUSE_S);
                 // Later in a handover, the devices that have left would look silent.
                 heritage.due = if is_owner { self.rhythm.beats + pause_s * BEATS_A_SECOND } else { u64::MAX };
-                if std::mem::replace(&mut heritage.has_told, !seats.is_empty()) || heritage.has_told {
+                let had_silent = std::mem::replace(&mut heritage.has_told, !seats.is_empty());
+                seats.extend(owned.intake.headrooms.take_reports());
+                if had_silent || !seats.is_empty() {
                     tell(heir, id, seats, out);
                 }
             }
@@ -54,8 +61,8 @@ impl Gateway {
     /// For a gateway that has started again, and may still be the owner.
     pub(super) fn return_heritage(&self, to: u16, out: &mut Outbox) {
         for (id, Feeder { role, heritage, .. }) in self.feeders.iter() {
-            if !heritage.told.is_empty() && role.partner().is_some_and(|(owner, _)| owner == to) {
-                tell(to, id, heritage.told.clone(), out);
+            if heritage.seats().next().is_some() && role.partner().is_some_and(|(owner, _)| owner == to) {
+                tell(to, id, heritage.seats().collect(), out);
             }
         }
     }

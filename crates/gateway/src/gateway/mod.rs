@@ -162,7 +162,7 @@ impl Gateway {
                 self.live.on_lacking_loads(from)
             }
             (Role::Gateway, Message::Power(PowerMessage::Silent { feeder, seats })) => {
-                self.feeders.of(feeder).heritage.told = seats;
+                self.feeders.of(feeder).heritage.on_told(now, seats);
             }
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (_, Message::Enrolment(message)) => self.seating.vouching.on_message(from, message),
@@ -300,7 +300,7 @@ impl Gateway {
             self.send_batches(now, out);
         }
         if let Some(phase) = phase {
-            self.pass_heritage(time, out);
+            self.pass_heritage(now, time, out);
             self.send_loads(time, out);
             self.send_power(time, out);
             self.end_handovers(time);

@@ -1,7 +1,7 @@
 //! What each of a feeder's devices has last reported and read, and the sums of that: its load now, and its power in each
 //! window.
 //!
-//! None of it is saved. Devices report again to a new owner, which [inherits](crate::feeder::Heritage) the silent ones.
+//! None of it is saved. A new owner [inherits](crate::feeder::Heritage) the reports, and the silent devices.
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::Load;
@@ -39,6 +39,8 @@ pub struct Headrooms {
     seats: Vec<Latest>,
     /// By seat: the number of its report, and the sweeps that this has left.
     ages: Vec<((u32, u32), u8)>,
+    /// The seats with a report that the copy has not been told.
+    untold: Vec<SeatId>,
     open: Box<[Open; RING as usize]>,
     batches_until: Window,
     next_sweep: Window,
@@ -69,6 +71,7 @@ impl Headrooms {
         if is_news {
             self.seats[seat].on_report(report);
             self.ages[seat] = (report.number, SWEEPS_KEPT);
+            self.untold.extend((self.untold.len() < 2 * seats).then_some(report.seat.index));
         }
         is_news
     }
@@ -98,6 +101,12 @@ impl Headrooms {
     pub fn silent(&self, time: ClusterTime) -> Vec<SilentSeat> {
         let silent = (0..).zip(&self.seats).filter(|(_, it)| it.is_silent(time));
         silent.map(|(seat, it)| SilentSeat { seat, latest: it.words() }).collect()
+    }
+
+    /// The reports that have come since the last call.
+    pub fn take_reports(&mut self) -> impl Iterator<Item = SilentSeat> {
+        let untold = std::mem::take(&mut self.untold).into_iter();
+        untold.map(|seat| SilentSeat { seat, latest: self.seats[seat as usize].without_reading().words() })
     }
 
     pub fn lacks(&self, seat: SeatId) -> bool {

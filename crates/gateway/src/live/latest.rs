@@ -27,6 +27,7 @@ const CLASS_AND_CHARGE: State = State::new(Class::Solar, false, FULL);
 const MODE: State = State(0).with_mode(Mode::Overruling);
 const HOLDS_COMMAND: State = State(0).with_mode(Mode::Following);
 
+const EDITION: u32 = 0x300;
 const HAS_READING: u32 = 1 << 10;
 const POWER_SHIFT: u32 = 11;
 const _: () = assert!(Values::MAX_POWER_W <= i32::MAX >> POWER_SHIFT);
@@ -66,11 +67,21 @@ impl Latest {
         Self { reading: packed(&row.values, 0), time_ms, ..Self::default() }
     }
 
+    pub fn without_reading(self) -> Self {
+        Self { reading: 0, time_ms: 0, ..self }
+    }
+
     /// Takes what an earlier owner had of the seat, as far as it has nothing later.
     pub fn inherit(&mut self, other: Self) {
-        if !self.has_reading() || self.age_ms(other.time_ms) >= i32::from(other.unit_w() == 0) {
-            let Self { sides, report, .. } = if self.unit_w() == 0 { other } else { *self };
-            *self = Self { sides, report, ..other };
+        if self.unit_w() == 0 {
+            (self.sides, self.report) = (other.sides, other.report);
+        }
+        let is_logged = other.unit_w() == 0;
+        if other.has_reading() && (!self.has_reading() || self.age_ms(other.time_ms) >= i32::from(is_logged))
+        {
+            // The log doesn't say which report a reading named. The last one is nearer the demand than a power under orders.
+            let edition = if is_logged { self.report } else { other.reading } & EDITION;
+            (self.reading, self.time_ms) = (other.reading & !EDITION | edition, other.time_ms);
         }
     }
 
@@ -127,7 +138,7 @@ impl Latest {
     /// Whether the reading names the report. The device may have changed since any other.
     #[inline(always)]
     pub fn is_current(&self) -> bool {
-        (self.unit_w() != 0) & (self.reading & 0x300 == self.report & 0xF00)
+        (self.unit_w() != 0) & (self.reading & EDITION == self.report & 0xF00)
     }
 
     #[inline(always)]
@@ -475,6 +486,19 @@ mod tests {
         let mut paired = Paired::default();
         seats.into_iter().enumerate().for_each(|(index, seat)| paired.set(index, seat));
         assert_eq!(power(&paired, 4, 100_000), (1, [[3000, 0, 200], [0; 3], [0; 3], [0; 3]]));
+    }
+
+    #[test]
+    fn an_inherited_report_gives_a_logged_reading_its_baseline_and_an_idle_device_its_headroom() {
+        let report = reported(wire::Headroom { baseline_w: 2000, up_w: 3000, down_w: 0 }.into());
+        let [mut logged, mut offline, mut idle] = [Latest::default(); 3];
+        read(&mut logged, NOW_MS - 5000, 0, State::new(Class::Battery, true, 7), 970);
+        read(&mut idle, NOW_MS, 1, State::new(Class::Battery, false, 7), 2000);
+        idle.inherit(report);
+        offline.inherit(report);
+        offline.inherit(logged);
+        let Load { idle, silent, .. } = load(&[offline, idle], NOW, u32::MAX, |_| true);
+        assert_eq!((idle.up_w, silent.draw_w, silent.unsure), (3000, 2000, 0));
     }
 
     #[test]
