@@ -92,6 +92,7 @@ pub(crate) struct Greeter {
     hurried: u32,
     /// The last that the controller is sure to get, until it has changed.
     pub baseline_w: Option<i32>,
+    /// Those that went elsewhere. It picks the relays of the provision, so it rises by one for each.
     pub tries: u32,
     /// Tries since the last answer.
     misses: u8,
@@ -196,7 +197,7 @@ impl Greeter {
         self.missed |= if attempt.elsewhere { 0 } else { asked };
         (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);
         self.misses = self.misses % (ELSEWHERE * DETOURS[1]) + 1;
-        self.tries = self.tries.wrapping_add(1);
+        self.tries = self.tries.wrapping_add(attempt.elsewhere.into());
         attempt
     }
 

@@ -43,6 +43,8 @@ pub struct Wires {
     pub next_values: Option<Values>,
     /// How long the check of a signature takes.
     pub verifying_ms: u64,
+    /// The relays that it was flashed with, beyond three.
+    pub further_relays: u16,
     now: DeviceTime,
     hellos: Vec<(SocketAddr, bool, Hello)>,
 }
@@ -64,7 +66,7 @@ impl Host for Wires {
     }
 
     fn flashed_relay(&self, number: u32) -> SocketAddr {
-        address(1 + number as u16 % 3)
+        address(1 + number as u16 % (3 + self.further_relays))
     }
 
     fn save_stop(&mut self, stop: Stop) {

@@ -133,6 +133,22 @@ fn a_device_whose_relays_are_both_gone_finds_others_through_its_provision_or_its
 }
 
 #[test]
+fn a_device_whose_relays_are_gone_tries_each_of_its_provision_however_many_those_are() {
+    for flashed in 3..=10 {
+        let mut bench = Bench::boot(1, DeviceTime(0), false);
+        (bench.relays, bench.wires.further_relays) = ([20, 21], flashed - 3);
+        bench.hellos(10, [true; 2]);
+        bench.dead = (1..=21).collect();
+        let mut untried = Vec::from_iter((1..=flashed).map(address));
+        for _ in 0..1500 {
+            bench.hellos(1, [false; 2]);
+            untried.retain(|it| !bench.wires.sent.iter().any(|to| to.0 == *it && Hello::peek(&to.2).is_ok()));
+        }
+        assert_eq!(untried, [], "of {flashed}");
+    }
+}
+
+#[test]
 fn a_device_boots_while_any_flashed_relay_is_left() {
     let mut bench = Bench::boot(1, DeviceTime(0), true);
     (bench.dead, bench.relays) = (vec![2, 3], [2, 1]);
