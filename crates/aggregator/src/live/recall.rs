@@ -145,15 +145,18 @@ impl Recall {
         it.answered_until = it.answered_until.max(windows.end.min(self.entered));
         let mut cleared = it.remove(windows);
         // Nobody else can have signed between two commands of one epoch.
+        let mut all_held = Vec::new();
         for run in issued.chunk_by(|a, b| a.fence.epoch == b.fence.epoch) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
             it.holds.take_if(|(epoch, _)| *epoch != first.fence.epoch);
             let after_first = Window::of_ms(first.time.ms() + SKEW_MS).plus(1);
             let (_, start) = *it.holds.get_or_insert((first.fence.epoch, after_first));
             let held = start..Window::of_ms(last.time.ms().saturating_sub(SKEW_MS));
-            if !held.is_empty() {
-                cleared.extend(self.strangers.remove(held));
-            }
+            all_held.extend((!held.is_empty()).then_some(held));
+        }
+        let rivals = self.controllers.iter_mut().filter(|(node, _)| **node != from).map(|(_, it)| it);
+        for rival in rivals.chain([&mut self.strangers]) {
+            cleared.extend(all_held.iter().flat_map(|held| rival.remove(held.clone())));
         }
         self.whole(cleared)
     }
