@@ -60,7 +60,7 @@ class Cluster:
             if node.startswith(("gateway", "relay", "aggregator")):
                 text += f'public = "{IP[node]}:{PUBLIC_PORT}"\n'
         (self.folder / "cluster.toml").write_text(text)
-        self.cli("init", str(self.folder / "cluster.toml"))
+        self.cli("init", str(self.folder / "cluster.toml"), "--force")
         for node in self.members:
             if not (self.home(node) / "ailment").exists():
                 (self.home(node) / "ailment").write_bytes(bytes(1))

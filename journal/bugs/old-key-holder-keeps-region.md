@@ -1,7 +1,5 @@
 # A controller with an ended command key kept its region
 
-**Open.**
-
 **Found by** a tester of the operator's tools.
 
 **How it showed.** In step 2 of `rotate command`, one of two controllers got SIGHUP in place of a restart, as is enough for `rotate links`. Step 3 and every `status --wait` of its roll exited 0.
@@ -15,4 +13,8 @@ The manual does ask for the restart, but no status or metric shows that one was 
 
 **Wrong guesses.** It first looked as if the lease moved away in some runs because nobody followed. It had only gone back to `controller:0`, which had the new key there.
 
-**Test.** The case `old-key-holder-keeps-region`.
+**Fix.** SIGHUP takes up the command key. For a controller that has got neither that nor a restart, relays tell the controllers which keys they hand out. One whose key a relay has withdrawn counts that relay as lost, so its regions go to a rival, and `cannot_spare` names it.
+
+**Weighed.** Going by the newest list of any relay. Controllers can't check a list, so one stolen relay could then have stopped them all.
+
+**Test:** the case `old-key-holder-keeps-region`.

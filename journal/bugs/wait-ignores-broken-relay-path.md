@@ -1,6 +1,6 @@
 # wait-ignores-broken-relay-path
 
-**Open.** Found by a tester of the operator's tools, in 0.5.0.
+Found by a tester of the operator's tools, in 0.5.0.
 
 **No control.** Cut the path between the controllers and one of two relays. Run `status --wait` 15 s later, and stop the other relay.
 Expected: it waits. Got: it exits 0, though it prints `LOSING SITE site-0 would cost: relays`. All 40 devices then fall to their default.
@@ -10,4 +10,6 @@ Promise: upgrading.md, "waits until the cluster can spare it", and "the reserve 
 
 Cause: `cannot_spare` in `aggregator/src/query/spare.rs` only checks that the map names two relays. It ignores the cut-off, deaf and unheard relays that `survival.rs` knows.
 
-**Test:** `audit/cases/tools/wait_ignores_broken_relay_path.py`.
+**Fix:** `cannot_spare` asks what `site_loss` asks, with each single node lost. See [one test for sparing a node](../sparing-a-node.md).
+
+**Test:** the case `wait-ignores-broken-relay-path`.

@@ -1,6 +1,6 @@
 # wait-ignores-full-gateway
 
-**Open.** Found by a tester of the operator's tools, in 0.5.0.
+Found by a tester of the operator's tools, in 0.5.0.
 
 **Wrong answer.** The disk of one of three gateways fills slowly, to 0 bytes. Run `status --wait`, and stop another gateway.
 Expected: it waits. Got: it exits 0, and shows the full one as `up`. `nordlicht_gateway_disk_failed` is 0. Then 0 of 30 devices get an ack in 15 s.
@@ -10,4 +10,6 @@ Promise: upgrading.md, "waits until the cluster can spare it". The runbook's `Ga
 
 Cause: its feeders leave for `is_cramped` before any write fails. `lack_of_node` in `aggregator/src/query/spare.rs` looks only at `disk_failed` and `is_behind`.
 
-**Test:** `audit/cases/tools/wait_ignores_full_gateway.py`.
+**Fix:** `cannot_spare` names a gateway that is too full to be given feeders. See [one test for sparing a node](../sparing-a-node.md).
+
+**Test:** the case `wait-ignores-full-gateway`.

@@ -25,6 +25,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let mut node = Node::start(config)?;
     let mut controller = Controller::new(node.id, config.coordinator_ids(), node.boot, key);
     let (jobs, mut out) = (start_logbook_thread(&node)?, Outbox::default());
+    let mut reloaded = node.reloaded.clone();
     while !node.stopping() {
         let mut taken = 0;
         while taken < ROUND_MESSAGES
@@ -38,6 +39,9 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         controller.tick(now, &mut out, |out| send_commands(&mut node, config.drill.is_some(), out));
         if let Some(map) = controller.member().map() {
             node.set_peers(map);
+        }
+        if reloaded.has_changed().unwrap_or(false) {
+            controller.sign_with(reloaded.borrow_and_update().secrets.signing_key()?);
         }
         if controller.member().report_due(now) {
             let mut report = controller.report(now);

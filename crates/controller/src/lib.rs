@@ -13,6 +13,7 @@ mod products;
 mod ranges;
 mod region;
 mod relays;
+mod signer;
 pub mod steering;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +24,7 @@ use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::digest::{Digest, Vote};
 use nordlicht_core::message::lease::{LeaseMessage, Stamp};
-use nordlicht_core::message::member::Report;
+use nordlicht_core::message::member::{KEY_HAS_ENDED, MemberMessage, Report};
 use nordlicht_core::message::packed::Packed;
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::panel::region_sizes;
@@ -38,6 +39,7 @@ use self::line::Line;
 pub use self::logbook::{Logbook, LogbookFiles, LogbookJob};
 use self::region::{Context, Region};
 use self::relays::Relays;
+use self::signer::Signer;
 use crate::estimator::Estimator;
 
 /// How often limits and reach are brought up to date.
@@ -56,7 +58,7 @@ pub struct Controller {
     boot: u64,
     member: Member,
     holder: Holder,
-    key: SigningKey,
+    signer: Signer,
     /// The versions of the map, the settings and the roster that `regions` go by.
     configured: Option<[u64; 3]>,
     /// Those in whose line it is, and any other that it still holds.
@@ -85,7 +87,7 @@ impl Controller {
             boot,
             member: Member::new(me, coordinators, boot),
             holder: Holder::new(me, boot),
-            key,
+            signer: Signer::new(key),
             configured: None,
             regions: BTreeMap::new(),
             region_of: Vec::new(),
@@ -106,12 +108,19 @@ impl Controller {
         &mut self.member
     }
 
+    pub fn sign_with(&mut self, key: SigningKey) {
+        self.signer.key = key;
+    }
+
     pub fn logbook(&mut self) -> &mut Logbook {
         &mut self.logbook
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match (from.role, message) {
+            (Role::Relay, Message::Member(MemberMessage::CommandKeys(list))) => {
+                self.signer.on_list(from.index, list)
+            }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Lease(message)) => {
                 if let LeaseMessage::Reply(reply) = &message
@@ -128,7 +137,10 @@ impl Controller {
                 Role::Relay,
                 Message::Control(ControlMessage::Clock { probe_boot, probe_sent, relay_boot, clock }),
             ) if probe_boot == self.boot => {
-                self.relays.on_answer(now, from.index, probe_sent);
+                // It serves no device through such a relay, so a rival that does takes its regions.
+                if !self.signer.has_ended_at(from.index) {
+                    self.relays.on_answer(now, from.index, probe_sent);
+                }
                 self.clocks.on_answer(now, from, probe_sent, Stamp { boot: relay_boot, clock });
             }
             (
@@ -198,8 +210,14 @@ impl Controller {
         self.learning_since = self.learning_since.or(self.configured.map(|_| now));
         self.logbook.advance(time.window());
         let survey = now >= self.survey_due || self.holder.contact(now) != self.fitness.coordinators;
-        let context =
-            Context { now, time, map: &map, relays: &self.relays, clocks: &self.clocks, key: &self.key };
+        let context = Context {
+            now,
+            time,
+            map: &map,
+            relays: &self.relays,
+            clocks: &self.clocks,
+            key: &self.signer.key,
+        };
         for (&id, region) in &mut self.regions {
             let lease = self.holder.held(id, now);
             if lease.is_some()
@@ -284,7 +302,9 @@ impl Controller {
             report.gauges.extend(longest.map(|time| (name.into(), time.as_secs_f64())));
         }
         let relays = BTreeSet::from_iter(self.regions.values().flat_map(|region| region.relays(now)));
-        report.relays = relays.into_iter().map(|relay| (relay, self.relays.is_reached(now, relay))).collect();
+        let has_ended = relays.iter().any(|relay| self.signer.has_ended_at(*relay));
+        report.gauges.insert(KEY_HAS_ENDED.to_owned(), has_ended.into());
+        report.peers = relays.into_iter().map(|relay| (relay, self.relays.is_reached(now, relay))).collect();
         if let Some(map) = self.member.map() {
             report.set_heard_coordinators(map, |it| self.holder.has_heard(now, it, Report::UNHEARD_AFTER));
         }

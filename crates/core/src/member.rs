@@ -35,6 +35,8 @@ pub const HEARTBEAT: Duration = Duration::from_millis(100);
 const FIRST_HEARTBEATS: Duration = Duration::from_millis(40);
 /// How often a node checks its time. Two clocks part by at most 0.6 ms in between.
 const ECHOES: Duration = Duration::from_millis(290);
+/// With so long between two of its heartbeats, a node has been paused.
+const PAUSE: Duration = Duration::from_secs(1);
 pub const REPORT: Duration = Duration::from_millis(750);
 /// Placement acts on these.
 const GATEWAY_REPORT: Duration = Duration::from_millis(250);
@@ -58,6 +60,8 @@ pub struct Member {
     fetcher: Fetcher,
     /// The last that it took, and when.
     warning: Option<(Warning, Window)>,
+    /// Since then it has had a map, and has not been paused.
+    awake_since: Mono,
     next_heartbeat: Mono,
     next_echo: Mono,
     next_report: Mono,
@@ -81,6 +85,7 @@ impl Member {
             last_saved: Witnesses::default(),
             fetcher: Fetcher::new(me, boot),
             warning: None,
+            awake_since: Mono(0),
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
             next_report: Mono(0),
@@ -130,6 +135,9 @@ impl Member {
         }
         self.fetcher.tick(now, out);
         let (time, map_version) = (self.sure_time(now), self.map().map_or(0, |map| map.version));
+        if map_version == 0 || now.since(self.next_heartbeat) >= PAUSE {
+            self.awake_since = now;
+        }
         let settled = time.is_some() && map_version > 0;
         // A tentative time can last for days, and only devices end it.
         let in_no_hurry = settled || self.time(now).is_some() && map_version > 0 && !self.hears_devices;
@@ -311,6 +319,11 @@ impl Member {
         }
         if tentative || echo.time.is_none() {
             self.testify(now, echo.stamp, |message| out.send(from, Message::Member(message)));
+        }
+        let is_awake = self.map().is_some() && now.since(self.next_heartbeat) < PAUSE;
+        if let Some(time) = self.sure_time(now).filter(|_| is_awake && echo.map_version == 0) {
+            let since = ClusterTime(time.0.saturating_sub(now.since(self.awake_since).as_micros() as u64));
+            out.send(from, Message::Member(MemberMessage::Awake { since }));
         }
         self.fetcher.on_offer(now, from, echo.map_version);
     }

@@ -14,9 +14,6 @@ use crate::ranges::overlap;
 /// The load aimed at, as a share of a feeder's limit. The margin is for a load that moves between two commands.
 pub const LIMIT_TARGET: f32 = 0.97;
 
-/// A century covers any wrong clock. A stolen device may claim any stop, and must not use up the stamps.
-const LONGEST_LEAP_US: u64 = 100 * 366 * 86_400_000_000;
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// The map version of the last order that set any of these. Leases are tied to it.
@@ -54,6 +51,8 @@ pub struct Settings {
 
 impl Settings {
     pub const DEFAULT_LIMIT_W_PER_DEVICE: u32 = 4000;
+    /// Any other limit is most likely in the wrong unit, and needs force.
+    pub const PLAUSIBLE_W_PER_DEVICE: Range<u32> = 40..1_000_000;
 
     pub fn new(regions: RegionId, droop: Droop) -> Self {
         Self {
@@ -94,12 +93,10 @@ impl Settings {
         }
     }
 
-    /// For an order at `time`: that time in microseconds, unless a stamp here, or one that devices have `held`, is later.
-    pub fn next_stamp(&self, time: ClusterTime, held: u64) -> u64 {
+    /// For an order at `time`: that time in microseconds, unless a stamp here is later.
+    pub fn next_stamp(&self, time: ClusterTime) -> u64 {
         let regions = self.regions.iter().map(|region| region.switched);
-        let known =
-            regions.chain([self.stopped, self.resumed]).fold(0, u64::max).saturating_add(1).max(time.0);
-        known.max(held.min(known.saturating_add(LONGEST_LEAP_US)).saturating_add(1))
+        regions.chain([self.stopped, self.resumed]).fold(0, u64::max).saturating_add(1).max(time.0)
     }
 
     /// The setting that rules out any dispatch, stream or test in a region, in words.
@@ -244,6 +241,22 @@ impl Default for Droop {
 }
 
 impl Droop {
+    /// With a steeper droop, the meters' noise alone swings the fleet from end to end.
+    const LEAST_SPAN_MHZ: u16 = 10;
+    /// No grid runs this far from 50 Hz.
+    const MOST_MHZ: u16 = 5000;
+
+    /// Why it is most likely in the wrong unit, if it is valid and so.
+    pub fn doubt(&self) -> Option<String> {
+        match self.full_mhz.saturating_sub(self.deadband_mhz) {
+            0 => None,
+            span @ ..Self::LEAST_SPAN_MHZ => {
+                Some(format!("{span} mHz from no activation to full is within the meters' noise"))
+            }
+            _ => (self.full_mhz > Self::MOST_MHZ).then(|| format!("no grid runs {} mHz off", self.full_mhz)),
+        }
+    }
+
     /// Beyond these frequencies the activation grows no more.
     pub fn span_mhz(&self) -> RangeInclusive<u16> {
         NOMINAL_MHZ.saturating_sub(self.full_mhz)..=NOMINAL_MHZ.saturating_add(self.full_mhz)

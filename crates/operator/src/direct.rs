@@ -14,12 +14,13 @@ const ELECTION_PAUSE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Returns the map version from which the order holds.
-pub fn by_coordinators(dir: &Path, order: &Order) -> Result<u64> {
+pub fn by_coordinators(dir: &Path, order: &Order, force: bool) -> Result<u64> {
     let dir = ClusterDir::open(dir)?;
     let request = Request::Order(order.clone());
     // Only coordinators see this token, and they could give any order anyway. So no clock can stand in its way.
     let (id, token) = (rand::random(), mint(&dir, request.needs(), local_user(), None, Vec::new())?);
-    let (mut precondition, began) = (Precondition { seen: 0, ..Precondition::default() }, Instant::now());
+    let (mut precondition, began) =
+        (Precondition { seen: 0, force, ..Precondition::default() }, Instant::now());
     let coordinators: Vec<_> = dir.spec.with_role(Role::Coordinator).map(|node| node.id).collect();
     let (mut rotation, mut cause) = (0, String::new());
     while began.elapsed() < PATIENCE {
@@ -36,7 +37,9 @@ pub fn by_coordinators(dir: &Path, order: &Order) -> Result<u64> {
                 precondition.seen = precondition.seen.max(map_version);
                 continue;
             }
-            Ok(Err(refusal @ (Refusal::Conflict(_) | Refusal::Invalid(_)))) => bail!("{refusal}"),
+            Ok(Err(refusal @ (Refusal::Conflict(_) | Refusal::Invalid(_) | Refusal::NeedsForce(_)))) => {
+                bail!("{refusal}")
+            }
             Ok(Ok(other)) => format!("{coordinator} answered {other:?}"),
             Ok(Err(refusal)) => format!("{coordinator}: {refusal}"),
             Err(error) => format!("{coordinator}: {error:#}"),

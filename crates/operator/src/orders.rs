@@ -164,6 +164,8 @@ pub enum Node {
         dir: PathBuf,
         /// Such as gateway:4.
         node: NodeId,
+        #[command(flatten)]
+        force: Force,
     },
     /// Hand a node's work to the others.
     Drain {
@@ -281,7 +283,7 @@ impl Command {
 impl Node {
     fn run(self) -> Result<String> {
         match self {
-            Self::Add { dir, node } => {
+            Self::Add { dir, node, force } => {
                 let info =
                     ClusterDir::open(&dir)?.spec.node(node).map(|spec| spec.info()).with_context(|| {
                         format!(
@@ -295,11 +297,11 @@ impl Node {
                     client.only(index).nodes().is_ok_and(|it| it.nodes.iter().any(|node| node.leader))
                 };
                 if !(0..client.urls().len()).any(hears_leader) {
-                    let done = by_coordinators(&dir, &Order::AddNode { node, info });
+                    let done = by_coordinators(&dir, &Order::AddNode { node, info }, force.force);
                     return done.map(in_words).context("no aggregator answers that hears the coordinators");
                 }
                 let body = NewNode { peer: info.peer, public: info.public, site: info.site };
-                Ok(give(&client, &format!("nodes/{node}/add"), &body)?)
+                Ok(give(&client, &format!("nodes/{node}/add{force}"), &body)?)
             }
             Self::Drain { cluster, node, force } => {
                 Ok(give(&cluster.client()?, &format!("nodes/{node}/drain{force}"), &())?)

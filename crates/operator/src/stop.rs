@@ -30,7 +30,7 @@ pub fn emergency_stop(cluster: Target) -> Result<u64> {
         Err(_) => Vec::new(),
     };
     std::thread::spawn(move || {
-        post_too.send(by_coordinators(&cluster.dir, &Order::EmergencyStop { stop: true }))
+        post_too.send(by_coordinators(&cluster.dir, &Order::EmergencyStop { stop: true }, false))
     });
     for outcome in outcomes {
         match outcome {

@@ -6,8 +6,8 @@ use std::thread::{self, Builder};
 use std::time::Duration;
 
 use nordlicht_core::message::census::CensusMessage;
-use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, lock};
+use nordlicht_core::message::member::{CommandKeys, MemberMessage, Report};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::{RegionId, Vote};
 
@@ -65,7 +65,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         reception_counters: Mutex::new(Report { is_starting: true, ..Report::default() }),
     };
     let mut reception = Reception::new(node.id, node.boot, key);
-    reception.key_list = config.secrets.key_list()?;
+    let key_list = config.secrets.key_list()?;
+    reception.key_list = key_list;
     let relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
     thread::scope(|scope| {
         let started = (0..shared.senders.count())
@@ -78,7 +79,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
             });
         if started.is_ok() {
-            shared.serve_nodes(&mut node, relay);
+            shared.serve_nodes(&mut node, relay, key_list.as_ref().map(CommandKeys::of));
         }
         node.stop();
         shared.senders.dismiss();
@@ -88,7 +89,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
 }
 
 impl Shared {
-    fn serve_nodes(&self, node: &mut Node, mut relay: Relay) {
+    fn serve_nodes(&self, node: &mut Node, mut relay: Relay, keys: Option<CommandKeys>) {
         let mut out = Outbox::default();
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
@@ -127,6 +128,11 @@ impl Shared {
                 self.socket.add_counters(&mut report);
                 node.add_counters(&mut report);
                 member.report(now, report, &mut out);
+                if let Some((map, keys)) = member.map().zip(keys) {
+                    for (controller, _) in map.with_role(Role::Controller) {
+                        out.send(controller, Message::Member(MemberMessage::CommandKeys(keys)));
+                    }
+                }
             }
             node.flush(&mut out);
             node.wait(IDLE, &[]);
@@ -141,51 +147,56 @@ impl Shared {
         let (mut out, mut counted) = (Outbox::default(), Mono(0));
         while !self.node.stopping() {
             let membership = lock(&self.membership).clone();
-            let [earliest, latest] =
-                if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
-                    reception.configure(&map, &roster);
-                    let (now, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
-                    detours.into_iter().for_each(|detour| reception.on_detour(now, detour));
-                    for (region, mhz) in std::mem::take(&mut *lock(&self.estimates)) {
-                        reception.on_estimate(region, mhz);
-                    }
-                    let read_clocks = || {
-                        let now = self.node.now();
-                        (now, ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64))
-                    };
-                    let (now, time) =
-                        take_round(&self.socket, &mut reception, read_clocks, &mut arrived, &mut replies);
-                    reception.digest(now, time, &mut out);
-                    self.node.flush(&mut out);
-                    let found = std::mem::take(&mut *lock(&self.found));
-                    for found in found {
-                        reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
-                    }
-                    self.socket.send(&mut replies);
-                    let census = std::mem::take(&mut *lock(&self.census));
-                    for (from, message) in census {
-                        // A copied ticket's life counts from a time after it came.
-                        reception.on_census(self.node.now(), from, message, &mut out);
-                    }
-                    reception.tick(now, time, &mut out);
-                    self.node.flush(&mut out);
-                    if !reception.greeted.is_empty() {
-                        self.senders.dispatch().on_greeted(now, reception.greeted.drain(..));
-                    }
-                    if let Some((region, deliveries)) = reception.relist(now) {
-                        self.senders.dispatch().set_deliveries(region, deliveries);
-                    }
-                    if now.since(counted) >= COUNTING {
-                        counted = now;
-                        reception.add_counters(now, &mut lock(&self.reception_counters));
-                    }
-                    reception.next_round()
-                } else {
-                    self.socket.recv(&mut arrived);
-                    let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
-                    arrived.iter().for_each(|(_, datagram)| device_clocks.on_datagram(now, datagram));
-                    [now, now + TIMELESS_PAUSE]
+            let [earliest, latest] = if let Some(Membership { map, roster, clocks: Some(clocks) }) =
+                membership
+            {
+                reception.configure(&map, &roster);
+                let (now, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
+                detours.into_iter().for_each(|detour| reception.on_detour(now, detour));
+                for (region, mhz) in std::mem::take(&mut *lock(&self.estimates)) {
+                    reception.on_estimate(region, mhz);
+                }
+                let read_clocks = || {
+                    let now = self.node.now();
+                    (now, ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64))
                 };
+                let (now, time) =
+                    take_round(&self.socket, &mut reception, read_clocks, &mut arrived, &mut replies);
+                reception.digest(now, time, &mut out);
+                self.node.flush(&mut out);
+                let found = std::mem::take(&mut *lock(&self.found));
+                for found in found {
+                    reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
+                }
+                self.socket.send(&mut replies);
+                let census = std::mem::take(&mut *lock(&self.census));
+                for (from, message) in census {
+                    // A copied ticket's life counts from a time after it came.
+                    reception.on_census(self.node.now(), from, message, &mut out);
+                }
+                reception.tick(now, time, &mut out);
+                self.node.flush(&mut out);
+                if !reception.greeted.is_empty() {
+                    self.senders.dispatch().on_greeted(now, reception.greeted.drain(..));
+                }
+                if let Some((region, deliveries)) = reception.relist(now) {
+                    self.senders.dispatch().set_deliveries(region, deliveries);
+                }
+                if now.since(counted) >= COUNTING {
+                    counted = now;
+                    reception.add_counters(now, &mut lock(&self.reception_counters));
+                }
+                reception.next_round()
+            } else {
+                self.socket.recv(&mut arrived);
+                let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
+                for (from, datagram) in arrived.iter() {
+                    device_clocks.on_datagram(now, datagram);
+                    reception.on_datagram_without_time(now, datagram, |frame| replies.bundle(from, frame));
+                }
+                self.socket.send(&mut replies);
+                [now, now + TIMELESS_PAUSE]
+            };
             if !arrived.is_full() {
                 thread::sleep(earliest.since(self.node.now()));
                 let news = self.socket.fds().next().expect("it has the first lane");

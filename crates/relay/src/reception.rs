@@ -253,6 +253,13 @@ impl Reception {
         }
     }
 
+    /// All that needs no cluster time. After a blackout that comes from the devices, which need their keys to tell it.
+    pub fn on_datagram_without_time(&mut self, now: Mono, datagram: &[u8], mut reply: impl FnMut(&[u8])) {
+        for (_, hello) in frames(datagram).flatten().filter(|(kind, _)| *kind == Kind::Hello) {
+            self.counters.malformed += u64::from(self.answers_ended_keys(now, hello, &mut reply).is_err());
+        }
+    }
+
     /// Answers the hello that waited for this. `reply` gets each frame, and where it goes.
     pub fn on_found(
         &mut self,
@@ -408,12 +415,7 @@ impl Reception {
             self.counters.shed_hellos += 1;
             return Ok(());
         }
-        // A device that has slept through a rotation can prove nothing. The list is no secret, and gives it its keys.
-        if KeyList::generation(Hello::peek_key_list(frame)?) < self.key.generation {
-            self.counters.old_key_hellos += 1;
-            if let Some(list) = self.key_list.filter(|_| self.may_answer_stranger(now)) {
-                reply(&list.frame(device));
-            }
+        if self.answers_ended_keys(now, frame, reply)? {
             return Ok(());
         }
         let (hello, (key, lot)) = self.key.open(device, |key| Hello::open(frame, key))?;
@@ -425,6 +427,22 @@ impl Reception {
             None => self.counters.shed_hellos += 1,
         }
         Ok(())
+    }
+
+    /// A device that has slept through a rotation can prove nothing. The list is no secret, and gives it its keys.
+    /// False if the hello is not of such a device.
+    fn answers_ended_keys(
+        &mut self,
+        now: Mono,
+        hello: &[u8],
+        reply: &mut impl FnMut(&[u8]),
+    ) -> Result<bool, Rejected> {
+        let have_ended = KeyList::generation(Hello::peek_key_list(hello)?) < self.key.generation;
+        self.counters.old_key_hellos += u64::from(have_ended);
+        if let Some(list) = self.key_list.filter(|_| have_ended && self.may_answer_stranger(now)) {
+            reply(&list.frame(Hello::peek(hello)?.device));
+        }
+        Ok(have_ended)
     }
 
     fn may_answer_stranger(&mut self, now: Mono) -> bool {

@@ -13,7 +13,8 @@ use nordlicht_wire::{DeviceId, KeyList};
 use crate::config::refuse_mistakes;
 use crate::files::Source;
 use crate::{
-    ClusterDir, ClusterSpec, ConcentratorConfig, FactoryKeys, NodeConfig, NodeSpec, RotationStep, provision,
+    ClusterDir, ClusterSpec, ConcentratorConfig, FactoryKeys, NodeConfig, NodeSpec, Rotated, RotationStep,
+    provision,
 };
 
 #[derive(clap::Subcommand)]
@@ -66,20 +67,6 @@ pub enum Config {
     },
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum Rotated {
-    /// The certificates and keys between nodes. It takes three runs, with a reload of every node after each.
-    Links,
-    /// The key that signs commands. It takes three runs, and devices that take key lists.
-    Command,
-    /// Every device's keys, and the master keys on gateways and relays. It takes three runs, and no flashing.
-    Devices,
-    /// The key that signs API tokens. Every token ends.
-    Tokens,
-    /// The API's certificates and their authority. A second run, or a day, ends the trust in the old ones.
-    Api,
-}
-
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
@@ -91,7 +78,7 @@ impl Command {
                     old.iter().try_for_each(ClusterDir::require_same_master_keys)?;
                 }
                 let moved: Vec<_> = spec.nodes.iter().filter_map(|node| readdressed(&dir, node)).collect();
-                let before = old.map(|it| it.servers_files());
+                let before = old.map(|it| it.announced_files()).transpose()?;
                 let cluster = provision(&spec, &dir)?;
                 let outlook = spec.outlook(None);
                 [moved, outlook.faults, outlook.warnings]
@@ -107,7 +94,8 @@ impl Command {
                 for tunnel in &cluster.spec.tunnels {
                     println!("{:<16}{}", "tunnel", cluster.tunnel_path(&tunnel.name).display());
                 }
-                before.iter().for_each(|before| print_changes(before, &cluster));
+                before.iter().try_for_each(|before| print(&changes(before, &cluster)))?;
+                cluster.note_announced();
                 println!("Back up {}, and keep it off the nodes.", cluster.path.join("admin").display());
             }
             Self::Config(Config::Check { files, devices }) => {
@@ -122,7 +110,7 @@ impl Command {
                         || !ClusterDir::open(&dir)?.has_used_up_spares(),
                     "a device has keys for 16 rotations; flash the oldest again, and give --reflashed"
                 );
-                println!("{}", rotate(keys, &dir)?)
+                ClusterDir::rotate(&dir, keys, |step| print(&instructions(keys, step)))?;
             }
             Self::DeviceKeys { dir, ids } => print_device_keys(&ClusterDir::open(&dir)?, &ids)?,
         }
@@ -130,10 +118,15 @@ impl Command {
     }
 }
 
-fn print_changes(before: &BTreeMap<PathBuf, toml::Table>, cluster: &ClusterDir) {
+/// For what the operator must have read before the tool goes on.
+fn print(text: &str) -> Result<()> {
+    std::io::stdout().write_all(format!("{text}\n").as_bytes()).context("cannot print")
+}
+
+fn changes(before: &BTreeMap<PathBuf, toml::Table>, cluster: &ClusterDir) -> String {
     let mut after = cluster.servers_files();
     after.retain(|path, now| before.get(path) != Some(now));
-    for (path, now) in &after {
+    let lines = after.iter().map(|(path, now)| {
         let then = match before.get(path).map(|old| crate::reload::needing_restart(old, now)) {
             None => "start it",
             // Only a tunnel has `tls`, and it reloads its servers.
@@ -142,10 +135,12 @@ fn print_changes(before: &BTreeMap<PathBuf, toml::Table>, cluster: &ClusterDir) 
             }
             Some(_) => "restart it",
         };
-        println!("Changed {}: copy it to its server, and {then}.", path.display());
-    }
+        format!("Changed {}: copy it to its server, and {then}.", path.display())
+    });
     if after.is_empty() {
-        println!("No server's file has changed.");
+        "No server's file has changed.".to_owned()
+    } else {
+        Vec::from_iter(lines).join("\n")
     }
 }
 
@@ -192,17 +187,17 @@ fn check(file: &Path, devices: Option<u64>) -> Result<String> {
     })
 }
 
-fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
+fn instructions(keys: Rotated, step: RotationStep) -> String {
     let again = "When all have restarted, and not before, run this command again.";
     let (done, nodes, then) = match keys {
-        Rotated::Links => match ClusterDir::rotate_links(dir)? {
+        Rotated::Links => match step {
             RotationStep::Accept => ("Step 1 of 3: nodes accept the new keys too.", "node", again),
             RotationStep::Speak => ("Step 2 of 3: nodes speak with the new keys.", "node", again),
             RotationStep::Retire => {
                 ("Step 3 of 3: nodes refuse the old keys.", "node", "That ends the rotation.")
             }
         },
-        Rotated::Command => match ClusterDir::rotate_command(dir)? {
+        Rotated::Command => match step {
             RotationStep::Accept => (
                 "Step 1 of 3: devices accept a new command key too.",
                 "relay",
@@ -215,7 +210,7 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
                 "That ends the rotation. Back up admin/ again.",
             ),
         },
-        Rotated::Devices => match ClusterDir::rotate_devices(dir)? {
+        Rotated::Devices => match step {
             RotationStep::Accept => {
                 ("Step 1 of 3: servers accept the devices' next keys too.", "gateway and relay", again)
             }
@@ -230,19 +225,16 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
                 "That ends the rotation. Back up admin/ again.",
             ),
         },
-        Rotated::Tokens => {
-            ClusterDir::rotate_tokens(dir)?;
-            (
-                "There is a new token key.",
-                "aggregator and coordinator",
-                "Hand out new tokens first: they work before and after a restart, and old ones only before.",
-            )
-        }
+        Rotated::Tokens => (
+            "There is a new token key.",
+            "aggregator and coordinator",
+            "Hand out new tokens first: they work before and after a restart, and old ones only before.",
+        ),
         Rotated::Api => {
-            if ClusterDir::rotate_api(dir)? == RotationStep::Retire {
-                return Ok("Step 2 of 2: the subcommands no longer trust the old API authority. No key has changed.\n\
+            if step == RotationStep::Retire {
+                return "Step 2 of 2: the subcommands no longer trust the old API authority. No key has changed.\n\
                            Take it away from other clients too."
-                    .to_owned());
+                    .to_owned();
             }
             (
                 "Step 1 of 2: there is a new API authority.",
@@ -253,7 +245,7 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
         }
     };
     let reload = if matches!(keys, Rotated::Links | Rotated::Api) { " SIGHUP does as well." } else { "" };
-    Ok(format!("{done}\nCopy secrets.toml to each {nodes} and restart it, one at a time.{reload}\n{then}"))
+    format!("{done}\nCopy secrets.toml to each {nodes} and restart it, one at a time.{reload}\n{then}")
 }
 
 fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Result<()> {
@@ -280,6 +272,7 @@ fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Resu
             });
             if !tunnels.is_empty() {
                 line["tunnels"] = tunnels[..].into();
+                line["tunnel_name"] = cluster.tunnel_name().into();
                 line["tunnel_authority"] = tunnel_authority[..].into();
             }
             writeln!(out, "{line}")?;

@@ -39,7 +39,7 @@ pub use link::{MAX_MESSAGE_BYTES, ask_coordinator};
 pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node};
-pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, RotationStep, provision};
+pub use provision::{ClusterDir, FORM_CLUSTER, FactoryKeys, Rotated, RotationStep, provision};
 pub use tcp::since_last_data;
 pub use udp::{DeviceSocket, RecvBatch, SendBatch, XdpConfig};
 pub use wake::{Waker, wait_readable};

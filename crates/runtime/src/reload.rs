@@ -1,4 +1,4 @@
-//! SIGHUP: a node reads its files again, takes up its certificates and link keys, and says what needs a restart.
+//! SIGHUP: a node reads its files again, takes up its certificates, link keys and command key, and says what needs a restart.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use crate::NodeConfig;
 use crate::link::Links;
 
 /// No node uses the last.
-const RELOADED: [&str; 4] = ["link", "api_tls", "api_own_tls", "command_public_key"];
+const RELOADED: [&str; 5] = ["link", "api_tls", "api_own_tls", "signing_key", "command_public_key"];
 
 /// Returns each config that is taken up.
 pub fn on_hangup(started: &NodeConfig, links: &Arc<Links>) -> Result<watch::Receiver<NodeConfig>> {

@@ -29,15 +29,20 @@ impl KeyList {
         Reader(&self.0).u16()
     }
 
+    /// For one that trusts where the list came from.
+    pub fn unverified_keys(&self) -> [[u8; 32]; 2] {
+        let mut reader = Reader(&self.0[2..]);
+        [(); 2].map(|()| reader.array())
+    }
+
     /// Which of its flashed telemetry and control keys a device uses under the list with this number.
     pub const fn generation(number: u16) -> u8 {
         (number >> 8) as u8
     }
 
     pub fn verify(&self, root: &VerifyingKey) -> Result<[VerifyingKey; 2], Rejected> {
-        let mut reader = Reader(&self.0[2..]);
-        let [first, second] = [(); 2].map(|()| VerifyingKey::from_bytes(&reader.array()));
-        let signature = Signature::from_bytes(&reader.array());
+        let [first, second] = self.unverified_keys().map(|key| VerifyingKey::from_bytes(&key));
+        let signature = Signature::from_bytes(&Reader(&self.0[SIGNED..]).array());
         root.verify_strict(&self.0[..SIGNED], &signature).map_err(|_| Rejected::Forged)?;
         first.ok().zip(second.ok()).map(Into::into).ok_or(Rejected::Malformed)
     }

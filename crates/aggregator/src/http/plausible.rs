@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Aggregate;
+use nordlicht_core::Settings;
 use nordlicht_core::message::admin::{Order, Refusal};
 
 use super::auth::Caller;
@@ -14,17 +15,10 @@ use crate::query::Question;
 
 /// A limit is far below a load that is this many times as high.
 const FAR: f64 = 10.0;
-/// A feeder's load may be near zero for the moment, since homes draw and feed in.
-const LEAST_W_PER_DEVICE: u64 = 40;
 /// What a device is taken to draw at most while its load is unknown: a charger on three phases.
 pub const UNKNOWN_W_PER_DEVICE: f64 = 11_000.0;
 /// From before a failover, however long that has taken.
 const EARLIER_WINDOWS: [u64; 3] = [10, 25, 50];
-const MOST_W_PER_DEVICE: u32 = 1_000_000;
-/// With a steeper droop, the meters' noise alone swings the fleet from end to end.
-const LEAST_SPAN_MHZ: u16 = 10;
-/// No grid runs this far from 50 Hz.
-const MOST_MHZ: u16 = 5000;
 
 /// It fails if it can't tell now.
 pub async fn check<const ROLE: usize>(
@@ -35,21 +29,14 @@ pub async fn check<const ROLE: usize>(
         Order::FeederLimit { feeder, limit_w: Some(watts @ 1..) } => {
             too_low(caller, |other| other == feeder, |_| watts).await?
         }
-        Order::DefaultLimit { w_per_device: MOST_W_PER_DEVICE.. } => {
+        Order::DefaultLimit { w_per_device } if w_per_device >= Settings::PLAUSIBLE_W_PER_DEVICE.end => {
             Some("no home draws a megawatt, so this would be no limit at all".to_owned())
         }
         Order::DefaultLimit { w_per_device: watts @ 1.. } => {
             let has_default = |feeder| !caller.view.map.settings.feeder_limits_w.contains_key(&feeder);
             too_low(caller, has_default, |devices| devices * u64::from(watts)).await?
         }
-        Order::Droop { droop, .. } if droop.full_mhz > droop.deadband_mhz => {
-            let span = droop.full_mhz - droop.deadband_mhz;
-            if span < LEAST_SPAN_MHZ {
-                Some(format!("{span} mHz from no activation to full is within the meters' noise"))
-            } else {
-                (droop.full_mhz > MOST_MHZ).then(|| format!("no grid runs {} mHz off", droop.full_mhz))
-            }
-        }
+        Order::Droop { droop, .. } => droop.doubt(),
         _ => None,
     };
     Ok(doubt.map_or(Ok(()), |doubt| Err(Refusal::NeedsForce(doubt))))
@@ -103,7 +90,9 @@ fn judge<'a>(
         load_w += window.power_w.abs();
         unknown = unknown.saturating_sub(if window.stale { window.devices } else { window.enrolled });
     }
-    if limit_w as f64 * FAR < load_w || limit_w < devices * LEAST_W_PER_DEVICE {
+    // A feeder's load may be near zero for the moment, since homes draw and feed in.
+    if limit_w as f64 * FAR < load_w || limit_w < devices * u64::from(Settings::PLAUSIBLE_W_PER_DEVICE.start)
+    {
         Ok(Some(format!(
             "that is {limit_w} W for {devices} devices, whose load is {load_w:.0} W, and limits are in watts"
         )))

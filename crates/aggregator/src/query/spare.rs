@@ -1,6 +1,7 @@
 //! Whether the cluster can spare any one node now, as a rolling restart must know.
 
 use nordlicht_api::reply::Region;
+use nordlicht_core::message::member::{GatewayReport, KEY_HAS_ENDED};
 use nordlicht_core::{NodeId, NodeState, Role};
 
 use crate::{Copies, View};
@@ -36,7 +37,39 @@ impl View {
         if one_relay > 0 {
             reasons.push(format!("{one_relay} feeders have only one relay"));
         }
-        reasons
+        // While something is amiss, this would only repeat it for each other node.
+        if reasons.is_empty() { self.indispensable() } else { reasons }
+    }
+
+    /// Nodes that are all well may yet depend on one of them, because of what lies between them.
+    fn indispensable(&self) -> Vec<String> {
+        let pairs = self.relay_pairs();
+        // With two, acks pause for each restart whatever is mended.
+        let has_spare_gateway =
+            self.map.with_role(Role::Gateway).filter(|it| it.1.state == NodeState::Up).count() > 2;
+        let cost = |&node: &NodeId| {
+            let rest = self.without(|it| it == node);
+            let cost = match node.role {
+                Role::Gateway if has_spare_gateway && !rest.keeps_a_pair() => {
+                    "no two gateways on different machines would reach each other"
+                }
+                Role::Coordinator | Role::Controller if !rest.keeps_leases() => {
+                    "no controller would get a lease"
+                }
+                Role::Relay | Role::Controller if !rest.keeps_relays(&pairs) => {
+                    "some feeders would have no relay that a controller and their devices reach"
+                }
+                _ => return None,
+            };
+            Some(format!("without {node}, {cost}"))
+        };
+        self.map.nodes.keys().filter_map(cost).collect()
+    }
+
+    /// Placement gives such a gateway no feeders, so none of its writes fails.
+    fn lacks_room(&self, gateway: NodeId) -> bool {
+        let is_cramped = |node| self.gateway_report(node).is_some_and(|it| it.is_cramped);
+        is_cramped(gateway) && !self.map.with_role(Role::Gateway).all(|(other, _)| is_cramped(other))
     }
 
     fn lack_of_node(&self, node: NodeId, state: NodeState) -> Option<&'static str> {
@@ -49,6 +82,12 @@ impl View {
         };
         if report.disk_failed || self.gateway_report(node).is_some_and(|it| it.disk_failed) {
             Some("can't write to its disk")
+        } else if self.lacks_room(node) {
+            Some("has too little room on its disk")
+        } else if self.gateway_report(node).is_some_and(GatewayReport::is_stalled) {
+            Some("waits for a disk that hangs")
+        } else if report.gauges.get(KEY_HAS_ENDED) == Some(&1.0) {
+            Some("signs with a key that devices refuse")
         } else if node.role == Role::Gateway && self.gateway_report(node).is_none_or(|it| it.is_behind) {
             Some("has a backlog")
         } else {

@@ -129,7 +129,7 @@ fn a_relay_that_hears_no_device_or_that_a_feeder_does_not_hear_does_not_count_as
     world.run_s(0.5);
     for reached in [[true, false], [false, true]] {
         for (controller, reached) in (0..).zip(reached) {
-            let own = Report { relays: [(0, true), (1, reached)].into(), ..Default::default() };
+            let own = Report { peers: [(0, true), (1, reached)].into(), ..Default::default() };
             world.deliver(Role::Controller.node(controller), 0, Message::Member(MemberMessage::Report(own)));
         }
         let view = world.view(0);

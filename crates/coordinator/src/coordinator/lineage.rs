@@ -22,9 +22,18 @@ impl<B: Background> Coordinator<B> {
     }
 
     /// Whether it would know of an order that the other coordinators have confirmed without it: it is part of a
-    /// majority, or most nodes have kept showing it their maps since it last was.
+    /// majority, or most nodes have run since it last was, and show it their maps.
     pub fn has_watched(&self, now: Mono) -> bool {
-        self.watched_until.is_some_and(|until| now.since(until) < TOGETHER)
+        self.watched_until.is_some_and(|until| now.since(until) < TOGETHER) || self.have_nodes_watched(now)
+    }
+
+    /// For one that is starting, and knows the nodes only from its config.
+    fn have_nodes_watched(&self, now: Mono) -> bool {
+        let nodes =
+            self.founding.iter().flat_map(|it| it.nodes.keys()).filter(|it| it.role != Role::Coordinator);
+        let watching =
+            nodes.clone().filter(|it| self.shown.has_watched(now, **it, self.timekeeper.in_majority));
+        2 * watching.count() > nodes.count()
     }
 
     pub(super) fn hears_most_nodes(&self, now: Mono, map: &ClusterMap) -> bool {

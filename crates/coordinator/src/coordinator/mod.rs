@@ -1,5 +1,6 @@
 //! The coordinator as a state machine: messages and applied state in, messages and proposals out.
 
+mod additions;
 mod answers;
 pub mod background;
 mod enrolment;

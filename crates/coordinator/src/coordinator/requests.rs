@@ -11,6 +11,7 @@ use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::VerifyingKey;
 
+use super::additions::judge_addition;
 use super::unsaved_stop::{Stop, UnsavedStop};
 use crate::state::{Command, State, judge_drain, judge_removal};
 
@@ -259,6 +260,7 @@ impl Requests {
             Request::Order(order) => {
                 // Logs have such orders that were accepted, so these are no rules of the state.
                 match order {
+                    Order::AddNode { node, .. } if !precondition.force => judge_addition(&cluster.map, node)?,
                     Order::DrainNode { node } => judge_drain(cluster, node, precondition.force)?,
                     Order::RemoveNode { node } if node.role == Role::Gateway => {
                         judge_removal(cluster, node, precondition.force)?

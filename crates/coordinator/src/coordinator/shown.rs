@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_core::{Mono, NodeId, Role};
+use nordlicht_core::{ClusterTime, Mono, NodeId, Role};
 
 use crate::state::State;
 
@@ -28,6 +28,8 @@ pub struct Shown {
     pub seen: Seen,
     /// Each node's version that the state doesn't account for, and since when.
     unexplained: BTreeMap<NodeId, (u64, Mono)>,
+    /// When each node last said since when it has run without a break.
+    awake: BTreeMap<NodeId, (Mono, ClusterTime)>,
     /// One that the archive has, and the log has lost.
     archived: Option<u64>,
     lost: Option<u64>,
@@ -48,6 +50,15 @@ impl Shown {
                 self.on_state(state);
             }
         }
+    }
+
+    pub fn hear_awake(&mut self, now: Mono, node: NodeId, since: ClusterTime) {
+        self.awake.insert(node, (now, since));
+    }
+
+    /// Whether the node would show any map that it was offered from `time` until now.
+    pub fn has_watched(&self, now: Mono, node: NodeId, time: ClusterTime) -> bool {
+        self.awake.get(&node).is_some_and(|&(heard, since)| now.since(heard) < LAG && since <= time)
     }
 
     /// One aggregator's word will do, since operators' tokens pass through it anyway. It repeats that.

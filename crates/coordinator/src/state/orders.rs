@@ -51,7 +51,7 @@ pub fn obey(
             state.uploads.remove(upload);
             done = enrolment::enrol(state, &mut cluster, at, force)?;
         }
-        Order::AddNode { node, ref info } => add_node(&mut cluster, node, info, state.format > Format::V1)?,
+        Order::AddNode { node, ref info } => add_node(&mut cluster, node, info, state.format)?,
         Order::DrainNode { node } => {
             let keeps_sites = if force { Ok(()) } else { redundancy::check_drain(&cluster, node) };
             drain_node(&mut cluster, node, force).and(keeps_sites)?;
@@ -91,7 +91,14 @@ pub fn obey(
                 }
             }
             if let Some(before) = state.cluster.as_ref().filter(|_| state.format >= Format::V4) {
-                stops::stamp(&before.map.settings, &mut map.settings, order, at, precondition.held);
+                stops::stamp(
+                    &before.map.settings,
+                    &mut map.settings,
+                    order,
+                    at,
+                    precondition.held,
+                    state.format,
+                );
             }
         }
     }
@@ -284,23 +291,31 @@ fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(Refusal::Invalid(cause())) }
 }
 
-fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo, upgraded: bool) -> Result<(), Refusal> {
+fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo, format: Format) -> Result<(), Refusal> {
     let has_clients = matches!(node.role, Role::Gateway | Role::Relay | Role::Aggregator);
     require(info.public.is_some() || !has_clients, || format!("{node} needs a public address"))?;
     require(info.site.len() <= NodeInfo::MAX_SITE_BYTES, || {
         format!("a site's name takes at most {} bytes", NodeInfo::MAX_SITE_BYTES)
     })?;
     let map = Arc::make_mut(&mut cluster.map);
-    let mut others = map.nodes.iter().filter(|(other, _)| **other != node);
+    let others = map.nodes.iter().filter(|(other, _)| **other != node);
     let clashes =
         |other: &NodeInfo| other.peer == info.peer || info.public.is_some() && other.public == info.public;
-    if let Some((other, _)) = others.find(|(_, other)| clashes(other)) {
-        return Err(Refusal::Conflict(format!("{other} already has that address")));
+    for (&other, its) in others.filter(|(_, other)| clashes(other)) {
+        // A successor may have to come before the node that it replaces can be removed.
+        if format < Format::V5
+            || other.role != node.role
+            || node.role == Role::Coordinator
+            || its.state != NodeState::Down
+        {
+            return Err(Refusal::Conflict(format!("{other} already has that address")));
+        }
+        cluster.draining.insert(other);
     }
     // Down until it is heard from, so that it is given no work before it runs.
     let known = map.nodes.entry(node).or_insert(NodeInfo { state: NodeState::Down, ..info.clone() });
     if (known.peer, known.public, &known.site) != (info.peer, info.public, &info.site) {
-        if known.state != NodeState::Down || !upgraded {
+        if known.state != NodeState::Down || format == Format::V1 {
             return Err(Refusal::Conflict(format!(
                 "{node} runs with another address or site; stop it, try again a second later, and start it with \
                  its new config only then"

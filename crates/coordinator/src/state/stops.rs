@@ -3,11 +3,26 @@
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::{ClusterTime, Settings};
 
+use super::Format;
+
+/// A century covers any wrong clock. A faulty or stolen device may claim any stop, and must not use up the stamps.
+const LONGEST_LEAP_US: u64 = 100 * 366 * 86_400_000_000;
+
 /// Stamps an order that has just been carried out. `held` is the latest stop that devices were seen to hold.
 ///
 /// A stop that is on already keeps its stamp, since each new one costs every device a write to its flash.
-pub fn stamp(before: &Settings, settings: &mut Settings, order: &Order, at: ClusterTime, held: u64) {
-    let stamp = settings.next_stamp(at, if order.lifts() { held } else { 0 });
+pub fn stamp(
+    before: &Settings,
+    settings: &mut Settings,
+    order: &Order,
+    at: ClusterTime,
+    held: u64,
+    format: Format,
+) {
+    let next = settings.next_stamp(at);
+    // Counted from the last stamp, the leaps of repeated orders add up.
+    let furthest = if format >= Format::V5 { at.0 } else { next }.saturating_add(LONGEST_LEAP_US);
+    let stamp = if order.lifts() { next.max(held.min(furthest).saturating_add(1)) } else { next };
     match *order {
         Order::EmergencyStop { stop: true } if settings.stopped == 0 => settings.stopped = stamp,
         Order::EmergencyStop { stop: false } => (settings.stopped, settings.resumed) = (0, stamp),

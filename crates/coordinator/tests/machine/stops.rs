@@ -49,7 +49,7 @@ fn only_a_resume_or_arming_outranks_a_stop_that_devices_hold() {
 #[test]
 fn a_device_that_claims_the_highest_stamp_leaves_room_for_later_orders() {
     let mut state = founded();
-    for _ in 0..1000 {
+    for _ in 0..6000 {
         let stopped = give(&mut state, STOP, 0, u64::MAX)[0].1;
         assert!(give(&mut state, RESUME, 0, u64::MAX)[0].1 > stopped);
     }

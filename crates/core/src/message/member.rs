@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, KeyList, Window};
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
@@ -116,6 +116,31 @@ pub enum MemberMessage {
     },
     /// A `Map`, with just the changed quarters of its schedules.
     AmendedMap(Box<MapUpdate>, Vec<Amendment>),
+    /// A relay to the controllers, with each report, once keys have been rotated.
+    CommandKeys(CommandKeys),
+    /// A gateway to a few others, by the way that copies take. So they know of a cut before they are paired.
+    Greeting,
+    /// To a coordinator that has yet to catch up: since then this node has run without a break, and would have fetched
+    /// any newer map.
+    Awake {
+        since: ClusterTime,
+    },
+}
+
+/// The keys whose commands a relay tells devices to obey, and the number of that list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandKeys {
+    pub number: u16,
+    pub keys: [[u8; 32]; 2],
+}
+
+/// The gauge in which a controller reports that a relay tells devices to refuse its key.
+pub const KEY_HAS_ENDED: &str = "controller_key_ended";
+
+impl CommandKeys {
+    pub fn of(list: &KeyList) -> Self {
+        Self { number: list.number(), keys: list.unverified_keys() }
+    }
 }
 
 /// An enrolment is about to replace a roster.
@@ -132,6 +157,7 @@ impl MemberMessage {
             | Self::AmendedMap(..)
             | Self::AskRoster { .. }
             | Self::Roster { .. }
+            | Self::Greeting
             | Self::Report(_) => Lane::Bulk,
             // Votes and heartbeats must not queue behind a snapshot or an enrolment.
             Self::Raft(bytes) | Self::Peer(bytes) if bytes.len() + 8 > Lane::URGENT_BYTES => Lane::Bulk,
@@ -233,8 +259,9 @@ pub struct Report {
     pub disk_failed: bool,
     pub gateway: Option<GatewayReport>,
     pub aggregator: Option<super::history::AggregatorReport>,
-    /// A controller's: the relays of its regions, and whether each answers it.
-    pub relays: Box<[(u16, bool)]>,
+    /// Whether it hears each of these: for a controller the relays of its regions, and for a gateway those that
+    /// [greet](MemberMessage::Greeting) it.
+    pub peers: Box<[(u16, bool)]>,
     /// A controller's or coordinator's: the coordinators that it has not heard for [`Self::UNHEARD_AFTER`].
     pub unheard_coordinators: Box<[u16]>,
     /// A relay's or a gateway's.
@@ -396,6 +423,11 @@ pub struct Gathered {
 }
 
 impl GatewayReport {
+    /// With commits this slow, acks are about to stop.
+    pub fn is_stalled(&self) -> bool {
+        self.commit_ms >= 2000
+    }
+
     /// Whether one of its entries says that the feeder, as it is placed, is the same on this boot of its copy.
     pub fn agrees(&self, entry: &FeederReport, placement: &Placement, copy_boot: u64) -> bool {
         entry.agreed

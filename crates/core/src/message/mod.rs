@@ -73,7 +73,7 @@ impl Message {
     pub fn can_wait(&self) -> bool {
         match self {
             Self::Member(member::MemberMessage::Heartbeat(beat)) => !beat.wants_echo,
-            Self::Member(member::MemberMessage::Report(_)) => true,
+            Self::Member(member::MemberMessage::Report(_) | member::MemberMessage::Greeting) => true,
             Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
             Self::Windows(windows::WindowsMessage::Follow { .. }) => true,
             _ => false,

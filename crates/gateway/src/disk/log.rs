@@ -13,6 +13,9 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use crate::disk::{FoundLog, LogState, Ticket, Write};
 
+/// A gateway without feeders makes no commit that could show its disk to have recovered.
+const COMMIT_SPEAKS_FOR: Duration = Duration::from_secs(60);
+
 /// With more than this waiting for the disk, the gateway takes no more readings or copies.
 const MOST_UNSAVED_BYTES: usize = 128 << 20;
 /// Uniting reads the log, and commits wait behind it. So with more than this to unite, the gateway fetches no more.
@@ -49,7 +52,8 @@ pub struct Log {
     uniting_since: Option<Mono>,
     /// Since the last report.
     united_for: Duration,
-    last_commit_ms: u32,
+    /// When it ended, and the milliseconds that it took.
+    last_commit: (Mono, u32),
 }
 
 impl Log {
@@ -68,7 +72,7 @@ impl Log {
             unsaved_bytes: [0; 2],
             uniting_since: None,
             united_for: Duration::ZERO,
-            last_commit_ms: 0,
+            last_commit: (Mono(0), 0),
         };
         to_unite.into_iter().for_each(|block| log.unite(block));
         log
@@ -177,7 +181,7 @@ impl Log {
             !blocks.is_empty()
         });
         while let Some((_, since)) = self.pending.pop_front_if(|(ticket, _)| *ticket <= state.committed) {
-            self.last_commit_ms = now.since(since).as_millis() as u32;
+            self.last_commit = (now, now.since(since).as_millis() as u32);
         }
     }
 
@@ -193,7 +197,8 @@ impl Log {
     pub fn commit_ms(&self, now: Mono) -> u32 {
         let until = self.uniting_since.unwrap_or(now);
         let waited = self.pending.front().map_or(0, |(_, since)| until.since(*since).as_millis() as u32);
-        waited.max(self.last_commit_ms)
+        let (ended, took) = self.last_commit;
+        waited.max(if now.since(ended) < COMMIT_SPEAKS_FOR { took } else { 0 })
     }
 }
 

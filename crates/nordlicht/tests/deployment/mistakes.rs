@@ -28,6 +28,36 @@ fn a_rotation_that_fails_is_finished_by_the_next_run_and_not_passed_over() {
 }
 
 #[test]
+fn a_step_of_the_command_key_that_is_taken_again_from_a_backup_gives_the_same_list() {
+    let (folder, _) = init();
+    let (folder, keys) = (folder.path(), folder.path().join("dir/admin/keys.toml"));
+    let backup = fs::read(&keys).unwrap();
+    let [first, again] = [(); 2].map(|()| {
+        fs::write(&keys, &backup).unwrap();
+        succeeds(folder, "rotate command --dir dir");
+        fs::read_to_string(folder.join("dir/nodes/relay-0/secrets.toml")).unwrap()
+    });
+    assert!(first.contains("key_list") && first == again);
+}
+
+#[test]
+fn only_the_removal_of_a_tunnel_changes_the_name_that_new_devices_ask_for() {
+    let (folder, _) = init();
+    let (folder, file) = (folder.path(), folder.path().join("c.toml"));
+    let plain = fs::read_to_string(&file).unwrap();
+    let [first, added, removed, again] = [&[1][..], &[1, 2], &[2], &[2]].map(|tunnels| {
+        let table = |it| format!("[[tunnel]]\nname = \"t{it}\"\npublic = \"127.0.0.1:{it}\"\n");
+        fs::write(&file, plain.clone() + &String::from_iter(tunnels.iter().map(table))).unwrap();
+        let restarts = succeeds(folder, "init c.toml --dir dir").contains("restart it");
+        let keys: serde_json::Value =
+            serde_json::from_str(&succeeds(folder, "device-keys --dir dir 0")).unwrap();
+        (keys["tunnel_name"].as_str().unwrap().to_owned(), restarts)
+    });
+    assert!(first == added && !added.1);
+    assert!(removed.0 != added.0 && removed.1 && again == (removed.0, false));
+}
+
+#[test]
 fn a_second_run_ends_the_trust_in_a_replaced_api_authority() {
     let (folder, _) = init();
     let trusted = || ClusterDir::open(&folder.path().join("dir")).unwrap().api_authorities_pem();

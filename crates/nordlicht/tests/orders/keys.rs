@@ -122,7 +122,9 @@ fn sighup_takes_up_link_keys_names_what_needs_a_restart_and_survives_a_bad_file(
 fn a_rotation_beyond_the_flashed_keys_is_refused() {
     let cluster = Cluster::new(&spec());
     let flashed = cluster.run("device-keys 7");
-    (0..3 * 16).for_each(|_| _ = ClusterDir::rotate_devices(&cluster.dir.path).unwrap());
+    (0..3 * 16).for_each(|_| {
+        _ = ClusterDir::rotate(&cluster.dir.path, nordlicht_runtime::Rotated::Devices, |_| Ok(())).unwrap()
+    });
     let now: serde_json::Value = serde_json::from_str(&cluster.run("device-keys 7")).unwrap();
     assert!(now["generation"] == 16 && flashed.contains(now["control_key"].as_str().unwrap()));
     assert!(cluster.refused("rotate devices").contains("keys for 16 rotations"));

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::{NodeInfo, Role};
+use nordlicht_core::{NodeInfo, Role, Settings};
 use unicode_normalization::UnicodeNormalization;
 
 use super::{ClusterSpec, NodeConfig, Retention};
@@ -20,7 +20,8 @@ pub fn refuse_mistakes(spec: &ClusterSpec, devices: Option<u64>, dir: Option<&Pa
     let config = |cluster: ClusterDir| {
         cluster.spec.nodes.iter().find_map(|node| NodeConfig::load(&cluster.config_path(node.id)).ok())
     };
-    let mistakes = spec.mistakes(devices, cluster.and_then(config).map(|config| config.retention));
+    let mut mistakes = if dir.is_some_and(ClusterDir::has_begun) { Vec::new() } else { spec.wrong_units() };
+    mistakes.extend(spec.mistakes(devices, cluster.and_then(config).map(|config| config.retention)));
     ensure!(
         mistakes.is_empty(),
         "{}; if you mean it, run `nordlicht init` with --force",
@@ -30,6 +31,14 @@ pub fn refuse_mistakes(spec: &ClusterSpec, devices: Option<u64>, dir: Option<&Pa
 }
 
 impl ClusterSpec {
+    /// The settings of a first start that an order would need force for.
+    fn wrong_units(&self) -> Vec<String> {
+        let limit = self.fleet.limit_w_per_device.filter(|it| !Settings::PLAUSIBLE_W_PER_DEVICE.contains(it));
+        let limit = limit
+            .map(|watts| format!("`limit_w_per_device` is in watts, and {watts} W is no limit for a home"));
+        limit.into_iter().chain(self.droop.doubt().map(|doubt| format!("in [droop], {doubt}"))).collect()
+    }
+
     /// Only those that are new, if the cluster's nodes have configs with this retention.
     fn mistakes(&self, devices: Option<u64>, in_force: Option<Retention>) -> Vec<String> {
         let is_meant = |key: &str, bytes: u64| match in_force {

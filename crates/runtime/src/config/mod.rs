@@ -20,4 +20,4 @@ pub(crate) use mistakes::refuse_mistakes;
 pub use node::{Coordinator, DrillConfig, Initial, NodeConfig};
 pub use secrets::{ApiTls, ElderKey, Key32, LinkGeneration, LinkSecrets, OPERATOR, Secrets};
 pub(crate) use secrets::{dns_name, read_private, write_private};
-pub use tunnel::{TUNNEL_NAME, TunnelConfig, TunnelSpec};
+pub use tunnel::{TUNNEL_NAME, TunnelConfig, TunnelSpec, tunnel_name};

@@ -11,6 +11,11 @@ use super::{ApiTls, read_private};
 /// The name in every tunnel's certificate. It is never looked up.
 pub const TUNNEL_NAME: &str = "tunnel.nordlicht.internal";
 
+/// The name that only certificates of this generation, and of later ones, have.
+pub fn tunnel_name(generation: u32) -> String {
+    if generation == 0 { TUNNEL_NAME.to_owned() } else { format!("g{generation}.{TUNNEL_NAME}") }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TunnelSpec {

@@ -6,6 +6,7 @@ mod accept;
 mod dial;
 mod gather;
 mod inbox;
+mod neighbours;
 mod operator;
 mod packing;
 mod receiver;
@@ -20,7 +21,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nordlicht_core::message::member::{MemberMessage, Report};
@@ -34,6 +35,7 @@ use tokio::sync::{broadcast, watch};
 use self::dial::Queue;
 use self::gather::Gather;
 use self::inbox::Inbox;
+use self::neighbours::Greetings;
 use self::urgent::Sealer;
 use crate::config::{LinkSecrets, OPERATOR};
 use crate::counters::{add_to, counters};
@@ -107,11 +109,20 @@ struct Peer {
     /// Where it was before this node's start. Datagrams go there too, until it is heard or a map has come.
     remembered: Option<SocketAddr>,
     is_heard: bool,
+    greetings: Greetings,
 }
 
 impl Peer {
     fn new(address: SocketAddr, listed: bool) -> Self {
-        Self { address, listed, queue: None, mapped: None, remembered: None, is_heard: false }
+        Self {
+            address,
+            listed,
+            queue: None,
+            mapped: None,
+            remembered: None,
+            is_heard: false,
+            greetings: Greetings::default(),
+        }
     }
 }
 
@@ -229,7 +240,10 @@ impl Links {
         }
     }
 
-    pub fn add_counters(&self, report: &mut Report) {
+    pub fn add_counters(self: &Arc<Self>, report: &mut Report) {
+        if self.me.role == Role::Gateway {
+            report.peers = self.greet_neighbours();
+        }
         self.counters.add_to(report, "link");
         self.socket.add_counters_as("link", report);
         let (spoken, accepted) = lock(&self.sealer).generations();
@@ -388,6 +402,9 @@ impl Links {
 
     /// Acts on a message that is for the process, and not for its role.
     fn heed(&self, from: NodeId, message: &Message) {
+        if let Message::Member(MemberMessage::Greeting) = message {
+            lock(&self.peers).entry(from).and_modify(|peer| peer.greetings.heard = Some(Instant::now()));
+        }
         if let Message::Member(MemberMessage::Outlived { map_version }) = *message
             && from.role == Role::Coordinator
             && map_version == self.map_version.load(Ordering::Relaxed)

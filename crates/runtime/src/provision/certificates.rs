@@ -10,7 +10,7 @@ use rcgen::{
 };
 
 use crate::ApiTls;
-use crate::config::{Key32, TUNNEL_NAME, dns_name};
+use crate::config::{Key32, dns_name, tunnel_name};
 
 const API_AUTHORITY: &str = "Nordlicht API authority";
 
@@ -36,10 +36,14 @@ impl<'a> LinkAuthority<'a> {
     }
 
     /// All tunnels share one, since it proves no more than that the caller has reached one of them.
-    pub fn certify_tunnel(&self) -> Result<ApiTls> {
-        let key = ed25519(self.root.derive(format_args!("certificate")))?;
-        let certificate =
-            server("Nordlicht tunnel", vec![TUNNEL_NAME.into()])?.signed_by(&key, &self.issuer)?;
+    /// It has the names of all earlier generations too, for the devices that were flashed then.
+    pub fn certify_tunnel(&self, generation: u32) -> Result<ApiTls> {
+        let key = ed25519(match generation {
+            0 => self.root.derive(format_args!("certificate")),
+            _ => self.root.derive(format_args!("certificate {generation}")),
+        })?;
+        let certificate = server("Nordlicht tunnel", (0..=generation).map(tunnel_name).collect())?
+            .signed_by(&key, &self.issuer)?;
         Ok(ApiTls { certificate: certificate.pem(), key: key.serialize_pem() })
     }
 
@@ -65,19 +69,22 @@ pub fn api_certificate(signer: &ApiTls, names: Vec<String>) -> Result<ApiTls> {
     Ok(ApiTls { certificate: params.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
 }
 
-fn authority(name: &str) -> CertificateParams {
-    let mut params = CertificateParams::default();
+fn named(name: &str, mut params: CertificateParams) -> CertificateParams {
     params.distinguished_name.push(DnType::CommonName, name);
+    // The default is 1975, and a machine whose clock has no battery starts in 1970.
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    params
+}
+
+fn authority(name: &str) -> CertificateParams {
+    let mut params = named(name, CertificateParams::default());
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params
 }
 
 fn server(name: &str, names: Vec<String>) -> Result<CertificateParams> {
-    let mut params = CertificateParams::new(names)?;
-    params.distinguished_name.push(DnType::CommonName, name);
-    // The default is 1975, and a machine whose clock has no battery starts in 1970.
-    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    let mut params = named(name, CertificateParams::new(names)?);
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];

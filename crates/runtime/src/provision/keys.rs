@@ -41,6 +41,9 @@ pub struct RootKeys {
     link_speaks: u16,
     /// Oldest first.
     link_roots: Vec<LinkRoot>,
+    /// It rises when a tunnel is removed.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub tunnel_generation: u32,
     pub archive: Option<ArchiveKey>,
     /// What gateways get in its place, so that the store can deny them listing and deleting.
     gateways_archive: Option<ArchiveKey>,
@@ -108,6 +111,7 @@ impl RootKeys {
     pub fn generate() -> Result<Self> {
         Ok(Self {
             cluster: None,
+            tunnel_generation: 0,
             archive: None,
             gateways_archive: None,
             unfinished: BTreeMap::new(),
@@ -193,7 +197,9 @@ impl RootKeys {
         if list.retiring.take().is_some() {
             return Ok(RotationStep::Retire);
         }
-        list.next = Some(Key32::random());
+        // Devices keep the first list that has a number. So a step that is taken again, from a backup, must give the same.
+        let secret = Key32(blake3::derive_key("nordlicht command keys", &list.root.0));
+        list.next = Some(secret.derive(format_args!("{}", list.number)));
         Ok(RotationStep::Accept)
     }
 
@@ -270,7 +276,7 @@ impl RootKeys {
     pub fn tunnel_tls(&self) -> Result<(String, ApiTls)> {
         let root = self.spares().context("run `nordlicht init` again first")?.derive(format_args!("tunnels"));
         let authority = LinkAuthority::named("Nordlicht tunnel authority", &root)?;
-        Ok((authority.pem(), authority.certify_tunnel()?))
+        Ok((authority.pem(), authority.certify_tunnel(self.tunnel_generation)?))
     }
 
     pub fn rotate_tokens(&mut self) -> Result<RotationStep> {
@@ -350,6 +356,10 @@ impl RootKeys {
         let (certificate, key) = identity.context("`link_speaks` is none of the `link_roots`")?;
         Ok(LinkSecrets { speaks: self.link_speaks, certificate, key, accepts })
     }
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 fn now_s() -> u64 {

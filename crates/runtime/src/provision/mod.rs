@@ -25,7 +25,7 @@ use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
 
 use self::keys::RootKeys;
-use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes, write_private};
+use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes, tunnel_name, write_private};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
 use crate::{
     ApiTls, ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets, TunnelConfig,
@@ -38,6 +38,7 @@ const CLUSTER: &str = "cluster.toml";
 const KEYS: &str = "admin/keys.toml";
 const INITIAL: &str = "admin/initial.toml";
 const IN_FORCE: &str = "admin/cluster.toml";
+const UNANNOUNCED: &str = "nodes/before-init.toml";
 const PERMIT: &str = "never-installed";
 const MADE: &str = "Made by `nordlicht init`, which overwrites it.";
 
@@ -61,6 +62,20 @@ pub fn provision(spec: &ClusterSpec, dir: &Path) -> Result<ClusterDir> {
     Ok(cluster)
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Rotated {
+    /// The certificates and keys between nodes. It takes three runs, with a reload of every node after each.
+    Links,
+    /// The key that signs commands. It takes three runs, and devices that take key lists.
+    Command,
+    /// Every device's keys, and the master keys on gateways and relays. It takes three runs, and no flashing.
+    Devices,
+    /// The key that signs API tokens. Every token ends.
+    Tokens,
+    /// The API's certificates and their authority. A second run, or a day, ends the trust in the old ones.
+    Api,
+}
+
 pub struct ClusterDir {
     pub path: PathBuf,
     pub spec: ClusterSpec,
@@ -70,6 +85,11 @@ pub struct ClusterDir {
 impl ClusterDir {
     pub fn exists(dir: &Path) -> bool {
         dir.join(CLUSTER).exists() && dir.join(KEYS).exists()
+    }
+
+    /// Whether the settings of its first start have been fixed.
+    pub(crate) fn has_begun(dir: &Path) -> bool {
+        dir.join(INITIAL).exists()
     }
 
     /// It goes by the file that `init` last ran on, so no edit or loss of the cluster file keeps an order from being given.
@@ -113,29 +133,36 @@ impl ClusterDir {
         Ok(Self { path: std::path::absolute(dir)?, spec, keys: read_private(&dir.join(KEYS))?.parse()? })
     }
 
-    /// Takes the next of the three steps that replace every certificate and link key.
-    pub fn rotate_links(dir: &Path) -> Result<RotationStep> {
-        Self::rotate(dir, "links", RootKeys::rotate_links)
-    }
-
-    /// Takes the next of the three steps that replace the command key.
-    pub fn rotate_command(dir: &Path) -> Result<RotationStep> {
-        Self::rotate(dir, "command", RootKeys::rotate_command)
-    }
-
-    /// Takes the next of the three steps that replace both master keys, and with them every device's keys.
-    pub fn rotate_devices(dir: &Path) -> Result<RotationStep> {
-        Self::rotate(dir, "devices", RootKeys::rotate_devices)
-    }
-
-    /// Replaces the key that signs tokens, which ends every token.
-    pub fn rotate_tokens(dir: &Path) -> Result<RotationStep> {
-        Self::rotate(dir, "tokens", RootKeys::rotate_tokens)
-    }
-
-    /// Takes the next of the two steps that replace the API's authority and certificates.
-    pub fn rotate_api(dir: &Path) -> Result<RotationStep> {
-        Self::rotate(dir, "api", RootKeys::rotate_api)
+    /// Takes the next step in replacing these keys. One that was not written out in full, or not announced, is finished,
+    /// and no other is taken.
+    pub fn rotate(
+        dir: &Path,
+        keys: Rotated,
+        announce: impl FnOnce(RotationStep) -> Result<()>,
+    ) -> Result<RotationStep> {
+        let (name, take_step): (_, fn(&mut RootKeys) -> _) = match keys {
+            Rotated::Links => ("links", RootKeys::rotate_links),
+            Rotated::Command => ("command", RootKeys::rotate_command),
+            Rotated::Devices => ("devices", RootKeys::rotate_devices),
+            Rotated::Tokens => ("tokens", RootKeys::rotate_tokens),
+            Rotated::Api => ("api", RootKeys::rotate_api),
+        };
+        Self::open_edited(dir)?;
+        let _only_writer = lock_admin(dir)?;
+        let mut cluster = Self::open_with(dir, ClusterSpec::load)?;
+        cluster.initial()?;
+        let step =
+            cluster.keys.unfinished.get(name).copied().map_or_else(|| take_step(&mut cluster.keys), Ok)?;
+        cluster.keys.unfinished.insert(name.to_owned(), step);
+        let finish = |cluster: &mut Self| {
+            cluster.write()?;
+            announce(step)?;
+            cluster.keys.unfinished.remove(name);
+            cluster.write_keys()
+        };
+        finish(&mut cluster)
+            .context("the step is not finished; mend this, and run the same command again")?;
+        Ok(step)
     }
 
     /// For whoever has seen the cluster run, however it was installed. No later install forms another.
@@ -168,6 +195,11 @@ impl ClusterDir {
 
     pub fn tunnel_authority_pem(&self) -> Result<String> {
         Ok(self.keys.tunnel_tls()?.0)
+    }
+
+    /// What a device that is flashed now asks tunnels to prove. None that has been removed can.
+    pub fn tunnel_name(&self) -> String {
+        tunnel_name(self.keys.tunnel_generation)
     }
 
     /// A node obeys it only if the cluster file has `drill = true`.
@@ -212,6 +244,25 @@ impl ClusterDir {
         let paths = paths.chain(self.spec.concentrators.iter().map(|it| self.concentrator_path(&it.name)));
         let paths = paths.chain(self.spec.tunnels.iter().map(|it| self.tunnel_path(&it.name)));
         paths.filter_map(|path| Some((path.clone(), fs::read_to_string(path).ok()?.parse().ok()?))).collect()
+    }
+
+    /// The same as they were when `init` last named its changes. They are kept until [`Self::note_announced`], so that
+    /// a run which fails hides none from the next.
+    pub(crate) fn announced_files(&self) -> Result<BTreeMap<PathBuf, toml::Table>> {
+        let path = self.path.join(UNANNOUNCED);
+        if !path.exists() {
+            private_folder(&self.path.join("nodes"))?;
+            write_private(
+                &path,
+                "The servers' files before an `init` that has not ended.",
+                &self.servers_files(),
+            )?;
+        }
+        read_private(&path)?.parse()
+    }
+
+    pub(crate) fn note_announced(&self) {
+        _ = fs::remove_file(self.path.join(UNANNOUNCED));
     }
 
     /// Fails if writing would take a master key from a node's file, as after `admin/` was restored from an old backup.
@@ -275,29 +326,6 @@ impl ClusterDir {
         self.keys.link_secrets(id)
     }
 
-    /// A step that was not written out in full is finished, and no other is taken.
-    fn rotate(
-        dir: &Path,
-        name: &str,
-        take_step: fn(&mut RootKeys) -> Result<RotationStep>,
-    ) -> Result<RotationStep> {
-        Self::open_edited(dir)?;
-        let _only_writer = lock_admin(dir)?;
-        let mut cluster = Self::open_with(dir, ClusterSpec::load)?;
-        cluster.initial()?;
-        let step =
-            cluster.keys.unfinished.get(name).copied().map_or_else(|| take_step(&mut cluster.keys), Ok)?;
-        cluster.keys.unfinished.insert(name.to_owned(), step);
-        let finish = |cluster: &mut Self| {
-            cluster.write()?;
-            cluster.keys.unfinished.remove(name);
-            cluster.write_keys()
-        };
-        finish(&mut cluster)
-            .context("the step is not finished; mend this, and run the same command again")?;
-        Ok(step)
-    }
-
     fn write_keys(&self) -> Result<()> {
         write_private(&self.path.join(KEYS), "The cluster's root keys. Back them up.", &self.keys)
     }
@@ -306,6 +334,7 @@ impl ClusterDir {
     fn write(&mut self) -> Result<()> {
         let own_certificate = self.own_certificate()?;
         self.keys.admit(&self.spec)?;
+        self.keys.tunnel_generation += u32::from(self.removes_a_tunnel());
         self.write_keys()?;
         let initial = self.initial()?;
         replace(&self.path.join("api-ca.pem"), self.api_ca_pem(), PUBLIC)?;
@@ -338,6 +367,19 @@ impl ClusterDir {
             return Ok(());
         }
         write_toml(&path, "The cluster file that `nordlicht init` last ran on.", &self.spec, PUBLIC)
+    }
+
+    fn removes_a_tunnel(&self) -> bool {
+        let is_gone = |path: PathBuf| self.spec.tunnels.iter().all(|it| self.tunnel_path(&it.name) != path);
+        match ClusterSpec::load(&self.path.join(IN_FORCE)) {
+            Ok(former) => former.tunnels.iter().any(|it| is_gone(self.tunnel_path(&it.name))),
+            // 0.5.0 kept no such file, but left those of the tunnels.
+            Err(_) => fs::read_dir(self.path.join("tunnels"))
+                .into_iter()
+                .flatten()
+                .flatten()
+                .any(|it| is_gone(it.path())),
+        }
     }
 
     /// The fleet and the droop are fixed by the first run. So are the coordinators that may form the cluster unasked.

@@ -152,8 +152,8 @@ fn a_cluster_is_formed_with_the_nodes_of_the_last_init_and_only_by_the_coordinat
 #[test]
 fn rotating_tokens_or_the_api_leaves_the_devices_keys() {
     let cluster = Cluster::new();
-    ClusterDir::rotate_tokens(&cluster.dir.path).unwrap();
-    ClusterDir::rotate_api(&cluster.dir.path).unwrap();
+    ClusterDir::rotate(&cluster.dir.path, nordlicht_runtime::Rotated::Tokens, |_| Ok(())).unwrap();
+    ClusterDir::rotate(&cluster.dir.path, nordlicht_runtime::Rotated::Api, |_| Ok(())).unwrap();
     let (old, new) = (&cluster.dir, ClusterDir::open(&cluster.dir.path).unwrap());
     assert!(new.api_ca_pem() != old.api_ca_pem() && new.token_signing_key() != old.token_signing_key());
     assert!(new.control_key() == old.control_key() && new.command_public_key() == old.command_public_key());

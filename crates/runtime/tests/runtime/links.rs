@@ -191,7 +191,10 @@ fn link_keys_rotate_node_by_node_and_the_old_ones_end() {
     let stolen = cluster.config(OTHER_GATEWAY);
     let mut configs = [COORDINATOR, GATEWAY].map(|id| cluster.config(id));
     for step in [RotationStep::Accept, RotationStep::Speak, RotationStep::Retire] {
-        assert_eq!(ClusterDir::rotate_links(&cluster.dir.path).unwrap(), step);
+        assert_eq!(
+            ClusterDir::rotate(&cluster.dir.path, nordlicht_runtime::Rotated::Links, |_| Ok(())).unwrap(),
+            step
+        );
         for restarted in 0..2 {
             configs[restarted] = cluster.config(configs[restarted].id);
             let [mut coordinator, mut gateway] =

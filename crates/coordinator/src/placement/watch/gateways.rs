@@ -19,8 +19,6 @@ const COOL: f32 = 0.6;
 /// A gateway that can't send is heard by no device. If fewer than this share look for another, the cause is theirs.
 const MOST: f32 = 0.75;
 const SLOW_COMMIT_MS: u32 = 250;
-/// With commits this slow, acks are about to stop.
-const STALLED_COMMIT_MS: u32 = 2000;
 /// Four reports.
 pub const LASTING: Duration = Duration::from_millis(900);
 
@@ -246,7 +244,7 @@ impl Gateways {
                 continue;
             };
             let Gateway { evidence: Evidence { report, .. }, broken, saturated, .. } = gateway;
-            let is_stalled = report.commit_ms >= STALLED_COMMIT_MS;
+            let is_stalled = report.is_stalled();
             match gateway.fault.filter(|_| broken.lasts(now)) {
                 None => {}
                 Some(fault) if !fault.is_of_the_disk() => condition.cannot_own = true,
