@@ -9,7 +9,7 @@ use nordlicht_core::message::control::{ControlMessage, Issued};
 use nordlicht_core::message::lease::Promises;
 use nordlicht_core::ranges::merged;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
-use nordlicht_wire::{Epoch, HORIZON_WINDOWS, RegionId, Window};
+use nordlicht_wire::{Fence, HORIZON_WINDOWS, RegionId, Window};
 
 use crate::window::chunk::Logged;
 
@@ -29,6 +29,11 @@ pub fn whole_by_fences(commands: &[Logged]) -> impl Iterator<Item = Window> {
     runs.flat_map(between).map(Window)
 }
 
+/// Whether no command can lie between the two.
+fn goes_on(last: Fence, next: Fence) -> bool {
+    last.epoch == next.epoch && next.seq <= last.seq + 1
+}
+
 /// What one controller has yet to answer for.
 #[derive(Default)]
 struct Unanswered {
@@ -38,8 +43,8 @@ struct Unanswered {
     answered_until: Window,
     /// It held no lease from this window on.
     idle_from: Window,
-    /// The epoch of its last command, and the first window that lies after that epoch's first.
-    holds: Option<(Epoch, Window)>,
+    /// The fence of its last command, and the first window that lies after the first of that series.
+    holds: Option<(Fence, Window)>,
 }
 
 impl Unanswered {
@@ -146,11 +151,11 @@ impl Recall {
         let mut cleared = it.remove(windows);
         // Nobody else can have signed between two commands of one epoch.
         let mut all_held = Vec::new();
-        for run in issued.chunk_by(|a, b| a.fence.epoch == b.fence.epoch) {
+        for run in issued.chunk_by(|a, b| goes_on(a.fence, b.fence)) {
             let (first, last) = (&run[0], &run[run.len() - 1]);
-            it.holds.take_if(|(epoch, _)| *epoch != first.fence.epoch);
             let after_first = Window::of_ms(first.time.ms() + SKEW_MS).plus(1);
-            let (_, start) = *it.holds.get_or_insert((first.fence.epoch, after_first));
+            let start = it.holds.filter(|it| goes_on(it.0, first.fence)).map_or(after_first, |it| it.1);
+            it.holds = Some((last.fence, start));
             let held = start..Window::of_ms(last.time.ms().saturating_sub(SKEW_MS));
             all_held.extend((!held.is_empty()).then_some(held));
         }
