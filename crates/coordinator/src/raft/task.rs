@@ -184,8 +184,7 @@ impl Task {
             _ => Phase::Joining,
         };
         let digest = self.digest.borrow().filter(|_| phase == Phase::Trusted);
-        let has_watched =
-            phase == Phase::Trusted && lock(&self.findings).watched.is_some_and(|at| at.elapsed() < TOGETHER);
+        let has_watched = lock(&self.findings).watched.is_some_and(|at| at.elapsed() < TOGETHER);
         LogStatus {
             digest,
             has_watched,
