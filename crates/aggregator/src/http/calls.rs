@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use nordlicht_core::message::admin::{
-    AdminMessage, Date, FORCED_TWIN, Precondition, Refusal, Reply, Request,
+    AdminMessage, Date, FORCED_TWIN, Order, Precondition, Refusal, Reply, Request,
 };
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::query::QueryMessage;
@@ -254,7 +254,12 @@ impl<const ROLE: usize> Caller<ROLE> {
         (view, seen): (&View, u64),
     ) -> Option<Result<Reply, Refusal>> {
         let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
-        let held = view.held(None).map(|it| it.stamp).max().unwrap_or(0);
+        let held = match request {
+            Request::Order(Order::EmergencyStop { stop: true }) => {
+                self.precedence.seen.map_or(0, |_| Precondition::SEEN_BY_SENDER)
+            }
+            _ => view.held(None).map(|it| it.stamp).max().unwrap_or(0),
+        };
         let given = self.precedence.date(view.time_at(self.api.node.now())).map(Date::packed);
         let precondition = Precondition { seen, until, force: self.force, given, held };
         let (id, token, request) = (call.id, self.bearer.clone(), request.clone());

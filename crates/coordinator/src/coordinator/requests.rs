@@ -194,7 +194,15 @@ impl Requests {
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
         if is_stop && state.voids(&Order::EmergencyStop { stop: true }, &token.name, &precondition).is_none()
         {
-            let stop = Stop { id, token: token.id, who: token.name.clone(), seen: state.map_version(), at };
+            let if_match = (precondition.held == Precondition::SEEN_BY_SENDER).then_some(precondition.seen);
+            let stop = Stop {
+                id,
+                token: token.id,
+                who: token.name.clone(),
+                seen: state.map_version(),
+                at,
+                if_match,
+            };
             context.unsaved_stop.keep(now, stop, state);
         }
         // The time has stepped, and the dates of the state have yet to follow.

@@ -27,15 +27,22 @@ pub struct Stop {
     /// The map version and the time when a coordinator got it.
     pub seen: u64,
     pub at: ClusterTime,
+    /// The version that its sender has named, if any.
+    pub if_match: Option<u64>,
 }
 
 impl Stop {
-    /// Whether it is saved, or lifted. A resume that was waiting for the disks before it has only the later version.
+    /// Whether it is saved, void or lifted. A resume that was waiting for the disks before it has only the later version.
     fn is_settled(&self, state: &State) -> bool {
         let mut since = state.audit.iter().rev().take_while(|entry| entry.version > self.seen);
         state.outcome(self.id).is_some()
+            || self.if_match.is_some_and(|seen| state.voids(&STOP, &self.who, &after(seen)).is_some())
             || since.any(|it| it.at > self.at && STOP.is_superseded_by(&it.order))
     }
+}
+
+fn after(seen: u64) -> Precondition {
+    Precondition { seen, ..Precondition::default() }
 }
 
 #[derive(Debug, Default)]
@@ -58,7 +65,9 @@ impl UnsavedStop {
     }
 
     pub fn keep(&mut self, now: Mono, stop: Stop, state: &State) {
-        let is_latest = self.waiting.as_ref().is_none_or(|(kept, _)| kept.at < stop.at);
+        // One that may turn out to be void can't stand in for another.
+        let rank = |it: &Stop| (it.if_match.unwrap_or(u64::MAX), it.at);
+        let is_latest = self.waiting.as_ref().is_none_or(|(kept, _)| rank(kept) < rank(&stop));
         if is_latest && self.settled.as_ref() != Some(&stop) && !stop.is_settled(state) {
             self.waiting = Some((stop, self.waiting.as_ref().map_or(now, |(_, since)| *since)));
         }
@@ -96,7 +105,7 @@ impl<B: Background> Coordinator<B> {
         for (node, _) in cluster.map.with_role(Role::Coordinator).filter(|(node, _)| *node != self.me) {
             out.send(node, PeerMessage::UnsavedStop(stop.clone()).encode());
         }
-        let precondition = Precondition { seen: cluster.map.version, ..Precondition::default() };
+        let precondition = after(stop.if_match.unwrap_or(cluster.map.version));
         self.propose(Command::of_order(stop.id, time, (stop.token, stop.who), STOP, precondition), out);
     }
 }

@@ -76,6 +76,7 @@ pub struct Precondition {
     #[serde(default)]
     pub given: Option<ClusterTime>,
     /// The stamp of the latest stop that devices were seen to hold, or 0. A resume or an arming outranks it.
+    /// A stop has no use for that, and may have [`Self::SEEN_BY_SENDER`].
     #[serde(default)]
     pub held: u64,
 }
@@ -101,6 +102,9 @@ impl Date {
 }
 
 impl Precondition {
+    /// Its sender has named `seen`, so no coordinator may renew that.
+    pub const SEEN_BY_SENDER: u64 = 1;
+
     /// The order is void unless this shows it to follow the last on its subject.
     pub fn date(&self) -> Option<Date> {
         self.given.map(|time| if time.0 % 2 == 0 { Date::Named(time) } else { Date::Arrival(time) })
