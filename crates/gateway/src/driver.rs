@@ -207,6 +207,7 @@ impl Host for Io<'_> {
 
     fn tick(&mut self, gateway: &mut Gateway, now: Mono) {
         let add_counters = |report: &mut Report| {
+            report.peers = self.node.greet_neighbours();
             self.node.add_counters(report);
             self.socket.add_counters(report);
             report.counters.insert("gateway_reads_dropped".to_owned(), self.dropped_reads);

@@ -159,6 +159,11 @@ impl Handle {
         self.links.send_at(to, address, message);
     }
 
+    /// For [`Report::peers`] of a gateway.
+    pub fn greet_neighbours(&self) -> Box<[(u16, bool)]> {
+        self.links.greet_neighbours()
+    }
+
     /// Sends and empties the outbox. All its urgent messages leave in one system call.
     pub fn flush(&self, outbox: &mut Outbox) {
         for (_, message) in &mut outbox.0 {

@@ -240,10 +240,7 @@ impl Links {
         }
     }
 
-    pub fn add_counters(self: &Arc<Self>, report: &mut Report) {
-        if self.me.role == Role::Gateway {
-            report.peers = self.greet_neighbours();
-        }
+    pub fn add_counters(&self, report: &mut Report) {
         self.counters.add_to(report, "link");
         self.socket.add_counters_as("link", report);
         let (spoken, accepted) = lock(&self.sealer).generations();
