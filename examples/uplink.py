@@ -19,11 +19,12 @@ OF_RELAYS = (0x50, 0x60, 0x80, 0x90, 0xC0)
 class Lane:
     """The way to the gateways, or that to the relays. Its connection has a thread, so a stall holds up nothing else."""
 
-    def __init__(self, tunnels: list[str], authority: str | None) -> None:
+    def __init__(self, tunnels: list[str], authority: str | None, name: str | None) -> None:
         self.tried_udp: float | None = None
         self.unanswered, self.unanswered_since, self.last_heard, self.calls = 0, 0.0, 0.0, 0
         self.only_relay: tuple[str, int] | None = None
         self.tls = ssl.create_default_context(cadata=authority)
+        self.name = name or "tunnel.nordlicht.internal"
         self.end, self.threads_end = socket.socketpair(type=socket.SOCK_DGRAM)
         threading.Thread(target=self.run, args=[tunnels], daemon=True).start()
 
@@ -63,7 +64,7 @@ class Lane:
             with (
                 contextlib.suppress(OSError),
                 socket.create_connection((host.strip("[]"), int(port)), STALL_S) as tcp,
-                self.tls.wrap_socket(tcp, server_hostname="tunnel.nordlicht.internal") as stream,
+                self.tls.wrap_socket(tcp, server_hostname=self.name) as stream,
             ):
                 stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * STALL_S)
@@ -94,13 +95,13 @@ class Lane:
 
 
 class Uplink:
-    def __init__(self, tunnels: list[str], authority: str | None) -> None:
+    def __init__(self, tunnels: list[str], authority: str | None, name: str | None = None) -> None:
         # Any server may have either version of IP.
         self.is_dual = socket.has_dualstack_ipv6()
         self.udp = socket.socket(socket.AF_INET6 if self.is_dual else socket.AF_INET, socket.SOCK_DGRAM)
         if self.is_dual:
             self.udp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
-        self.lanes = {of_relays: Lane(tunnels, authority) for of_relays in (False, True) if tunnels}
+        self.lanes = {of_relays: Lane(tunnels, authority, name) for of_relays in (False, True) if tunnels}
 
     def send(self, frame: bytes, server: tuple[str, int]) -> None:
         host, port = server

@@ -37,6 +37,7 @@ pub struct Keys {
     pub tunnels: Vec<SocketAddr>,
     #[serde(default)]
     pub tunnel_authority: String,
+    pub tunnel_name: Option<String>,
 }
 
 impl Keys {
@@ -177,6 +178,7 @@ mod tests {
             relays: Vec::new(),
             tunnels: Vec::new(),
             tunnel_authority: String::new(),
+            tunnel_name: None,
         }
     }
 

@@ -30,7 +30,8 @@ impl Uplink {
         if let Some(first) = (keys.id as usize).checked_rem(keys.tunnels.len()) {
             let mut tunnels = keys.tunnels.clone();
             tunnels.rotate_left(first);
-            let dialler = Dialler::new(&keys.tunnel_authority, tunnels).context("bad `tunnel_authority`")?;
+            let dialler = Dialler::new(&keys.tunnel_authority, keys.tunnel_name.as_deref(), tunnels)
+                .context("bad `tunnel_authority` or `tunnel_name`")?;
             lanes.resize_with(2, || (Fallback::default(), dialler.lane(down.clone())));
         }
         let socket = open_socket().context("cannot open a UDP socket")?;

@@ -9,8 +9,8 @@ use anyhow::Result;
 use nordlicht_device::Lane;
 use nordlicht_runtime::TUNNEL_NAME;
 use nordlicht_wire::{Kind, unwrap_envelope};
-use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, Receiver, Sender};
@@ -28,12 +28,13 @@ const REDIAL: Duration = Duration::from_millis(250);
 #[derive(Clone)]
 pub struct Dialler {
     connector: TlsConnector,
+    name: ServerName<'static>,
     tunnels: Vec<SocketAddr>,
 }
 
 impl Dialler {
     /// `authority` is in PEM. The `tunnels` are tried in turn.
-    pub fn new(authority: &str, tunnels: Vec<SocketAddr>) -> Result<Self> {
+    pub fn new(authority: &str, name: Option<&str>, tunnels: Vec<SocketAddr>) -> Result<Self> {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(authority.as_bytes())?)?;
         #[allow(deprecated, reason = "the provider that the links use")]
@@ -41,7 +42,8 @@ impl Dialler {
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        Ok(Self { connector: Arc::new(config).into(), tunnels })
+        let name = name.unwrap_or(TUNNEL_NAME).to_owned().try_into()?;
+        Ok(Self { connector: Arc::new(config).into(), name, tunnels })
     }
 
     /// Starts one lane, which takes datagrams in their envelopes and gives the answers to `down`. It connects
@@ -70,7 +72,7 @@ impl Dialler {
         let connect = async {
             let tcp = TcpStream::connect(tunnel).await?;
             tune(&tcp)?;
-            self.connector.connect(TUNNEL_NAME.try_into().expect("it is a DNS name"), tcp).await
+            self.connector.connect(self.name.clone(), tcp).await
         };
         let (mut from_tunnel, mut to_tunnel) = tokio::io::split(timeout(STALL, connect).await??);
         let (is_owed, mut owed) = watch::channel(false);
