@@ -1,7 +1,5 @@
 # Removing a controller left a gap in the command log
 
-**Open.**
-
 **Found by** a tester of the operator's tools, who replaced every node by the steps in nodes.md.
 
 **How it showed.** `node remove` of a lease holder succeeded, and nothing crashed. The command log then named a gap of 200 to 400 ms, and `export commands` over that time exited 2, also a minute later.
@@ -13,4 +11,6 @@ It shows when the removal closely follows the handover, as `node remove` did in 
 
 **Wrong guesses.** That its process had been stopped too soon. The gap also comes while it runs on.
 
-**Test.** The case `removed-controller-gaps-command-log`.
+**Fix.** The removal waits for 2 s after the controller's last lease, as that of a relay waits for its devices. It is a timer: if no aggregator asks for that long, the gap stays, and is named.
+
+**Test:** the case `removed-controller-gaps-command-log`.

@@ -37,7 +37,7 @@ pub use self::lineage::TOGETHER;
 use self::node_changes::NodeChanges;
 use self::peers::{Gossip, PeerMessage, Peers};
 use self::planner::{Input, Round};
-use self::removals::Partings;
+use self::removals::{Holders, Partings};
 use self::requests::{Context, Requests, Spread};
 pub use self::shown::Seen;
 use self::shown::Shown;
@@ -121,6 +121,7 @@ pub struct Coordinator<B = Worker> {
     timekeeper: Timekeeper,
     liveness: Liveness,
     partings: Partings,
+    holders: Holders,
     notices: Notices,
     warnings: Warnings,
     node_changes: NodeChanges,
@@ -179,6 +180,7 @@ impl<B: Background> Coordinator<B> {
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
             partings: Partings::default(),
+            holders: Holders::default(),
             notices: Notices::default(),
             warnings: Warnings::default(),
             node_changes: NodeChanges::default(),
@@ -286,7 +288,12 @@ impl<B: Background> Coordinator<B> {
                     is_current,
                     is_tentative: self.tentative.is_some(),
                     unsaved_stop: &mut self.unsaved_stop,
-                    lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
+                    lease_holders: self
+                        .grantor
+                        .leases(now)
+                        .map(|lease| lease.holder)
+                        .chain(self.holders.recent(now))
+                        .collect(),
                     parting_relays,
                 });
                 if let Some(command) = self.requests.on_message(now, from, message, context, out) {
@@ -322,6 +329,7 @@ impl<B: Background> Coordinator<B> {
         } else if self.has_watched(now) && self.hears_most_nodes(now, &cluster.map) {
             self.watched_until = Some(now);
         }
+        self.holders.note(now, self.grantor.leases(now).map(|lease| lease.holder));
         let used = self.grantor.used().max(self.late_floor);
         if state.epochs.runs_low(used) {
             self.insist(now, state.epochs.ceiling.0, Command::Reserve { used }, out);

@@ -1,6 +1,7 @@
-//! The removals of relays that must wait. They go by this coordinator's clock, so they are no rules of the state.
+//! The removals of relays and controllers that must wait. They go by this coordinator's clock, so they are no rules of the state.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Placement, RELAY_PARTING, Role};
 
@@ -23,6 +24,23 @@ impl Partings {
 
     fn recent(&self, now: Mono) -> impl Iterator<Item = u16> {
         self.0.iter().filter(move |(_, left)| now.since(**left) < RELAY_PARTING).map(|(relay, _)| *relay)
+    }
+}
+
+/// Aggregators ask a controller for its last commands five times a second, and hear none that has been removed.
+const RECALLED_WITHIN: Duration = Duration::from_secs(2);
+
+/// When each controller was last seen to hold a lease.
+#[derive(Debug, Default)]
+pub struct Holders(BTreeMap<NodeId, Mono>);
+
+impl Holders {
+    pub fn note(&mut self, now: Mono, holders: impl Iterator<Item = NodeId>) {
+        self.0.extend(holders.map(|holder| (holder, now)));
+    }
+
+    pub fn recent(&self, now: Mono) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter(move |(_, held)| now.since(**held) < RECALLED_WITHIN).map(|(holder, _)| *holder)
     }
 }
 
