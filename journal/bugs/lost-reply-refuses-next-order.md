@@ -16,3 +16,6 @@ The date alone can't tell this from [held-setpoint-replaces-newer](held-setpoint
 Letting the later arrival win reverses the power with a 200 whenever a proxy has held the older request. Refusing tells the sender at once, and the reply has the time with which the order passes.
 
 The refusal no longer claims that a later order came, and says what to do. The manual tells senders to add 1 to the date of an order that follows another without a reply. The subcommands and the station date each order by itself.
+
+**Looked at again.** Breaking the tie by the arrival of the headers would pass both cases, since `held-setpoint-replaces-newer` holds up only a body. But swap the two keys in this case, and it is that bug with the whole
+request held in a proxy: the same bytes come at the same times, and the first reply is delivered in both. So that rule would fit the scripts, and bring the reversal back. Only the sender knows which it decided last.
