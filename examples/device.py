@@ -31,6 +31,7 @@ Address = tuple[str, int]
 MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
 READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x54, 0x60
 COMMAND, KEY_LIST, HEADROOM, VOTE, BATCH, LIVE_BATCH = 0x80, 0x90, 0xB0, 0xC0, 0xE0, 0xF0
+REMINDER = 0x5E
 STRETCH = 25
 HELD = 0x80
 LENGTHS = {ACK: 58, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
@@ -297,6 +298,7 @@ class Device:
         self.feeder: int | None = None
         self.region: int | None = None
         self.clock_offset: int | None = None
+        self.former_version = self.reminders = 0
         self.map_version = self.rank = self.round_trip = self.counter = 0
 
         self.hellos: dict[int, Hello] = {}
@@ -392,7 +394,7 @@ class Device:
                 if kind == ACK:
                     self.on_ack(now, header, plaintext)
                 elif number(plaintext[:8]) >= self.map_version:
-                    self.map_version = number(plaintext[:8])
+                    self.take_version(number(plaintext[:8]))
                     (self.take_gateways if header[0] == ROUTE else self.take_relays)(addresses(plaintext[8:]))
 
     # Joining
@@ -490,7 +492,8 @@ class Device:
                 self.start_over(now)
             if (region, feeder) != (self.region, self.feeder):
                 self.drop_tickets()
-            self.region, self.feeder, self.map_version, self.welcomed_seat = region, feeder, version, seat
+            self.region, self.feeder, self.welcomed_seat = region, feeder, seat
+            self.take_version(version)
             self.take_gateways(addresses(body[49:85]))
             self.take_relays(addresses(body[85:121]))
             self.change_seat(now)
@@ -505,6 +508,15 @@ class Device:
             else:
                 self.slow.discard(relay)
         self.set_time(now, asked, cluster_time)
+        if self.reminders:
+            self.reminders -= 1
+            header = struct.pack("<BIII", REMINDER, self.id, self.boot_count, counter)
+            self.send(seal(self.control_key, header, struct.pack("<Q18x", self.former_version)), relay)
+
+    def take_version(self, version: int) -> None:
+        if self.map_version and version - self.map_version > 100_000 and self.reminders < 8:
+            self.former_version, self.reminders = self.map_version, 8
+        self.map_version = version
 
     def set_time(self, now: int, asked: int, cluster_time: int) -> None:
         trip, usual = now - asked, self.round_trip
@@ -834,7 +846,7 @@ def main() -> None:
         boot_count = raise_boot_count(path.with_name(path.name + ".boots"))
     except (OSError, ValueError) as error:
         parser.error(f"{path}: {error}")
-    uplink = Uplink(keys.get("tunnels", []), keys.get("tunnel_authority"))
+    uplink = Uplink(keys.get("tunnels", []), keys.get("tunnel_authority"), keys.get("tunnel_name"))
 
     def report(event: str, **facts: object) -> None:
         if event in flash:

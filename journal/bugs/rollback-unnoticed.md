@@ -1,6 +1,6 @@
 # rollback-unnoticed
 
-**Open in part.** The case `audit/cases/saved/rollback_unnoticed.py` shows what is left, and `rollback-lifts-stop` what is fixed.
+The cases `rollback-unnoticed` and `rollback-lifts-stop` show what is fixed. The last paragraph has what is left.
 
 **Found by** a review of the coordinators and a trial of the operator's tools, in 0.3.0.
 
@@ -37,4 +37,11 @@ Probing old firmware was worked through too: a device ignores a route or a comma
 control would wait for it after every power cut.
 
 **Ended in 0.5,** for every stop that a device has heard. The proof above is about what devices can *show*. They need show nothing: each saves the signed stamp of a stop, and obeys only a later arming.
-[stops.md](../stops.md) has the design. Setpoints, limits and enrolments can still go back with every disk.
+[stops.md](../stops.md) has the design.
+
+**Fix for all else, by devices that stayed on.** A device that sees the map's version leap [reminds](../../docs/protocol.md#reminders) its relays of the version that it had. If 25 of a relay's devices name one that the log
+has leapt over, that counts as the relay's own word, and two such relays stop the fleet. Epochs and tickets would say less: an order changes neither.
+
+The objection above was that 25 stolen keys could stop the fleet. Relays now listen only for their first two minutes, when so many keys can set the time anyway, and it works once for each blackout.
+
+**Left:** firmware of 0.5.0, devices that have lost power too, and orders of the last 20 s before the servers stopped, if no other map was lost with them. The table above says why.

@@ -139,6 +139,7 @@ impl Driver {
             if now >= next_notices {
                 next_notices = now + HEARTBEAT;
                 self.coordinator.notices().for_each(|(to, at, notice)| self.node.send_at(to, at, &notice));
+                self.coordinator.warn_former_relays(now, &mut self.out);
             }
             self.flush();
             if taken < BATCH {

@@ -1,6 +1,7 @@
 //! Runs a relay: one thread for other nodes, one for what devices send, and its [`Senders`] for commands.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Builder};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use nordlicht_core::message::census::CensusMessage;
 use nordlicht_core::message::member::{CommandKeys, MemberMessage, Report};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
-use nordlicht_wire::{RegionId, Vote};
+use nordlicht_wire::{Key, RegionId, Reminder, Vote};
 
 use crate::senders::Senders;
 use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
@@ -46,6 +47,9 @@ struct Shared {
     estimates: Mutex<BTreeMap<RegionId, u16>>,
     reception_counters: Mutex<Report>,
     senders: Senders,
+    servers_key: Key,
+    /// See [`Reception::is_replaced`].
+    is_replaced: AtomicBool,
 }
 
 pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
@@ -56,6 +60,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         node: node.handle(),
         senders: Senders::new(Dispatch::new(node.boot), &socket)?,
         socket,
+        servers_key: key.current.servers_key(),
+        is_replaced: AtomicBool::new(false),
         membership: Mutex::default(),
         device_clocks: Mutex::new(DeviceClocks::new(node.id, config.secrets.control_key()?)),
         found: Mutex::default(),
@@ -94,12 +100,19 @@ impl Shared {
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
                 let now = node.now();
-                if relay.on_message(now, from, message, || self.senders.dispatch(), &mut out) {
+                let is_heeded = from.role != Role::Controller || !self.is_replaced.load(Relaxed);
+                if is_heeded && relay.on_message(now, from, message, || self.senders.dispatch(), &mut out) {
                     self.senders.wake();
                 }
             }
             let now = node.now();
             relay.tick(now, &mut out);
+            if let Some((version, places)) = relay.former_relays.take() {
+                let mut words = SendBatch::default();
+                let word = Reminder { device: None, unique: version, version }.seal(&self.servers_key);
+                places.into_iter().for_each(|place| words.bundle(place, &word));
+                self.socket.send(&mut words);
+            }
             let member = &mut relay.member;
             if let (Some(map), Some(roster)) = (member.map(), member.roster()) {
                 node.set_peers(map);
@@ -162,6 +175,7 @@ impl Shared {
                 };
                 let (now, time) =
                     take_round(&self.socket, &mut reception, read_clocks, &mut arrived, &mut replies);
+                self.is_replaced.store(reception.is_replaced(now), Relaxed);
                 reception.digest(now, time, &mut out);
                 self.node.flush(&mut out);
                 let found = std::mem::take(&mut *lock(&self.found));

@@ -13,6 +13,7 @@ mod driver;
 mod handover;
 mod held;
 mod hello_limiter;
+mod histories;
 mod invitations;
 mod lookups;
 mod pacer;
@@ -24,6 +25,7 @@ mod subscriptions;
 mod voters;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::DerefMut;
 
 pub use device_clocks::DeviceClocks;
@@ -56,6 +58,8 @@ pub struct Relay {
     pub census: Vec<(NodeId, CensusMessage)>,
     /// And this, for [`Reception::on_estimate`].
     pub estimates: BTreeMap<RegionId, u16>,
+    /// And this: the version of a restore, and the places that it has taken relays from.
+    pub former_relays: Option<(u64, Vec<SocketAddr>)>,
 }
 
 impl Relay {
@@ -69,6 +73,7 @@ impl Relay {
             detours: Vec::new(),
             census: Vec::new(),
             estimates: BTreeMap::new(),
+            former_relays: None,
         }
     }
 
@@ -103,6 +108,9 @@ impl Relay {
                 if self.member.time_for_devices(now).is_some() && self.member.roster().is_some() =>
             {
                 self.census.push((from, message))
+            }
+            (Role::Coordinator, Message::Member(MemberMessage::FormerRelays { restored, places })) => {
+                self.former_relays = Some((restored, places))
             }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {

@@ -13,7 +13,7 @@ use nordlicht_core::panel::{Panel, region_sizes};
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{
     FeederId, FeederRegion, Hello, HelloHead, Key, KeyList, Kind, ListedServer, MasterKeys, Place, RegionId,
-    Rejected, Seat, ServerList, Values, Vote, Welcome, frames,
+    Rejected, Reminder, Seat, ServerList, Values, Vote, Welcome, frames,
 };
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,7 @@ use crate::directory::Directory;
 use crate::dispatch::Group;
 use crate::held::HeldDevices;
 use crate::hello_limiter::HelloLimiter;
+use crate::histories::Histories;
 use crate::invitations::Invitations;
 use crate::lookups::Lookups;
 use crate::round_trips::RoundTrips;
@@ -123,6 +124,7 @@ pub struct Reception {
     round_trips: RoundTrips,
     hello_limiter: HelloLimiter,
     held: HeldDevices,
+    histories: Histories,
     /// Those who have greeted, and whom it serves by turns. The driver drains this, for [`super::Dispatch::on_greeted`].
     pub greeted: Vec<(RegionId, Listener)>,
 }
@@ -152,6 +154,7 @@ impl Reception {
             round_trips: RoundTrips::default(),
             hello_limiter: HelloLimiter::default(),
             held: HeldDevices::default(),
+            histories: Histories::default(),
             greeted: Vec::new(),
         }
     }
@@ -226,6 +229,8 @@ impl Reception {
         let mut sheds = None;
         for frame in frames(datagram) {
             let outcome = frame.and_then(|(kind, frame)| match kind {
+                Kind::Hello if Reminder::peek(frame).is_ok() => self.on_reminder(now, from, frame),
+                _ if self.is_replaced(now) => Ok(()),
                 // Only the first is looked at, which shows whose concentrator is alive.
                 Kind::Hello if sheds == Some(true) => {
                     self.counters.shed_hellos += 1;
@@ -258,6 +263,11 @@ impl Reception {
         for (_, hello) in frames(datagram).flatten().filter(|(kind, _)| *kind == Kind::Hello) {
             self.counters.malformed += u64::from(self.answers_ended_keys(now, hello, &mut reply).is_err());
         }
+    }
+
+    /// Whether its cluster has been restored elsewhere. No command may then be passed on.
+    pub fn is_replaced(&self, now: Mono) -> bool {
+        self.histories.is_replaced(now)
     }
 
     /// Answers the hello that waited for this. `reply` gets each frame, and where it goes.
@@ -308,7 +318,10 @@ impl Reception {
         self.voters.tidy(now, time.window());
         self.round_trips.age(now);
         self.directory.sweep(&self.roster);
-        self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
+        if let Some(map) = &self.map {
+            self.lookups.ask(now, map, out);
+            self.histories.tell(now, map, out);
+        }
     }
 
     /// The next round of datagrams is due at the second time, or from the first on once a vote has jumped.
@@ -443,6 +456,20 @@ impl Reception {
             reply(&list.frame(Hello::peek(hello)?.device));
         }
         Ok(have_ended)
+    }
+
+    fn on_reminder(&mut self, now: Mono, from: SocketAddr, frame: &[u8]) -> Result<(), Rejected> {
+        let Some(device) = Reminder::peek(frame)? else {
+            return self
+                .map
+                .iter()
+                .try_for_each(|map| self.histories.on_restored(now, (from, frame), &self.key, map));
+        };
+        let (Reminder { version, .. }, _) = self.key.open(device, |key| Reminder::open(frame, key))?;
+        if self.directory.seat(device, &self.roster).is_some() {
+            self.histories.on_device(now, device, version);
+        }
+        Ok(())
     }
 
     fn may_answer_stranger(&mut self, now: Mono) -> bool {

@@ -15,6 +15,14 @@ impl MasterKey {
         self.key_and_lot(device).0
     }
 
+    /// One that the holders of this master key share, and no device has.
+    pub fn servers_key(&self) -> Key {
+        Key(*blake3::keyed_hash(&self.0, b"among servers")
+            .as_bytes()
+            .first_chunk()
+            .expect("a hash has 32 bytes"))
+    }
+
     /// The lot is a random number that stays with the device, and that only holders of this master key know.
     pub fn key_and_lot(&self, device: DeviceId) -> (Key, u32) {
         let hash = blake3::keyed_hash(&self.0, &device.to_le_bytes());

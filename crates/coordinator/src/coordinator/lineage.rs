@@ -105,6 +105,26 @@ impl<B: Background> Coordinator<B> {
         })
     }
 
+    /// The same for the former relays, which only the public network may lead to.
+    pub fn warn_former_relays(&self, now: Mono, out: &mut Outbox) {
+        let Some(cluster) = self.cluster().filter(|_| self.leader == Some(self.me.index)) else { return };
+        let (restored, mut places) =
+            (self.restored_by_wall_clock(now), self.state.additions.former_relays.clone());
+        places.retain(|place| cluster.map.nodes.values().all(|it| it.public != Some(*place)));
+        for (relay, _) in cluster.map.with_role(Role::Relay).filter(|_| !places.is_empty()) {
+            out.send(
+                relay,
+                Message::Member(MemberMessage::FormerRelays { restored, places: places.clone() }),
+            );
+        }
+    }
+
+    /// While the devices are with the old cluster, the time here stays at the backup's, and so do the versions.
+    fn restored_by_wall_clock(&self, now: Mono) -> u64 {
+        let times = self.timekeeper.likely_time(now).zip(self.time(now)).filter(|_| self.is_tentative(now));
+        self.state.history.restored + times.map_or(0, |(likely, time)| likely.0.saturating_sub(time.0))
+    }
+
     pub(super) fn on_replaced(&mut self, restored: u64) {
         if std::mem::replace(&mut self.replaced_at, restored) != restored && self.is_replaced() {
             tracing::error!(

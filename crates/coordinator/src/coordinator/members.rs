@@ -61,6 +61,9 @@ impl<B: Background> Coordinator<B> {
                 self.warnings.on_answer(now, from, warning, &state, out);
             }
             (MemberMessage::Awake { since }, _) => self.shown.hear_awake(now, from, since),
+            (MemberMessage::DevicesHad(versions), _) if from.role == Role::Relay => {
+                self.shown.hear_of_devices(now, from, &versions, &state)
+            }
             (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
                 self.liveness.on_report(now, from);

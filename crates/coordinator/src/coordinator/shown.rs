@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterTime, Mono, NodeId, Role};
+use nordlicht_wire::Reminder;
 
 use crate::state::State;
 
 /// Versions are read as doubles. This leaves room below 2^53, and no real one comes near it before the year 2220.
 const MAX_VERSION: u64 = 8_000_000_000_000_000;
 /// No lag is this many entries, and no new history begins closer to the last.
-pub const LEAP: u64 = 100_000;
+pub const LEAP: u64 = Reminder::LEAP;
 /// A leader may take this long to apply what a follower has already served.
 const LAG: Duration = Duration::from_secs(1);
 
@@ -49,6 +51,14 @@ impl Shown {
                 self.unexplained.insert(node, (version, now));
                 self.on_state(state);
             }
+        }
+    }
+
+    /// Enough devices with lost versions count as their relay's own word.
+    pub fn hear_of_devices(&mut self, now: Mono, relay: NodeId, versions: &[u64], state: &State) {
+        let lost = versions.iter().copied().filter(|version| state.history.has_lost(*version));
+        if state.cluster.as_ref().is_some_and(|it| lost.clone().count() >= quorum(&it.roster)) {
+            self.hear(now, relay, 0, lost.max().unwrap_or(0), state);
         }
     }
 

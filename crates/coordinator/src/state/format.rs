@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use nordlicht_core::{ClusterTime, catalogue};
@@ -45,6 +46,8 @@ pub struct Additions {
     /// By region: when the last setpoint was streamed since the time has been tentative. The audit log has only the first.
     pub(super) undated_setpoints: BTreeMap<RegionId, ClusterTime>,
     pub(crate) undone_seatings: Arc<Seatings>,
+    /// The public addresses that a restore has taken relays from. They may still run there.
+    pub(crate) former_relays: Vec<SocketAddr>,
 }
 
 impl State {

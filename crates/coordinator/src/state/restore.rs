@@ -10,9 +10,9 @@ use nordlicht_core::{ClusterTime, NodeId, NodeInfo, Role};
 use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
-use super::{History, State};
+use super::{Format, History, State};
 
-/// How many former places of coordinators are remembered.
+/// How many former places are remembered, of coordinators and of relays.
 const FORMER_KEPT: usize = 16;
 /// In the audit log.
 const WHO: &str = "the coordinators";
@@ -59,6 +59,10 @@ pub fn locate(state: &mut State, version: u64, node: NodeId, place: &Place) {
         if old.peer != place.peer {
             note_former(&mut state.history, node, old.peer);
         }
+        let left = old.public.filter(|_| old.public != place.public && node.role == Role::Relay);
+        if let Some(address) = left.filter(|_| state.format >= Format::V5) {
+            remember(&mut state.additions.former_relays, address);
+        }
         let Place { peer, public, site } = place.clone();
         let map = Arc::make_mut(&mut cluster.map);
         map.version = version;
@@ -67,9 +71,15 @@ pub fn locate(state: &mut State, version: u64, node: NodeId, place: &Place) {
 }
 
 fn note_former(history: &mut History, node: NodeId, address: SocketAddr) {
-    if node.role == Role::Coordinator && !history.former.contains(&(node.index, address)) {
-        history.former.push((node.index, address));
-        history.former.drain(..history.former.len().saturating_sub(FORMER_KEPT));
+    if node.role == Role::Coordinator {
+        remember(&mut history.former, (node.index, address));
+    }
+}
+
+fn remember<T: PartialEq>(former: &mut Vec<T>, place: T) {
+    if !former.contains(&place) {
+        former.push(place);
+        former.drain(..former.len().saturating_sub(FORMER_KEPT));
     }
 }
 

@@ -125,6 +125,13 @@ pub enum MemberMessage {
     Awake {
         since: ClusterTime,
     },
+    /// A relay's, after its start: versions that devices had before the map's leapt, one for each device.
+    DevicesHad(Vec<u64>),
+    /// The leader to the relays: tell these public addresses of the restore with this version.
+    FormerRelays {
+        restored: u64,
+        places: Vec<SocketAddr>,
+    },
 }
 
 /// The keys whose commands a relay tells devices to obey, and the number of that list.

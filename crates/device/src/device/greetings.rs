@@ -247,6 +247,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let Place { version, gateways, relays, .. } = *place;
         self.follow(now, version, Servers::Gateways, gateways, host);
         self.follow(now, version, Servers::Relays, relays, host);
+        self.remind(relay, welcome.counter, host);
     }
 
     /// One relay's roster may be out of date, so its word counts only while no gateway saves the device's readings.
@@ -270,7 +271,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if version < self.contacts().route_version {
             return;
         }
-        self.contacts_mut().route_version = version;
+        self.contacts_mut().take_version(version);
         if servers == Servers::Gateways {
             return self.use_gateways(addresses);
         }

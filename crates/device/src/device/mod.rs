@@ -6,6 +6,7 @@ mod bypass;
 mod greetings;
 mod headroom;
 mod readings;
+mod reminders;
 mod retries;
 
 use core::borrow::BorrowMut;
@@ -51,6 +52,9 @@ pub struct Contacts {
     owner: SocketAddr,
     fallback: SocketAddr,
     route_version: u64,
+    /// What that was before it last leapt, and how often relays have yet to be told.
+    former_version: u64,
+    reminders: u8,
     control_key: Key,
     relays: [SocketAddr; 2],
     greeter: Greeter,
@@ -127,6 +131,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             owner: nowhere,
             fallback: nowhere,
             route_version: 0,
+            former_version: 0,
+            reminders: 0,
             control_key: provision.control_key,
             relays: [nowhere; 2],
             greeter: Greeter::new(now, provision.claim.baseline_w),
