@@ -1,7 +1,5 @@
 # A rebuilt cluster left its last lost readings out of the loss
 
-**Open.**
-
 **Found by** a tester of the operator's tools.
 
 **How it showed.** Every disk was lost, and `rebuild` ran on a machine whose clock was two minutes behind the servers'. The last 39 acked readings of a device were gone and in no loss. Their page was empty, and not `stale`.
@@ -14,4 +12,8 @@ The same happens with true clocks if `rebuild` runs while the old cluster still 
 
 **Wrong guesses.** None. It was found by reading.
 
-**Test.** The case `rebuild-ends-loss-early`.
+**Fix.** That loss ends at the founding, whatever `rebuild` has written. Foundings of earlier formats replay as they did.
+
+**Cost.** None.
+
+**Tests.** The case `rebuild-ends-loss-early`, and `the_loss_of_a_rebuild_reaches_up_to_the_founding_though_it_was_prepared_earlier`.

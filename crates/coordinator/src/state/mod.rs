@@ -29,7 +29,7 @@ use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
 };
 use nordlicht_wire::Epoch;
-use nordlicht_wire::{FeederId, RegionId};
+use nordlicht_wire::{FeederId, RegionId, Window};
 pub use redundancy::{judge_drain, judge_removal, runs, strays};
 pub use restore::Restore;
 pub use seatings::Seatings;
@@ -488,7 +488,10 @@ impl Cluster {
         placement::place_new_feeders(&mut map, &roster, format);
         let mut catalogue =
             founding.archived.as_ref().map(|(catalogue, _)| catalogue.clone()).unwrap_or_default();
-        // `rebuild` has dated them by its own machine's clock.
+        // `rebuild` has dated them by its own machine's clock. The last is of all that the old cluster has acked since.
+        if let Some(last) = catalogue.losses.last_mut().filter(|_| format >= Format::V5) {
+            (last.at, last.windows.end) = (at, Window::NEVER);
+        }
         for loss in &mut catalogue.losses {
             (loss.at, loss.windows.end) =
                 (loss.at.min(at), loss.windows.end.min(at.window().max(loss.windows.start)));

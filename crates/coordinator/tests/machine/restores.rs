@@ -320,6 +320,16 @@ fn the_loss_of_a_rebuild_ends_at_the_founding_though_the_operators_clock_was_ahe
 }
 
 #[test]
+fn the_loss_of_a_rebuild_reaches_up_to_the_founding_though_it_was_prepared_earlier() {
+    let [ends, prepared, acked] = [600, 120, 1].map(|ago_s| ClusterTime(WALL_US - ago_s * 1_000_000));
+    let losses = vec![Loss::new(prepared, [(0, ends.window()..prepared.window())])];
+    let archived = Some((Catalogue { losses, ..Catalogue::default() }, ends));
+    let world = World::start(Arc::new(Founding { archived, ..Founding::clone(&founding(3, 2, 12, 3)) }));
+    let is_lost = |at: ClusterTime| catalogue(&world).has_lost(0, &(at.window()..at.window().plus(1)));
+    assert_eq!([acked, ClusterTime(WALL_US + world.now)].map(is_lost), [true, false]);
+}
+
+#[test]
 fn a_rebuilt_cluster_has_every_region_of_its_roster_though_its_settings_are_older() {
     let settings = founding(3, 2, 12, 2).settings.clone();
     let world = World::start(Arc::new(Founding { settings, ..Founding::clone(&founding(3, 2, 12, 3)) }));
