@@ -1,7 +1,5 @@
 # A rebuild gave a cluster's readings to the devices of its trial
 
-**Open.**
-
 **Found by** a tester of the operator's tools.
 
 **How it showed.** A trial ran for long enough to archive a file. Its data folders were emptied and the cluster was formed again, by the steps in load.md, which don't mention the archive. Other devices were enrolled, and later every disk was lost.
@@ -18,4 +16,11 @@ A rehearsed restore uploads without a manifest too. If `init` is given only the 
 
 **Wrong guesses.** That a cluster which may write no manifest uploads nothing.
 
-**Test.** The case `rebuild-takes-trials-roster`.
+**Fix.** The archive can't know which of the two is the mistake, so it keeps both. Every cluster writes its own records once it has sealed a file, and none uploads before it has a manifest, which covers the rehearsed restore too.
+`rebuild` asks for `--founded` if the last cluster was formed over an earlier one. A lost list no longer stands for files that are older than the founding.
+
+Only refusing the uploads was weighed. The real cluster would then have had no archive, with nothing but an alert to say so.
+
+**Cost.** A new leader starts no upload until an aggregator has been heard. After a cluster was formed by mistake and has run for 20 minutes, `rebuild` needs `--founded`.
+
+**Tests.** The case `rebuild-takes-trials-roster`, which now goes on after the refusal, and `a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs`.

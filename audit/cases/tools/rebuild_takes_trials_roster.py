@@ -50,7 +50,8 @@ def rebuild_takes_trials_roster(stage: Stage) -> Wrong | None:
     except subprocess.CalledProcessError:
         if stage.control:
             raise
-        return None
+        foundings = {int(name.split("manifest--")[1].split("-")[0]) for name in store.named("manifest--")}
+        said = cluster.cli("rebuild", "--founded", str(max(foundings) // 1000)).splitlines()[0]
     cluster.set_wall_clocks(0)
     cluster.start()
     fleet.switch_on([0, 1])

@@ -73,7 +73,9 @@ fn tend(
             "the archive differs from the catalogue"
         );
     }
-    let recorded = round.is_recorded.then_some(SealedMessage::ArchiveRecorded(catalogue.version));
+    // Uploads wait for this word, and there is no manifest before the first file.
+    let recorded = (round.is_recorded && !catalogue.periods.is_empty())
+        .then_some(SealedMessage::ArchiveRecorded(catalogue.version));
     let stock = round.stock.map(|stock| SealedMessage::ArchiveStock(stock, round.lists, round.undone));
     let found = upkeep.found_settings().map(SealedMessage::ArchiveHad);
     for message in found.into_iter().chain(stock).chain(recorded).map(Message::Sealed) {

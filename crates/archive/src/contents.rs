@@ -89,7 +89,9 @@ impl Search<'_> {
                 // The cluster that a restore was to replace may have run on, and its manifests are outranked.
                 let is_beside = manifest.undone.times.iter().any(|it| id.attempt() >= it.start.start_ms())
                     && id.attempt() >= founded.ms();
-                unlisted.contains(&List::number(id.from)) || (is_newer || is_beside) && !self.is_shared
+                let may_be_listed = manifest.was_rebuilt || id.attempt() >= founded.ms();
+                may_be_listed && unlisted.contains(&List::number(id.from))
+                    || (is_newer || is_beside) && !self.is_shared
             }
             _ => true,
         };

@@ -42,7 +42,7 @@ impl Lives {
         self.0.get_key_value(&Life(Some(founded))).or_else(former).map(|(life, manifest)| (*life, manifest))
     }
 
-    /// The one that `founded_ms` names, or else the last, if no other ran beside it.
+    /// The one that `founded_ms` names, or else the last, if no other ran beside it or was passed over by it.
     pub fn choose(&self, founded_ms: Option<u64>) -> Result<(Life, &Manifest)> {
         let ms = |life: &Life| life.0.unwrap_or_default().ms();
         let listing = || {
@@ -59,14 +59,14 @@ impl Lives {
                   admin/ is the cluster's own"
                 .to_owned(),
         })?;
-        // An older one outlived its founding, or a younger one ran until its last hour.
+        // An older one outlived its founding or was not rebuilt from, or a younger one ran until its last hour.
         let is_rival = |(other, it): (&Life, &Manifest)| match other < life {
-            true => Some(it.at) > life.0,
+            true => Some(it.at) > life.0 || !manifest.was_rebuilt,
             false => other != life && it.at.0 + HOUR_US > manifest.at.0,
         };
         if founded_ms.is_none() && self.0.iter().any(is_rival) {
             bail!(
-                "two clusters have used the archive at once, as in a rehearsal; say which is the real one, by its \
+                "two clusters have used the archive, as in a trial or a rehearsal; say which is the real one, by its \
                  time in milliseconds:{}",
                 listing()
             );

@@ -59,8 +59,6 @@ pub struct Upkeep {
     returns: Returns,
     /// Objects that the catalogue doesn't know, by the last listing.
     unlisted: usize,
-    /// Some of those are of an earlier life that was not rebuilt from. A manifest of this one would hide that one's.
-    is_usurping: bool,
     recorder: Recorder,
     scrub: Scrub,
     doomed: BTreeSet<String>,
@@ -72,7 +70,7 @@ pub struct Upkeep {
 
 impl Upkeep {
     pub fn new(archive: Archive, max_age: Option<Duration>) -> Self {
-        let (known, next_listing, listing_error, legacy, unlisted, is_usurping) = Default::default();
+        let (known, next_listing, listing_error, legacy, unlisted) = Default::default();
         let (recorder, scrub, doomed, refused, complete_until) = Default::default();
         Self {
             archive,
@@ -84,7 +82,6 @@ impl Upkeep {
             legacy,
             returns: Returns::default(),
             unlisted,
-            is_usurping,
             recorder,
             scrub,
             doomed,
@@ -192,8 +189,6 @@ impl Upkeep {
             let legacy = Legacy::find(&self.archive, &objects, &lives, catalogue, roster.feeders().len())?;
             legacy.all_files().into_iter().for_each(|files| self.returns.expect(name.clone(), files));
         }
-        let has_history = catalogue.inherited.is_some() || lives.0.contains_key(&own);
-        self.is_usurping = !has_history && listing.unlisted(catalogue).any(|id| id.attempt() < founded.ms());
         self.unlisted = listing.unlisted(catalogue).count();
         // Only age ever expires an archived file. So no mistake elsewhere can make this delete a younger one.
         let aged = self
@@ -219,11 +214,7 @@ impl Upkeep {
         whole_roster: impl FnOnce() -> io::Result<Roster>,
     ) -> io::Result<()> {
         let catalogue = cluster.catalogue;
-        if self.is_usurping {
-            return Err(io::Error::other(
-                "it has files of an earlier cluster, which this one was not rebuilt from",
-            ));
-        } else if catalogue.periods.is_empty() && catalogue.kept_from == Window(0) {
+        if catalogue.periods.is_empty() && catalogue.kept_from == Window(0) {
             return Ok(());
         }
         let complete_until = self.complete_until(catalogue);

@@ -347,13 +347,20 @@ fn a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs() {
     old.settle();
     let mut new =
         Life { seats: 9, ..Life::on(&old.store, Catalogue { founded: NOW, ..Catalogue::default() }) };
+    new.tend(60);
+    assert!(old.store.rebuild().catalogue.files().eq(old.catalogue.files()));
     new.seal(&[5]);
-    assert!(!new.tend(60).is_recorded && new.upkeep.unlisted() == 2);
+    assert!(new.tend(60).is_recorded && new.upkeep.unlisted() == 2);
 
-    let rebuilt = old.store.rebuild();
-    assert!(rebuilt.catalogue.files().take(2).eq(old.catalogue.files()));
-    assert_eq!(rebuilt.roster.feeders()[0].seats(), 7);
-    assert_eq!(rebuilt.catalogue.losses[0].windows, old.catalogue.sealed_until()..NOW.window());
+    let refusal = rebuild(&old.store.archive(), NOW, None, |_| ()).err().unwrap().to_string();
+    for life in [&old, &new] {
+        let founded = life.catalogue.founded.ms();
+        assert!(refusal.contains(&format!("--founded {founded}:")), "{refusal}");
+        let rebuilt = rebuild(&old.store.archive(), NOW, Some(founded), |_| ()).unwrap();
+        assert!(rebuilt.catalogue.files().eq(life.catalogue.files()));
+        assert_eq!(rebuilt.roster.feeders()[0].seats(), life.seats);
+        assert_eq!(rebuilt.catalogue.losses[0].windows, life.catalogue.sealed_until()..NOW.window());
+    }
 }
 
 #[test]

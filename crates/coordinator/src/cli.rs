@@ -35,7 +35,7 @@ pub enum Command {
         /// The cluster's folder, with its old admin/
         #[arg(long)]
         dir: PathBuf,
-        /// Which cluster to rebuild if several have used the archive at once, as the refusal lists them
+        /// Which cluster to rebuild if several have used the archive, as the refusal lists them
         #[arg(long, value_name = "MS")]
         founded: Option<u64>,
     },

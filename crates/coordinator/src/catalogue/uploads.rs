@@ -22,10 +22,12 @@ pub struct Uploads {
     loads: BTreeMap<u16, usize>,
     /// The version of the catalogue whose archived files are all in the archive's manifest, and when that was said.
     recorded: Option<(u64, Mono)>,
+    has_manifest: bool,
 }
 
 impl Uploads {
     pub fn on_recorded(&mut self, now: Mono, version: u64) {
+        self.has_manifest = true;
         if self.recorded.is_none_or(|(known, _)| known <= version) {
             self.recorded = Some((version, now));
         }
@@ -38,10 +40,10 @@ impl Uploads {
             .is_some_and(|((version, _), it)| it.version <= version)
     }
 
-    /// A rebuilt cluster may be a rehearsal. Without a manifest of its own, its files would pass for the real one's.
+    /// Other clusters may share the archive. Without a manifest of its own, this one's files would pass for theirs.
     /// And the audit after a restore must see the archive as it was, to notice an empty one.
     pub fn may_begin(&self, catalogue: &Catalogue) -> bool {
-        catalogue.inherited.is_none() && catalogue.unaudited.is_empty() || self.recorded.is_some()
+        self.has_manifest && catalogue.unaudited.is_empty() || self.recorded.is_some()
     }
 
     pub fn of(&self, gateway: u16) -> Vec<ArchiveJob> {
