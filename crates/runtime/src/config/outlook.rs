@@ -8,6 +8,8 @@ use super::{ClusterSpec, Retention};
 
 // From "Size and cost" in docs/internals/storage.md. Those of the coarser windows and of commands are estimates.
 const SEALED_BYTES: f64 = 1.75;
+/// Each feeder's block of 10 s has a head and an entry in the index, however few its devices are.
+const SEALED_BYTES_PER_FEEDER_S: f64 = 13.0;
 const LOG_BYTES: f64 = 2.9;
 const WINDOW_BYTES: [f64; 3] = [17.0, 19.0, 26.0];
 const COMMAND_BYTES_PER_REGION_S: f64 = 150.0;
@@ -73,8 +75,10 @@ impl ClusterSpec {
 
     fn foresee_readings(&self, devices: u64, outlook: &mut Outlook) {
         let gateways = self.with_role(Role::Gateway).count();
-        let readings_per_s = devices as f64 * 5.0 * 2.0 / gateways as f64;
-        let (rate, log) = (readings_per_s * SEALED_BYTES, readings_per_s * LOG_BYTES * LOG_S);
+        let (readings_per_s, share) = (devices as f64 * 5.0, self.largest_share());
+        let feeders = devices.min(self.fleet.feeders.into()) as f64;
+        let sealed_per_s = readings_per_s * SEALED_BYTES + feeders * SEALED_BYTES_PER_FEEDER_S;
+        let (rate, log) = (share * sealed_per_s, share * readings_per_s * LOG_BYTES * LOG_S);
         let note =
             format!("{devices} devices fill each of {gateways} gateways with {} a day", size(rate * DAY_S));
         let Retention { readings_age_s, readings_bytes, .. } = self.retention;
@@ -110,7 +114,7 @@ impl ClusterSpec {
             (None, None) => format!("{note}, and nothing deletes readings"),
         });
         if self.archive.is_some() {
-            let rate = devices as f64 * 5.0 * SEALED_BYTES;
+            let rate = sealed_per_s;
             let most = readings_age_s.map(|age| format!(", up to {}", size(rate * age as f64)));
             outlook.notes.push(format!(
                 "the archive grows by {} a day{}",
@@ -118,6 +122,19 @@ impl ClusterSpec {
                 most.unwrap_or_default()
             ));
         }
+    }
+
+    /// The part of all readings that the fullest gateway holds. That one decides how long a size limit lasts.
+    fn largest_share(&self) -> f64 {
+        let outside = |site: String| self.with_role(Role::Gateway).filter(|it| it.site() != site).count();
+        let (gateways, feeders) =
+            (self.with_role(Role::Gateway).count(), usize::from(self.fleet.feeders).max(1));
+        // The gateways outside any one site have a copy of every feeder.
+        let fewest = self.with_role(Role::Gateway).map(|it| outside(it.site())).min().filter(|it| *it > 0);
+        let held = (2 * feeders).div_ceil(gateways.max(2)).max(fewest.map_or(0, |it| feeders.div_ceil(it)));
+        let sizes = self.fleet.feeder_sizes().into_iter().map(f64::from);
+        let largest = sizes.clone().fold(0.0, f64::max) / sizes.sum::<f64>().max(1.0);
+        largest.max(held as f64 / feeders as f64)
     }
 
     fn foresee_windows(&self, outlook: &mut Outlook) {

@@ -53,6 +53,15 @@ fn the_example_keeps_what_it_says_and_a_size_that_does_not_is_named() {
 }
 
 #[test]
+fn a_size_lasts_as_long_as_on_the_fullest_gateway_and_small_feeders_pack_worse() {
+    let mut spec = load(&EXAMPLE.replace("5_500_000_000_000", "54_000")).unwrap();
+    // Sealed, each takes 30 bytes a second, and two of the three gateways hold three.
+    spec.fleet = nordlicht_runtime::Fleet::numbered(vec![2; 4], 1);
+    let notes = spec.outlook(None).notes;
+    assert!(notes[0].ends_with("`readings_bytes` lasts 9.8 minutes"), "{notes:?}");
+}
+
+#[test]
 fn gateways_that_could_not_carry_the_fleet_without_a_site_are_named() {
     let outlook = load(EXAMPLE).unwrap().outlook(Some(4_000_000));
     let has = |lines: &[String], text| lines.iter().any(|line| line.contains(text));
