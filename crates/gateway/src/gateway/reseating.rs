@@ -18,6 +18,7 @@ impl Gateway {
         out: &mut Outbox,
     ) {
         let Some((map, roster)) = &self.view else { return };
+        self.seating.misseated.confirmed_until = self.seating.vouching.confirmed_until();
         let Some(Round { verdicts, detours }) =
             self.seating.misseated.decide(now, time.window(), roster.version)
         else {

@@ -7,6 +7,9 @@
 //!
 //! While no coordinator answers, it asks the gateways, which each have the tables of their own feeders. Some may be
 //! away, so their hints can lead a device to a seat, but never refuse a reading.
+//!
+//! A device drops a refused reading, and it may have been reinstated unknown to this gateway. So a refusal takes the
+//! coordinators' word, both on the device's seats and that no enrolment has changed them by the reading's window.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -22,7 +25,7 @@ const MOST: usize = 200_000;
 /// The relays have this long to hear of a detour, before its device is told to ask them.
 const ROUND: Duration = Duration::from_millis(40);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
-/// Then a reading from after its seat's term gets the verdict of that term, and an earlier one none.
+/// Then a reading from after a move is answered with that, and any other is left for its device to send again.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The gateways are asked once the coordinators have left so many questions unanswered.
 const MISSES: u32 = 2;
@@ -55,7 +58,9 @@ pub struct Misseated {
     /// The version of the roster that `histories` are at least as new as.
     version: u64,
     histories: BTreeMap<DeviceId, History>,
-    /// The same from the gateways. Seats may be missing.
+    /// No enrolment that the roster lacks counts before this window.
+    pub confirmed_until: Window,
+    /// As `histories`, from the gateways. Seats may be missing.
     hints: BTreeMap<DeviceId, History>,
     waiting: VecDeque<(Mono, Stray)>,
     /// Those whose detours went out in the last round.
@@ -151,10 +156,14 @@ impl Misseated {
                     *first = if next.1.from < first.1.from { next } else { *first };
                     self.moved.push(stray);
                 }
-                Some(None) => verdicts.push((stray, NOT_ENROLLED)),
-                None if now.since(since) < PATIENCE => return true,
-                None if stray.head.window() < stray.term.until => {}
-                None => verdicts.push((stray, if stray.term.moved { Verdict::Moved } else { NOT_ENROLLED })),
+                Some(None) if stray.head.window() < self.confirmed_until.max(stray.term.from) => {
+                    verdicts.push((stray, NOT_ENROLLED))
+                }
+                _ if now.since(since) < PATIENCE => return true,
+                None if stray.term.moved && stray.term.until <= stray.head.window() => {
+                    verdicts.push((stray, Verdict::Moved))
+                }
+                _ => {}
             }
             false
         });
@@ -211,8 +220,16 @@ mod tests {
 
     /// The feeder of the detour and the verdict, for a reading of `window` under the seat on `feeder`.
     fn fate(told: Option<History>, feeder: usize, window: u64) -> (Option<u16>, Option<Verdict>) {
-        let ((seat, term), mut misseated) =
-            (told.clone().unwrap_or(history(false))[feeder], Misseated::default());
+        fate_on(told.clone().unwrap_or(history(false))[feeder], told, window)
+    }
+
+    /// The roster is confirmed up to window 38.
+    fn fate_on(
+        (seat, term): (Seat, Term),
+        told: Option<History>,
+        window: u64,
+    ) -> (Option<u16>, Option<Verdict>) {
+        let mut misseated = Misseated { confirmed_until: Window(38), ..Misseated::default() };
         let head = ReadingHead {
             seat,
             time_ms: Window(window).start_ms(),
@@ -251,6 +268,12 @@ mod tests {
     #[test]
     fn without_coordinators_nothing_is_refused_on_a_guess() {
         assert_eq!([fate(None, 0, 25), fate(None, 2, 25)], [(None, Some(Verdict::Moved)), (None, None)]);
+    }
+
+    #[test]
+    fn a_revoked_device_that_may_have_been_reinstated_keeps_its_readings() {
+        assert_eq!(fate(Some(history(true)), 1, 38), (None, None), "its seats may have changed since");
+        assert_eq!(fate_on(history(true)[1], None, 35), (None, None), "it may have a seat on another feeder");
     }
 
     /// As [`fate`], but with all detours, if no coordinator answers and the gateways have only the tables of `known`.

@@ -124,6 +124,11 @@ impl Vouching {
         (std::mem::replace(&mut self.told, until) != until).then_some(until)
     }
 
+    /// The last [`Self::news`].
+    pub fn confirmed_until(&self) -> Window {
+        self.told
+    }
+
     /// An intake is new, or has another table or roster.
     pub fn on_intakes_changed(&mut self) {
         self.told = Window(0);
