@@ -233,3 +233,19 @@ fn a_file_that_was_cut_short_is_not_listed_after_a_start() {
     let sealed = Sealed::new(Arc::new(disk));
     assert_eq!((sealed.list().unwrap(), sealed.list_damaged().unwrap()), (vec![], vec![FILE]));
 }
+
+#[test]
+fn copies_of_a_file_that_no_catalogue_lists_mend_each_other() {
+    let (at, bytes) = (blocks(), Copy::new().seal.bytes);
+    let unlisted = File { id: FILE, feeders: vec![0, 1].into(), ..File::default() };
+    for index_at in [bytes - 1, bytes - 2] {
+        let own = Copy { seal: Seal { bytes, ..Seal::UNKNOWN }, ..Copy::flipped(&[at[1], bytes - 1]) };
+        let (changes, is_whole) =
+            (own.sealed.changes(), own.fetch(&Copy::flipped(&[at[4], index_at])).is_ok());
+        let salvaged = own.sealed.salvage(&unlisted, NEW, &[]).unwrap();
+        assert_eq!([is_whole, salvaged.is_none()], [index_at != bytes - 1; 2]);
+        let [sound] = own.sealed.list().unwrap()[..] else { panic!("its readings must be in one file") };
+        assert_eq!(own.sealed.verify(sound, Check::Readings).unwrap().readings, 6);
+        assert!(own.sealed.changes() > changes && salvaged.is_none_or(|it| it.lost_feeders.is_empty()));
+    }
+}

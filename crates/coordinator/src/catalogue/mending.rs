@@ -4,13 +4,13 @@
 //! nowhere, it seals the rest as a new file. A copy that returns after that is still tried, and if it adds a
 //! block, the file is salvaged again.
 //!
-//! A file that a restore has [left unlisted](super::missing) has no known seal, so no copy of it can be fetched. One
-//! gateway salvages its own, and the catalogue adopts the new file as it would any other that it doesn't list.
+//! A file that a restore has [left unlisted](super::missing) has no known seal, so only its own checksums confirm it.
+//! The catalogue adopts the mended or the new file as it would any other that it doesn't list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Change, File, FileId, SALVAGED};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Change, File, FileId, SALVAGED, Seal};
 use nordlicht_core::message::sealed::{ArchiveJob, ArchiveWork, CopyJob, Jobs, Progress, SalvageJob};
 use nordlicht_core::{ClusterTime, Mono};
 
@@ -125,9 +125,10 @@ impl Mending {
         };
         match work.sources.last() {
             Some(&ARCHIVE) => jobs.uploads.insert(0, work.fetch()),
-            Some(&source) => jobs
-                .copies
-                .insert(0, CopyJob { file: work.job.damaged.id, seal: work.job.damaged.seal, source }),
+            Some(&source) => {
+                let seal = Some(work.job.damaged.seal).filter(Seal::is_known).unwrap_or(Seal::UNKNOWN);
+                jobs.copies.insert(0, CopyJob { file: work.job.damaged.id, seal, source });
+            }
             None => jobs.salvage = Some(work.job.clone()),
         }
     }
@@ -153,7 +154,12 @@ impl Work {
         let room = |gateway: &u16| states.progress(*gateway).map(|it| (!it.cannot_upload, it.spare_bytes));
         let gateway = able.map(|(gateway, ..)| gateway).max_by_key(room)?;
         let is_listed = catalogue.file(file.id).is_some();
-        let others: Vec<_> = holders.iter().copied().filter(|it| is_listed && *it != gateway).collect();
+        // An unlisted file is salvaged only once, and any gateway that is unheard since the restore may have a copy.
+        if !is_listed && catalogue.strays(&file.id.windows()).any(|it| !states.is_lost(it)) {
+            return None;
+        }
+        let others: Vec<_> =
+            holders.iter().copied().filter(|it| *it != gateway && (is_listed || *it != ARCHIVE)).collect();
         let windows = file.id.windows();
         let sound = catalogue.files_in(&windows).filter(|it| !it.holders.is_empty());
         let (new, known) =

@@ -100,6 +100,16 @@ pub struct Seal {
     pub bytes: u64,
 }
 
+impl Seal {
+    /// For fetching a damaged file that no catalogue lists. Only its holders know its size, so this is beyond any.
+    pub const UNKNOWN: Self = Self { readings: 0, fingerprint: 0, bytes: 1 << 48 };
+
+    /// No file is without readings.
+    pub fn is_known(&self) -> bool {
+        self.readings > 0
+    }
+}
+
 /// The file that has the sound blocks of one that can't be mended, and where the other blocks were.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remains {

@@ -54,8 +54,13 @@ impl Sealed {
 
     /// The files that [`Self::list`] leaves out for their damage. They too need [`Self::remove`] in the end.
     pub fn list_damaged(&self) -> io::Result<Vec<FileId>> {
+        Ok(self.damaged_sizes()?.into_keys().collect())
+    }
+
+    /// The same, with the sizes that they should have.
+    pub fn damaged_sizes(&self) -> io::Result<BTreeMap<FileId, u64>> {
         self.with_files(|files| {
-            Ok(files.iter().filter(|(_, held)| held.damaged).map(|(id, _)| *id).collect())
+            Ok(files.iter().filter(|(_, held)| held.damaged).map(|(id, held)| (*id, held.bytes)).collect())
         })
     }
 

@@ -61,7 +61,7 @@ impl Incoming {
     pub(super) fn finish_keeping(mut self, keeps_damaged: bool) -> io::Result<()> {
         let (id, bytes) = (self.id, self.seal.bytes);
         let error = match self.check() {
-            Ok(()) => return self.draft.publish(id, bytes),
+            Ok(()) => return self.publish(),
             Err(error) if is_damage(&error) => error,
             Err(error) => return Err(error),
         };
@@ -74,7 +74,7 @@ impl Incoming {
         };
         patch(&mut self.draft, own, id, bytes)?;
         match (self.check(), folder.open_damaged(id)?) {
-            (Ok(()), _) => self.draft.publish(id, bytes),
+            (Ok(()), _) => self.publish(),
             (Err(error), Some((own, size))) if is_damage(&error) && size == bytes => {
                 if let Err(error) = heal(&*own, &self.draft, id, bytes) {
                     tracing::warn!(file = %id, "can't give a damaged file the blocks of another copy: {error}");
@@ -85,14 +85,24 @@ impl Incoming {
         }
     }
 
+    fn publish(self) -> io::Result<()> {
+        let folder = self.draft.folder().clone();
+        self.draft.publish(self.id, self.seal.bytes)?;
+        if !self.seal.is_known() {
+            // The catalogue learns of it from the next inventory.
+            folder.note_change();
+        }
+        Ok(())
+    }
+
     fn check(&self) -> io::Result<()> {
         let found = Verifier::new(SealedFile::open(self.draft.reopen()?, self.id)?, Check::Bytes).finish()?;
-        if found == self.seal { Ok(()) } else { Err(Damage::Malformed.into()) }
+        if found == self.seal || !self.seal.is_known() { Ok(()) } else { Err(Damage::Malformed.into()) }
     }
 }
 
 impl Sealed {
-    /// Starts a copy of a file. Once whole, it replaces any other with that id.
+    /// Starts a copy of a file. Once whole, it replaces any other with that id. Of the seal, it needs at least the size.
     pub fn receive(&self, id: FileId, seal: Seal) -> io::Result<Incoming> {
         Ok(Incoming::new(Draft::create(self)?, id, seal))
     }

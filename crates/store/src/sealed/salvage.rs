@@ -36,6 +36,10 @@ impl Sealed {
         new: FileId,
         known: &[(FileId, Seal)],
     ) -> io::Result<Option<Remains>> {
+        if !damaged.seal.is_known() && self.has(damaged.id)? {
+            // Another copy has just mended it, and the catalogue would adopt both.
+            return Ok(None);
+        }
         let index =
             Index { id: damaged.id, fingerprint: 0, feeders: damaged.feeders.to_vec(), entries: Vec::new() };
         let mut salvage =
@@ -48,7 +52,7 @@ impl Sealed {
             }
             Err(error) => return Err(error),
         }
-        let is_listed = damaged.seal != Seal::default();
+        let is_listed = damaged.seal.is_known();
         if salvage.index.seal(salvage.index.encode().len()) == damaged.seal {
             salvage.draft.finish(&salvage.index)?;
             self.note_change();
@@ -97,7 +101,7 @@ impl Salvage {
     fn read_without_index(&mut self, source: &Source, file: &File) -> io::Result<()> {
         let spans = (Span::of(file.id.from).0..Span::of(file.id.until).0).map(Span);
         let keys = Vec::from_iter(spans.flat_map(|span| file.feeders.iter().map(move |it| (span, *it))));
-        let (mut keys, mut end, is_listed) = (&keys[..], 0, file.seal != Seal::default());
+        let (mut keys, mut end, is_listed) = (&keys[..], 0, file.seal.is_known());
         walk(source, |entry, bytes| {
             let (before, after) = match keys.binary_search(&entry.key) {
                 Ok(place) => (place, place + 1),

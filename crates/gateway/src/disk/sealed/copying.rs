@@ -36,13 +36,19 @@ pub struct Copying {
     transfers: BTreeMap<FileId, Transfer>,
     /// The bytes of pieces that are with the worker, even of transfers that have been called off.
     unwritten: u64,
+    /// The sizes of its own damaged files, by the last inventory.
+    pub damaged: BTreeMap<FileId, u64>,
     pub copied: BTreeSet<FileId>,
     pub failed: BTreeSet<FileId>,
     pub copied_bytes: u64,
 }
 
 impl Copying {
-    pub fn follow(&mut self, jobs: Vec<CopyJob>, recorded: &[FileId], tasks: &mut Vec<Task>) {
+    pub fn follow(&mut self, mut jobs: Vec<CopyJob>, recorded: &[FileId], tasks: &mut Vec<Task>) {
+        jobs.retain(|job| job.seal.is_known() || self.damaged.contains_key(&job.file));
+        jobs.iter_mut()
+            .filter(|it| !it.seal.is_known())
+            .for_each(|it| it.seal.bytes = self.damaged[&it.file]);
         let called_off = self.transfers.extract_if(.., |_, transfer| !jobs.contains(&transfer.job));
         tasks.extend(called_off.map(|(file, _)| Task::StopReceiving(file)));
         self.failed.retain(|file| jobs.iter().any(|job| job.file == *file));

@@ -251,13 +251,14 @@ impl Files {
                 let inventory = SealedMessage::Inventory {
                     stamp,
                     files: files.into(),
-                    damaged,
+                    damaged: damaged.keys().copied().collect(),
                     kept_from,
                     memos,
                     had_log: self.had_log,
                     was_open_from: self.was_open_from,
                     holes,
                 };
+                self.copying.damaged = damaged;
                 out.send(leader, Message::Sealed(inventory));
             }
             Outcome::Tidied(tidied) => {

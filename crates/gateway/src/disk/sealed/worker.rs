@@ -98,7 +98,8 @@ pub enum Outcome {
 
 pub struct Listing {
     pub files: Vec<FileId>,
-    pub damaged: Vec<FileId>,
+    /// With their sizes.
+    pub damaged: BTreeMap<FileId, u64>,
     pub memos: Vec<Bytes>,
     pub kept_from: Window,
     pub holes: Vec<Holes>,
@@ -209,7 +210,7 @@ impl Worker {
         let files = self.sealed.list()?;
         Ok(Listing {
             files,
-            damaged: self.sealed.list_damaged()?,
+            damaged: self.sealed.damaged_sizes()?,
             kept_from: self.sealed.kept_from()?,
             holes: self.log.holes(known),
             memos: memos::load(&*self.disk)?,
