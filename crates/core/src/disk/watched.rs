@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use super::{Disk, DiskFile, Space, is_bad_sector};
+use crate::ranges::overlap;
 use crate::{Mono, lock};
 
 /// A place is given up once it has failed for this long while other places could be read.
@@ -88,9 +89,15 @@ impl Watch {
         let failed_for = {
             let suspects = &mut lock(&self.seen).suspects;
             if suspects.len() < MOST_SUSPECTS {
-                suspects.entry(name.to_owned()).or_insert((place, Duration::ZERO));
+                suspects.entry(name.to_owned()).or_insert((place.clone(), Duration::ZERO));
             }
-            suspects.get(name).map(|(_, failed_for)| *failed_for)
+            suspects.get_mut(name).map(|(first, failed_for)| {
+                // The place has failed again, so its proof is as good as new.
+                if overlap(first, &place) {
+                    *failed_for = BAD_SECTOR_AFTER.min(*failed_for);
+                }
+                *failed_for
+            })
         };
         failed_for >= Some(BAD_SECTOR_AFTER) && self.probe().is_ok()
     }
@@ -142,7 +149,7 @@ impl Disk for WatchedDisk {
         let step = before.map_or(Duration::ZERO, |before| now.since(before).min(LONGEST_STEP));
         let suspects = lock(seen).suspects.clone();
         for (name, (place, failed_for)) in suspects {
-            // One that is proven is left alone, since each failure costs a disk seconds. It has to be proven again later.
+            // One that is proven is left alone, since each failure costs a disk seconds. The proof lapses unless it is used.
             let is_proven = (BAD_SECTOR_AFTER..3 * BAD_SECTOR_AFTER).contains(&failed_for);
             let stays = is_proven || failed_for < BAD_SECTOR_AFTER && self.0.still_fails(&name, &place);
             match stays {

@@ -137,13 +137,13 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
         .map(|(id, segment)| (*id, segment.index_name.is_some().then_some(segment.bytes)))
         .collect();
     let (mut verified, mut doubtful) = (0, Vec::new());
-    for (id, indexed_bytes) in newest_first {
+    let verify = |(id, indexed_bytes): (SegmentId, Option<u64>)| {
         match indexed_bytes {
             Some(_) if verified >= VERIFIED_AT_OPEN => {}
             Some(bytes) => {
-                shared.read(id, &shared.entries(id)?, drop)?;
                 // Each file costs a seek, however small it is.
                 verified += bytes.max(1 << 20);
+                shared.read(id, &shared.entries(id)?, drop)?;
             }
             None => {
                 // If only the process died, its last writes can be read but may not be on the disk.
@@ -158,7 +158,10 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
                 verified += source.size;
             }
         }
-    }
+        Ok(())
+    };
+    // An error spares no other segment its turn, so that all bad sectors are proven at the same time.
+    newest_first.into_iter().map(verify).fold(Ok(()), Result::and)?;
     Ok(doubtful)
 }
 
