@@ -29,6 +29,6 @@ The log also refuses two sound blocks that name the same later version. That cov
 | Compare the path with the handle before each call | A mount can still come between the two |
 | Always stop, or start again | Two gateways that started without their disks ack readings into the hidden folders. If both leave those together, the readings have no copy |
 | Never | Coordinators wait for a log that is already there, and a loss stays named |
-| Start again if the new folder is named as this node's, and the hidden one has no readings | Chosen. Any other case raises `DiskDisplaced`, and the runbook restarts one gateway at a time |
+| Start again if the new folder is named as this node's, and the hidden one has no readings | Chosen. A gateway with readings [brings them along](bugs/displaced-pair-hides-readings.md) first. Any other case raises `DiskDisplaced` |
 
 The outside check fails a dead disk's calls by their paths. It now fails `openat`, `renameat` and `unlinkat` too, or this change would have made it kinder.

@@ -1,7 +1,5 @@
 # Readings that were acked before a late mount stay under it
 
-**Open.**
-
 **Found by** a tester of the fix for [a late mount](late-mount-overwrites-log.md).
 
 **How it showed.** Both gateways of a feeder started without their disks, and acked readings. The disks were mounted, and both were restarted together. 721 of 1,634 acked readings were then in no page. The loss was named.
@@ -11,6 +9,14 @@ Restarts one at a time keep them, since each gateway fetches them from the other
 
 **Considered.** Holding `status --wait` while a gateway is displaced would stall `deploy/machines roll`, which is the safe remedy, and would not help in a power cut.
 
-**Left to try.** A displaced gateway still has both folders open to it, so it could unite the hidden log with its disk's, and then start again. The coordinators would have to accept one log as the heir of two.
+**Fix.** The displaced process is the only one that can reach both folders. Once its own disk is mounted, it unites the hidden log with that disk's and copies its sealed files, while it goes on serving (`gateway/src/disk/late.rs`).
+Then it stops, brings the rest, and starts again. An orderly stop does the same. Empty files in the log name the runs that it has taken over, and they count only while the log is whole up to that point.
 
-**Test.** The case `displaced-pair-hides-readings`.
+**Wrong guess.** That the coordinators would need a rule for a log with two pasts. They only ask whether a log's runs include a place, so it is enough to report both logs' runs.
+
+**Cost.** A restart that nobody has asked for. If both gateways of a feeder make it at once, acks pause for a few seconds.
+
+**What no process can do.** If the gateways stop before the mount, nothing without root can reach the hidden folders. That is the same as replacing both disks, and the loss is named.
+Starting them once more without the disks, and mounting those then, brings the readings back.
+
+**Tests.** The case `displaced-pair-hides-readings`, and `a_log_that_takes_another_over…` and the one after it in `store/tests/lineage.rs`.

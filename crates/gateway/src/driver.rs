@@ -19,6 +19,7 @@ use nordlicht_store::{Archive, Damage, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
 use crate::disk::Stored;
+use crate::disk::late::LateDisk;
 use crate::disk::sealed::{Task, Worker, upload};
 use crate::disk::{Done, Read, Write, Writer};
 use crate::intake::pool::MOST_WORKERS;
@@ -71,8 +72,11 @@ pub fn run(config: &NodeConfig) -> Result<()> {
             Gateway::new(node.id, config.coordinator_ids(), master, random, feeders, writer.found());
         gateway.set_threads(threads);
         let disk = DiskThreads::start(writer, worker, &stored, archive.clone(), &node.handle())?;
+        let late = LateDisk::watch(node.handle(), config.clone(), stored)?;
         serve(&mut gateway, &mut node, &socket, (&disk, &power))?;
-        if !node.stopping() {
+        if node.stopping() {
+            late.finish(&folder, || disk.finish());
+        } else {
             tracing::error!(
                 "files in {} were deleted; starting again with what is left",
                 config.data.display()

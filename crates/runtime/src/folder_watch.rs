@@ -55,7 +55,7 @@ impl FolderWatch {
         Ok(watch)
     }
 
-    /// A folder with readings is not left unasked: the gateway that has their other copy may be leaving its own.
+    /// A folder with readings is left only once they have been brought along, which is the gateway's to do.
     fn may_change_folder(&self, held: &RealDisk, owner: &Path) -> io::Result<bool> {
         let is_displaced = held.is_displaced()?;
         let mut may_change = is_displaced && owner.exists();

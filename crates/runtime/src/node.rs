@@ -37,6 +37,8 @@ pub struct Handle {
     pub boot: u64,
     links: Arc<Links>,
     disk: Arc<dyn Disk>,
+    /// The folder under `disk`.
+    real: Arc<RealDisk>,
     watch: FolderWatch,
     last_version: Option<LastVersion>,
     drill: Option<Arc<Drill>>,
@@ -89,6 +91,7 @@ impl Node {
             boot,
             links,
             disk,
+            real,
             watch,
             last_version,
             drill,
@@ -139,6 +142,17 @@ impl Handle {
 
     pub fn disk(&self) -> Arc<dyn Disk> {
         self.disk.clone()
+    }
+
+    /// The node's own folder, locked, if that has been mounted over the one that it has started with.
+    pub fn late_disk(&self, config: &NodeConfig) -> Result<Option<Arc<dyn Disk>>> {
+        let owner = crate::owner_file(&config.secrets.cluster(), self.id);
+        if !config.data.join(&owner).exists() || !self.real.is_displaced()? {
+            return Ok(None);
+        }
+        let late = RealDisk::open(&config.data)?;
+        folder::inspect(&late, config)?;
+        Ok(Some(Arc::new(late.named(owner, folder::format_file(self.id.role)))))
     }
 
     /// Binds the node's public address.

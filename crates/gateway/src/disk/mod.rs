@@ -1,6 +1,7 @@
 //! What a gateway asks of its disk, and how that is done. These calls block, so a driver gives them threads.
 
 pub(crate) mod health;
+pub(crate) mod late;
 pub(crate) mod log;
 pub mod recall;
 mod recount;

@@ -29,12 +29,35 @@ impl Run {
     }
 }
 
+/// By the place `at`, this log had all that another had up to its place `of`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Inherited {
+    of: LogMark,
+    at: LogMark,
+}
+
+impl Inherited {
+    fn name(&self) -> String {
+        let Self { of, at } = self;
+        format!("readings-{:x}-{:x}-{:x}-{:x}.heir", of.run, of.position, at.run, at.position)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let mut fields = name.strip_prefix("readings-")?.strip_suffix(".heir")?.split('-');
+        let mut field = || u64::from_str_radix(fields.next()?, 16).ok();
+        let mut mark = || Some(LogMark { run: field()?, position: field()? });
+        Some(Self { of: mark()?, at: mark()? }).filter(|it| it.name() == name)
+    }
+}
+
 #[derive(Default)]
 pub struct Lineage {
     /// Oldest first.
     runs: Vec<Run>,
     /// The files of runs that no longer count.
     leftovers: Vec<Run>,
+    /// In rising order.
+    inherited: Vec<Inherited>,
     /// The newest run is this process's.
     pub is_own: bool,
     pub random: u64,
@@ -42,10 +65,13 @@ pub struct Lineage {
 
 impl Lineage {
     pub fn load(disk: &dyn Disk) -> io::Result<Self> {
-        let mut all = Vec::new();
-        disk.for_each_name(&mut |name| all.extend(Run::parse(name)))?;
+        let (mut all, mut lineage) = (Vec::new(), Self::default());
+        disk.for_each_name(&mut |name| {
+            all.extend(Run::parse(name));
+            lineage.inherited.extend(Inherited::parse(name));
+        })?;
         all.sort_unstable();
-        let mut lineage = Self::default();
+        lineage.inherited.sort_unstable();
         all.into_iter().for_each(|run| lineage.push(run));
         Ok(lineage)
     }
@@ -58,6 +84,21 @@ impl Lineage {
     /// Where each run but the newest ended, oldest first.
     pub fn ends(&self) -> impl Iterator<Item = LogMark> {
         self.runs.iter().map(|run| run.former)
+    }
+
+    /// The same, then the ends of the other logs that it still has all of, and last its own end at `position`.
+    pub fn all_ends(&self, position: u64) -> Vec<LogMark> {
+        let own = Vec::from_iter(self.ends().chain([self.mark(position)]));
+        let others = self.inherited.iter().rev().filter(|it| it.at.is_within(&own)).map(|it| it.of);
+        self.ends().chain(others).chain([self.mark(position)]).collect()
+    }
+
+    /// At `position` it has all of a log whose runs end at `ends`. The next start tells.
+    pub fn inherit(&self, disk: &dyn Disk, position: u64, ends: &[LogMark]) -> io::Result<()> {
+        for &of in ends.iter().filter(|it| it.run != 0) {
+            disk.create(&Inherited { of, at: self.mark(position) }.name())?;
+        }
+        disk.sync_folder()
     }
 
     /// Begins a run that goes on from `position`. Without one it begins another log, which claims nothing of this.
@@ -75,6 +116,8 @@ impl Lineage {
         self.push(run);
         self.is_own = true;
         self.leftovers.retain(|run| unless_missing(disk.remove(&run.name())).is_err());
+        let counts = |it: &Inherited| self.runs.iter().any(|run| run.id == it.at.run);
+        self.inherited.retain(|it| counts(it) || unless_missing(disk.remove(&it.name())).is_err());
         Ok(())
     }
 

@@ -278,9 +278,14 @@ impl Store {
         self.lineage.mark(self.position())
     }
 
-    /// Where each of its last runs ends, oldest first.
+    /// Where each of its last runs ends, oldest first. Before the last come those of the logs that it has taken over.
     pub fn runs(&self) -> Vec<LogMark> {
-        self.lineage.ends().chain([self.mark()]).collect()
+        self.lineage.all_ends(self.position())
+    }
+
+    /// It has committed every reading of the log that has these [`Store::runs`].
+    pub(crate) fn inherit(&self, runs: &[LogMark]) -> io::Result<()> {
+        self.lineage.inherit(&*self.shared.disk, self.position(), runs)
     }
 
     /// How many damaged blocks have been found since opening. Where there is no index, a stretch counts as one.
