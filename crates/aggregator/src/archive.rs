@@ -1,19 +1,25 @@
-//! The thread that looks after the archive, and what it reports.
+//! The threads that look after the archive, and what they report.
 
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
-use nordlicht_archive::{Cluster, Upkeep};
+use nordlicht_archive::{Cluster, Logs, Upkeep};
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{Message, Role, Roster, lock};
+use nordlicht_core::{Message, Mono, Role, Roster, lock};
 use nordlicht_runtime::Handle;
+use nordlicht_store::Archive;
+use nordlicht_wire::RegionId;
 
 use crate::View;
 use crate::history::archived::Gauges;
+use crate::history::{HistoryStore, Mirror};
 use crate::http::{Api, Views};
+use crate::window::chunk::Chunk;
 
 const EVERY: Duration = Duration::from_secs(2);
+const LIST_LOGS_EVERY: Duration = Duration::from_secs(3600);
 
 pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
@@ -40,6 +46,49 @@ pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> i
         }
     };
     std::thread::Builder::new().name("archive".into()).spawn(run).map(drop)
+}
+
+/// Runs a [`Mirror`]. What history lacks goes to `restored`.
+pub fn start_mirror(
+    archive: Archive,
+    (views, store): (Views, Arc<HistoryStore>),
+    node: Handle,
+    restored: SyncSender<(RegionId, Chunk)>,
+) -> io::Result<()> {
+    let mut listed = None::<(Mono, Mirror)>;
+    let mut round = move |now: Mono| -> io::Result<bool> {
+        let Some(view) = views.borrow().clone() else { return Ok(false) };
+        let Some(catalogue) = view.copies.catalogue().filter(|it| it.has_had_an_archive()) else {
+            return Ok(false);
+        };
+        let (_, mirror) = match listed.take().filter(|(at, _)| now.since(*at) < LIST_LOGS_EVERY) {
+            Some(kept) => listed.insert(kept),
+            None => listed.insert((now, Mirror::new(Logs::list(archive.clone(), catalogue.founded)?))),
+        };
+        let mut has_worked = false;
+        // The other owner's files cost less than the archive's.
+        for region in view.assignment().regions.into_keys().filter(|it| store.region(*it).is_whole()) {
+            let lacking = mirror.step(&store.region(region), catalogue.kept_from, view.time.window())?;
+            has_worked |= lacking.is_some();
+            lacking.into_iter().flatten().for_each(|chunk| _ = restored.send((region, chunk)));
+        }
+        Ok(has_worked)
+    };
+    let run = move || {
+        let mut has_failed = false;
+        while !node.stopping() {
+            let outcome = round(node.now());
+            if let (false, Err(error)) = (std::mem::replace(&mut has_failed, outcome.is_err()), &outcome) {
+                tracing::warn!(
+                    "can't keep commands and megawatts in the archive, and will try again: {error}"
+                );
+            }
+            if !outcome.unwrap_or(false) {
+                std::thread::sleep(EVERY);
+            }
+        }
+    };
+    std::thread::Builder::new().name("archive-logs".into()).spawn(run).map(drop)
 }
 
 /// Returns its troubles.

@@ -63,7 +63,14 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let (jobs, waiting) = mpsc::sync_channel(MAX_JOBS);
     let (questions, asked) = mpsc::sync_channel(MAX_JOBS);
     let (answers, counted) = mpsc::sync_channel(MAX_JOBS);
+    let (to_restore, restored) = mpsc::sync_channel(MAX_REPEATED);
     if let Some(archive) = api.archive.clone() {
+        crate::archive::start_mirror(
+            archive.clone(),
+            (watched.clone(), store.clone()),
+            node.handle(),
+            to_restore,
+        )?;
         let (views, gauges) = (watched.clone(), api.archive_gauges.clone());
         let count = move || count_archived((&archive, &gauges), &asked, &views, &answers);
         std::thread::Builder::new().name("archive-count".into()).spawn(count)?;
@@ -73,7 +80,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let to_make_up = repeated.clone();
     let history = std::thread::Builder::new().name("history".into());
     let history = history.spawn(move || {
-        write_history(writer, &waiting, &questions, (&wants, &to_make_up), watched, &handle)
+        write_history(writer, &waiting, (&questions, &restored), (&wants, &to_make_up), watched, &handle)
     })?;
 
     let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
@@ -195,7 +202,7 @@ fn count_archived(
 fn write_history(
     mut writer: HistoryWriter,
     jobs: &Receiver<Job>,
-    archive: &SyncSender<Message>,
+    (archive, restored): (&SyncSender<Message>, &Receiver<(RegionId, Chunk)>),
     (wants, repeated): (&Sender<(RegionId, ChunkKey)>, &Mutex<VecDeque<Repeated>>),
     mut views: Views,
     handle: &Handle,
@@ -222,6 +229,7 @@ fn write_history(
             writer.follow(view.assignment());
         }
         busy = to_make_up.map(|it| writer.make_up(handle.now(), it)).is_some();
+        busy |= restored.try_recv().map(|(region, it)| writer.restore(handle.now(), region, it)).is_ok();
         busy |= writer.tick(handle.now(), &mut out);
         writer.take_unbalanced().into_iter().for_each(|chunk| _ = wants.send(chunk));
         for (_, question) in out.0.extract_if(.., |(to, _)| *to == Role::Gateway.node(ARCHIVE)) {

@@ -3,6 +3,7 @@
 mod audit;
 mod contents;
 mod lives;
+mod logs;
 mod rebuild;
 mod record;
 mod recorder;
@@ -11,6 +12,7 @@ mod scrub;
 mod upkeep;
 mod vacancy;
 
+pub use logs::{Hour, Logs};
 pub use rebuild::{Rebuilt, damaged_among, rebuild};
 pub use s3::{of_node, open};
 pub use upkeep::{Cluster, Round, Upkeep};

@@ -200,6 +200,9 @@ impl Upkeep {
         let all = listing.held.iter().chain(&listing.misshapen);
         self.doomed =
             all.filter(|(id, _)| id.until <= expired).map(|(id, bytes)| Archive::name(*id, *bytes)).collect();
+        let names = objects.iter().map(|(name, _)| name);
+        self.doomed
+            .extend(names.filter(|it| crate::logs::end_of(it).is_some_and(|end| end <= expired)).cloned());
         self.recorder.doubt(now);
         // Objects that were found damaged may have been put back since.
         let damaged = catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied();

@@ -10,6 +10,7 @@ pub(crate) mod format;
 mod handover;
 mod legacy;
 mod megawatts;
+mod mirror;
 mod recount;
 mod region;
 mod repair;
@@ -26,6 +27,7 @@ use std::time::Duration;
 pub(crate) use absences::Causes;
 pub use assignment::{Assignment, Memory};
 pub use files::{FileError, HistoryStore, RegionFiles, file_name, parse_file_name};
+pub use mirror::Mirror;
 use nordlicht_core::message::history::{Absences, FilesMessage, HistoryMessage};
 use nordlicht_core::message::history::{AggregatorReport, RegionReport};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
@@ -110,6 +112,13 @@ impl HistoryWriter {
     pub fn save_log(&mut self, region: RegionId, chunk: Chunk) {
         self.region(region).save_log(chunk);
         self.journal_is_behind = true;
+    }
+
+    /// Merges a chunk from the archive at once, so that it pushes out nothing that the disk has yet to take.
+    pub fn restore(&mut self, now: Mono, region: RegionId, chunk: Chunk) {
+        if self.is_split() && self.assignment.as_ref().is_some_and(|it| it.regions.contains_key(&region)) {
+            _ = self.region(region).write(now, chunk);
+        }
     }
 
     pub fn make_up(&mut self, now: Mono, Repeated(region, remade): Repeated) {
