@@ -1,7 +1,5 @@
 # failed-check-hides-missing-object
 
-**Open.**
-
 **Found by** a tester of the operator's tools, in the fix of [rebuild-passes-rotten-object](rebuild-passes-rotten-object.md).
 
 **Showed:** an object was missing, and the store answered 503 just after `rebuild` had said `Start all nodes`. It gave up after 0.4 s, and exited 2 with "the archive has not been checked".
@@ -16,5 +14,9 @@ It named no missing object and printed no `NOT COMPLETE`, though it had seen tha
 An operator who starts the nodes and resumes without waiting, as the manual allows, has not seen those either. A second `rebuild` reads the archive from its start, and is refused once a local coordinator has a `raft.log`.
 
 **Wrong guesses:** that the rebuilt cluster's retention deletes objects under the check. It deletes none for a week.
+
+**Fix:** the faults that the listing shows are printed before `Start all nodes`, with the undone revocations first. The check tries an object again for a minute before it gives up.
+
+**Cost:** those faults are printed twice.
 
 **Test:** the case `failed-check-hides-missing-object`.

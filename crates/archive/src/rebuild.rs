@@ -1,5 +1,7 @@
 //! Reading from the archive what a cluster needs to start again.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use nordlicht_core::catalogue::{Catalogue, File, Inheritance};
 use nordlicht_core::roster::Roll;
@@ -11,6 +13,9 @@ use rayon::prelude::*;
 use crate::contents::{Contents, Doubt, REQUESTS, Search, loss_of_all};
 use crate::lives::Lives;
 use crate::record::{Life, Manifest, Record};
+
+/// Between the tries at one object. A check can take days, and should outlast a minute's outage.
+const PAUSES_S: [u64; 4] = [1, 4, 15, 40];
 
 pub struct Rebuilt {
     /// The files that the archive should have and lacks are in it, with no holder.
@@ -86,7 +91,8 @@ pub fn rebuild(
     {
         catalogue.losses.push(loss_of_all(now, feeders, from..until));
     }
-    faults.extend(reasons);
+    // First, since only so many are shown, and these tell of undone revocations.
+    faults.splice(..0, reasons);
     let (settings, is_listed) = (manifest.settings.clone(), manifest.lists.is_some());
     Ok(Rebuilt { catalogue, complete_until, roster, settings, faults, is_listed })
 }
@@ -98,7 +104,14 @@ pub fn damaged_among<'a>(
     each_file: impl Fn(&File) + Sync,
 ) -> Result<(Vec<&'a File>, Vec<String>)> {
     let check = |file: &'a File| {
-        let (outcome, name) = (archive.verify(file.id, file.seal), Archive::name(file.id, file.seal.bytes));
+        let (mut outcome, name) =
+            (archive.verify(file.id, file.seal), Archive::name(file.id, file.seal.bytes));
+        for pause_s in PAUSES_S {
+            if outcome.as_ref().is_err_and(|error| !is_damage(error)) {
+                std::thread::sleep(Duration::from_secs(pause_s));
+                outcome = archive.verify(file.id, file.seal);
+            }
+        }
         each_file(file);
         match outcome.err()? {
             error if is_damage(&error) => Some(Ok((file, format!("{name} is damaged")))),

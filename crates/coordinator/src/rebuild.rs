@@ -70,6 +70,10 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         };
         write().with_context(|| format!("cannot write {}", path.display()))?;
     }
+    // The operator may not wait for the check, and it may fail.
+    if !faults.is_empty() {
+        println!("The archive is NOT COMPLETE:\n  {}", listing(&faults));
+    }
     if folders.is_empty() {
         println!(
             "Copy {} into the empty data folder of every coordinator.",
@@ -101,7 +105,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
             "ends {ago} s ago. It is NOT COMPLETE, and lacks at least {} readings:\n  {}\n\
              These {} faults will be reported as losses. An object that is named here counts again if it is put back.",
             readings(&lacking) + spoilt,
-            faults[..faults.len().min(FAULTS_SHOWN)].join("\n  "),
+            listing(&faults),
             faults.len()
         ),
     };
@@ -116,6 +120,10 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         );
     }
     Ok(if faults.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn listing(faults: &[String]) -> String {
+    faults[..faults.len().min(FAULTS_SHOWN)].join("\n  ")
 }
 
 fn readings<'a>(files: impl IntoIterator<Item = &'a File>) -> u64 {
