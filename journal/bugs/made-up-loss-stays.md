@@ -1,7 +1,5 @@
 # made-up-loss-stays
 
-**Open in part.** The case `audit/cases/saved/made_up_loss_stays.py` shows what is left.
-
 **Found by** a tester of the core, by reading.
 
 **Showed:** in a test, the loss of a sealed file stayed although a supplement had all its readings.
@@ -12,4 +10,13 @@
 
 **Test:** `a_supplement_of_late_readings_does_not_keep_a_loss_that_a_later_one_makes_up`.
 
-**Left:** if one file has both lost readings and others, no sum proves anything, and the loss stays.
+## A file with both lost readings and others
+
+**Showed:** a removed gateway came back with every acked reading of a lost file, and one commit that was never acked. The loss was still called sure.
+
+**Fix:** a lost file is a sure loss only while the later files of its period have fewer readings than it had. Otherwise it is `possible` (`Catalogue::is_sure`).
+
+**Why it is not withdrawn:** all that is left of the file is a count and a sum of hashes. A log with all its readings and one more can't be told from one that lacks one and has two more, short of trying subsets.
+The tenure that would vouch for the log ended when its gateway was removed. So pages of that time stay `stale`.
+
+**Tests:** the case `made-up-loss-stays`, and `a_lost_file_is_a_sure_loss_only_while_later_files_have_too_few_readings`.

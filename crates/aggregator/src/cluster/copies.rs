@@ -214,7 +214,7 @@ impl Copies {
                 from: loss.windows.start.start_ms(),
                 until: ms(loss.windows.end),
                 ranges: ranges.filter(|[from, until]| from < until).collect(),
-                possible: !loss.is_proven(),
+                possible: self.catalogue().is_some_and(|it| !it.is_sure(loss)),
                 contested: loss.contested,
             }
         })

@@ -7,7 +7,7 @@ use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
 use super::logs::common;
-use super::{ARCHIVE, Catalogue, File, FileId, Remains, Seal};
+use super::{ARCHIVE, Catalogue, File, FileId, Loss, Remains, SALVAGED, Seal};
 use crate::ranges::{merged, without};
 
 /// Of the files that may make up for a lost one, so many of the oldest are also tried without.
@@ -96,6 +96,32 @@ impl Catalogue {
             self.damage.salvaged.insert(lost, remains);
         }
         self.review_losses();
+    }
+
+    /// Whether the loss [is proven](Loss::is_proven), and no later files may have made it up. If those have other
+    /// readings too, no fingerprint tells.
+    pub fn is_sure(&self, loss: &Loss) -> bool {
+        let is_short = |lost: &File| {
+            let is_part = |it: &&File| {
+                it.id > lost.id && !it.holders.is_empty() && it.feeders.iter().any(|it| lost.has_feeder(*it))
+            };
+            let windows = lost.id.windows();
+            let (salvaged, others): (Vec<_>, Vec<_>) =
+                self.files_in(&windows).filter(is_part).partition(|it| it.id.number() == SALVAGED);
+            // Salvages share most of their blocks.
+            let salvaged = salvaged.iter().map(|it| it.seal.readings).max().unwrap_or(0);
+            salvaged + others.iter().map(|it| it.seal.readings).sum::<u64>() < lost.seal.readings
+        };
+        let is_named = |file: &&File| file.feeders.iter().any(|it| loss.touches(*it, &file.id.windows()));
+        match loss.sealed && self.kept_from <= loss.windows.start {
+            true => self
+                .periods
+                .days_in(&loss.windows)
+                .flat_map(|it| &it.summary().lost)
+                .filter(is_named)
+                .any(is_short),
+            false => loss.is_proven(),
+        }
     }
 
     /// Narrows each loss of sealed files to what is still gone, and withdraws it if that is nothing. What has expired is left out.
