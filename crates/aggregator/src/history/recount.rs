@@ -397,7 +397,8 @@ impl Recount {
                 let is_sound = |place: &usize| !copies.lacks(self.feeders[*place], &(window..window.plus(1)));
                 let sound = Vec::from_iter(count.covered.iter().copied().filter(is_sound));
                 if sound.len() == self.feeders.len() {
-                    *grade = Grade::Open;
+                    let is_final = |it: &FeederId| catalogue.is_final(*it, &(window..window.plus(1)));
+                    *grade = if self.feeders.iter().all(is_final) { Grade::Final } else { Grade::Open };
                 } else {
                     Arc::make_mut(row).sound = sound.into_iter().collect();
                 }
@@ -429,7 +430,7 @@ impl Recount {
             let stored = files.summary(chunk.key).unwrap_or_default();
             let windows = chunk.key.windows();
             let is_held = windows.start >= self.held_from;
-            // A loss elsewhere in its period keeps it from becoming final, but can give it no reading.
+            // A loss elsewhere in its period can keep it from becoming final, but can give it no reading.
             let is_settled = || {
                 !catalogue.awaits(&windows)
                     && self.feeders.iter().all(|it| catalogue.is_sealed(*it, &windows))

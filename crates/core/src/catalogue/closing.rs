@@ -1,6 +1,6 @@
 //! Closing sealed time, after which its totals can't change.
 //!
-//! A feeder's time is closed once it is sealed, no log or file is known that may add to it, and none of it is lost. A
+//! A feeder's time is closed once it is sealed, no log or file is known that may add to it, and no loss of it may yet be withdrawn. A
 //! file that turns up for closed time all the same is kept, and is *late*: readers get its readings, and no total does.
 
 use std::collections::BTreeMap;
@@ -40,11 +40,8 @@ impl Catalogue {
 
     /// Whether a new file of the feeder's `windows` is late. In format 4, time was closed in spite of a loss.
     pub fn is_late(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        if self.additions.is_some() {
-            self.is_closed(&[feeder], windows)
-        } else {
-            self.is_final(feeder, windows)
-        }
+        self.is_closed(&[feeder], windows)
+            && (self.additions.is_some() || !self.has_lost(feeder, &self.whole_periods(windows)))
     }
 
     /// Whether the file has both closed and open time of its feeders.
@@ -56,9 +53,11 @@ impl Catalogue {
     }
 
     /// Whether its [counted files](Self::counted_files) give the feeder's lasting totals of `windows`: that time is
-    /// closed, and no file of it has been lost since.
+    /// closed and not lost, and no file of its period has been lost since.
     pub fn is_final(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        self.is_closed(&[feeder], windows) && !self.has_lost(feeder, &self.whole_periods(windows))
+        let periods = self.whole_periods(windows);
+        let spoils = |it: &Loss| it.touches(feeder, if self.is_lasting(it) { windows } else { &periods });
+        self.is_closed(&[feeder], windows) && !self.losses.iter().any(spoils)
     }
 
     /// The files that make up the feeder's totals of `windows`. A damaged one is left out once it has been salvaged.
@@ -120,8 +119,23 @@ impl Catalogue {
         self.closed = self.close(times.clone(), left).into();
     }
 
+    /// Whether no log or file is known whose return would make up for it.
+    fn is_lasting(&self, loss: &Loss) -> bool {
+        !loss.is_proven()
+            && loss.tenures.is_empty()
+            && !self.recalled.lost_lists.values().any(|it| it == loss)
+    }
+
+    /// Those that the loss keeps open. A lasting one holds up no sound window.
     fn lost_periods(&self, loss: &Loss) -> Times {
-        self.cut_periods(loss.ranges().into_iter().map(|(start, end)| start.max(self.kept_from)..end))
+        let within = |Range { start, end }| match self.is_lasting(loss) {
+            true if start == self.period_of(start).start => start..self.period_of(end).start,
+            true => self.period_of(start).end..self.period_of(end).start,
+            false => start..end,
+        };
+        let ranges =
+            loss.ranges().into_iter().map(|(start, end)| start.max(self.kept_from)..end.min(self.cut_until));
+        self.cut_periods(ranges.map(within))
     }
 
     /// The periods that are cut, and have any of these windows.
