@@ -1,7 +1,5 @@
 # repeated-enrolment-unmarks-pages
 
-**Open.**
-
 **Found by** a tester of the operator's tools, in the fix of [enrolment-after-restore-spoils-windows](enrolment-after-restore-spoils-windows.md).
 
 **Showed:** a device was enrolled after the backup. After the restore, the repeat of its enrolment and the `resume`, its page of that time had none of 28 acked readings, and was not `stale`.
@@ -13,5 +11,7 @@ That outlasted the next sealing. An export with `--allow-missing` had all such r
 Windows then go by the miscount's `feeders`, but pages only by its `reseated`, which a new device is not in.
 
 **Wrong guesses:** that sealing before the repeat would drop the readings of a feeder which the restored cluster doesn't know. It keeps them.
+
+**Fix:** if a memo tells of any undone enrolment, the pages of that time are marked for every device that has got a seat since. It may have had one on any feeder.
 
 **Test:** the case `repeated-enrolment-unmarks-pages`.

@@ -124,8 +124,11 @@ async fn readings(
     });
     let is_deleted =
         still.catalogue().is_some_and(|it| has_deleted(it, covered.start.max(enrolled_from)..covered.end));
-    let is_undone = still.may_have_undone(&covered, |undone| seated.iter().any(|from| *from >= undone.end))
-        || still.has_undone(&covered, |it| is_revoked || feeders.iter().any(|own| it.reseated.contains(own)));
+    let is_repeated = |undone: &Range<Window>| seated.iter().any(|from| *from >= undone.end);
+    let is_undone = still.may_have_undone(&covered, is_repeated)
+        || still.has_undone(&covered, |it| {
+            is_revoked || is_repeated(&it.windows) || feeders.iter().any(|own| it.reseated.contains(own))
+        });
     causes.extend([
         has_lost_a_source.then_some(StaleCause::CopiesAway),
         is_deleted.then_some(StaleCause::Deleted),
