@@ -346,7 +346,7 @@ fn a_log_tells_where_its_lost_blocks_were_only_if_an_index_knew_them_all() {
     let holes = open(&disk).reader().holes(0).remove(0);
     assert_eq!((holes.of(1), holes.of(0)), (Window(2)..Window(3), Window(0)..Window(0)));
     disk.remove(&index(&disk, 2)).unwrap();
-    disk.flip_bit(&segment(2), 200);
+    [200, 300].into_iter().for_each(|bit| disk.flip_bit(&segment(2), bit));
     assert_eq!(open(&disk).reader().holes(0), []);
 }
 
@@ -410,9 +410,23 @@ fn damage_is_not_placed_by_a_running_index_that_lacks_it_or_is_of_another_log() 
     for running in [own[..own.len() / 2].to_vec(), other.snapshot().0[RUNNING].clone()] {
         left.0.insert(RUNNING.into(), running);
         disk.restore(&left);
-        [20, 70].into_iter().for_each(|block| disk.flip_bit(&segment(1), 8 * offsets[block]));
+        let bytes = [20, 70].into_iter().flat_map(|block| [12, 20].map(|at| offsets[block] + at));
+        bytes.for_each(|byte| disk.flip_bit(&segment(1), 8 * byte));
         let store = open(&disk);
         assert!(store.reader().lost() == 2 && holes(&store).is_empty());
+    }
+}
+
+#[test]
+fn one_bad_byte_is_placed_without_any_index() {
+    let disk = MemoryDisk::new();
+    let (_, offsets) = open_segment(&disk, 0);
+    disk.remove(RUNNING).unwrap();
+    let whole = disk.snapshot();
+    for byte in offsets[20]..offsets[21] {
+        disk.restore(&whole);
+        [0, 1 + byte % 7].into_iter().for_each(|bit| disk.flip_bit(&segment(1), 8 * byte + bit));
+        assert!(holes(&open(&disk)).into_iter().eq(Some(20..21)), "byte {}", byte - offsets[20]);
     }
 }
 

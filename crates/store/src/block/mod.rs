@@ -2,6 +2,7 @@
 
 mod cell;
 mod column;
+mod correct;
 mod decode;
 mod encode;
 mod fingerprint;

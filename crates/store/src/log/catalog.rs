@@ -23,7 +23,7 @@ const CACHED_ENTRIES: usize = 1 << 20;
 /// What the rebuilding of an index has found.
 #[derive(Default)]
 struct Rebuilt {
-    /// The damaged blocks that the running index knows, and how many other stretches are damaged.
+    /// The damaged blocks that are known, and how many other stretches are damaged.
     gone: Vec<Entry>,
     damaged: u64,
     /// How many of those stretches are torn, and where the first begins.
@@ -245,7 +245,12 @@ impl Shared {
         let cut = Some(source.size..source.size).filter(|_| is_cut);
         for stretch in stretches.iter().chain(&cut) {
             // One at the end stays a tear, since the log's position is the end of a sound block.
-            if let Some(blocks) = running.blocks_in(stretch).filter(|_| stretch.end < source.size) {
+            let blocks = match running.blocks_in(stretch) {
+                _ if stretch.end >= source.size => Vec::new(),
+                Some(blocks) => blocks.to_vec(),
+                None => Vec::from_iter(source.identify(stretch)?),
+            };
+            if !blocks.is_empty() {
                 found.gone.extend(blocks);
                 continue;
             }

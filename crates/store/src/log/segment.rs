@@ -129,6 +129,14 @@ impl Source {
         Ok((entries, stretches))
     }
 
+    /// The block that a damaged stretch was, if what is left of it proves that.
+    pub fn identify(&self, stretch: &Range<u64>) -> io::Result<Option<Entry>> {
+        let len = stretch.end - stretch.start;
+        let block =
+            if len <= MAX_UNSYNCED as u64 { Block::corrected(&self.read(stretch.start, len)?) } else { None };
+        Ok(block.map(|block| Entry::new(&block, stretch.start as u32, len as usize)))
+    }
+
     /// Whether a power cut can have left this damaged stretch: it ends the file, or is near the end and has a sector
     /// that was never written, which reads as zeros.
     pub fn is_torn(&self, stretch: &Range<u64>) -> io::Result<bool> {
