@@ -1,7 +1,14 @@
 # listed-files-count-too-many
 
-**Open, and not traced. Found by** the deterministic simulation, with seed 104017276.
+**Found by** the deterministic simulation, with seed 104017276.
 
-**Shows:** after a corrupt disk, the listed files add up to 1,278 readings where 1,200 exist. A salvaged file that is listed beside its replacement would explain it. Whether a client sees any of it is not known.
+**Shows:** after a corrupt disk, the listed files add up to 1,278 readings where 1,200 exist.
 
-**Test:** `known_listed_files_count_too_many`.
+**Cause:** the simulation's check, and not the product. Each pair seals by itself, and the run ended when some had sealed the eleventh span and others had not. The check expected ten spans of every feeder.
+The list of files had no feeder twice in any period.
+
+**Fix:** the check counts each feeder's sealed spans.
+
+**Wrong guess:** a salvaged file that was listed beside its replacement.
+
+**Test:** `a_run_may_end_while_only_one_pair_has_sealed_a_period`.

@@ -179,20 +179,11 @@ fn seeds_that_once_dropped_a_reading_for_another() {
 const MISDATING_SEEDS: [u64; 5] = [40242, 11304762, 11504207, 21207602, 23003037];
 
 #[test]
-fn time_that_resumes_too_soon_costs_no_acked_reading() {
-    let played = |seed| conflicts(Plan { misdates: true, ..Plan::draw(seed) }, seed);
-    assert!(MISDATING_SEEDS.into_par_iter().map(played).sum::<u64>() > 0);
-}
-
-#[test]
-#[ignore = "known issue"]
-fn known_time_wrong_after_blackout() {
-    let found = MISDATING_SEEDS.map(|seed| run(seed).err());
-    assert!(
-        found.iter().flatten().all(|it| it.contains("a slot was used twice")),
-        "another fault: {found:?}"
-    );
-    assert!(found.iter().all(Option::is_none), "known issue: {found:?}");
+fn time_that_no_log_can_check_resumes_past_every_saved_reading() {
+    MISDATING_SEEDS.into_par_iter().for_each(|seed| {
+        assert_eq!(conflicts(Plan::draw(seed), seed), 0, "seed {seed}");
+        run(seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    });
 }
 
 #[test]

@@ -168,7 +168,12 @@ impl World {
         let due = spans().filter(|window| *window < catalogue.sealed_until()).count() as u64;
         let sealed: u64 =
             catalogue.files_in(&(Window(0)..START.minus(HORIZON_WINDOWS))).map(|it| it.seal.readings).sum();
-        let is_sealed = due >= 9 && sealed == due * u64::from(FEEDER_SIZES.iter().sum::<u32>());
+        // Each pair seals by itself, so some feeders may be a period ahead.
+        let of_feeder = |(feeder, size): (FeederId, u32)| {
+            spans().filter(|window| *window < catalogue.sealed_until_for(&[feeder])).count() as u64
+                * u64::from(size)
+        };
+        let is_sealed = due >= 9 && sealed == (0..).zip(FEEDER_SIZES).map(of_feeder).sum::<u64>();
         self.oracle.require(is_sealed, now, || format!("{sealed} readings of {due} spans are sealed"));
         let has_archive = self.plan.thresholds.is_some_and(|it| it.limits.archive_after.is_some());
         let is_placed = |file: &File| match has_archive {

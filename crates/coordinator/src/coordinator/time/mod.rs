@@ -358,11 +358,10 @@ impl Timekeeper {
     /// they were waiting before the last reading was saved, so it is no reason to doubt the wall clocks.
     fn clear_of_saved_readings(&self, now: Mono, map: Option<&ClusterMap>) -> ClusterTime {
         let waited_us = self.longest(now, |waiting| waiting.uptime).min(LONGEST_WAIT).as_micros() as u64;
-        // Each acked reading is on two gateways, so one may be silent.
-        let silent = |map: &ClusterMap| {
-            map.with_role(Role::Gateway).filter(|(gateway, _)| !self.saved.contains_key(gateway)).count()
-        };
-        let saved = self.saved_until(now).filter(|_| map.is_some_and(|map| silent(map) <= 1));
+        // A silent gateway may have the last copy of readings that another has lost.
+        let are_all_heard =
+            |map: &ClusterMap| map.with_role(Role::Gateway).all(|(it, _)| self.saved.contains_key(&it));
+        let saved = self.saved_until(now).filter(|_| map.is_some_and(are_all_heard));
         let saved = saved.unwrap_or_else(|| self.floor(now));
         ClusterTime(saved.0.saturating_add(waited_us).saturating_sub(BOOT_SLACK_US))
     }
