@@ -1,7 +1,5 @@
 # upgrading-restore-names-false-loss
 
-**Open.**
-
 **Found by** a tester of the operator's tools. [removal-hides-loss-after-restore](removal-hides-loss-after-restore.md) names it as a cost, but neither the changelog nor the known issues did.
 
 **Showed:** under 0.5.0, two gateways' disks were replaced after a backup, each with `status --wait`, and a period was sealed. This release then restored that backup.
@@ -15,5 +13,7 @@ A restore on new machines takes this path once the operator's machine has the ne
 **Cause:** the memos of 0.5.0 have no `refilled`, which reads as empty. So `was_refilled` in `coordinator/src/catalogue/memos.rs` takes every disk that is newer than the backup for one that was never refilled.
 
 **Wrong guesses:** that a new leader forgets `refilled` while a reading has one copy, with the same effect. One try of that named no loss.
+
+**Fix:** that of [replaced-disks-name-false-loss](replaced-disks-name-false-loss.md), which needs no `refilled`. A memo of 0.5.0 on the new disk shows that the coordinators of then had checked it.
 
 **Test:** the case `upgrading-restore-names-false-loss`, which runs only by name, with a binary of 0.5.0 in `NORDLICHT_0_5`.

@@ -13,11 +13,10 @@ use nordlicht_core::catalogue::{
     Catalogue, Change, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
 };
 use nordlicht_core::message::admin::Order;
-use nordlicht_core::message::sealed::{Memo, MemoId};
-use nordlicht_core::roster::{Roll, Term};
+use nordlicht_core::message::sealed::{Memo, MemoId, Vacated};
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterTime, Role, Roster};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{Cluster, Command, Format, Seatings, State};
@@ -28,6 +27,8 @@ pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
 const UNSEALED_WINDOWS: u64 = 3 * HORIZON_WINDOWS;
 /// Between two searches for the files that have left the gateways.
 const SEARCH_EVERY_MS: u64 = 1000;
+/// About 300 kB.
+const VACATED_KEPT: usize = 16_384;
 
 /// It is stored in CBOR, so a further field needs only a default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +55,12 @@ struct Contents {
     revoked_tokens: BTreeSet<u64>,
     #[serde(default)]
     seatings: Arc<Seatings>,
+    /// The newest, each with its feeder, its first seat, the one after its last, and its window.
+    #[serde(default)]
+    vacated: Arc<Vec<(FeederId, SeatId, SeatId, Window)>>,
+    /// By gateway: a run of the log that it has now. Whatever went with an earlier one is among the `losses`.
+    #[serde(default)]
+    logs: BTreeMap<u16, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,11 +114,16 @@ impl Memos {
     pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
         let Cluster { map, roster, catalogue, stocked, .. } = cluster;
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
-        let (feeders, seatings) = match last.filter(|(_, version, _)| *version == roster.version) {
-            Some((.., last)) => (last.feeders.clone(), last.seatings.clone()),
+        let ((feeders, vacated), seatings) = match last.filter(|(_, version, _)| *version == roster.version) {
+            Some((.., last)) => ((last.feeders.clone(), last.vacated.clone()), last.seatings.clone()),
             None => {
                 let known = last.map(|(.., last)| last.seatings.clone()).unwrap_or_default();
-                (Arc::new(last_changes(roster)), Arc::new(Seatings::of(roster, &known)))
+                let vacated = vacated(roster);
+                let newest = vacated[vacated.len().saturating_sub(VACATED_KEPT)..].to_vec();
+                (
+                    (last_changes(roster, &vacated).into(), newest.into()),
+                    Seatings::of(roster, &state.additions.seams, &known).into(),
+                )
             }
         };
         let staying = map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.had_left(it.index));
@@ -125,13 +137,17 @@ impl Memos {
             }
             None => Vec::new(),
         };
+        let logs =
+            BTreeMap::from_iter(catalogue.disks.iter().map(|(gateway, disk)| (*gateway, disk.log_run)));
         let refilled = match catalogue.has_lone_copies() {
             true => last.map(|(.., last)| last.refilled.clone()).unwrap_or_default(),
-            false => catalogue.disks.iter().map(|(gateway, disk)| (*gateway, disk.log_run)).collect(),
+            false => logs.clone(),
         };
         let contents = Contents {
             refilled,
+            logs,
             seatings,
+            vacated,
             revoked_tokens: map.settings.revoked_tokens.clone(),
             archived,
             late: catalogue.late.clone(),
@@ -168,6 +184,40 @@ impl Memos {
     pub fn was_refilled(&self, gateway: u16, run: u64) -> bool {
         let memos = self.told.get(&gateway).into_iter().flatten();
         memos.filter_map(|(_, it)| it.refilled.get(&gateway)).any(|it| LogMark::are_of_one_log(*it, run))
+    }
+
+    /// The seats that were vacated in an undone time, and that the roster has go on.
+    pub fn undone_moves(&self, state: &State, Cluster { roster, catalogue, .. }: &Cluster) -> Vec<Vacated> {
+        let memos = self.of_undone_times(state, catalogue).into_values();
+        let all = BTreeSet::from_iter(memos.flat_map(|(contents, _)| contents.vacated.iter().copied()));
+        let all =
+            all.into_iter().map(|(feeder, first, end, from)| Vacated { feeder, seats: first..end, from });
+        let term = |it: &Vacated| roster.table(it.feeder)?.term(it.seats.start);
+        all.filter(|it| term(it).is_none_or(|term| it.from < term.until)).collect()
+    }
+
+    /// Puts [`Change::Replaced`] before the check of each gateway that has got its present disk in an undone time.
+    pub fn note_replaced(&self, state: &State, catalogue: &Catalogue, changes: &mut Vec<Change>) {
+        let was_replaced = |gateway: u16, run: u64| {
+            let is_undone =
+                |heading: &Heading| catalogue.undone().last().is_some_and(|it| heading.tells_of(it, state));
+            let memos = self.told.get(&gateway).into_iter().flatten();
+            let mut memos =
+                memos.filter(|(heading, it)| it.founded == catalogue.founded && is_undone(heading));
+            catalogue.is_unchecked(gateway)
+                && catalogue.disks.get(&gateway).is_some_and(|it| !LogMark::are_of_one_log(it.log_run, run))
+                // One of 0.5.0 names no logs, but only a disk that has been checked gets any.
+                && memos.any(|(_, it)| it.logs.get(&gateway).map_or(it.logs.is_empty(), |it| LogMark::are_of_one_log(*it, run)))
+        };
+        for change in std::mem::take(changes) {
+            if let Change::Checked { gateway, log_is_whole: false, stamp, ref log, .. } = change
+                && (state.format >= Format::V5 && stamp.lost_blocks == 0 && log.run != 0)
+                && was_replaced(gateway, log.run)
+            {
+                changes.push(Change::Replaced { gateway });
+            }
+            changes.push(change);
+        }
     }
 
     /// What the state has yet to learn of the revocations and enrolments of other histories.
@@ -242,19 +292,29 @@ impl Memos {
     }
 }
 
-fn last_changes(roster: &Roster) -> Vec<(RegionId, Window, Window)> {
-    fn terms(roll: &Roll) -> impl Iterator<Item = Term> {
-        roll.table().into_iter().flat_map(|table| table.terms()).map(|(_, term)| term)
-    }
-    let last_joining =
-        roster.feeders().iter().flat_map(terms).map(|term| term.from).max().unwrap_or_default();
-    let of_feeder = |roll: &Roll| {
-        // A revoked device may have been reinstated, on a new seat.
-        let left = terms(roll).filter(|term| term.moved || term.until <= last_joining);
-        let last_left = left.map(|term| term.until.max(term.from)).max();
-        (roll.region, roll.last_change(), last_left.unwrap_or_default())
+/// The seats whose devices may have left for others, oldest first.
+fn vacated(roster: &Roster) -> Vec<(FeederId, SeatId, SeatId, Window)> {
+    let terms = || {
+        let tables =
+            (0..=FeederId::MAX).zip(roster.feeders()).filter_map(|(feeder, it)| Some((feeder, it.table()?)));
+        tables.flat_map(|(feeder, table)| table.terms().map(move |(seats, term)| (feeder, seats, term)))
     };
-    roster.feeders().iter().map(of_feeder).collect()
+    let last_joining = terms().map(|(.., term)| term.from).max().unwrap_or_default();
+    // A revoked device may have been reinstated, on a new seat.
+    let left = terms().filter(|(.., term)| term.moved || term.until <= last_joining);
+    let mut left =
+        Vec::from_iter(left.map(|(feeder, it, term)| (feeder, it.start, it.end, term.until.max(term.from))));
+    left.sort_by_key(|(.., from)| *from);
+    left
+}
+
+fn last_changes(
+    roster: &Roster,
+    vacated: &[(FeederId, SeatId, SeatId, Window)],
+) -> Vec<(RegionId, Window, Window)> {
+    let mut all = Vec::from_iter(roster.feeders().iter().map(|it| (it.region, it.last_change(), Window(0))));
+    vacated.iter().for_each(|&(feeder, .., from)| all[usize::from(feeder)].2 = from);
+    all
 }
 
 impl Contents {

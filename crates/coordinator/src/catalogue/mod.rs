@@ -8,6 +8,7 @@ mod inventories;
 mod memos;
 mod mending;
 pub(crate) mod missing;
+mod moves;
 mod repair;
 mod retention;
 mod sealing;
@@ -20,6 +21,7 @@ use gateways::Gateways;
 use inventories::{Inventories, Told};
 use memos::Memos;
 use mending::Mending;
+use moves::UndoneMoves;
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
@@ -74,6 +76,7 @@ pub struct History {
     gateways: Gateways,
     inventories: Inventories,
     memos: Memos,
+    moves: UndoneMoves,
     /// The term in which the next four began their jobs.
     term: u64,
     sealing: Sealing,
@@ -96,6 +99,7 @@ impl History {
             mending: Mending::default(),
             inventories: Inventories::default(),
             memos: Memos::default(),
+            moves: UndoneMoves::default(),
             retention: Retention::new(thresholds.limits),
             next_round,
             pace,
@@ -143,6 +147,9 @@ impl History {
                 );
                 self.gateways.on_inventory(from.index, stamp, files);
             }
+            (Role::Gateway, SealedMessage::SavedUntil(until)) => {
+                self.moves.on_saved_until(from.index, until, &cluster.catalogue)
+            }
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {
                 if let Some(update) = cluster.catalogue.update(after) {
                     out.send(from, Message::Sealed(SealedMessage::Catalogue(Box::new(update))));
@@ -186,6 +193,7 @@ impl History {
         changes
             .extend(self.gateways.changes(at, cluster, |gateway, run| self.memos.was_refilled(gateway, run)));
         self.inventories.add_to(at.window(), catalogue, &mut changes);
+        self.memos.note_replaced(state, catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         tenures::end_parted(cluster, &states, &mut changes);
         tenures::plan(past_readings, cluster, &states, &mut changes);
@@ -206,6 +214,7 @@ impl History {
             }
         }
         changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
+        self.moves.tell(at.window(), || self.memos.undone_moves(state, cluster), &states, out);
         for (gateway, state) in states.running() {
             let (disk, compared) = (catalogue.disks.get(&gateway), self.sealing.copies(gateway));
             let unlisted = disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied();

@@ -48,6 +48,7 @@ pub struct Additions {
     pub(crate) undone_seatings: Arc<Seatings>,
     /// The public addresses that a restore has taken relays from. They may still run there.
     pub(crate) former_relays: Vec<SocketAddr>,
+    pub(crate) seams: super::seatings::Seams,
 }
 
 impl State {

@@ -2,13 +2,16 @@
 //!
 //! Stored readings name only their seat. So the same devices must get those seats again, or they get another's readings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 
 use nordlicht_core::Roster;
 use nordlicht_core::roster::{Roll, SeatTable};
 use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
+
+use super::push_bounded;
 
 /// About 250 kB of a memo.
 const KEPT: usize = 16_384;
@@ -17,16 +20,35 @@ const KEPT: usize = 16_384;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seatings(BTreeMap<(FeederId, SeatId), (SeatId, u64)>);
 
+/// The first seats of the newest enrolments that hold from the same window as the one before, so that no term tells them apart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Seams(Arc<VecDeque<(FeederId, SeatId)>>);
+
+impl Seams {
+    /// One enrolment has made `new` of `old`.
+    pub(super) fn note(&mut self, old: &Roster, new: &Roster) {
+        for (feeder, roll) in (0..=FeederId::MAX).zip(old.feeders()).filter(|it| it.1.seats() > 0) {
+            let from = |seat| Some(new.table(feeder)?.term(seat)?.from);
+            if from(roll.seats()).is_some_and(|it| from(roll.seats() - 1) == Some(it)) {
+                push_bounded(&mut self.0, (feeder, roll.seats()), KEPT);
+            }
+        }
+    }
+}
+
 impl Seatings {
     /// The newest of those since the founding. The `known` ones are of an earlier version of this roster.
-    pub fn of(roster: &Roster, known: &Self) -> Self {
-        let mut all = Vec::new();
+    pub fn of(roster: &Roster, seams: &Seams, known: &Self) -> Self {
+        let (mut all, seams) = (Vec::new(), BTreeSet::from_iter(seams.0.iter().copied()));
         for (feeder, table) in
             (0..=FeederId::MAX).zip(roster.feeders()).filter_map(|it| Some((it.0, it.1.table()?)))
         {
             let terms = Vec::from_iter(table.terms().filter(|(_, term)| term.from > Window(0)));
             for same in terms.chunk_by(|a, b| a.1.from == b.1.from) {
-                all.push((same[0].1.from, feeder, same[0].0.start..same[same.len() - 1].0.end, table));
+                let (mut first, end) = (same[0].0.start, same[same.len() - 1].0.end);
+                for end in seams.range((feeder, first)..(feeder, end)).map(|it| it.1).chain([end]) {
+                    all.push((same[0].1.from, feeder, std::mem::replace(&mut first, end)..end, table));
+                }
             }
         }
         all.sort_by_key(|(from, ..)| *from);

@@ -490,6 +490,29 @@ fn a_disk_that_is_new_since_the_backup_counts_as_whole_only_if_it_was_refilled()
 }
 
 #[test]
+fn two_disks_that_were_replaced_since_the_backup_are_a_loss_only_if_they_were_one_before_the_restore() {
+    for together in [false, true] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.run(60_000);
+        for last in 0..2 {
+            world.disks.remove(&last);
+            world.ailment = Box::new(move |gateway, _, report| {
+                let marks = report.log.found.iter_mut().chain([&mut report.log.saved]);
+                marks.filter(|_| gateway <= last).for_each(|mark| mark.run = (7 + u64::from(gateway)) << 32);
+            });
+            world.boot(gateway(last));
+            world.run(if together && last == 0 { 0 } else { 60_000 });
+        }
+        let has_lost =
+            |world: &World| (0..12).any(|feeder| catalogue(world).has_lost(feeder, &backup.after()));
+        assert_eq!(has_lost(&world), together);
+        backup.restore(&mut world, &[]);
+        assert_eq!(has_lost(&world), together);
+    }
+}
+
+#[test]
 fn a_token_that_was_revoked_after_the_backup_gives_no_order_before_or_after_the_gateways_start() {
     for is_revoked in [true, false] {
         let mut world = world(3, Limits::default());

@@ -186,6 +186,11 @@ pub enum Change {
         gateway: u16,
         until: Window,
     },
+    /// The gateway has got another disk in the undone time, and the coordinators of then have dealt with the loss of the
+    /// backup's. So it is as if that one had left. It goes with its check. Since format 5.
+    Replaced {
+        gateway: u16,
+    },
 }
 
 impl Edit {
@@ -387,6 +392,7 @@ impl Catalogue {
                 self.unaudited = Range::default();
             }
             Change::Holes { .. } => {}
+            Change::Replaced { gateway } => _ = Arc::make_mut(&mut self.recalled).left.insert(gateway),
             Change::AuditResumed => (self.unasked, self.unaudited) = (None, all_time()),
             Change::KeepsMemos => Arc::make_mut(&mut self.recalled).is_kept = true,
             Change::Recalled(ref told) => self.recall(at, told),

@@ -222,14 +222,19 @@ impl Catalogue {
     /// sealed. Notes that for the `chosen` pairs of a lost log and such a witness.
     pub(super) fn rely_on_untracked(&mut self, chosen: impl Fn(u16, u16) -> bool) {
         let Untracked { logs, lost, unchecked, .. } = &self.untracked;
-        let back = logs.iter().filter(|(it, _)| !unchecked.contains(it) && !lost.contains_key(it));
+        let is_replaced = |it: &u16| {
+            self.additions.is_some() && self.recalled.left.contains(it) && self.disks.contains_key(it)
+        };
+        let back = logs
+            .iter()
+            .filter(|(it, _)| !unchecked.contains(it) && (!lost.contains_key(it) || is_replaced(it)));
         let mut doubts = Vec::new();
         for (&witness, own) in back.filter(|_| self.recalled.is_kept) {
             for (&gateway, (gone, _)) in lost {
                 let windows = own.start.max(gone.start)..own.end.min(gone.end);
                 let feeders = Vec::from_iter((0..=FeederId::MAX).take(self.tenures.len()));
                 let doubt = Unvouched { gateway, witness, feeders, windows, is_torn: true };
-                doubts.extend(chosen(gateway, witness).then_some(doubt));
+                doubts.extend((gateway != witness && chosen(gateway, witness)).then_some(doubt));
             }
         }
         doubts.into_iter().for_each(|doubt| self.add_unvouched(doubt));

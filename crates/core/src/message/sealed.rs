@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::{
@@ -56,6 +56,19 @@ pub enum SealedMessage {
     /// The archive had a manifest with this version of the settings before the sender wrote any.
     ArchiveHad(u64),
     Catalogue(Box<Update>),
+    /// After a restore, before an inventory: the gateway has started with no reading from this window on.
+    SavedUntil(Window),
+    /// The leader to each gateway, before the jobs that say it is checked: a restore has undone these moves, and their
+    /// devices may have readings before this window on other seats.
+    UndoneMoves(Arc<Vec<Vacated>>, Window),
+}
+
+/// The devices on these seats have had others, or may have, `from` this window on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vacated {
+    pub feeder: FeederId,
+    pub seats: Range<SeatId>,
+    pub from: Window,
 }
 
 /// All that a gateway has to do now. Whatever an earlier one named, and this one doesn't, is called off.

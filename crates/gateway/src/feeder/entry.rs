@@ -175,6 +175,10 @@ impl Entry {
         self.fingerprint = self.fingerprint.wrapping_add(plane.fingerprint);
     }
 
+    pub fn has_conflict(&self, seat: SeatId) -> bool {
+        self.unusual.as_ref().is_some_and(|it| it.conflicts.contains(&seat))
+    }
+
     pub fn totals(&self) -> Totals {
         let conflicts = self.unusual.as_ref().map(|it| it.conflicts.len() as u32);
         let devices = match conflicts {

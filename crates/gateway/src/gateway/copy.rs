@@ -236,6 +236,7 @@ impl Gateway {
                 let map_version = known.map_or(map_version, |known| known.map_version.max(map_version));
                 self.gathered.retain(|it| it.gateway != from.index || Some(*it) == newest);
                 self.gathered.push(Gathered { gateway: from.index, boot, map_version });
+                self.formers.on_handed_over(from.index, map_version);
                 out.send(from, Message::Copy(CopyMessage::Taken { id }));
             }
             Purpose::Seal { attempt } => self.files.sealing.on_gathered(attempt, from.index),

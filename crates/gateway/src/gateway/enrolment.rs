@@ -2,10 +2,11 @@
 
 use nordlicht_core::message::copy::{Batch, Comparison};
 use nordlicht_core::message::roster::vouched_until;
-use nordlicht_core::{Mono, Outbox};
-use nordlicht_wire::FeederId;
+use nordlicht_core::{ClusterTime, Mono, Outbox};
+use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
+use crate::intake::admission::LIVE_MS;
 
 impl Gateway {
     /// Takes the coordinators' word, and answers their notices.
@@ -20,6 +21,18 @@ impl Gateway {
         for owned in self.feeders.all_taking() {
             if roster.roll(owned.feeder).is_some_and(|roll| owned.ended >= roll.ended()) {
                 owned.vouched.extend(until, Default::default());
+            }
+        }
+    }
+
+    /// Tells the intakes of [undone moves](crate::intake::seats::undone).
+    pub(super) fn follow_restore(&mut self, time: ClusterTime) {
+        let is_restored = self.view.as_ref().is_some_and(|(map, _)| map.settings.restored_to.is_some());
+        let awaited = (is_restored && !self.files.was_checked)
+            .then(|| Window::of_ms(time.ms().saturating_sub(LIVE_MS)));
+        if self.seating.undone.is_due(awaited.is_some(), self.feeders.floor()) {
+            for owned in self.feeders.all_taking() {
+                owned.vouched.elsewhere = self.seating.undone.of(owned.feeder, awaited);
             }
         }
     }

@@ -33,11 +33,13 @@ use crate::disk::{Done, FoundLog, Read, Write};
 use crate::feeder::Feeders;
 use crate::intake::pool::{MOST_WORKERS, Worker};
 use crate::intake::seats::Seating;
+use crate::intake::seats::undone::Undone;
 use crate::live::LiveView;
 use crate::live::publisher::Publisher;
 use crate::replication::backlogs::Backlogs;
 use crate::replication::doubt::Doubt;
 use crate::replication::fetcher::Fetcher;
+use crate::replication::formers::Formers;
 use crate::replication::offers::Offers;
 use crate::replication::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
@@ -73,6 +75,7 @@ pub struct Gateway {
     offers: Offers,
     /// The last offers that were taken whole, of at most two boots of each gateway.
     gathered: Vec<Gathered>,
+    formers: Formers,
     files: Files,
     seating: Seating,
     pub(crate) budget: Budget,
@@ -114,9 +117,10 @@ impl Gateway {
             publisher: Publisher::new(me, boot),
             fetcher: Fetcher::new(boot),
             gathered: Vec::new(),
+            formers: Formers::default(),
             files: Files::new(boot),
             offers: Offers::new(boot),
-            seating: Seating::default(),
+            seating: Seating { undone: Undone::new(saved_until.window()), ..Seating::default() },
             budget: Budget::new(),
             counters: Counters::default(),
             doubt: Doubt::new(me, boot),
@@ -213,6 +217,7 @@ impl Gateway {
             return;
         }
         self.follow_enrolments(now, out);
+        self.follow_restore(time);
         if now >= self.rhythm.due {
             self.beat(now, time, out);
         }

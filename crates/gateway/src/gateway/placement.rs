@@ -74,8 +74,9 @@ impl Gateway {
         }
         let (map, roster) = (Arc::clone(map), Arc::clone(roster));
         let old = self.view.replace((Arc::clone(&map), Arc::clone(&roster))).map(|(old, _)| old);
-        if old.is_none() {
-            self.feeders.raise_floor(settled_before(time.window()));
+        match &old {
+            Some(old) => self.formers.on_map(self.me.index, (old, &map), time.window()),
+            None => self.feeders.raise_floor(settled_before(time.window())),
         }
         self.live.configure(&map, &roster);
         self.publisher.configure(now, &map, &roster);

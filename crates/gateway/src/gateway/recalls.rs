@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use nordlicht_store::Encoder;
 use nordlicht_wire::FeederId;
 
 use super::Gateway;
-use crate::disk::recall::Recall;
+use crate::disk::recall::{Dispute, Recall};
 use crate::disk::{Read, Ticket};
 use crate::feeder::Feeder;
 use crate::live::Latest;
@@ -60,9 +61,29 @@ impl Gateway {
         }
     }
 
+    /// Saves a second reading for a slot if a [former owner](crate::replication::formers) may have it.
+    fn keep_rivals(&mut self, feeder: FeederId, disputes: &mut Vec<Dispute>) {
+        let Feeder { role, ledger, .. } = self.feeders.of(feeder);
+        let Some(owned) = role.taking_mut() else { return };
+        let is_kept = |Dispute { row, is_saved, .. }: &mut Dispute| {
+            *is_saved == Some(false)
+                && self.formers.may_have(feeder, row.window)
+                && ledger.get(row.window).is_some_and(|entry| !entry.has_conflict(row.seat))
+        };
+        for Dispute { row, from, .. } in disputes.extract_if(.., is_kept) {
+            let block = Encoder::default().encode(feeder, &[row]);
+            owned.forward(self.me.index, &block);
+            self.log.unite(block);
+            // The next recall finds it saved.
+            owned.intake.summaries.dispute(row, from);
+            self.recalls.want(feeder);
+        }
+    }
+
     pub(super) fn on_recalled(&mut self, all: BTreeMap<FeederId, Recall>) {
         self.recalls.state = State::Idle;
-        for (feeder, recall) in all {
+        for (feeder, mut recall) in all {
+            self.keep_rivals(feeder, &mut recall.disputes);
             self.counters.readings_recalled += recall.readings;
             if let Some(owned) = self.feeders.taking(feeder) {
                 let found = recall.last_rows.iter().map(|row| (row.seat, Latest::from_log(row)));

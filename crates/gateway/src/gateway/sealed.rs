@@ -1,7 +1,7 @@
 //! Messages about sealed files.
 
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 
 use super::Gateway;
 use crate::disk::Read;
@@ -16,7 +16,17 @@ impl Gateway {
     ) {
         match (from.role, message, self.member.time(now)) {
             (Role::Coordinator, SealedMessage::Jobs(jobs), Some(time)) => {
+                if !self.files.was_checked && self.map().is_some_and(|map| map.settings.restored_to.is_some())
+                {
+                    out.send(
+                        from,
+                        Message::Sealed(SealedMessage::SavedUntil(self.seating.undone.saved_until)),
+                    );
+                }
                 self.files.on_jobs((now, time), from, *jobs, &mut self.log, out);
+            }
+            (Role::Coordinator, SealedMessage::UndoneMoves(moves, until), _) => {
+                self.seating.undone.on_told(&moves, until)
             }
             (Role::Gateway, SealedMessage::FetchPiece { file, offset, len }, _) => {
                 self.reads.push(Read::Piece { to: from, file, offset, len });

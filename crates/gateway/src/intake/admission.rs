@@ -14,7 +14,7 @@ use crate::intake::Frames;
 use crate::intake::seats::vouching::Vouched;
 
 /// A younger reading is live. A device has only so many of those, so they need no limit.
-const LIVE_MS: u64 = 1000;
+pub const LIVE_MS: u64 = 1000;
 /// Duplicates in frames of their own, for one seat in one commit. A device that lacks more acks sends a batch.
 const MOST_DUPLICATES: u8 = 4;
 /// Every live ack summarises at least this much.
@@ -174,7 +174,11 @@ impl<'a> Admission<'a> {
             if is_seated && !self.vouched.covers(head.seat.index, head.window()) {
                 return shed(&mut counters.shed_roster_unsure);
             }
-            (!is_seated).then_some(Sort::Misseated)
+            match self.vouched.elsewhere.may_have(head.seat.index, head.window()) {
+                _ if !is_seated => Some(Sort::Misseated),
+                Some(is_taken) => is_taken.then_some(Sort::Unwanted(Verdict::Refused(Refusal::Invalid))),
+                None => return shed(&mut counters.shed_roster_unsure),
+            }
         } else {
             None
         };

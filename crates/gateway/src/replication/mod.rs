@@ -3,6 +3,7 @@
 pub mod backlogs;
 pub mod doubt;
 pub mod fetcher;
+pub mod formers;
 pub mod offers;
 pub mod receipts;
 

@@ -107,7 +107,11 @@ impl State {
             // Its twin with or without force was before it in the queue.
             self.enrolments.pop_front();
         } else if unheard.is_empty() || queued.signed.precondition.force {
+            let old = self.cluster.as_ref().map(|it| it.roster.clone()).filter(|_| self.format >= Format::V5);
             self.carry_out(index, at, queued.signed.clone(), false);
+            if let Some((old, cluster)) = old.zip(self.cluster.as_ref()) {
+                self.additions.seams.note(&old, &cluster.roster);
+            }
             self.enrolments.pop_front();
         } else {
             let why = "may go on saving these devices' readings on their old seats; try again, or add --force if they \

@@ -85,7 +85,8 @@ pub struct Files {
     version: u64,
     checked: Option<DiskStamp>,
     leader: Option<NodeId>,
-    was_checked: bool,
+    /// At some time since its start.
+    pub was_checked: bool,
     had_log: bool,
     was_open_from: Option<Window>,
     space: Space,

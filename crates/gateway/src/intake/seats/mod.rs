@@ -3,6 +3,7 @@
 pub mod borrowed;
 pub mod misseated;
 pub mod strays;
+pub mod undone;
 pub mod vouching;
 
 use std::collections::VecDeque;
@@ -18,4 +19,5 @@ pub struct Seating {
     pub misseated: misseated::Misseated,
     pub strays: strays::Strays,
     pub borrowed: borrowed::Borrowed,
+    pub undone: undone::Undone,
 }
