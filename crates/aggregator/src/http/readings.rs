@@ -388,7 +388,7 @@ mod tests {
 
         // The log may make up for a loss elsewhere in the period, but no window will ever count the late file.
         let windows = Window(8000)..Window(8050);
-        catalogue.losses.push(Loss { feeders: vec![4], windows, ..Loss::default() });
+        catalogue.losses.push(Loss { feeders: vec![4], windows, sealed: true, ..Loss::default() });
         assert_eq!(sorted(&catalogue), [(0, false), (2, false), (3, false), (1, true)]);
     }
 
