@@ -11,4 +11,8 @@ Cause: `core/src/census.rs`, `Feeder::unite`. The replaced relay sends returns u
 
 **Fix:** a controller drops the returns of a relay that its map doesn't give the feeder, so those tickets are never named. Its map may be the older one, so it does that only while it hears a relay of the map that has about as many devices.
 
-**Test:** the case, and `a_replaced_relay_that_is_heard_again_makes_no_device_count_twice`.
+**That was not enough.** The case had only two relays, so none was replaced, and it passed. With three, the feeder was at 48% for 18 s.
+The cut-off site has a controller too, which had counted its relay's tickets all along. It took them for named, though it signed no command, and passed that return on to the holder.
+Now only a command names tickets, and the holder tells its standbys which. That is a new kind of message, twelve times a second for each region.
+
+**Test:** the case, which now has three relays, `a_replaced_relay_that_is_heard_again_makes_no_device_count_twice`, and `a_standby_keeps_a_silent_relays_return_only_for_tickets_that_a_command_has_named`.

@@ -1,9 +1,12 @@
 # overload-ends-late-rarely
 
-**Open. Found by** the seeded model of both loops, with more seeds than the 1,000 that gate CI.
+**Open. Found by** the seeded model of both loops.
 
-**Shows:** in 33 of 10,000 regions of 0.5.0, a feeder's overload outlasts its allowance by up to 0.9 s. With seed 1165 it lasted 3.02 s, where 2.79 s are allowed.
+**Shows:** an overload is to end 2 s after the loads show it. In 2 of the first 1,000 regions it doesn't, by 0.01 and 0.29 s. It was 7 before [the bounds were restored](../restored-steering.md).
 
-**Cause:** not traced. [loops-miss-rarely](loops-miss-rarely.md) has the history.
+**Cause:** with seed 510, the demand rises for 4 s against a push, and inverters are weaker than they say. Ending the push takes one round, the first relief a second, and what that lacks a third.
+With seed 170, most readings are lost as the demand rises. [loops-miss-rarely](loops-miss-rarely.md) has the history.
 
-**Test:** `known_overload_ends_late_rarely`, which plays seeds 1,000 to 9,999 until one fails.
+**Tried:** relief along with the end of the push mends seed 510. But the loads look the same until then if the demand stops rising within the limit, and such feeders were curtailed.
+
+**Test:** `known_overload_ends_late_rarely`, which demands the 2 s of 10,000 seeds. CI holds the first 1,000 to 2.4 s in such cases.

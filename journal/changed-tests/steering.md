@@ -22,3 +22,12 @@
 
 `reserve_and_delivery_match_the_readings`, in `crates/nordlicht/tests/api`, demanded a response time of the report's last event. A gap in the commands splits an event, and the report now rightly gives
 none for a start that it didn't see. The test now demands one or the mark `event_incomplete`, and that some event is timed. Without a gap it is as strict.
+
+## Restored
+
+All rows that say "Looser" have [their demands of 0.4.0 back](../restored-steering.md), but for `an_overload_among_unheard_devices`, which was replaced earlier. Two are expected failures, with the looser test beside them:
+`known_overload_ends_late_rarely` and `known_false_headroom_delays_full_order`. The model's census now sums the devices that state a slow delay, as a relay does.
+
+One demand is mistaken, and stays out. `the_rest_give_the_relief_of_devices_that_go_offline` wanted relief for 400 devices that are offline from the start, and draw 70% of the limit.
+No server has ever had a message from them, so the run can't be told from one in which they are off. There the same relief would curtail the others to 27% of the limit.
+`devices_that_were_offline_from_the_start_get_the_orders_of_ones_that_are_off` shows that both runs get the same orders, and demands the old bounds of the second, from the old time on.

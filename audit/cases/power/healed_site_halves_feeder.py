@@ -12,7 +12,7 @@ from ..steering import LIMIT_W, limit
 
 @timed_case
 def healed_site_halves_feeder(stage: Stage) -> Wrong | None:
-    cluster, fleet = stage.started([40])
+    cluster, fleet = stage.started([40], sites=dict.fromkeys(["relay", "controller", "aggregator"], (0, 1, 2)))
     limit(cluster, fleet)
     cluster.order("setpoint", "all", "--activation=-1", "--for-s", "600")
     fleet.collect(25)

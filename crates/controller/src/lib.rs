@@ -165,6 +165,11 @@ impl Controller {
                     region.steering.census_mut().on_kept(now, returns.iter());
                 }
             }
+            (Role::Controller, Message::Census(CensusMessage::Named { region, rolls })) => {
+                if let Some(region) = self.regions.get_mut(&region) {
+                    region.steering.census_mut().on_named(rolls.iter());
+                }
+            }
             (Role::Controller, Message::Power(PowerMessage::Told(told))) => {
                 let (told, activations) = *told;
                 if let (Some(time), Some(region)) =
@@ -228,7 +233,7 @@ impl Controller {
             if survey {
                 region.follow(&context);
                 if self.surveys % KEPT_SURVEYS == u64::from(id) % KEPT_SURVEYS {
-                    pass_on_returns(now, id, region, out);
+                    pass_on_census(now, id, region, lease.is_some(), out);
                 }
             }
             if let Some(lease) = lease {
@@ -351,9 +356,15 @@ impl Controller {
 }
 
 /// A rival that has started since their relays fell silent would not count those tickets.
-fn pass_on_returns(now: Mono, id: RegionId, region: &Region, out: &mut Outbox) {
-    for returns in Packed::lists(region.steering.census().kept(now)) {
-        let message = Message::Census(CensusMessage::Kept { region: id, returns });
+fn pass_on_census(now: Mono, id: RegionId, region: &Region, is_held: bool, out: &mut Outbox) {
+    let census = region.steering.census();
+    let kept = Packed::lists(census.kept(now))
+        .into_iter()
+        .map(|returns| CensusMessage::Kept { region: id, returns });
+    let named = Packed::lists(census.named().filter(|_| is_held)).into_iter();
+    for message in
+        kept.chain(named.map(|rolls| CensusMessage::Named { region: id, rolls })).map(Message::Census)
+    {
         region.line.rivals.iter().for_each(|rival| out.send(*rival, message.clone()));
     }
 }

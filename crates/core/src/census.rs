@@ -48,7 +48,7 @@ pub struct Census {
 struct Roll {
     /// When it was first heard of. None if another controller has kept it.
     since: Option<Mono>,
-    /// The furthest that it has been counted.
+    /// The furthest that a command is known to have named it.
     named: u32,
 }
 
@@ -107,6 +107,22 @@ impl Census {
     /// Those that are needed most come first.
     pub fn counted(&self) -> &[Counted] {
         &self.counted
+    }
+
+    /// Call it for each command that names what is [counted](Self::counted).
+    pub fn on_command(&mut self) {
+        self.on_named(Vec::from_iter(self.counted.iter().map(|it| (it.roll, it.up_to))));
+    }
+
+    /// For the standbys. What they count themselves may be in no command, as in a site that is cut off.
+    pub fn named(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.rolls.iter().map(|(id, roll)| (*id, roll.named))
+    }
+
+    pub fn on_named(&mut self, rolls: impl IntoIterator<Item = (u32, u32)>) {
+        for (roll, up_to) in rolls {
+            self.rolls.entry(roll).and_modify(|it| it.named = it.named.max(up_to));
+        }
     }
 
     /// The rolls from which its devices may have tickets.
@@ -217,9 +233,6 @@ impl Census {
             }
         }
         let mut whole = Vec::from_iter(rolls.into_values().filter(|(it, feeders)| *feeders == it.feeders));
-        for (cover, _) in &whole {
-            self.rolls.entry(cover.roll).and_modify(|it| it.named = it.named.max(cover.up_to));
-        }
         whole.sort_by_key(|(cover, _)| Reverse(cover.life_ms));
         if let Some(older) = whole.get_mut(NEWEST_ROLLS..) {
             older.sort_by_key(|(cover, _)| Reverse(cover.up_to));

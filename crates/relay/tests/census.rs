@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_core::message::census::CensusMessage;
+use nordlicht_core::message::census::{CensusMessage, Cover, Return};
 use nordlicht_core::products::{Booking, Product, Quarter, Schedules};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
@@ -179,6 +179,7 @@ impl World {
             self.post(to, out);
         }
         self.controller.settle(self.now);
+        self.controller.on_command();
         let feeders = 0..self.map.placements.len() as u16;
         let mut watts = Vec::from_iter(feeders.map(|feeder| (0, self.controller.of(feeder).total().up_w)));
         for device in &self.devices {
@@ -407,6 +408,23 @@ fn a_replaced_relay_that_is_heard_again_makes_no_device_count_twice() {
     world.holds(3000);
     world.configure();
     world.holds(60_000);
+}
+
+#[test]
+fn a_standby_keeps_a_silent_relays_return_only_for_tickets_that_a_command_has_named() {
+    for is_told in [false, true] {
+        let (mut standby, second) = (census::Census::default(), |it: u64| Mono(it * 1_000_000));
+        let of_roll = |roll| {
+            let covers = [Cover { roll, feeders: 1, up_to: 9, life_ms: 60_000 }][..].into();
+            [Return { register: roll, covers, ..Return::default() }]
+        };
+        for (now, relay, roll) in [(second(1), 0, 1), (second(2), 0, 1), (second(3), 1, 2)] {
+            standby.on_returns(now, relay, of_roll(roll));
+            standby.on_named(is_told.then_some((1, 9)));
+            standby.settle(now);
+        }
+        assert_eq!(standby.kept(second(3)).count(), usize::from(is_told));
+    }
 }
 
 #[test]

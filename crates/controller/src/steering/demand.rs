@@ -41,6 +41,8 @@ pub struct Evidence {
     /// The share of the counted headroom that acts slowly.
     pub slow: f32,
     pub orders: Recent,
+    /// Some of the headroom is too new to have acted, which explains an excess as well as a rising demand does.
+    pub has_joined: bool,
 }
 
 impl Evidence {
@@ -76,9 +78,14 @@ impl Evidence {
         let mut floor_w = power_w + self.relief_w(unsure, prompt)[0] + unheard_w;
         if load_w > limit_w {
             given_w = given_w.max(due_w.min(word_w + (word_w - least_w.min(0.0)).abs() / BEGUN));
-            floor_w += (self.stand_in() * excess_w).max(self.hidden_w(excess_w, floor_w + given_w, current));
+            let hidden_w =
+                if self.has_joined { 0.0 } else { self.hidden_w(excess_w, floor_w + given_w, current) };
+            floor_w += self.stand_in() * excess_w + hidden_w.max(0.0);
         }
-        let most_given_w = word_w.max(if load_w < AMPLE * limit_w { lately_w } else { most_w });
+        // What stood in for slow devices is taken back as quickly as it came.
+        let spare_w = AMPLE * limit_w - load_w;
+        let most_given_w =
+            word_w.max(if spare_w > 0.0 { lately_w - self.stand_in() * spare_w } else { most_w });
         let ceiling_w = power_w + most_given_w + self.relief_w(unsure, patient)[1] + unheard_w;
         before.unwrap_or(power_w + word_w + unheard_w).min(ceiling_w).max(floor_w + given_w)
     }

@@ -57,6 +57,8 @@ pub struct Delivery {
     all_quick: Swing,
     all_slow: Swing,
     obeying: Swing,
+    /// The longest that devices say they wait.
+    wait: Duration,
 }
 
 impl Delivery {
@@ -65,6 +67,7 @@ impl Delivery {
         self.all_slow = self.all_slow + feeder.turnout.slow();
         self.all_quick = self.all_quick + (feeder.turnout.counted() - feeder.turnout.slow());
         self.obeying = self.obeying + feeder.obeying;
+        self.wait = feeder.turnout.waits().into_iter().map(|it| it.0).fold(self.wait, Duration::max);
         let aim = follow + (overrule - follow) * load.overruling as f32 / load.devices.max(1) as f32;
         let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
         let weight = (feeder.obeying.size() / (quick + slow).size().max(1.0)).min(MOST_ALIKE);
@@ -171,7 +174,7 @@ impl Dispatcher {
     }
 
     /// The nearest gain that explains what devices give by some order of late, if they have settled.
-    fn measured_gain(&mut self, Delivery { quick, slow, obeying, .. }: &Delivery) -> Option<f32> {
+    fn measured_gain(&mut self, Delivery { quick, slow, obeying, wait, .. }: &Delivery) -> Option<f32> {
         let aim_w = quick.aim_w + slow.aim_w;
         let heard_w = (quick.swing + slow.swing).towards(aim_w).max(1.0);
         // Devices that seem to move against the order may have meters with a reversed sign, so they cause no shortfall.
@@ -188,10 +191,17 @@ impl Dispatcher {
             self.looks[..SECOND].iter().all(|it| (it.delivered / it.aim - gain).abs() <= SETTLED * gain);
         let is_measured = heard_w >= WHOLE * obeying.towards(aim_w)
             && self.looks.iter().all(|it| it.aim * look.aim.signum() >= LEAST_MEASURED);
-        let gains = self.looks.iter().map(|it| look.delivered / it.aim);
+        // An earlier order explains nothing once devices have had their wait for a steady one, and have moved away from it.
+        let recent = &self.looks[..(SECOND + wait.as_millis() as usize / 100).min(LOOKS)];
+        let is_steady = recent.iter().all(|it| (it.aim / look.aim - 1.0).abs() <= SETTLED);
+        let is_left =
+            |it: &Look| is_steady && (it.delivered - look.delivered) / (it.aim - look.aim) >= gain / 2.0;
+        let gains = self.looks.iter().filter(|it| !is_left(it)).map(|it| look.delivered / it.aim);
         let [least, most] =
             gains.fold([f32::MAX, f32::MIN], |[least, most], it| [least.min(it), most.max(it)]);
         (is_settled && is_measured && (GAINS[0]..=GAINS[1]).contains(&gain))
             .then(|| self.state.gain.clamp(least, most))
+            // Under a steady order, no earlier one keeps the gain further from the devices' word than it now shows.
+            .map(|nearest| if is_steady { gain.clamp(nearest.min(1.0), nearest.max(1.0)) } else { nearest })
     }
 }

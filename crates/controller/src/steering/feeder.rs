@@ -7,7 +7,7 @@ use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Learned;
 use nordlicht_core::settings::LIMIT_TARGET;
-use nordlicht_wire::{FULL_ACTIVATION, FeederId};
+use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId};
 
 use super::demand::Evidence;
 use super::lasting::Lasting;
@@ -80,8 +80,8 @@ pub struct Feeder {
     /// This controller has seen it enrolled, or has had an older census of it. So it knows of every ticket that was counted.
     pub is_watched: bool,
     /// The counted headroom that is not seen to obey, and that which is seen not to.
-    missing: Lasting<Swing>,
-    refusing: Lasting<Swing>,
+    missing: Lasting<Swing, 3>,
+    refusing: Lasting<Swing, 3>,
     /// Towards each limit.
     newcomers: [Option<Newcomers>; 2],
     /// The headroom of which readings, votes or hellos show that it answers an order, and all that may.
@@ -149,7 +149,7 @@ impl Feeder {
             lasting.lower(claims.joined_since(&before).into());
         }
         for (side, sign) in SIGNS.into_iter().enumerate().filter(|it| more.towards(-it.1) > 0.0) {
-            let push = share(self.free_w(self.load(now), sign), more.towards(-sign));
+            let push = self.first_push(self.load(now), sign, &before, more.towards(-sign));
             let earlier = self.newcomers[side].unwrap_or(Newcomers { headroom_w: 0.0, push });
             let headroom_w = earlier.headroom_w + more.towards(-sign);
             self.newcomers[side] =
@@ -183,6 +183,7 @@ impl Feeder {
                 claimed: turnout.claimed(load, Duration::from_millis(load.age_ms.into())),
                 delivered_w: sign * (load.quick.delivered_w + load.slow.delivered_w) as f32,
                 obeying,
+                has_joined: at.since(joined) < ROUND,
                 slow: turnout.slow().towards(sign) / turnout.counted().towards(sign).max(1.0),
                 orders: orders.or_none(at.since(joined)),
             };
@@ -247,7 +248,7 @@ impl Feeder {
         let lasting = self.missing.note(
             now,
             counted - seen + self.turnout.awaited(self.load(now)),
-            showing,
+            showing / 2,
             Swing::min,
         );
         self.obeying = counted - lasting.min(counted - seen);
@@ -258,7 +259,7 @@ impl Feeder {
 
         let refusing = if is_excused { Swing::default() } else { counted - self.unrefuted(now) };
         self.lingering = if self.is_young { self.ungreeted(now, usual) } else { Swing::default() };
-        let may_obey = counted - self.refusing.note(now, refusing, JOINING.max(showing), Swing::min);
+        let may_obey = counted - self.refusing.note(now, refusing, JOINING.max(showing) / 2, Swing::min);
         self.is_made_up_for =
             (counted - may_obey).min(self.load(now).idle.into()).size() > FEW * counted.size();
         self.may_obey = may_obey + self.lingering;
@@ -341,6 +342,16 @@ impl Feeder {
         }
         let all_w = baseline_w as f32 * self.enrolled as f32 / seats.max(1) as f32;
         (LIMIT_TARGET * self.limit_w - sign * all_w).max(0.0)
+    }
+
+    /// The highest that is safe as soon as `more_w` of headroom is counted. Earlier devices that say they act at once give
+    /// up their room as quickly as the new ones can take it.
+    fn first_push(&self, load: &Load, sign: f32, earlier: &Claims, more_w: f32) -> f32 {
+        let of = |class: Class| Swing::from(earlier.headroom[class as usize]).towards(-sign);
+        let (quick_w, free_w) = (of(Class::Battery) + of(Class::Solar), self.free_w(load, sign));
+        let prompt = 1.0 - share(Swing::from(earlier.slow).towards(-sign), quick_w);
+        let yielded_w = prompt * (-sign * load.quick.delivered_w as f32).max(0.0);
+        share(free_w, more_w).max(share(free_w + yielded_w, more_w + prompt * quick_w))
     }
 
     /// The room that a load leaves towards a limit.

@@ -22,7 +22,7 @@ use nordlicht_core::message::control::{Load, Standing};
 use nordlicht_core::message::power::{Headroom, Learned, Told};
 use nordlicht_core::products::Energy;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
-use nordlicht_wire::{FULL_ACTIVATION, FeederId, MAX_HOLD_MS, RegionId};
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
 
 use self::allotment::Allotment;
 use self::dispatch::{Delivery, Dispatcher};
@@ -36,6 +36,8 @@ const HOLD: Duration = Duration::from_millis(MAX_HOLD_MS as u64);
 const SIGNS: [f32; 2] = [1.0, -1.0];
 /// How often the census is taken in, and the region's headroom added up.
 const STOCKTAKING: Duration = Duration::from_millis(100);
+/// It shifts by up to this each time, until it is just after a round of returns.
+const LEEWAY: Duration = Duration::from_millis(10);
 /// How often the holder passes on what it has learned.
 const SHARING: Duration = Duration::from_millis(300);
 /// From the end of a stop until the loads show it.
@@ -87,8 +89,6 @@ pub struct Steering {
     all_counted: Swing,
     may_obey: Swing,
     may_spare: bool,
-    /// That of the last [`Allotment`].
-    cap: Option<i16>,
     /// Hardly any of the devices heard hold a command.
     is_ignored: bool,
     /// Until then, loads may be of a time in which there was none to hold.
@@ -96,8 +96,11 @@ pub struct Steering {
     orders: Orders,
     /// When the last known order was given, and what it wanted.
     told: Option<(Mono, [i16; 2])>,
+    /// Its limits, in the order of their feeders.
+    limits: Vec<Limit>,
     dispatcher: Dispatcher,
     stocktaken: Mono,
+    returned: Mono,
     shared: Mono,
 }
 
@@ -124,6 +127,7 @@ impl Steering {
 
     pub fn on_returns(&mut self, now: Mono, relay: u16, returns: impl IntoIterator<Item = Return>) {
         self.census.on_returns(now, relay, returns);
+        self.returned = now;
     }
 
     /// [`Self::on_load`] for each, with one wait for memory in all.
@@ -185,7 +189,8 @@ impl Steering {
     /// estimate, and the least and the most that are on each feeder.
     pub fn follow(&mut self, now: Mono, running: Option<f32>, running_on: impl Fn(FeederId) -> [f32; 2]) {
         let elapsed = now.since(self.stocktaken);
-        if elapsed < STOCKTAKING {
+        let has_returns = self.returned.since(self.stocktaken) >= STOCKTAKING - LEEWAY / 2;
+        if !has_returns && elapsed < STOCKTAKING + LEEWAY {
             return;
         }
         self.stocktaken = now;
@@ -237,12 +242,12 @@ impl Steering {
     /// ordered now.
     pub fn order(&mut self, now: Mono, time: ClusterTime, asked: Option<Asked>) -> Told {
         let Allotment { boost, cap } = asked.map(|asked| self.allot(asked)).unwrap_or_default();
-        self.cap = cap;
         let wanted = asked.map_or([0; 2], |asked| [asked.activation() + boost, asked.offset]);
         let limits = asked.map_or_else(Vec::new, |asked| self.limits(asked, wanted, cap));
         let (is_armed, dispatching) = (asked.is_some(), self.dispatcher.state);
         let told = Told { region: self.region, time, wanted, is_armed, boost, limits, dispatching };
         self.note(now, &told);
+        self.census.on_command();
         told
     }
 
@@ -304,6 +309,7 @@ impl Steering {
 
     fn note(&mut self, at: Mono, told: &Told) {
         self.told = Some((at, told.wanted));
+        self.limits.clone_from(&told.limits);
         if !told.is_armed {
             self.excused_until = at + RESUMING;
         }
@@ -331,11 +337,10 @@ impl Steering {
         let aims = self.told.map_or([0; 2], |(_, wanted)| wanted.map(|order| order - lead));
         let mut delivery = Delivery::default();
         for feeder in &self.feeders {
-            delivery.add(
-                feeder,
-                feeder.load(now),
-                aims.map(|aim| f32::from(feeder.told(aim, self.cap)) / FULL),
-            );
+            let limit =
+                self.limits.binary_search_by_key(&feeder.id, |it| it.feeder).map(|it| self.limits[it]);
+            let told = |aim: i16| limit.map_or(feeder.told(aim, None), |it| aim.max(it.low).min(it.high));
+            delivery.add(feeder, feeder.load(now), aims.map(|aim| f32::from(told(aim)) / FULL));
         }
         delivery
     }

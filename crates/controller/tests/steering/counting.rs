@@ -103,11 +103,12 @@ fn devices_that_start_or_arrive_push_only_once_there_is_room_for_them() {
         for (start_s, is_heard) in [(20.0, true), (20.04, true), (20.09, true), (20.0, false)] {
             let unheard = if is_heard { 0.0..0.0 } else { ALWAYS };
             let feeder = feeder(&[667, 333], &[(0, mishap, 0.0..start_s), (0, Mishap::Unheard, unheard)]);
-            assert_held(&pushed(feeder.clone()), 4.0..40.0, 0.0, 0.98);
+            assert_held(&pushed(feeder.clone()), 4.0..40.0, 0.9, 0.98);
             assert_held(&pushed(feeder.clone()), 22.2..40.0, 0.95, 0.98);
             let trace = Region { dispatch_w: -9e5, ..tight(vec![feeder]) }.run(40.0);
             let (miss, most) =
                 (trace.miss(22.2..40.0, -9e5), trace.span(0.0..40.0, |it| it.given_w / -9e5).1);
+            assert!(trace.miss(3.0..40.0, -9e5) < 0.05, "{mishap:?} until {start_s} s");
             assert!(
                 miss < 0.02 && most < 1.05,
                 "{mishap:?} until {start_s} s: off by {miss:.3}, and up to {most:.3}"

@@ -22,13 +22,11 @@ fn assert_holds(region: &Region, seconds: Range<f64>, error: f64) {
 }
 
 #[test]
-fn it_is_met_in_seven_seconds_though_devices_give_more_or_less_than_they_say() {
+fn it_is_met_in_five_seconds_though_devices_give_more_or_less_than_they_say() {
     for gain in [0.7, 1.0, 1.4] {
         for late_s in [0.0, 0.4] {
             let makes = USUAL.map(|make| Make { says: Some(1.0 / gain), ..make });
-            let region = Region { late_s: [late_s; 2], ..region(&makes) };
-            assert_holds(&region, 7.0..9.0, 0.08);
-            assert_holds(&region, 9.0..32.0, 0.05);
+            assert_holds(&Region { late_s: [late_s; 2], ..region(&makes) }, 7.0..32.0, 0.05);
         }
     }
     assert_holds(&region(&USUAL), 7.0..32.0, 0.02);
@@ -73,10 +71,7 @@ fn a_takeover_while_it_converges_makes_no_step() {
                 fall < 0.03 && highest < 1.04,
                 "at {second} s: up to {highest:.3}, and back by {fall:.3}"
             );
-            assert!(
-                !cut.is_empty() || trace.miss((second + 6.5).min(13.0)..20.0, alone.dispatch_w) < 0.05,
-                "at {second} s"
-            );
+            assert!(!cut.is_empty() || trace.miss(8.6..20.0, alone.dispatch_w) < 0.05, "at {second} s");
         }
     }
 }

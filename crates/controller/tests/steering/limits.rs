@@ -1,6 +1,6 @@
 use nordlicht_wire::Class;
 
-use crate::model::{BATTERIES, DEVICES, Feeder, Make, Region, Trace, USUAL, alike, make};
+use crate::model::{ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Region, Trace, USUAL, alike, make};
 
 const LIMIT_W: f64 = 4e6;
 
@@ -79,7 +79,7 @@ fn devices_of_any_class_and_speed_settle_whether_or_not_they_report() {
             }
         }
     }
-    assert_held(&overloaded(&[make(Class::Charger, DEVICES, 5700.0, 0.0)], 1.43), 10.0..50.0, 0.93, 0.99);
+    assert_held(&overloaded(&[make(Class::Charger, DEVICES, 5700.0, 0.0)], 1.43), 10.0..50.0, 0.95, 0.99);
 }
 
 #[test]
@@ -178,10 +178,40 @@ fn devices_that_may_be_off_never_take_the_others_past_a_limit() {
 
 #[test]
 fn empty_batteries_get_the_full_order_promptly() {
-    let trace =
-        Region { response: vec![(0.0, -1000)], ..overloaded(&batteries(1.0, Some(1.0)), 1.025) }.run(10.0);
-    assert!(trace.over_limit_s() <= 1.5, "{}", trace.over_limit_s());
-    assert!(trace.within(4.0..10.0).all(|moment| moment.orders[0] == 1000));
+    for says in [None, Some(1.0)] {
+        let trace =
+            Region { response: vec![(0.0, -1000)], ..overloaded(&batteries(1.0, says), 1.025) }.run(10.0);
+        assert!(trace.over_limit_s() <= 1.5, "{}", trace.over_limit_s());
+        assert!(trace.within(4.0..10.0).all(|moment| moment.orders[0] == 1000));
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_false_headroom_delays_full_order() {
+    let region = Region { response: vec![(0.0, -1000)], ..overloaded(&batteries(1.0, Some(3000.0)), 1.025) };
+    let trace = region.run(10.0);
+    let over_s = trace.over_limit_s();
+    assert!(
+        over_s < 2.0 && trace.within(4.0..10.0).all(|moment| moment.orders[0] == 1000),
+        "it has got worse"
+    );
+    assert!(
+        over_s <= 1.5,
+        "known issue: empty batteries that claim 3 kW get the full order after {over_s:.2} s"
+    );
+}
+
+#[test]
+fn devices_that_were_offline_from_the_start_get_the_orders_of_ones_that_are_off() {
+    let make = make(Class::Battery, 600, 6000.0, 6000.0);
+    let [offline, off] = [Mishap::Offline, Mishap::Off].map(|mishap| {
+        let mut region = overloaded(&[make, Make { count: 400, ..make }], 1.75);
+        region.feeders[0].mishaps = vec![(1, mishap, ALWAYS)];
+        region
+    });
+    let (offline, off) = (offline.run(130.0), assert_held(&off, 5.0..130.0, 0.9, 1.0));
+    assert!(offline.0.iter().zip(&off.0).all(|(one, other)| one.orders == other.orders));
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn headroom_that_returns_under_a_high_order_overshoots_once() {
 fn headroom_whose_return_is_reported_is_no_demand() {
     for (empty, watts) in [(1000, 3e3), (500, 3e3), (500, 24e3)] {
         let region = overloaded(&split(Class::Battery, empty, watts), 1.25);
-        assert_held(&with(region, Mishap::Empty, [10.0..12.0, 25.0..27.0]), 33.0..45.0, 0.94, 1.0);
+        assert_held(&with(region, Mishap::Empty, [10.0..12.0, 25.0..27.0]), 30.0..45.0, 0.94, 1.0);
     }
 }
 
@@ -149,7 +149,7 @@ fn a_late_report_of_it_takes_no_relief_away() {
 #[test]
 fn a_dispatch_that_nobody_can_give_does_not_wind_up() {
     let trace = with(dispatching(DEVICES), Mishap::Empty, Some(10.0..20.0)).run(60.0);
-    assert!(trace.miss(20.6..60.0, 1.5e6) < 0.02);
+    assert!(trace.miss(20.5..60.0, 1.5e6) < 0.02);
 }
 
 #[test]

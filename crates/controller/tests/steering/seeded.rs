@@ -51,7 +51,8 @@ fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
     assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
 }
 
-fn overload(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
+/// It gets `grace_s` more than is promised if its demand rises against a push, or as readings are lost.
+fn overload(seed: u64, rng: &mut SmallRng, grace_s: f64) -> Result<(), String> {
     let (mut region, sign) = (region(seed, rng), if rng.random() { 1.0 } else { -1.0 });
     region.response = vec![(rng.random_range(0.0..20.0), rng.random_range(-1000..=0) * sign as i16)];
     let feeder = &mut region.feeders[0];
@@ -63,7 +64,7 @@ fn overload(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     // Unheard devices tell their demand once they miss their acks. And ending a push takes a round of its own.
     let is_unseen = feeder.unheard.0.start < 3.0 + feeder.rise_s + 5.0;
     let is_pushed = region.response[0].0 < 3.0 + feeder.rise_s;
-    let most_s = region.late_s[0] + 2.0 + 0.4 * f64::from(is_pushed || is_unseen);
+    let most_s = region.late_s[0] + 2.0 + grace_s * f64::from(is_pushed || is_unseen);
     let trace = region.run(END_S);
     let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
     let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
@@ -75,7 +76,7 @@ fn overload(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
 
 #[test]
 fn a_feeder_that_can_be_held_is_held_without_oscillating() {
-    for_seeds(overload);
+    for_seeds(|seed, rng| overload(seed, rng, 0.4));
 }
 
 #[test]
@@ -163,7 +164,11 @@ fn for_further_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
 #[test]
 #[ignore = "known issue"]
 fn known_overload_ends_late_rarely() {
-    for_further_seeds(overload);
+    let is_late = |seed: &u64| overload(*seed, &mut SmallRng::seed_from_u64(*seed), 0.0).is_err();
+    let late = Vec::from_iter((0..1000).filter(is_late));
+    assert!(late.len() <= 2, "it has got worse: {late:?}");
+    assert!(late.is_empty(), "known issue: an overload lasts over 2 s with the seeds {late:?}");
+    for_further_seeds(|seed, rng| overload(seed, rng, 0.0));
 }
 
 #[test]

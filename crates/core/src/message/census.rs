@@ -32,12 +32,21 @@ pub enum CensusMessage {
         relay: u16,
         message: Bytes,
     },
+    /// A region's holder to the others in its line: rolls, each with the furthest that a command has named it.
+    Named {
+        region: RegionId,
+        rolls: Packed<(u32, u32)>,
+    },
 }
 
 impl CensusMessage {
     /// Without returns no device pushes for long, so they need no more of the network than commands do.
     pub fn lane(&self) -> Lane {
-        if matches!(self, Self::Returns { .. } | Self::Kept { .. }) { Lane::Urgent } else { Lane::Bulk }
+        if matches!(self, Self::Returns { .. } | Self::Kept { .. } | Self::Named { .. }) {
+            Lane::Urgent
+        } else {
+            Lane::Bulk
+        }
     }
 
     /// For a controller to pass on to this relay.

@@ -294,7 +294,10 @@ impl Census {
                     }
                 }
             }
-            CensusMessage::Returns { .. } | CensusMessage::Kept { .. } | CensusMessage::Via { .. } => {}
+            CensusMessage::Returns { .. }
+            | CensusMessage::Kept { .. }
+            | CensusMessage::Via { .. }
+            | CensusMessage::Named { .. } => {}
         }
         None
     }

@@ -1,0 +1,12 @@
+# mostly-offline-feeder-stays-overloaded
+
+**Open.** It is a cost of [allowing for silent devices](../silent-devices.md).
+
+**Shows:** a feeder's demand is twice its limit, and 85% of its devices go offline. The rest could hold it, but it stays overloaded until the silent ones' tickets end.
+
+**No controller can do better.** The rest need an order of 46%. If the silent devices have lost only their uplinks, they obey that too, and the feeder feeds in nearly five times its limit.
+The servers get the same messages in both runs, and no command can tell a live device's ticket from a silent one's. So one of the two is overloaded, and the product doesn't choose the overload that it would cause itself.
+
+If the offline devices alone draw over twice the limit, it lasts for the ten minutes in which they count. They may be off, and the relief would then pass the other limit.
+
+**Test:** `known_mostly_offline_feeder_stays_overloaded`. `relief_does_not_reach_the_other_limit_through_devices_that_obey_unheard` has the other run.
