@@ -1,6 +1,6 @@
 # own-column-is-read
 
-**Open.** Found by a tester of the clients and connectors.
+**Fixed.** Found by a tester of the clients and connectors.
 
 **Shows:**
 
@@ -11,5 +11,7 @@
 **Breaks** `docs/operate/products.md`: any column that starts with `#` is "your own". The refusal of an unknown column advises that mark.
 
 **Cause:** `Header::of` (`crates/sheet/src/lib.rs`) drops all but ASCII letters and digits from a heading before it matches it. `from_csv` looks for the `#` only in those that matched nothing.
+
+**Fix:** a heading that starts with `#` matches no column, and `/` and `%` count as letters. Only a first column that the header needs may have a `#`, as in `# device,feeder`.
 
 **Test:** `audit/cases/orders/own_column_is_read.py`.

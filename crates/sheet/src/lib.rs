@@ -193,14 +193,21 @@ impl Lines<'_> {
 impl<'a, T, const N: usize> Header<'a, T, N> {
     /// `None` if this is no header.
     fn of(form: &'a Form<T, N>, record: &ByteRecord, delimiter: u8) -> Option<Result<Self, String>> {
+        // `€/MW` and `MW %` are not `mw`.
         let plain = |field: &[u8]| {
-            let letters = field.iter().filter(|byte| byte.is_ascii_alphanumeric());
+            let letters = field.iter().filter(|byte| byte.is_ascii_alphanumeric() || b"/%".contains(byte));
             let name: String = letters.map(|byte| char::from(byte.to_ascii_lowercase())).collect();
             name.strip_suffix("id").unwrap_or(&name).to_owned()
         };
-        let names: Vec<_> = record.iter().map(plain).collect();
-        let places = form.columns.map(|column| names.iter().position(|name| name == column));
-        (form.is_header)(places.map(|place| place.is_some())).then_some(())?;
+        // A `#` marks a column as the user's own. In front of a first one that is needed, it marks the line as the header.
+        let (names, places) = [0, 1].into_iter().find_map(|first_marked| {
+            let is_own = |place, field: &[u8]| place >= first_marked && field.trim_ascii().starts_with(b"#");
+            let names = record.iter().enumerate();
+            let names =
+                Vec::from_iter(names.map(|(at, it)| if is_own(at, it) { String::new() } else { plain(it) }));
+            let places = form.columns.map(|column| names.iter().position(|name| name == column));
+            (form.is_header)(places.map(|place| place.is_some())).then_some((names, places))
+        })?;
         let twice = form.columns.iter().find(|column| names.iter().filter(|name| name == column).count() > 1);
         let own = record.iter().enumerate().filter(|(place, _)| !places.contains(&Some(*place)));
         let own = own.map(|(place, heading)| (place, clipped(&String::from_utf8_lossy(heading)))).collect();

@@ -168,8 +168,11 @@ fn may_be_span(text: &str) -> bool {
         return false;
     };
     let is_exact = text.parse::<Timestamp>().is_ok();
-    // No zone is over 12 hours behind.
-    is_exact && (!from.contains(':') || to > "12:00")
+    // No zone is over 12 hours behind, and only these by part of an hour. Some programs write UTC as -00:00, with seconds.
+    let is_zone = to <= "12:00"
+        && (to.len() == 2 || to.ends_with("00") || ["0230", "0330", "0930"].contains(&&*to.replace(':', "")))
+        && (to != "00:00" || from.len() > 5);
+    is_exact && (!from.contains(':') || !is_zone)
         || !text.contains('T')
             && clock(from).is_some()
             && (from.len() == to.len() || is_exact && from.len() <= 5)

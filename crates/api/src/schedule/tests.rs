@@ -164,8 +164,14 @@ fn a_week_of_five_products_in_twelve_regions_is_one_file() {
 
 #[test]
 fn a_span_of_whole_hours_is_no_time_with_an_offset() {
-    for span in ["2027-01-11 08-09", "2027-01-11 0800-0900", "2027-01-11 08:00-09", "2027-01-11T18:00-18:15"]
-    {
+    for span in [
+        "2027-01-11 08-09",
+        "2027-01-11 0800-0900",
+        "2027-01-11 08:00-09",
+        "2027-01-11T18:00-18:15",
+        "2027-01-11T08:00-08:15",
+        "2027-01-11T23:45-00:00",
+    ] {
         assert!(one(span, "2027-01-13").unwrap_err().contains("span of time"), "{span}");
     }
 }
