@@ -269,6 +269,7 @@ impl Requests {
                 // Logs have such orders that were accepted, so these are no rules of the state.
                 match order {
                     Order::AddNode { node, .. } if !precondition.force => judge_addition(&cluster.map, node)?,
+                    Order::Enrol { upload, parts } => state.judge_enrolment(upload, parts, &precondition)?,
                     Order::DrainNode { node } => judge_drain(cluster, node, precondition.force)?,
                     Order::RemoveNode { node } if node.role == Role::Gateway => {
                         judge_removal(cluster, node, precondition.force)?

@@ -1,6 +1,6 @@
 //! What has come when: orders that are too late, and the removal of controllers.
 
-use nordlicht_core::message::admin::{AuditEntry, Date, Order, Precondition, Refusal};
+use nordlicht_core::message::admin::{AuditEntry, Date, Order, Precondition, Refusal, Row};
 use nordlicht_core::{ClusterTime, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
@@ -21,6 +21,24 @@ impl State {
         } else {
             self.additions.dates.refuse(Given { order, regions: self.regions(), who, precondition })
         }
+    }
+
+    /// An enrolment's subjects are too many to date. So one that could undo another must be given after the last.
+    pub fn judge_enrolment(
+        &self,
+        upload: u64,
+        parts: u32,
+        precondition: &Precondition,
+    ) -> Result<(), Refusal> {
+        let Some(Date::Named(given)) = precondition.date() else { return Ok(()) };
+        if (self.map_version() + 1..u64::MAX).contains(&precondition.seen) {
+            return Err(Refusal::Unavailable);
+        }
+        let last = self.audit.iter().rfind(|it| matches!(it.order, Order::Enrol { .. }));
+        let undoes = |row: &Row| matches!(row, Row::Move { .. } | Row::Reinstate { .. });
+        let may_undo =
+            || self.uploads.parts(upload, parts).iter().flatten().any(|part| part.iter().any(undoes));
+        if last.is_some_and(|it| given <= it.at) && may_undo() { Err(Refusal::Outdated) } else { Ok(()) }
     }
 
     /// Whether that is the request's outcome. A retry would arrive later, and so pass. Any other retry is void too, unless
