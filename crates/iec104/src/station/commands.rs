@@ -44,9 +44,9 @@ pub struct Commands {
     direct_setpoints: bool,
     /// By address.
     selections: BTreeMap<u32, Selection>,
-    /// A newer one takes its place.
-    waiting: BTreeMap<Subject, (Request, Order)>,
-    running: BTreeMap<Subject, Request>,
+    /// A newer one takes its place. The request is kept only while its link is there to be answered.
+    waiting: BTreeMap<Subject, (Option<Request>, Order)>,
+    running: BTreeMap<Subject, Option<Request>>,
     /// Those of the last orders.
     dates: BTreeMap<Subject, Instant>,
 }
@@ -57,8 +57,14 @@ impl Commands {
         Self { direct_setpoints, selections, waiting, running, dates }
     }
 
-    pub fn forget_selections(&mut self) {
+    /// The old link's orders go on, but the new one gets none of their answers.
+    pub fn on_new_link(&mut self) {
         self.selections.clear();
+        self.waiting
+            .values_mut()
+            .map(|it| &mut it.0)
+            .chain(self.running.values_mut())
+            .for_each(|it| *it = None);
     }
 
     /// The answers that are due at once, or the cause of a negative one. Any command ends its point's selection.
@@ -102,8 +108,10 @@ impl Commands {
         self.dates.extend((control == Control::Setpoint).then_some((subject, date)));
         // By way of its shortest decimal form, so that 0.1 MW is 100,000 W.
         let value = value.to_string().parse().expect("a number's text is a number");
-        let replaced = self.waiting.insert(subject, (request.clone(), Order { subject, value, date }));
-        Ok(Vec::from_iter(replaced.map(|(request, _)| request.answer(Cot::ActivationConfirmation, false))))
+        let replaced = self.waiting.insert(subject, (Some(request.clone()), Order { subject, value, date }));
+        Ok(Vec::from_iter(
+            replaced.and_then(|it| it.0).map(|request| request.answer(Cot::ActivationConfirmation, false)),
+        ))
     }
 
     pub fn next_order(&mut self) -> Option<Order> {
@@ -114,7 +122,9 @@ impl Commands {
     }
 
     pub fn on_outcome(&mut self, subject: Subject, outcome: Outcome) -> Vec<Vec<u8>> {
-        let request = self.running.remove(&subject).expect("the order is running");
+        let Some(request) = self.running.remove(&subject).expect("the order is running") else {
+            return Vec::new();
+        };
         if outcome == Outcome::Failed {
             return vec![request.answer(Cot::ActivationConfirmation, false)];
         }

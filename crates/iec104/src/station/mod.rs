@@ -139,7 +139,7 @@ impl Station {
         if self.started.replace(id) != Some(id) {
             self.links.iter_mut().filter(|(other, _)| **other != id).for_each(|(_, link)| link.stand_by());
             self.answers.clear();
-            self.commands.forget_selections();
+            self.commands.on_new_link();
         }
         self.sent.clear();
         if !std::mem::replace(&mut self.has_announced, true) {

@@ -453,7 +453,7 @@ proptest! {
         for (type_id, length) in (0..=255).flat_map(|type_id| (0..16).map(move |length| (type_id, length))) {
             let mut asdu = request(type_id, 6, u32::from(bytes[31]), &bytes[..length]);
             asdu[1] = count | bytes[30] & bytes[29] & 0x80;
-            bench.station.commands.forget_selections();
+            bench.station.commands.on_new_link();
             prop_assert!(!bench.ask(&asdu).is_empty() && bench.order().is_none());
         }
     }
