@@ -215,9 +215,9 @@ impl Summaries {
         self.columns.get(&stretch).map_or(0, |it| it.sums.readings) == total(ledger.counts(stretch))
     }
 
-    /// `ledger` must have counted every bit that is claimed. A stretch whose sums are not ready has empty summaries.
+    /// `ledger` must have counted every bit that is claimed. A stretch whose sums are not whole has empty summaries.
     pub fn of<'a>(&'a self, stretch: Stretch, ledger: &'a Ledger) -> Table<'a> {
-        let column = self.columns.get(&stretch).filter(|_| self.is_ready(stretch, ledger));
+        let column = self.columns.get(&stretch).filter(|_| self.is_whole(stretch, ledger));
         let entries = if column.is_some() { ledger.of(stretch) } else { &[] };
         entries.iter().for_each(Entry::warm);
         column.inspect(|it| prefetch_all(&it.sums.by_seat[..it.sums.by_seat.len().min(2048)]));
