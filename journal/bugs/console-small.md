@@ -10,7 +10,7 @@
 - The audit entry of a schedule for two regions names only the first. "Given by" flickers while a stream runs.
 - On a phone the regions' columns overlap, and at 1280 px the reserve's warning is cut off. The ids `1e3` and `5.0` get a parser's message.
 
-**Fixed:** signing in goes to the aggregator in use. A dialog closes when its token ends, but for the stop's, whose operator must learn that it has failed. A row that stays the same keeps its author.
+**Fixed:** signing in goes to the aggregator in use, and takes failed orders along, which an older test showed to be needed. A dialog closes when its token ends, but for the stop's, whose operator must learn that it has failed. A row that stays the same keeps its author.
 The regions' table scrolls on a phone, and a tile's note has two lines.
 
 **Left:** the buttons of a token for one region, which needs its regions in `/v1/token`, and the schedule's audit entry.

@@ -4,7 +4,7 @@ import { clock, count, exactMegawatts, exactShare, some } from "./dom.js";
 
 /** @param {Region} region */
 export const setpointOf = ({ setpoint }) =>
-  setpoint && `${exactShare(setpoint.activation)} until ${clock(setpoint.until).slice(0, 8)} UTC`;
+  setpoint && `${exactShare(setpoint.activation)} until ${clock(setpoint.until).slice(0, 8)}`;
 
 /** @param {Region} region */
 export const dispatchOf = ({ dispatch }) =>
@@ -49,6 +49,16 @@ export function ofSwitching(order, id, { status, settings }) {
       : "Its devices will follow the grid's frequency.";
   const kept = given && ` It has ${given}, which is only suspended.`;
   return `Its devices will return to their own schedules, and stop supporting the frequency.${kept}${released(region ? [region] : [])}`;
+}
+
+/**
+ * A stream's next setpoint is always on its way, and is the same order to whoever ends or replaces it.
+ * @param {string} subject @param {Status | null} status @returns {Order["holds"]}
+ */
+export function whileStreamed(subject, status) {
+  const [kind, id] = subject.split("/");
+  const holds = (/** @type {Status} */ it) => Boolean(it.regions[Number(id)]?.dispatch?.streamed);
+  return kind === "dispatch" && status && holds(status) ? holds : undefined;
 }
 
 /** Why no order acts in a region now, or "". @param {Region | undefined} region @param {Status | null} status */

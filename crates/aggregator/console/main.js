@@ -15,6 +15,7 @@ import {
 } from "./api.js";
 import { Audit } from "./audit.js";
 import { Charts } from "./charts.js";
+import { whileStreamed } from "./consequences.js";
 import { offerSearch } from "./device.js";
 import { byId, clock } from "./dom.js";
 import { Heat } from "./heat.js";
@@ -243,7 +244,7 @@ byId("dismiss").onclick = () => orders.dismissFailed();
 byId("sign-out").onclick = () => signOut("");
 byId("move").onclick = openThere;
 function openThere() {
-  const link = `${aggregator()}/#token=${encodeURIComponent(token())}`;
+  const link = `${aggregator()}/#${new URLSearchParams({ token: token(), unconfirmed: orders.saved() })}`;
   // A sign-out over there can't reach what this origin has stored.
   signOut("");
   location.assign(link);
@@ -252,7 +253,14 @@ offerOrders((order) => {
   // While cluster time is tentative, only a version can date an order. But a stream's next setpoint outdates any version.
   const { regions = [], map_version } = picture.status ?? {};
   const isStreaming = regions.some((region) => region.dispatch?.streamed);
-  return orders.give({ ...order, seen: isStreaming ? undefined : map_version }, picture);
+  return orders.give(
+    {
+      ...order,
+      holds: whileStreamed(order.subject, picture.status),
+      seen: isStreaming ? undefined : map_version,
+    },
+    picture,
+  );
 }, picture);
 offerSearch(picture);
 addEventListener("hashchange", () => adoptLinkedToken() && location.reload());

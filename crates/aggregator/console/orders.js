@@ -1,6 +1,6 @@
 // Asks before an order, gives it, and remembers one that was not confirmed.
 
-import { ApiError, post } from "./api.js";
+import { ApiError, getStatus, post } from "./api.js";
 import { ofSwitching } from "./consequences.js";
 import { byId } from "./dom.js";
 
@@ -15,13 +15,20 @@ export const switching = (name, region, picture) => ({
   consequence: ofSwitching(name, region, picture),
   path: region ? `regions/${region}/${name}` : name,
   seen: ["arm", "resume"].includes(name) ? (picture.status?.map_version ?? 0) : undefined,
+  holds: name === "arm" && picture.status?.emergency_stop ? (status) => status.emergency_stop : undefined,
 });
 
 /** @typedef {{ verb: string, what: string, text: string }} Open */
 
 export class Orders {
-  /** By subject: the last order, while it is under way or has failed. It outlives a reload. @type {Map<string, Open>} */
-  #open = new Map(JSON.parse(sessionStorage.getItem("unconfirmed") ?? "[]"));
+  /** By subject: the last order, while it is under way or has failed. It outlives a reload or a move. @type {Map<string, Open>} */
+  #open = new Map(
+    JSON.parse(
+      new URLSearchParams(location.hash.slice(1)).get("unconfirmed") ??
+        sessionStorage.getItem("unconfirmed") ??
+        "[]",
+    ),
+  );
   /** Those that are under way. @type {Map<Open, { since: number, request: AbortController }>} */
   #waiting = new Map();
   /** What was asked for before this says nothing of an order that has failed. */
@@ -79,7 +86,7 @@ export class Orders {
    */
   async give(order, picture) {
     const { subject, verb, what } = order;
-    const [givenAt, isStop] = [picture.status?.time ?? 0, verb === "Stop"];
+    const [openedAt, isStop] = [picture.status?.time ?? 0, verb === "Stop"];
     if (!(await confirmed(what, order.consequence, verb, isStop))) return;
     const failure = (/** @type {string} */ cause) =>
       `NOT CONFIRMED: ${what}: ${cause}.${isStop ? " Run: nordlicht emergency-stop" : ""}`;
@@ -90,6 +97,10 @@ export class Orders {
     this.#waiting.set(open, { since: performance.now(), request });
     this.#save();
     try {
+      const status = order.holds && (await getStatus());
+      if (status && !order.holds?.(status))
+        throw new ApiError(412, "its dialog no longer holds; decide again");
+      const givenAt = status?.time ?? openedAt;
       const reply = await post(order, { everywhere: isStop, givenAt, withdrawn: request.signal });
       if (this.#open.get(subject) === open) this.#open.delete(subject);
       this.#unseen = { what, version: reply.map_version };
@@ -107,8 +118,12 @@ export class Orders {
     }
   }
 
+  saved() {
+    return JSON.stringify([...this.#open]);
+  }
+
   #save() {
-    sessionStorage.setItem("unconfirmed", JSON.stringify([...this.#open]));
+    sessionStorage.setItem("unconfirmed", this.saved());
   }
 }
 

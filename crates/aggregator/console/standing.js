@@ -1,6 +1,6 @@
 // The orders in force, each with its value, end and author.
 
-import { dispatchOf, setpointOf, suspension, underSetpoint } from "./consequences.js";
+import { dispatchOf, setpointOf, suspension, underSetpoint, whileStreamed } from "./consequences.js";
 import { byId, count, date, exactMegawatts, exactShare, fillTable, make } from "./dom.js";
 
 /** Each row's author. The audit log lags behind every new order, and a row that stays the same keeps its own. */
@@ -81,16 +81,16 @@ export function ending(subject, { status, settings }) {
   const region = status?.regions[Number(id)];
   const value = region && (kind === "setpoint" ? setpointOf : dispatchOf)(region);
   const freed = kind === "setpoint" && region?.armed && underSetpoint(region);
-  // A stream's next setpoint is always on its way, and is the same order to whoever ends it.
-  const isStream = kind === "dispatch" && region?.dispatch?.streamed;
+  const holds = whileStreamed(subject, status);
   return {
     subject,
     verb: "End",
     what: `End the ${kind} of region ${id}`,
-    consequence: isStream
-      ? "Whatever dispatch it has by then ends at once, until the stream's next setpoint."
+    consequence: holds
+      ? "It ends at once, until the stream's next setpoint."
       : `${value ? `It is ${value}, and` : "It"} ends at once, without a ramp.${freed ? ` That starts ${freed} again.` : ""}`,
     path: `regions/${id}/${kind}/clear`,
-    seen: isStream ? undefined : (status?.map_version ?? 0),
+    holds,
+    seen: holds ? undefined : (status?.map_version ?? 0),
   };
 }

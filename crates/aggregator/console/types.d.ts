@@ -42,7 +42,7 @@ interface Region extends Aggregate {
     test: object | null;
     clamped_to_w: number | null;
   } | null;
-  schedule: { in_force: boolean; missed: boolean; next_shortfall: object | null } | null;
+  schedule: { in_force: boolean; missed: boolean; unconfirmed: boolean; next_shortfall: object | null } | null;
   setpoint: { activation: number; until: number } | null;
   held_devices: number;
   not_following: boolean;
@@ -52,6 +52,7 @@ interface Region extends Aggregate {
   capped_feeders: number[];
   withheld_feeders: { disagreeing: number; limited: number; capped: number } | null;
   dispatch_missed: boolean;
+  dispatch_unconfirmed: boolean;
   limited_feeders: { feeder: number }[];
 }
 
@@ -149,6 +150,8 @@ interface Order {
   body?: BodyInit;
   /** The map version that its words go by. It is refused if they no longer hold. */
   seen?: number;
+  /** Where no version can say whether its words hold, this asks a status from after the confirmation, which dates it. */
+  holds?: (status: Status) => boolean;
 }
 
 interface AuditEntry {

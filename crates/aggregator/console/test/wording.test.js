@@ -48,7 +48,7 @@ test("clearing a schedule is not said to replace an order", async () => {
 test("a small setpoint is shown as it was given", async (t) => {
   const page = await openAs("operator");
   during(t, "setpoint 1 --activation 0.004 --for-s 60", "clear-setpoint 1");
-  assert.match(await row(page, "Setpoint").textContent(), /0\.4%/);
+  assert.match(await row(page, /^Setpoint/).textContent(), /0\.4%/);
 });
 
 test("a dialog closes when its token ends", async () => {
@@ -61,7 +61,7 @@ test("a dialog closes when its token ends", async () => {
 
 test("a setpoint's dialogs name the dispatch that it suspends, whose row has its watts and its ramp", async (t) => {
   const page = await openAs("operator");
-  during(t, "dispatch 4 --mw=-0.0004 --for-s 600 --ramp-s 5 --force", "clear-dispatch 4");
+  during(t, "dispatch 4 --mw=-0.0004 --for-s 600 --ramp-s 5", "clear-dispatch 4");
   await row(page, "−0.0004 MW, ramped over 5 s").waitFor();
   await propose(page, "setpoint", { id: "4", percent: "-12.5", for_s: "60" });
   assert.match(await page.textContent("#consequence"), /suspends its dispatch of −0.0004 MW/);
@@ -113,4 +113,40 @@ test("a token for one region is not offered the stop", { todo: "console-small" }
   const page = await open(`#token=${run("token", "--role", "operator", "--regions", "1")}`);
   await page.getByLabel("Disarm region 1", { exact: true }).waitFor();
   assert.equal(await page.locator("#stop").isVisible(), false);
+});
+
+/** Opens a dialog over a stream, lets the stream's next setpoint come, and confirms. Returns the reply's status. */
+async function overStream(t, path, openDialog) {
+  const page = await openAs("operator");
+  during(t, "stream 4 --mw 0.01", "clear-dispatch 4");
+  await row(page, "Stream").waitFor();
+  await openDialog(page);
+  run("stream", "4", "--mw", "0.01");
+  const answer = page.waitForResponse((it) => it.url().endsWith(path));
+  await page.click("#yes");
+  return (await answer).status();
+}
+
+test("End ends a stream that goes on", async (t) => {
+  const end = (page) => click(page, "End the dispatch of region 4");
+  assert.equal(await overStream(t, "/dispatch/clear", end), 200);
+});
+
+test("a dispatch replaces a stream that goes on", async (t) => {
+  const fill = (page) => propose(page, "dispatch", { id: "4", mw: "0.005", for_s: "60", ramp_s: "0" });
+  assert.equal(await overStream(t, "/dispatch", fill), 200);
+});
+
+test("an arming doesn't act at once if its dialog says later", async (t) => {
+  const page = await openAs("operator");
+  during(t, "setpoint 5 --activation 1 --for-s 600", "clear-setpoint 5");
+  during(t, "disarm 5", "arm 5");
+  during(t, "emergency-stop", "resume");
+  await alarm(page, "EMERGENCY STOP").waitFor();
+  await click(page, "Arm region 5");
+  assert.match(await page.textContent("#consequence"), /when the fleet is resumed/);
+  run("resume");
+  await page.click("#yes");
+  await alarm(page, "REFUSED: Arm region 5").waitFor();
+  assert.equal(status().regions[5].armed, false);
 });
