@@ -22,8 +22,6 @@ Sign = Callable[[Json, Path], Wrong | None]
 def drill(issue: str, scenario: str, sign: Sign, cores: int | None = None) -> Case:
     """With `cores`, it runs alone on so many."""
 
-    is_beyond_promises = Path(scenario).parent.name == "limits"
-
     def play(stage: Stage) -> Wrong | None:
         if cores:
             if len(present := sorted(os.sched_getaffinity(0))) < cores:
@@ -36,7 +34,7 @@ def drill(issue: str, scenario: str, sign: Sign, cores: int | None = None) -> Ca
         if not (out / "report.json").exists():
             raise NoVerdict(f"the drill was not played to its end: {done.stderr[-300:]}")
         report = json.loads((out / "report.json").read_text())
-        if not report["safe"] and not is_beyond_promises:
+        if not report["safe"]:
             return Wrong(f"the drill is not safe: {report['violations']}", math.inf)
         return sign(report, out)
 
@@ -54,6 +52,13 @@ def breaks(promise: str) -> Sign:
         return Wrong(found[1]) if found[1] else None
 
     return sign
+
+
+def leaps(report: Json, out: Path) -> Wrong | None:
+    """Its size is the seconds by which cluster time does."""
+    if not (wrong := breaks("steady_cluster_time")(report, out)):
+        return None
+    return Wrong(wrong.evidence, abs(float(re.findall(r"leaps by (\S+) s", wrong.evidence)[0])))
 
 
 def no_commands(from_s: int, until_s: int) -> Sign:
@@ -108,8 +113,8 @@ def late(report: Json, _out: Path) -> Wrong | None:
 CASES += [
     drill("slow-gateway-ends-limit", "audit/cases/drills/slow-gateway-ends-limit.toml", overloaded),
     drill("revision-falls-after-blackout", "audit/cases/drills/slow-holder-after-dark.toml", breaks("revisions_rise")),
-    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
-    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
+    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", leaps),
+    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", leaps),
     drill("slow-start-after-clock-step", "audit/cases/drills/seal-not-saved.toml", no_commands(7, 16)),
     drill("relay-dies-after-restart", "audit/scenarios/relays-new-controller.toml", reverted),
     drill("relay-dies-after-restart", "audit/scenarios/relays-both-restart.toml", reverted),

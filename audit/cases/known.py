@@ -8,8 +8,9 @@ from .case import CASES, ROOT, Case
 from .rust import TESTS
 
 WORST = {
+    "dark-late-half": 5,
+    "dark-waiters-back": 8,
     "cut-off-gateway-refuses-reinstated": 100,
-    "lost-loads-move-no-feeder": 8,
     "seal-not-saved": 22,
     "site-split-quarter": 200,
     "torn-tail-unnoticed": 10,

@@ -74,14 +74,14 @@ def scattered_and_noisy(case: Case) -> Iterator[str]:
     devices = group(sorted(all_readings(case.record)), lambda r: (r.feeder, r.seat)).values()
     # Of an untraced device only a few unacked readings are listed, and a fault picks those by their phase.
     seed, one_in = case.record.run["seed"], case.record.parts[0]["trace_one_in"]
-    traced = (readings for readings in devices if is_traced(seed, one_in, readings[0].feeder, readings[0].seat))
-    # Devices that boot together sample together until they are welcomed, which a fault can put off for long.
-    dark_us = min((fault.at_us for fault in case.record.faults if fault.do == "off"), default=NEVER)
-    times = ([r.sampled_us for r in readings if r.sampled_us < dark_us] for readings in traced)
-    phases = Counter(own[len(own) // 2] % WINDOW * 4 // WINDOW for own in times if own)
+    traced = [readings for readings in devices if is_traced(seed, one_in, readings[0].feeder, readings[0].seat)]
+    # Devices that boot together sample together until they are welcomed. An ack within 1 s shows that they were.
+    prompt = [[r.sampled_us for r in own if (r.settled_us or NEVER) < r.sampled_us + SECOND] for own in traced]
     faster = any(fault.do == "rate" for fault in case.record.faults)
-    if phases.total() >= ENOUGH // 4 and not faster and min(phases[n] for n in range(4)) < phases.total() / 8:
-        yield f"the quarters of a window have {sorted(phases.values())} of the devices' samples"
+    for times in zip(*((own[len(own) // 2], own[-1]) for own in prompt if own), strict=True):
+        phases = Counter(time % WINDOW * 4 // WINDOW for time in times)
+        if phases.total() >= ENOUGH // 4 and not faster and min(phases[n] for n in range(4)) < phases.total() / 8:
+            yield f"the quarters of a window have {sorted(phases.values())} of the devices' samples"
     mhz, watts = [], []
     stuck = any(fault.do == "stuck" for fault in case.record.faults)
     usual_meters = not stuck and "meters" not in case.record.scenario["fleet"]

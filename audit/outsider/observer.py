@@ -13,7 +13,7 @@ from .disks import Disks, Snapshot
 from .world import CROWDED, FEEDERS, MINE, MY_FEEDERS, NEVER, REGIONS, SECOND, STOP, now
 
 TABLES = "measured faults failovers outages orders statuses claims twice leaps roster units troubles steps"
-TABLES += " dispatches limits upsets batching"
+TABLES += " dispatches limits upsets batching holdings removals"
 NEWCOMERS, TWINS = range(100_000, 100_030), 8
 
 
@@ -49,7 +49,7 @@ class Observer:
 
     def watch_status(self, node: str) -> None:
         """Five times a second. It looks at the disks whenever a claim of two copies is new."""
-        client = self.c.client(node)
+        client, version = self.c.client(node), None
         with contextlib.closing(reader.Record(self.c.folder, f"{node[-1]}-status")) as record:
             while self.shared.mode.value != STOP:
                 changes, asked, ms, running = self.c.changes, now(), self.shared.ms(), self.c.nodes("gateway")
@@ -58,6 +58,13 @@ class Observer:
                     record.windows(asked, node, "status", "regions", status["regions"])
                     behind = ms - min(region["window_end"] for region in status["regions"])
                     self.record["statuses"].append((asked, now(), node, behind, json.dumps(status["losses"])))
+                    if status["map_version"] != version and (placement := client.get("/v1/placement")):
+                        version = placement["map_version"]
+                        self.record["holdings"] += [
+                            (asked, f"gateway:{it[role]}", feeder, it["region"])
+                            for feeder, it in enumerate(placement["feeders"])
+                            for role in ("owner", "copy")
+                        ]
                     new = [
                         f
                         for f in MY_FEEDERS

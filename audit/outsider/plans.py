@@ -272,7 +272,7 @@ def long(o: Operator) -> None:
     with o.meanwhile(churn(o), 30):
         until(o, 540, overlap, calm, storm, overlap, calm)
         o.switch(ON, *late)
-        until(o, 780, overlap, overlap, calm)
+        until(o, 1230, overlap, overlap, calm)
     o.play(
         given(replace_disks, role="gateway"),
         given(kill, role="gateway", disk="old"),

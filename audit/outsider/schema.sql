@@ -44,6 +44,9 @@ load roster {device: int, feeder: int, w0: bigint, w1: bigint, ended: text};
 load steps {region: int, t0: bigint, t1: bigint, activation: int};
 load faults {name: text, t0: bigint, t1: bigint};
 load troubles {node: text, kind: text, t0: bigint, t1: bigint};
+-- When a gateway was seen to hold a feeder.
+load holdings {t: bigint, node: text, feeder: int, region: int};
+load removals {t: bigint, node: text};
 load failovers {t0: bigint, t: bigint, region: int, epoch: ubigint};
 load outages {t0: bigint, mended: bigint, t1: bigint};
 load leaps {t: bigint, ms: bigint};

@@ -115,11 +115,16 @@ ANSWERS = [
     ),
     Promise(
         "marks",
-        "A stale window names its cause, and none is stale 3 s after the last fault has ended",
+        "A stale window names its cause, and none is stale 3 s after the last fault that could touch it",
         f"""select {CAUSE} from served s, measured m
            where stale != (stale_cause is not null) or stale and asked between m.t0 and m.t1
-               and not exists (from troubles x where s.t > x.t0 and s.asked - 3000000 < x.t1)
-               and not exists (from orders o where s.t > o.asked and s.asked - 3000000 < o.lift_done)
+               and not exists (from troubles x where s.t > x.t0 and s.asked - 3000000 < x.t1
+                   and x.node not similar to '(relay|controller).*'
+                   and not exists (from removals r where r.node = x.node and r.t < s.asked - 3000000)
+                   and (x.node not like 'gateway%' or exists (from holdings h where h.node = x.node
+                       and if(s.kind = 'feeders', h.feeder, h.region) = s.id and h.t < s.t + 3000000)))
+               and not exists (from orders o
+                   where stale_cause = 'restore' and s.t > o.asked and s.asked - 3000000 < o.lift_done)
                and not voteless(s.asked - 3000000, s.t)""",
         ["delete from troubles; delete from lags; update served set stale = true, stale_cause = 'lost'"],
     ),

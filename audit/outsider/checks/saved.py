@@ -63,9 +63,12 @@ SAVED = [
     ),
     Promise(
         "summaries",
-        "Devices without a twin can match their summaries, but for one in 500 readings. A new owner's first may be off",
-        """select t, unit, w from acks join units using (unit) where verdict = 6 and not doubled
-           qualify 500 * count(*) over () > (select count(*) from sent)""",
+        "A device without a twin can match its summaries, but for one in 1,000 readings while a gateway is in trouble",
+        """select t, unit, w from acks a join units using (unit) where verdict = 6 and not doubled
+               and ((select 1000 * count(*) from acks join units using (unit) where verdict = 6 and not doubled)
+                       > (select count(*) from sent)
+                   or not exists (from troubles x where node like 'gateway%'
+                       and a.t between x.t0 and x.t1 + 20000000))""",
         ["update acks set verdict = 6 where unit < 10"],
     ),
     Promise(

@@ -3,7 +3,7 @@
 import time
 
 from ..operating import Operator
-from ..world import RUN, STORM
+from ..world import RUN, STORM, now
 from .choice import victim
 
 
@@ -68,4 +68,5 @@ def replace_disks(o: Operator, role: str) -> None:
 def remove_gateway(o: Operator) -> None:
     """Drain and remove gateway 4, and destroy its disk"""
     o.c.cli("node", "remove", "gateway:4")
+    o.record["removals"].append((now(), "gateway:4"))
     o.kill("gateway:4", disk="empty")

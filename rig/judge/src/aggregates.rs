@@ -119,18 +119,19 @@ impl<'a> Aggregates<'a> {
                 last.insert((scope, row.window, row.aggregator), row);
             }
         }
-        let doubts = self.doubts(health);
+        let doubts = self.by_scope(staleness::doubts(self.record, health));
         self.check_afterwards(last.into_values().collect(), health, &doubts, findings);
         self.check_live(health, findings);
         if !is_void {
-            self.check_stale(&staleness::excused(health), &doubts, findings);
+            let by_gateways = self.by_scope(staleness::excused_by_gateways(self.record, health));
+            self.check_stale(&staleness::excused(health), &by_gateways, &doubts, findings);
         }
         self.check_final(findings);
     }
 
-    fn doubts(&self, health: &Health) -> Doubts {
+    fn by_scope(&self, by_feeder: FxHashMap<FeederId, Spans>) -> Doubts {
         let mut doubts = Doubts::default();
-        for (feeder, spans) in staleness::doubts(self.record, health) {
+        for (feeder, spans) in by_feeder {
             let region = self.record.run.feeders[usize::from(feeder)].region;
             for scope in [Scope::Feeder(feeder), Scope::Region(region)] {
                 let known = doubts.entry(scope).or_default();
@@ -144,14 +145,15 @@ impl<'a> Aggregates<'a> {
         doubts.get(&scope).is_some_and(|it| it.contains(self.windows.moment(window)))
     }
 
-    fn check_stale(&self, excused: &Spans, doubts: &Doubts, findings: &mut Findings) {
+    fn check_stale(&self, excused: &Spans, by_gateways: &Doubts, doubts: &Doubts, findings: &mut Findings) {
         for row in self.record.published.iter().filter(|row| row.stale && !row.afterwards) {
             // A window that has every device can lack nothing.
             let is_doubted =
                 row.devices < row.enrolled && self.is_doubted(doubts, Scope::of(row), row.window);
-            let needless = !excused.contains(row.at_us) && !is_doubted;
+            let mut excuses = by_gateways.get(&Scope::of(row)).into_iter().chain([excused]);
+            let needless = !excuses.any(|it| it.contains(row.at_us)) && !is_doubted;
             findings.add(Kind::NeedlesslyStale, needless.into(), row.at_us, || {
-                format!("{} is stale, over 3 s after any fault", source(row))
+                format!("{} is stale, over 3 s after any fault that could touch it", source(row))
             });
         }
     }

@@ -2,7 +2,7 @@
 
 use nordlicht_record::{Fault, Micros, Record, SECOND};
 use nordlicht_wire::FeederId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::health::{Health, gateways_gone, span};
 use crate::spans::{DAWN, NEVER, Spans};
@@ -13,20 +13,45 @@ const SETTLING: Micros = 3 * SECOND;
 /// How much of its log before a crash a gateway may doubt.
 const UNVOUCHED: Micros = 6 * SECOND;
 
-/// When any answer may be stale: around a server's fault, and while too little is left to know.
-pub fn excused(health: &Health) -> Spans {
-    // The cluster goes on without a node that is halted for good, so that fault ends when it starts.
-    let lasts = |fault: &Fault| match (fault.until_us, fault.action.as_str()) {
+/// The cluster goes on without a node that is halted for good, so that fault ends when it starts.
+fn lasts(fault: &Fault) -> (Micros, Micros) {
+    match (fault.until_us, fault.action.as_str()) {
         (None, "kill" | "stop" | "pause" | "clock") => (fault.at_us, fault.at_us + 1),
         _ => span(fault),
-    };
-    let of_servers = health.faults().filter(|fault| !fault.nodes.is_empty());
-    let causes: Spans = of_servers.map(lasts).chain([(DAWN, 0)]).collect();
+    }
+}
+
+/// When any answer may be stale: around a fault of an aggregator or a coordinator, and while too little is left to know.
+pub fn excused(health: &Health) -> Spans {
+    let concerns_all = |node: &String| node.starts_with("aggregator") || node.starts_with("coordinator");
+    let faults = health.faults().filter(|fault| fault.nodes.iter().any(concerns_all));
+    let causes: Spans = faults.map(lasts).chain([(DAWN, 0)]).collect();
     causes
         .or(&health.no_saving)
         .or(&health.find_no_majority())
         .or(&health.restored)
         .lasting_longer_by(SETTLING)
+}
+
+/// By feeder: when its answers may be stale for a fault of a gateway that has held it.
+pub fn excused_by_gateways(record: &Record, health: &Health) -> FxHashMap<FeederId, Spans> {
+    let holdings =
+        record.stored.iter().flat_map(|row| row.gateways.split(' ').map(|gateway| (gateway, row.feeder)));
+    let holdings = FxHashSet::from_iter(holdings);
+    let has_held = |node: &String, feeder| {
+        let Some(gateway) = node.strip_prefix("gateway:") else { return false };
+        // A disk that is damaged or unread doesn't show what it has held.
+        let damages =
+            |it: &Fault| it.nodes.contains(node) && it.disk.as_ref().is_some_and(|disk| disk != "intact");
+        holdings.contains(&(gateway, feeder))
+            || record.run.faults.iter().any(damages)
+            || record.disks.iter().all(|disk| disk.gateway.to_string() != gateway)
+    };
+    let of_feeder = |feeder| {
+        let faults = health.faults().filter(|fault| fault.nodes.iter().any(|node| has_held(node, feeder)));
+        (feeder, faults.map(lasts).collect::<Spans>().lasting_longer_by(SETTLING))
+    };
+    (0..=FeederId::MAX).take(record.run.feeders.len()).map(of_feeder).collect()
 }
 
 /// By feeder: the starts of the windows that may stay stale, because nobody can know that they are whole.

@@ -384,6 +384,8 @@ fn an_answer_may_be_stale_only_until_three_seconds_after_a_servers_fault() {
     assert_eq!(stale(&[fault("kill", &["aggregator:1"], 1000..4000)]), needless);
     assert_eq!(stale(&[fault("kill", &["aggregator:1"], 1000..4200)]), []);
     assert_eq!(stale(&[fault("off", &[], 1000..8000)]), needless);
+    assert_eq!(stale(&[fault("pause", &["relay:1"], 4000..4200)]), needless);
+    assert_eq!(stale(&[fault("pause", &["gateway:1"], 4000..4200)]), []);
     assert_eq!(stale(&[for_good(&["aggregator:1"], 4000)]), needless);
     assert_eq!(stale(&[for_good(&["aggregator:1"], 4200)]), []);
     assert_eq!(stale(&[for_good(&["coordinator:0", "coordinator:1"], 1000)]), []);
