@@ -23,24 +23,25 @@ class Lane:
         self.tried_udp: float | None = None
         self.unanswered, self.unanswered_since, self.last_heard, self.calls = 0, 0.0, 0.0, 0
         self.only_relay: tuple[str, int] | None = None
+        self.tried_relay: tuple[str, int] | None = None
         self.tls = ssl.create_default_context(cadata=authority)
         self.name = name or "tunnel.nordlicht.internal"
         self.end, self.threads_end = socket.socketpair(type=socket.SOCK_DGRAM)
         threading.Thread(target=self.run, args=[tunnels], daemon=True).start()
 
     def tunnels(self, frame: bytes, server: tuple[str, int]) -> bool:
-        now = time.monotonic()
+        now, relay = time.monotonic(), server if frame[0] & 0xF0 in OF_RELAYS else None
         if frame[0] & 0xF0 in ASKING:
             if self.unanswered and self.has_failed(now):
                 self.tried_udp, self.unanswered = None if self.tried_udp else now, 0
                 self.calls += self.tried_udp is not None
             if not self.unanswered:
-                self.unanswered_since, self.only_relay = now, server if frame[0] & 0xF0 in OF_RELAYS else None
+                self.unanswered_since, self.only_relay = now, relay
             elif server != self.only_relay:
                 self.only_relay = None
             self.unanswered += 1
-            if self.tried_udp and now - self.tried_udp >= TRIAL_S:
-                self.tried_udp = now
+            if self.tried_udp and now - self.tried_udp >= TRIAL_S << (server == self.tried_relay):
+                self.tried_udp, self.tried_relay = now, relay
                 return False
         return self.tried_udp is not None
 

@@ -9,10 +9,9 @@ The manual gives a wrong sign as that line's cause. The signs were right.
 Cause: `Follower::on_refresh` takes a fall from the baseline for a wrong sign, even after the appliance has followed the same order. Nothing clears `has_wrong_sign`.
 
 **Fix:** an appliance that moves against its setpoint is released, and its new baseline gives the verdict. If it stays where it was, it had moved by itself. If it goes back twice running, the setpoint had moved it, and it is steered no more.
-A power that mirrors the setpoint ends its steering at once, as before.
 
 **Wrong guess:** that having followed once proves the signs. With a baseline of -1,000 W, a setpoint of 0 is followed under either sign.
 
-**Cost:** an appliance with a wrong sign that can't reach the mirror image goes the wrong way twice, not once.
+**Cost:** an appliance with a wrong sign goes the wrong way twice, not once.
 
 **Test:** `audit/cases/homes/bans_full_battery.py`.

@@ -8,7 +8,7 @@ The manual says that a config "runs several appliances", and that "Some inverter
 
 Cause: `run_link` in driver.rs opens a connection for each appliance.
 
-**Fix:** all units of an address take turns on one connection (`sunspec/line.rs`). Once that has broken, each must be recognised anew.
+**Fix:** the units of an address take turns on one connection, once it has refused or ended a young one and gone on answering another (`sunspec/line.rs`). Sharing from the start [starved neighbours](shared-line-drops-offer.md). Once that has broken, each must be recognised anew.
 
 A unit that sleeps would then starve its neighbour, since each of its requests holds the line until it times out. So on a shared line a search waits 1 s for an answer, and then rests nine times as long as it has waited.
 

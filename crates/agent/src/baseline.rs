@@ -59,7 +59,7 @@ impl Baseline {
                     self.watts.filter(|&watts| self.explains(watts, ms_between(since, at), power_w, room_w))
             }
         }
-        self.check_sign(at, power_w, room_w);
+        self.check_sign(at, power_w);
     }
 
     /// Whether an appliance that is on its way back to that baseline can show this power.
@@ -80,7 +80,7 @@ impl Baseline {
     }
 
     /// A battery that gets full moves against its setpoint too, but stays there once it is released.
-    fn check_sign(&mut self, at: DeviceTime, power_w: f64, room_w: f64) {
+    fn check_sign(&mut self, at: DeviceTime, power_w: f64) {
         let order = self.watts.zip(self.setpoint_w).filter(|(from, to)| (to - from).abs() >= CLEAR_ORDER_W);
         let Some((baseline_w, setpoint_w)) = order else { return self.opposed_since = None };
         let given = (power_w - baseline_w) / (setpoint_w - baseline_w);
@@ -92,10 +92,6 @@ impl Baseline {
             .is_some_and(|it| ms_between(it, at) >= self.settle_ms().max(LONGEST_GAP_MS))
         {
             (self.watts, self.trial) = (None, Some([baseline_w, power_w]));
-            if (power_w + setpoint_w).abs() <= room_w && setpoint_w.abs() > 2.0 * room_w {
-                // Only a wrong sign gives a setpoint's mirror image.
-                self.strikes = STRIKES;
-            }
         }
     }
 }

@@ -290,7 +290,7 @@ mod tests {
     #[test]
     fn a_wrong_sign_ends_its_steering_for_good_and_a_halt_or_a_pause_does_not() {
         let steered = |setpoints: Vec<Option<f64>>| setpoints.iter().flatten().count();
-        assert_eq!(steered(play(-1000, |_, setpoint_w| setpoint_w.map_or(500.0, |it| -it))), 4);
+        assert_eq!(steered(play(-1000, |_, setpoint_w| setpoint_w.map_or(500.0, |it| -it))), 8);
         assert_eq!(steered(play(-200, |_, setpoint_w| setpoint_w.map_or(500.0, |_| 0.0))), 8);
         assert_eq!(play(-200, |_, _| 0.0)[59], Some(600.0));
         let pausing =

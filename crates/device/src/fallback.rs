@@ -53,6 +53,8 @@ struct Unanswered {
 pub struct Fallback {
     /// While it uses the tunnel, when it last tried UDP.
     tried_udp: Option<DeviceTime>,
+    /// The relay that it tried then. That may be dead, so the next trial waits for a hello to another.
+    tried_relay: Option<SocketAddr>,
     unanswered: Option<Unanswered>,
     /// When anything last came by the way that it then used.
     last_heard: Option<DeviceTime>,
@@ -79,9 +81,9 @@ impl Fallback {
         unanswered.frames = unanswered.frames.saturating_add(1);
         unanswered.only_relay.take_if(|it| *it != server);
         let Some(tried) = &mut self.tried_udp else { return false };
-        let is_trial = now.ms_since(*tried) >= TRIAL_MS;
+        let is_trial = now.ms_since(*tried) >= TRIAL_MS << u8::from(self.tried_relay == Some(server));
         if is_trial {
-            *tried = now;
+            (*tried, self.tried_relay) = (now, only_relay);
         }
         !is_trial
     }
@@ -99,7 +101,11 @@ impl Fallback {
     /// Only an ack or a welcome proves a way. Commands come unasked, and routes from any gateway.
     pub fn on_received(&mut self, now: DeviceTime, datagram: &[u8], by_udp: bool) {
         if is_any(datagram, &[Kind::Ack, Kind::Welcome]) && (by_udp || self.is_tunnelled()) {
-            *self = Self { tried_udp: self.tried_udp.filter(|_| !by_udp), ..Self::default() };
+            *self = Self {
+                tried_udp: self.tried_udp.filter(|_| !by_udp),
+                tried_relay: self.tried_relay,
+                ..Self::default()
+            };
         }
         if by_udp != self.is_tunnelled() {
             self.last_heard = Some(now);

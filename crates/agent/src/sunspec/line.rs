@@ -1,9 +1,9 @@
-//! The Modbus TCP connection to one address. All units there take turns on it, since some addresses take no second one.
+//! A unit's Modbus TCP connection. It has its own, so that no neighbour holds it up, unless its address takes only one.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::Mutex;
@@ -11,40 +11,90 @@ use tokio::time::timeout;
 use tokio_modbus::client::{self, Client};
 use tokio_modbus::slave::{Slave, SlaveContext};
 use tokio_modbus::{ExceptionCode, Request, Response};
+use tracing::info;
 
 use crate::config::Address;
 
 pub const PATIENCE: Duration = Duration::from_secs(2);
 
+/// Units that push each other out of an address connect again within seconds.
+const SHORT_LIFE: Duration = Duration::from_secs(10);
+
+type Answer = Result<Response, ExceptionCode>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot connect")]
+pub struct NoConnection;
+
+/// What the units of one address have in common.
 #[derive(Default)]
-pub struct Line {
-    modbus: Mutex<Option<client::Context>>,
-    /// How often the far end has failed. Afterwards, another appliance may answer there.
-    pub breaks: Cell<u32>,
+pub struct Host {
+    /// When it last refused a connection, or ended a young one.
+    turned_away: Cell<Option<Instant>>,
+    /// Another connection has outlived that. From then on the units take turns on `shared`.
+    pub takes_one: Cell<bool>,
+    shared: Mutex<Option<Connection>>,
+    /// How often that has broken. Afterwards, another appliance may answer there.
+    breaks: Cell<u32>,
 }
 
-impl Line {
-    pub async fn ask(
+struct Connection {
+    modbus: client::Context,
+    opened: Instant,
+}
+
+pub struct Line<'a> {
+    address: &'a Address,
+    host: &'a Host,
+    own: Option<Connection>,
+    /// Those of the host when the line began.
+    breaks: u32,
+}
+
+impl<'a> Line<'a> {
+    pub fn new(address: &'a Address, host: &'a Host) -> Self {
+        Self { address, host, own: None, breaks: host.breaks.get() }
+    }
+
+    pub async fn ask(&mut self, unit: u8, request: Request<'_>, patience: Duration) -> Result<Answer> {
+        let (host, mut own) = (self.host, self.own.take());
+        if host.takes_one.get() {
+            let mut shared = host.shared.lock().await;
+            ensure!(host.breaks.get() == self.breaks, "the connection has broken");
+            *shared = shared.take().or(own);
+            return self.ask_on(&mut shared, unit, request, patience).await;
+        }
+        let turned_away = host.turned_away.get();
+        let answer = self.ask_on(&mut own, unit, request, patience).await?;
+        if own.as_ref().is_some_and(|it| Some(it.opened) < turned_away) && !host.takes_one.replace(true) {
+            info!("{} takes no further connection, so its units share one", self.address);
+        }
+        self.own = own;
+        Ok(answer)
+    }
+
+    async fn ask_on(
         &self,
-        address: &Address,
+        open: &mut Option<Connection>,
         unit: u8,
         request: Request<'_>,
         patience: Duration,
-    ) -> Result<Result<Response, ExceptionCode>> {
-        let mut open = self.modbus.lock().await;
-        let on_break = |_: &anyhow::Error| self.breaks.set(self.breaks.get().wrapping_add(1));
+    ) -> Result<Answer> {
         // Some dongles drop what comes just after a connection has begun.
         let tries =
             if open.is_none() && matches!(request, Request::ReadHoldingRegisters(..)) { 2 } else { 1 };
+        let opened = open.as_ref().map_or_else(Instant::now, |it| it.opened);
         let mut modbus = match open.take() {
-            Some(modbus) => modbus,
-            None => connect(address).await.context("cannot connect").inspect_err(on_break)?,
+            Some(it) => it.modbus,
+            None => {
+                connect(self.address).await.context(NoConnection).inspect_err(|_| self.on_break(opened))?
+            }
         };
         modbus.set_slave(Slave(unit));
         for _ in 0..tries {
             if let Ok(answer) = timeout(patience, modbus.call(request.clone())).await {
-                let answer = answer.map_err(anyhow::Error::from).inspect_err(on_break)?;
-                *open = Some(modbus);
+                let answer = answer.inspect_err(|_| self.on_break(opened))?;
+                *open = Some(Connection { modbus, opened });
                 return Ok(answer);
             }
         }
@@ -52,8 +102,12 @@ impl Line {
         Err(silence(patience))
     }
 
-    pub async fn hang_up(&self) {
-        *self.modbus.lock().await = None;
+    fn on_break(&self, opened: Instant) {
+        if self.host.takes_one.get() {
+            self.host.breaks.update(|it| it.wrapping_add(1));
+        } else if opened.elapsed() < SHORT_LIFE {
+            self.host.turned_away.set(Some(Instant::now()));
+        }
     }
 }
 

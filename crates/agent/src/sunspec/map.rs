@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use tokio_modbus::{Request, Response};
 
 use super::Config;
-use super::line::PATIENCE;
+use super::line::{Line, NoConnection, PATIENCE};
 use super::points::Sources;
 use super::refusal::{Passing, Refused, refusal, refused};
 
@@ -27,9 +27,7 @@ struct Model {
 }
 
 pub struct Map<'a> {
-    config: &'a Config,
-    /// Those of the line when the map was found.
-    breaks: u32,
+    line: Line<'a>,
     pub unit: u8,
     pub base: u16,
     models: Vec<Model>,
@@ -38,15 +36,19 @@ pub struct Map<'a> {
 impl<'a> Map<'a> {
     pub async fn find(config: &'a Config, unit: Option<u8>) -> Result<Self> {
         let units = if unit.is_some() { unit.as_slice() } else { &USUAL_UNITS };
-        // A unit that is away holds up its neighbours only briefly, and for a tenth of the time.
-        let (patience, rests) = if config.has_neighbours() { (PATIENCE / 2, 9) } else { (PATIENCE, 0) };
+        let line = Line::new(&config.address, &config.host);
+        let mut map = Self { line, unit: 0, base: 0, models: Vec::new() };
         for (base, &unit) in BASES.into_iter().flat_map(|base| units.iter().map(move |unit| (base, unit))) {
-            let mut map = Self { config, breaks: config.line.breaks.get(), unit, base, models: Vec::new() };
+            (map.unit, map.base) = (unit, base);
+            // A unit that is away holds up a shared line only briefly, and for a tenth of the time.
+            let (patience, rests) =
+                if config.host.takes_one.get() { (PATIENCE / 2, 9) } else { (PATIENCE, 0) };
             let asked = Instant::now();
-            if map.registers(base, 2, patience).await.is_ok_and(|words| words == MARKER) {
-                return map.list_models().await.map(|()| map);
+            match map.registers(base, 2, patience).await {
+                Ok(words) if words == MARKER => return map.list_models().await.map(|()| map),
+                Err(error) if error.is::<NoConnection>() => return Err(error),
+                _ => tokio::time::sleep(asked.elapsed().min(patience) * rests).await,
             }
-            tokio::time::sleep(asked.elapsed().min(patience) * rests).await;
         }
         Err(anyhow!("no SunSpec map in units {units:?}; turn SunSpec on in the inverter, or set `unit`"))
     }
@@ -120,7 +122,7 @@ impl<'a> Map<'a> {
         self.ask(request, PATIENCE, || format!("a write to model {id}, at {at}")).await.map(drop)
     }
 
-    async fn registers(&self, at: u16, count: u16, patience: Duration) -> Result<Vec<u16>> {
+    async fn registers(&mut self, at: u16, count: u16, patience: Duration) -> Result<Vec<u16>> {
         match self
             .ask(Request::ReadHoldingRegisters(at, count), patience, || format!("a read at {at}"))
             .await?
@@ -131,14 +133,12 @@ impl<'a> Map<'a> {
     }
 
     async fn ask(
-        &self,
+        &mut self,
         request: Request<'_>,
         patience: Duration,
         what: impl Fn() -> String,
     ) -> Result<Response> {
-        let Config { line, address, .. } = self.config;
-        ensure!(line.breaks.get() == self.breaks, "the connection has broken");
-        let answer = line.ask(address, self.unit, request, patience).await?;
+        let answer = self.line.ask(self.unit, request, patience).await?;
         answer.map_err(|code| refused(&format!("it refuses {}", what()), code))
     }
 }

@@ -23,11 +23,11 @@ use tracing::warn;
 
 use self::control::Control;
 use self::layout::{Kind, LAYOUTS, TIMER_S};
-use self::line::Line;
+use self::line::Host;
 use self::map::Map;
 use self::metering::Metering;
 use self::points::{
-    CAPACITY_WH, CHARGE_PERCENT, CHARGING_W, HALTS, METERS, MOST_W, Meter, NAMEPLATE_W, WATCHED,
+    CAPACITY_WH, CHARGE_PERCENT, CHARGING_W, HALTS, METERS, MOST_W, Meter, NAMEPLATE_W, STARTING, WATCHED,
 };
 pub use self::record::Record;
 use self::refusal::{Passing, Refused, refusal, unless_refused_for_good};
@@ -57,7 +57,7 @@ pub struct Config {
     #[serde(default)]
     invert_setpoint: bool,
     #[serde(skip)]
-    line: Rc<Line>,
+    host: Rc<Host>,
 }
 
 impl Config {
@@ -68,22 +68,18 @@ impl Config {
             poll_ms: Within::default(),
             invert_power: false,
             invert_setpoint: false,
-            line: Rc::default(),
+            host: Rc::default(),
         }
     }
 
-    /// Shares the line of another unit at the same address.
+    /// Shares the host of another unit at the same address.
     pub fn place_beside(&mut self, other: &Self) -> Result<(), &'static str> {
         if self.address == other.address {
             let units = self.unit.zip(other.unit).filter(|(own, other)| own != other);
             units.ok_or("an appliance above has the same `address`, so give each a `unit` of its own")?;
-            self.line = other.line.clone();
+            self.host = other.host.clone();
         }
         Ok(())
-    }
-
-    fn has_neighbours(&self) -> bool {
-        Rc::strong_count(&self.line) > 1
     }
 
     fn polls(&self) -> Interval {
@@ -170,7 +166,9 @@ impl<'a> Inverter<'a> {
             true => is_battery || !self.tenancy.is_borrowing(),
             false => is_battery && WATCHED.contains(&id),
         };
-        let said = HALTS.iter().find_map(|(models, point, states, why)| {
+        // A setpoint is what starts a battery that has stood by.
+        let mut halts = HALTS.iter().filter(|(.., why)| *why != STARTING || !self.tenancy.is_borrowing());
+        let said = halts.find_map(|(models, point, states, why)| {
             let id = models.iter().find(|&&id| counts(id))?;
             states.contains(&point.read(self.map.last(*id))?).then(|| format!("model {id} {why}"))
         });
@@ -327,9 +325,6 @@ pub async fn serve(config: &Config, tenancy: &mut Tenancy, port: &mut Port) -> R
         Inverter::scan(config, map, tenancy).await?.serve(port).await
     }
     .await;
-    if !config.has_neighbours() {
-        config.line.hang_up().await;
-    }
     outcome.with_context(|| format!("inverter {}", config.address))
 }
 

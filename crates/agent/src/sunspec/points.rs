@@ -99,13 +99,17 @@ pub static METERS: [Meter; 3] = [
 /// Those that say what an appliance is, can do and is told. Any of that may change while it runs.
 pub const WATCHED: [u16; 8] = [120, 121, 123, 124, 702, 704, 713, 802];
 
+pub const STARTING: &str = "says that it is starting";
 /// The states in which an inverter follows no setpoint. Sleep and standby are not among them, since a setpoint ends those.
-pub const HALTS: [(&[u16], Point, &[f64], &str); 8] = [
+pub const HALTS: [(&[u16], Point, &[f64], &str); 11] = [
     (&[701], U16(1), &[0.0], "says that it is off"),
-    (&[701], U16(2), &[0.0, 2.0, 5.0], "says that it is off, starting or shutting down"),
+    (&[701], U16(2), &[0.0, 5.0], "says that it is off or shutting down"),
+    (&[701], U16(2), &[2.0], STARTING),
     (&[701], U16(3), &[0.0], "says that it is disconnected"),
-    (METERS[1].models, U16(46), &[1.0, 3.0, 6.0], "says that it is off, starting or shutting down"),
-    (METERS[2].models, U16(36), &[1.0, 3.0, 6.0], "says that it is off, starting or shutting down"),
+    (METERS[1].models, U16(46), &[1.0, 6.0], "says that it is off or shutting down"),
+    (METERS[1].models, U16(46), &[3.0], STARTING),
+    (METERS[2].models, U16(36), &[1.0, 6.0], "says that it is off or shutting down"),
+    (METERS[2].models, U16(36), &[3.0], STARTING),
     (&[713], U16(4), &[2.0], "says that the battery has an error"),
     (&[802], U16(15), &[1.0], "says that the battery is under local control"),
     (&[802], U16(20), &[1.0, 2.0, 6.0, 99.0], "says that the battery is not connected"),
