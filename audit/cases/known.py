@@ -10,7 +10,6 @@ from .rust import TESTS
 WORST = {
     "dark-late-half": 5,
     "dark-waiters-back": 8,
-    "cut-off-gateway-refuses-reinstated": 100,
     "seal-not-saved": 22,
     "site-split-quarter": 200,
     "torn-tail-unnoticed": 10,
