@@ -13,3 +13,12 @@ Several fixes lie on the path of a reading or a command. Gateways answer more jo
 | Backlog drained, s | 3.1, 3.3, 2.6 | 2.2, 2.7, 2.8 |
 
 At the median a core serves 1% fewer readings, which is within the spread of 0.5.0. The fixes to orders, leases, relays and the catalogue came after that commit, and are not in these figures.
+
+A second comparison had those too (58bddbfa), on a host that other machines disturbed. `steady`, `pause` and `storm` passed three times, and `heatwave` twice with one void run.
+
+| `storm` | 0.5.0 | 58bddbfa |
+|---|---|---|
+| Loop p99, ms | Void, 63.9, 64.1 | 66.4, 64.1, 68.7 |
+| Million readings a server CPU-second | Void, 2.18, 2.31 | 1.97, 2.23, 2.03 |
+| Ack p99, s | Void, 5.4, 3.0 | 8.4, 3.5, 9.3 |
+| CPU-seconds that the host withheld | | 16, 3, 35 |
