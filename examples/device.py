@@ -332,7 +332,8 @@ class Device:
         self.ticket: Ticket | None = None
         self.applied = self.hold_until = self.checked = now
         self.is_counted = self.overruled = self.undated = False
-        self.unseen_mhz = 0  # The frequency with which a held response began, until the meter has shown it.
+        # The frequency of a held response that the meter has refuted, and how many more samples that takes.
+        self.refuted_mhz = self.denials_left = 0
         self.held_by = 0
 
     @property
@@ -564,7 +565,11 @@ class Device:
         self.checked, self.frequency_mhz = now, self.battery.frequency_mhz()
         if self.command:
             self.overruled = self.command.is_contradicted(self.frequency_mhz)
-            self.unseen_mhz *= self.overruled
+            if not self.overruled:
+                self.refuted_mhz = self.denials_left = 0
+            elif self.denials_left:
+                self.denials_left -= 1
+                self.refuted_mhz = 0 if self.denials_left else self.command.frequency_mhz
 
     def sample(self, now: int, seat: Seat) -> None:
         self.sampled_window = self.window
@@ -760,12 +765,10 @@ class Device:
         was_acting, was_uncounted = self.order is not None, self.is_asked() and not self.is_counted
         if now >= self.hold_until and any(it == feeder and not low <= 0 <= high for it, low, high in command.limits):
             self.tickets, self.ticket, self.came_back, self.must_greet = [], None, now, True
-        if not command.classes & HELD:
-            self.unseen_mhz = 0
-        elif self.unseen_mhz:
-            command = replace(command, frequency_mhz=self.unseen_mhz)
-        elif not (self.command and self.command.classes & HELD) and command.is_contradicted(self.frequency_mhz):
-            self.unseen_mhz = command.frequency_mhz
+        if command.classes & HELD and self.refuted_mhz:
+            command = replace(command, frequency_mhz=self.refuted_mhz)
+        elif not (self.command and self.command.classes & command.classes & HELD):
+            self.refuted_mhz, self.denials_left = 0, 2 if command.classes & HELD else 0
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
         self.undated = False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)

@@ -46,8 +46,11 @@ pub struct Order {
 enum Held {
     #[default]
     No,
-    /// The meter has yet to show the frequency with which that began. Samples are still held against that one.
-    Unseen,
+    Unsampled,
+    /// One sample has contradicted it, and may have come just after a brief event.
+    Doubted,
+    /// Two have, and none has agreed. Samples are from then on held against the frequency that it answered then.
+    Refuted,
     Seen,
 }
 
@@ -70,13 +73,6 @@ impl Order {
     #[inline]
     pub fn response_acted_on(&self) -> i16 {
         self.response * i16::from(!self.is_overruled)
-    }
-
-    #[inline(always)]
-    fn look_for_held_event(&mut self) {
-        if self.held == Held::Unseen && self.sample_mhz != 0 && !self.is_contradicted() {
-            self.held = Held::Seen;
-        }
     }
 
     #[inline]
@@ -250,7 +246,12 @@ impl Orders {
     #[inline(always)]
     pub fn on_sample(&mut self, now: DeviceTime, sample_mhz: u16) -> bool {
         self.order.sample_mhz = sample_mhz;
-        self.order.look_for_held_event();
+        self.order.held = match self.order.held {
+            same @ (Held::No | Held::Seen) => same,
+            _ if !self.order.is_contradicted() => Held::Seen,
+            Held::Unsampled => Held::Doubted,
+            Held::Doubted | Held::Refuted => Held::Refuted,
+        };
         if self.order.is_contradicted() == self.order.is_overruled {
             return false;
         }
@@ -304,13 +305,12 @@ impl Orders {
         let order = &mut self.order;
         (order.held, order.frequency_mhz) = match order.held {
             _ if head.classes & CommandHead::HELD == 0 => (Held::No, head.frequency_mhz),
-            Held::Unseen => (Held::Unseen, order.frequency_mhz),
-            Held::Seen if now < order.hold_until => (Held::Seen, head.frequency_mhz),
-            _ => (Held::Unseen, head.frequency_mhz),
+            Held::Refuted => (Held::Refuted, order.frequency_mhz),
+            same @ (Held::Doubted | Held::Seen) if now < order.hold_until => (same, head.frequency_mhz),
+            _ => (Held::Unsampled, head.frequency_mhz),
         };
         (order.fence, order.hold_until, order.is_counted) = (head.fence, hold_until, is_counted);
         order.response = head.response;
-        order.look_for_held_event();
         (order.activations, order.quota) = (asked.activations, head.quota);
         order.estimate_mhz = head.estimate_mhz;
         order.acts = head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0;
