@@ -1,6 +1,6 @@
 # relief-dips-after-a-move
 
-**Open. Found by** the outside check, which drained a limited feeder's owner ten times.
+**Found by** the outside check, which drained a limited feeder's owner ten times.
 
 **Showed:** half a second after three of the moves, the order of 63 devices fell from 214 to as little as 183. The feeder drew up to 103% of its limit, and was over it for 0.4 to 1 s.
 
@@ -17,3 +17,5 @@ The case `relief-dips-after-a-move` plays that plan, which broke the limit on 0.
 
 A later record showed the order falling from 214 to 164 as half of the devices lost their links, and returning with them. The likely cause: their missing votes made the last few that the new gateway had yet to hear look stopped, and those added no demand.
 They now count where they add to the load, like any device that may be offline. `devices_that_go_offline_before_a_new_gateway_has_heard_them_keep_their_demand` tests that. The limit has held in two runs since, both on a crowded machine.
+
+A new owner now also [inherits each report](offline-in-failover-overloads-feeder.md). With that, the case held the limit on reserved cores too.
