@@ -1,10 +1,13 @@
 //! The token that a request presents. With a cluster's folder it is made for that request, and allows no more.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use nordlicht_core::token::{Errand, Token, TokenRole, dated_id};
-use nordlicht_runtime::ClusterDir;
+use nordlicht_core::message::admin::{AdminMessage, Precondition, Refusal, Request};
+use nordlicht_core::token::{Errand, Token, TokenError, TokenRole, dated_id};
+use nordlicht_core::{Message, Role};
+use nordlicht_runtime::{ClusterDir, ask_coordinator};
 use nordlicht_wire::SigningKey;
 use ureq::Body;
 use ureq::http::{Method, Response};
@@ -15,6 +18,10 @@ use crate::request::TOKEN_TIME;
 const MARGIN_MS: u64 = 120_000;
 /// How long a token lasts that can give orders or read households, unless its maker says otherwise.
 const USUAL_LIFE_MS: u64 = 7 * 86_400_000;
+const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Whether a token is valid now, by the word of somebody who could give any order anyway. `None` if nobody says.
+type IsCurrent = dyn Fn(&str) -> Option<bool> + Send + Sync;
 
 pub enum Bearer {
     Given(String),
@@ -25,6 +32,7 @@ pub enum Bearer {
         name: String,
         /// How far the cluster is ahead of this machine's wall clock.
         ahead_ms: AtomicI64,
+        is_current: Box<IsCurrent>,
     },
 }
 
@@ -42,7 +50,9 @@ impl Bearer {
                 regions: Vec::new(),
             },
         )?;
-        Ok(Self::Maker { keys: keys(dir).collect(), id, name, ahead_ms: AtomicI64::new(0) })
+        let (keys, dir) = (keys(dir).collect(), Arc::new(ClusterDir::open(&dir.path)?));
+        let is_current = Box::new(move |token: &str| is_taken_by_a_coordinator(&dir, token));
+        Ok(Self::Maker { keys, id, name, ahead_ms: AtomicI64::new(0), is_current })
     }
 
     /// Calls `send` with the `Authorization` header, and once more if this machine's clock turns out to be wrong.
@@ -52,9 +62,10 @@ impl Bearer {
         patience: Duration,
         send: impl Fn(String) -> Result<Response<Body>, ureq::Error>,
     ) -> Result<Response<Body>, ureq::Error> {
-        let (keys, id, name, ahead_ms) = match self {
-            Self::Given(token) => return send(format!("Bearer {token}")),
-            Self::Maker { keys, id, name, ahead_ms } => (keys, *id, name, ahead_ms),
+        let present = |token: &str| send(format!("Bearer {token}"));
+        let (keys, id, name, ahead_ms, is_current) = match self {
+            Self::Given(token) => return present(token),
+            Self::Maker { keys, id, name, ahead_ms, is_current } => (keys, *id, name, ahead_ms, is_current),
         };
         let path = path.split('?').next().unwrap_or(path);
         let made_at = |ms: u64| {
@@ -66,14 +77,50 @@ impl Bearer {
                 errand: Some(Errand { from_ms: ms.saturating_sub(MARGIN_MS), path: path.to_owned() }),
                 regions: Vec::new(),
             };
-            format!("Bearer {}", token.mint_for_all(keys.iter().cloned()).expect("the name has been tried"))
+            token.mint_for_all(keys.iter().cloned()).expect("the name has been tried")
         };
-        let response = send(made_at(wall_ms().saturating_add_signed(ahead_ms.load(Relaxed))))?;
+        let response = present(&made_at(wall_ms().saturating_add_signed(ahead_ms.load(Relaxed))))?;
         let told = response.headers().get(TOKEN_TIME).and_then(|ms| ms.to_str().ok()?.parse::<u64>().ok());
         let Some(told) = told else { return Ok(response) };
-        ahead_ms.store(told.wrapping_sub(wall_ms()).cast_signed(), Relaxed);
-        send(made_at(told))
+        let (token, own) = (made_at(told), wall_ms());
+        // An aggregator could keep a token for a later time, and use it then. One for the past is of no use to it.
+        if !is_current(&token).unwrap_or(told <= own) {
+            return Err(ureq::Error::Io(std::io::Error::other(format!(
+                "it says that this machine's clock is {} s off, and no coordinator confirms that; check the clock",
+                told.abs_diff(own) / 1000
+            ))));
+        }
+        ahead_ms.store(told.wrapping_sub(own).cast_signed(), Relaxed);
+        present(&token)
     }
+}
+
+fn is_taken_by_a_coordinator(dir: &Arc<ClusterDir>, token: &str) -> Option<bool> {
+    let (post, answers) = mpsc::channel();
+    for coordinator in dir.spec.with_role(Role::Coordinator).map(|node| node.id) {
+        let (dir, post, id) = (Arc::clone(dir), post.clone(), rand::random());
+        let (token, request) = (token.to_owned(), Request::Audit { after: 0, limit: 0 });
+        let request = AdminMessage::Request { id, token, request, precondition: Precondition::default() };
+        let is_reply = move |message| match message {
+            Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
+            _ => None,
+        };
+        std::thread::spawn(move || {
+            post.send(ask_coordinator(&dir, coordinator, request, COORDINATOR_PATIENCE, is_reply))
+        });
+    }
+    drop(post);
+    let mut verdict = None;
+    for reply in answers.into_iter().flatten() {
+        match reply {
+            Ok(_) => return Some(true),
+            Err(Refusal::Unauthenticated(cause)) if cause == TokenError::Expired.to_string() => {
+                verdict = Some(false)
+            }
+            Err(_) => {}
+        }
+    }
+    verdict
 }
 
 fn least_role(method: &Method, path: &str) -> TokenRole {
@@ -132,10 +179,32 @@ mod tests {
 
     use super::*;
 
+    /// The coordinators' time is `cluster_ms`.
+    fn maker(key: &SigningKey, cluster_ms: u64) -> Bearer {
+        let public = key.verifying_key();
+        let is_current = Box::new(move |token: &str| {
+            let token = Token::verify(token, &public, |_| false).unwrap();
+            Some(token.valid_at(ClusterTime(cluster_ms * 1000)).is_ok())
+        });
+        Bearer::Maker { keys: vec![key.clone()], id: 1, name: "a".into(), ahead_ms: 0.into(), is_current }
+    }
+
+    #[test]
+    fn an_aggregator_alone_gets_no_token_for_a_later_time() {
+        let (bearer, sent) = (maker(&SigningKey::from_bytes(&[1; 32]), wall_ms()), RefCell::new(0));
+        let outcome = bearer.authorise((Method::POST, "/v1/regions/1/disarm"), Duration::ZERO, |_| {
+            *sent.borrow_mut() += 1;
+            let response = Response::builder().status(401).header(TOKEN_TIME, wall_ms() + 1_800_000);
+            Ok(response.body(Body::builder().data("")).unwrap())
+        });
+        assert!(outcome.is_err_and(|error| error.to_string().contains("check the clock")));
+        assert_eq!(sent.into_inner(), 1);
+    }
+
     #[test]
     fn a_request_gets_the_least_role_for_minutes_of_the_clusters_time() {
         let (key, cluster_ms) = (SigningKey::from_bytes(&[1; 32]), wall_ms() + 86_400_000);
-        let bearer = Bearer::Maker { keys: vec![key.clone()], id: 1, name: "a".into(), ahead_ms: 0.into() };
+        let bearer = maker(&key, cluster_ms);
         let refused = RefCell::new(0);
         for (method, path, role) in [
             (Method::GET, "/v1/status", TokenRole::Viewer),
