@@ -303,7 +303,7 @@ class Device:
 
         self.hellos: dict[int, Hello] = {}
         self.unanswered: set[Address] = set()
-        self.is_turned_away = False
+        self.turned_away_by: set[Address] = set()
         self.told, self.told_stop, self.routine = (0, 0), 0, 100
         self.told_baseline: int | None = None  # Until it has changed.
         self.told_unheard, self.spare, self.came_back = False, 6, now - 1
@@ -334,7 +334,7 @@ class Device:
         self.is_counted = self.overruled = self.undated = False
         # The frequency of a held response that the meter has refuted, and how many more samples that takes.
         self.refuted_mhz = self.denials_left = 0
-        self.held_by = 0
+        self.held_by, self.signer = 0, b""
 
     @property
     def order(self) -> int | None:
@@ -415,7 +415,7 @@ class Device:
     def greeting_periods(self, now: int) -> tuple[int, int | None]:
         if self.told_baseline is not None and has_changed([self.told_baseline], self.battery.headroom_w()[:1]):
             self.told_baseline = None
-        if self.is_turned_away:
+        if self.turned_away_by:
             return 16, None
         if self.unanswered or self.slow or now - self.applied > 900 * MS:
             return 4, 1
@@ -480,11 +480,11 @@ class Device:
         self.unanswered.discard(relay)
         if header[0] == WELCOME:
             self.report("not_enrolled")
-            self.is_turned_away = True
-            if self.is_refused or now - self.acked > SECOND:
+            self.turned_away_by.add(relay)
+            if self.turned_away_by >= set(self.relays) or self.is_refused or now - self.acked > SECOND:
                 self.drop_tickets()
             return
-        self.is_turned_away, self.welcomed, self.rank = False, True, header[15]
+        self.turned_away_by, self.welcomed, self.rank = set(), True, header[15]
         region, moved, version = struct.unpack_from("<HHQ", body, 37)
         seat = Seat(number(body[32:34]), number(body[34:37]))
         feeder = seat.feeder ^ moved
@@ -587,7 +587,10 @@ class Device:
             is_news = abs(self.frequency_mhz - self.voted_mhz) >= 25 and off_mhz > 10
             header, self.voted_mhz = self.counted(VOTE + is_news, seat) + bytes([rests]), self.frequency_mhz
             vote = self.window.to_bytes(5, "little") + self.frequency_mhz.to_bytes(2, "little")
-            self.send(seal(self.control_key, header, vote), self.relays[seat.index % 2])
+            own, other = self.relays[seat.index % 2], self.relays[1 - seat.index % 2]
+            is_stranded = not self.command and own in self.unanswered and other not in self.unanswered
+            for relay in dict.fromkeys([own, other] if quota == 255 or is_stranded else [own]):
+                self.send(seal(self.control_key, header, vote), relay)
 
     def take_reading(self, now: int, seat: Seat) -> None:
         time_ms, power_w = self.window * 200 + seat.phase_ms(), self.battery.power_w(self.order or 0)
@@ -704,7 +707,7 @@ class Device:
                 del self.unacked[window]
                 self.report("acked", time=reading.time_ms, verdict=verdict)
             if verdict in ("moved", "future_dated", "not_enrolled"):
-                self.must_greet |= now - self.greeted > (16 if self.is_turned_away else 2) * WINDOW
+                self.must_greet |= now - self.greeted > (16 if self.turned_away_by else 2) * WINDOW
 
     # Commands
 
@@ -723,6 +726,9 @@ class Device:
         if not before <= self.command_keys():
             self.save_stop(0, 0, 0)
             self.start_over(now)
+        if self.signer not in self.command_keys():
+            self.hold_until = min(self.hold_until, now)
+            self.expire(now)
         if self.own_keys() != (self.telemetry_key, self.control_key):
             self.telemetry_key, self.control_key = self.own_keys()
             self.map_version = 0
@@ -750,7 +756,7 @@ class Device:
             return "not_mine"
         if (command.epoch, command.seq) <= self.highest:
             return "superseded"
-        if not any(is_signed(datagram, key) for key in self.command_keys()):
+        if not (signer := next((key for key in self.command_keys() if is_signed(datagram, key)), None)):
             return "forged"
         self.named = {clock for clock, _, _ in command.anchors}
 
@@ -770,7 +776,7 @@ class Device:
         elif not (self.command and self.command.classes & command.classes & HELD):
             self.refuted_mhz, self.denials_left = 0, 2 if command.classes & HELD else 0
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + slow(hold)
-        self.undated = False
+        self.undated, self.signer = False, signer
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)
         saved = max(self.stopped, self.disarmed if self.disarmed_region == command.region else 0)
         if command.switch == STOPPED and command.stamp > self.stopped:

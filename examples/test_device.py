@@ -161,6 +161,12 @@ class Vectors(unittest.TestCase):
             )
             self.assertEqual(bool(self.device.tickets), not is_refused)
 
+    def test_both_relays_end_its_orders_whatever_its_gateway_says(self) -> None:
+        self.device.greet(SECOND)
+        for counter in (self.device.hello_counter - 1, self.device.hello_counter):
+            self.device.on_welcome(SECOND, bytes([WELCOME]), struct.pack("<II", 3, counter) + bytes(122))
+        self.assertEqual(self.device.tickets, [])
+
     def test_reading_vote_headroom_and_ack(self) -> None:
         self.device.command, self.device.hold_until = Command.parse(self.vectors["command"]), 2 * SECOND
         self.device.ticket, self.device.is_counted = self.device.tickets[0], True
@@ -327,6 +333,13 @@ class Vectors(unittest.TestCase):
             self.device.receive(SECOND, b"\x90" + bytes(4) + signed(body, seed))
             self.assertEqual(len(self.device.command_keys()), keys)
         self.assertEqual(self.obeys(1), -200)
+
+    def test_an_order_ends_with_the_key_that_signed_it(self) -> None:
+        self.assertEqual(self.obeys(1), -200)
+        for number, key, order in (3, "public_key", -200), (4, "root", None):
+            body = struct.pack("<H", number) + 2 * self.vectors[key]
+            self.device.receive(SECOND + 160 * MS, b"\x90" + bytes(4) + signed(body, 0x40))
+            self.assertEqual(self.device.order, order)
 
     def test_a_key_list_names_the_generation_of_keys_to_greet_with(self) -> None:
         for generation, first in (1, 128), (3, 160):

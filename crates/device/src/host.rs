@@ -4,7 +4,7 @@ use core::net::SocketAddr;
 
 use nordlicht_wire::{Command, Key, KeyList, Reading, Refusal, Rejected, Values};
 
-use crate::{DeviceTime, Ignored, Order, Stop};
+use crate::{DeviceTime, Ignored, Order, Stop, Withdrawn};
 
 /// Where a frame goes.
 #[derive(Clone, Copy, Debug)]
@@ -16,8 +16,8 @@ pub struct Path<'a> {
 
 /// What a new key list means for a device.
 pub struct NewKeys {
-    /// It lacks a command key of the list before.
-    pub withdraws: bool,
+    /// What [`crate::CommandKeys::take`] said.
+    pub withdraws: Withdrawn,
     /// The flashed telemetry and control keys of its [generation](KeyList::generation), or else the last pair.
     pub keys: [Key; 2],
 }

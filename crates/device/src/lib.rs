@@ -25,7 +25,7 @@ mod tickets;
 mod time;
 
 pub use backlog::{Backlog, Held};
-pub use command_keys::CommandKeys;
+pub use command_keys::{CommandKeys, Withdrawn};
 pub use device::{Contacts, Device, LONGEST_FRAME, Provision};
 pub use fallback::{Fallback, Lane};
 pub use host::{Event, Host, NewKeys, Path};

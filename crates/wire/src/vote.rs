@@ -32,6 +32,12 @@ impl Summons {
         rank >= self.quota
     }
 
+    /// Then so few meters run that no relay's half can be spared.
+    #[inline]
+    pub fn needs_both_relays(self) -> bool {
+        self.quota == u8::MAX
+    }
+
     /// Whether a member sends a vote with this sample.
     #[inline]
     pub fn calls_for(self, rank: u8, seat: Seat, window: Window, mhz: u16) -> bool {

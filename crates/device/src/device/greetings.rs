@@ -14,7 +14,7 @@ use crate::backlog::Status;
 use crate::greeter::{BOTH, Need, Situation};
 use crate::schedule::FIRST_ROUND_TRIP_MS;
 use crate::tickets::Kept;
-use crate::{Backlog, DeviceTime, Event, Held, Host, NewKeys, Path, Stop};
+use crate::{Backlog, DeviceTime, Event, Held, Host, NewKeys, Path, Stop, Withdrawn};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
@@ -200,7 +200,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         };
         let round_trip_ms = now.ms_since(attempt.at);
-        let Some(place) = &welcome.place else { return self.on_turned_away(now) };
+        let Some(place) = &welcome.place else {
+            return self.on_turned_away(now, u8::from(!attempt.elsewhere) << relay);
+        };
         if !self.schedule.synced && round_trip_ms > FIRST_ROUND_TRIP_MS {
             return;
         }
@@ -241,7 +243,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if !attempt.is_answered {
             self.contacts_mut().greeter.on_round_trip(round_trip_ms);
         }
-        (self.rank, self.contacts_mut().is_turned_away) = (place.rank, false);
+        let Contacts { is_turned_away, turned_away_by, .. } = self.contacts.borrow_mut();
+        (self.rank, *is_turned_away, *turned_away_by) = (place.rank, false, 0);
         let has_failed = self.contacts().greeter.has_concentrator_failed() && self.lacks_acks(now);
         self.bundled = attempt.bundled || (self.bundled && !has_failed);
         let Place { version, gateways, relays, .. } = *place;
@@ -250,10 +253,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.remind(relay, welcome.counter, host);
     }
 
-    /// One relay's roster may be out of date, so its word counts only while no gateway saves the device's readings.
-    fn on_turned_away(&mut self, now: DeviceTime) {
+    /// One relay's roster may be out of date, so its word alone counts only while no gateway saves the device's readings.
+    fn on_turned_away(&mut self, now: DeviceTime, by: u8) {
         self.contacts_mut().is_turned_away = true;
-        if self.unseated || self.lacks_acks(now) {
+        self.contacts_mut().turned_away_by |= by;
+        if self.contacts().turned_away_by == BOTH || self.unseated || self.lacks_acks(now) {
             self.orders.drop_tickets(&mut self.contacts.borrow_mut().standing.tickets);
         }
     }
@@ -296,8 +300,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return Ok(());
         }
         let NewKeys { withdraws, keys: [telemetry_key, control_key] } = host.take_key_list(list)?;
+        if withdraws == Withdrawn::LastSigner {
+            self.orders.order.hold_until = self.orders.order.hold_until.min(now);
+        }
         // A thief may have raised the fence, or a stop's stamp, out of any controller's reach.
-        if withdraws {
+        if withdraws != Withdrawn::Nothing {
             self.orders.start_over(now);
             self.orders.forget_stop(&mut self.contacts.borrow_mut().standing);
             host.save_stop(Stop::default());

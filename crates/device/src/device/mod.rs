@@ -74,6 +74,8 @@ pub struct Contacts {
     has_concentrator: bool,
     /// The last welcome said that the device is not enrolled.
     is_turned_away: bool,
+    /// A bit for each of its own relays that has said so, since any said otherwise.
+    turned_away_by: u8,
 }
 
 /// The fields are in the order of their use: commands, then sampling and acks.
@@ -148,6 +150,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             last_vote_mhz: 0,
             has_concentrator: provision.has_concentrator,
             is_turned_away: false,
+            turned_away_by: 0,
         };
         let mut device = Self {
             orders: Orders::new(now),

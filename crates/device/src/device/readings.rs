@@ -3,7 +3,7 @@
 use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
-use nordlicht_wire::{HORIZON_WINDOWS, Mode, Route, Servers, Vote, WINDOW_MS, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, Mode, Route, Servers, Summons, Vote, WINDOW_MS, Window};
 
 use super::{Contacts, Device};
 use crate::schedule::Slot;
@@ -45,7 +45,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    /// Half of the voters use each relay, so the loss of one leaves the other half.
+    /// Half of the voters use each relay, so the loss of one leaves the other half. Where those would be too few, all use
+    /// both. Without a command to say so, a voter goes by which relay answers.
     #[inline(never)]
     fn vote(&mut self, now: DeviceTime, window: Window, frequency_mhz: u16, host: &mut impl Host) {
         let summons = self.orders.summons(now);
@@ -58,7 +59,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let vote = Vote { seat: self.seat, boot: self.boot, counter, is_news, rests, window, frequency_mhz };
         let Contacts { relays, control_key, greeter, .. } = self.contacts();
         let bundled = self.bundled && !greeter.has_concentrator_failed();
-        host.send(Path { server: &relays[(self.seat.index & 1) as usize], bundled }, &vote.seal(control_key));
+        let (own, missed, frame) = ((self.seat.index & 1) as usize, greeter.missed(), vote.seal(control_key));
+        let is_stranded = summons == Summons::NONE && missed[own] && !missed[1 - own];
+        host.send(Path { server: &relays[own], bundled }, &frame);
+        if (summons.needs_both_relays() || is_stranded) && relays[0] != relays[1] {
+            host.send(Path { server: &relays[1 - own], bundled }, &frame);
+        }
     }
 
     #[cold]

@@ -12,3 +12,4 @@ mod readings;
 mod schedules;
 mod stops;
 mod tickets;
+mod votes;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_device::{DeviceTime, Event, Host, NewKeys, Order, Path, Stop};
+use nordlicht_device::{DeviceTime, Event, Host, NewKeys, Order, Path, Stop, Withdrawn};
 use nordlicht_record::{Outcome, Sample};
 use nordlicht_wire::{Command, Key, KeyList, Kind, Reading, Rejected, State, Values, VerifyingKey};
 
@@ -205,7 +205,7 @@ impl Host for Hearing<'_> {
         list.verify(&VerifyingKey::from_bytes(&factory.root).map_err(|_| Rejected::Forged)?)?;
         let keys = factory.of_device(papers.id, list.number());
         (papers.key_list, papers.telemetry_key) = (list.number(), keys[0]);
-        Ok(NewKeys { withdraws: false, keys })
+        Ok(NewKeys { withdraws: Withdrawn::Nothing, keys })
     }
 
     fn key_list(&self) -> u16 {
