@@ -20,7 +20,7 @@ two tries are then left, and a mobile link loses both once in 10,000 renewals. T
 The controller sees a dead relay. A mute one shows in the `missed` bits of routine hellos, so a large feeder is protected before most of its devices have noticed anything.
 Whoever has just greeted gets every renewal for a second, which covers a changed address without telling it from any other cause. That costs 5% more renewals.
 
-The price: while a relay is mute and no hello has said so, its turns are lost. A feeder's new limit travels in renewals, and then comes 150 ms later. Deterministic seed 20656 showed it, and that check was changed.
+The price: while a relay is mute and no hello has said so, its turns are lost. A feeder's new limit travels in renewals, and then comes 150 ms later. Deterministic seed 20656 showed it, and that check was changed. The turns were [later given up](bugs/mute-relay-loses-renewals.md) for it.
 
 ## One order for all copies
 

@@ -1,6 +1,6 @@
 # dark-island-ends-response
 
-**Open.** 0.5.0 has it too.
+0.5.0 has it too.
 
 **Found by** a tester of the fix of [island-collapse-blinds-region](island-collapse-blinds-region.md).
 
@@ -11,4 +11,7 @@ The same happened with the grid at 49.8 Hz and the island at 50 Hz.
 
 **Cause:** the estimate starts again only if it is doubted, which takes meters that are under half as far from 50 Hz. Any other survivors stay dissenters, so there is no estimate.
 
-**Test:** the case `dark-island-ends-response`.
+**Fix:** [that of the collapse](island-collapse-blinds-region.md). It ends the first sighting, since 49.45 Hz lies on the way back from 49 Hz.
+The second stays: 40% of meters that say 49.8 Hz against a silent majority must start nothing, and that entry has the proof.
+
+**Tests:** `dissenters_that_are_left_take_the_estimate_back_towards_50_hz`, and the case `dark-island-ends-response`.

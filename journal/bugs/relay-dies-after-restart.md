@@ -20,3 +20,5 @@ It was two bugs, each with its cause and fix: [the late steps](second-relay-loss
 With those fixes, a release build on four cores passed each drill once, without a reversion. Their slowest steps took 63, 65, 63, 88, 65 and 83 ms, in the table's order.
 A second run of `relay-during-turns` took 109 ms, which led to the last part of the fix for the late steps. The drills have not been played since that.
 A debug build fails `relay-during-turns`, probably because its relay takes over 100 ms to start.
+
+A later run of `relays-few-powered` had three reversions, from [a third cause](lone-device-stays-unsubscribed.md).

@@ -2,6 +2,7 @@
 
 pub mod cli;
 mod clocks;
+mod concentrators;
 mod driver;
 pub mod estimator;
 mod fitness;
@@ -34,6 +35,7 @@ use nordlicht_wire::{FeederId, RegionId, SigningKey};
 use rustc_hash::FxHashMap;
 
 use self::clocks::Clocks;
+use self::concentrators::Concentrators;
 use self::fitness::Fitness;
 use self::line::Line;
 pub use self::logbook::{Logbook, LogbookFiles, LogbookJob};
@@ -72,6 +74,7 @@ pub struct Controller {
     fitness: Fitness,
     relays: Relays,
     clocks: Clocks,
+    concentrators: Concentrators,
     logbook: Logbook,
 
     /// When it first had the time and a roster.
@@ -96,6 +99,7 @@ impl Controller {
             fitness: Fitness::default(),
             relays: Relays::default(),
             clocks: Clocks::default(),
+            concentrators: Concentrators::default(),
             logbook: Logbook::default(),
 
             learning_since: None,
@@ -148,6 +152,12 @@ impl Controller {
                 Message::Control(ControlMessage::Loads { region, loads }),
             ) => {
                 self.on_loads(now, from.role, region, &loads, out);
+            }
+            (Role::Relay, Message::Control(ControlMessage::Listeners { region, listeners })) => {
+                self.concentrators.deposit(now, region, listeners);
+            }
+            (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {
+                self.concentrators.lend(now, from, &feeders, out);
             }
             (Role::Relay, Message::Census(CensusMessage::Returns { region, feeders })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
@@ -234,6 +244,7 @@ impl Controller {
                 region.follow(&context);
                 if self.surveys % KEPT_SURVEYS == u64::from(id) % KEPT_SURVEYS {
                     pass_on_census(now, id, region, lease.is_some(), out);
+                    region.estimator.on_counted(counted_devices(region));
                 }
             }
             if let Some(lease) = lease {
@@ -352,6 +363,17 @@ impl Controller {
                 region.configure(now, roster, map);
             }
         }
+    }
+}
+
+/// A young register lacks the devices that have yet to greet.
+fn counted_devices(region: &Region) -> u32 {
+    let (census, feeders) =
+        (region.steering.census(), || region.steering.feeders().map(|(feeder, _)| feeder));
+    if feeders().any(|it| census.is_young(it) == Some(true)) {
+        0
+    } else {
+        feeders().map(|it| census.once(it).seats).sum()
     }
 }
 

@@ -10,6 +10,10 @@ pub const NOMINAL_QUOTA: u8 = nordlicht_wire::Vote::NOMINAL_QUOTA;
 pub const RESTING_QUOTA: u8 = 3;
 /// An outage that leaves fewer members raises the quota.
 const FEWEST_MEMBERS: u32 = 600;
+/// Beyond any command's quota. Meters of the last rank vote only if their relays invite them, which those do for 1,024.
+pub const ALL_RANKS: u16 = 256;
+/// If the highest quota would call fewer meters, all ranks are members, until it would call twice as many.
+const FEW_METERS: u32 = 32;
 /// Every meter has been on the panel once in this time.
 const ROTATION_S: u64 = 24 * 3600;
 
@@ -44,8 +48,11 @@ impl Panel {
     }
 
     /// How many of the enrolled meters have a rank below `quota`, on average.
-    pub fn members(&self, quota: u8) -> u32 {
-        (MEMBERS * u32::from(quota) / u32::from(NOMINAL_QUOTA)).min(self.enrolled)
+    pub fn members(&self, quota: u16) -> u32 {
+        match quota {
+            ALL_RANKS => self.enrolled,
+            _ => (MEMBERS * u32::from(quota) / u32::from(NOMINAL_QUOTA)).min(self.enrolled),
+        }
     }
 
     /// Otherwise all meters are members, and none ever rests.
@@ -54,16 +61,26 @@ impl Panel {
     }
 
     /// The share of all meters that they are.
-    pub fn share(&self, quota: u8) -> f32 {
+    pub fn share(&self, quota: u16) -> f32 {
         self.members(quota).max(1) as f32 / self.enrolled.max(1) as f32
     }
 
     /// The quota that brings enough votes, when `heard` members of the nominal panel are alive.
     pub fn quota(&self, heard: u32) -> u8 {
         let is_enough = |&quota: &u8| {
-            heard * u32::from(quota / NOMINAL_QUOTA) >= FEWEST_MEMBERS || self.members(quota) == self.enrolled
+            heard * u32::from(quota / NOMINAL_QUOTA) >= FEWEST_MEMBERS
+                || self.members(quota.into()) == self.enrolled
         };
         [1, 2, 4, 8].map(|times| times * NOMINAL_QUOTA).into_iter().find(is_enough).unwrap_or(u8::MAX)
+    }
+
+    /// The ranks that are to be members. So far those below `ranks` are. Of them, `voters` are alive and within the
+    /// highest quota, and `nominal` within the nominal one.
+    pub fn ranks(&self, ranks: u16, voters: u32, nominal: u32) -> u16 {
+        let (highest, called) = (u16::from(u8::MAX), ranks.min(u8::MAX.into()));
+        let few = if ranks == ALL_RANKS { 2 * FEW_METERS } else { FEW_METERS };
+        let are_few = voters as f32 * self.share(highest) < few as f32 * self.share(called);
+        if are_few { ALL_RANKS } else { self.quota(nominal).into() }
     }
 }
 

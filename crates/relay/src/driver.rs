@@ -190,9 +190,6 @@ impl Shared {
                 }
                 reception.tick(now, time, &mut out);
                 self.node.flush(&mut out);
-                if !reception.greeted.is_empty() {
-                    self.senders.dispatch().on_greeted(now, reception.greeted.drain(..));
-                }
                 if let Some((region, deliveries)) = reception.relist(now) {
                     self.senders.dispatch().set_deliveries(region, deliveries);
                 }

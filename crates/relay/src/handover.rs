@@ -1,5 +1,8 @@
 //! A relay that starts, or gains a feeder, has no listeners there until devices greet it, and their other relay may
 //! fail before that. So it borrows that relay's list, with whatever that has borrowed itself.
+//!
+//! Both may have restarted, and a device behind a concentrator leaves greeting to neighbours that may be off. So relays also
+//! deposit their concentrators with the controllers, and borrow from those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,15 +14,14 @@ use nordlicht_wire::{FeederId, RegionId};
 
 const RETRY: Duration = Duration::from_millis(50);
 /// So many fit the urgent lane. The bulk lane would have to connect first.
-const LISTENERS_PER_MESSAGE: usize = 40;
 const FEEDERS_PER_MESSAGE: usize = 400;
 
 #[derive(Default)]
 pub struct Handover {
     map_version: u64,
     mine: BTreeSet<FeederId>,
-    /// For each relay that has not answered: the feeders gained beside it.
-    wanted: BTreeMap<u16, Vec<FeederId>>,
+    /// For each node that has not answered: the feeders that it is asked about.
+    wanted: BTreeMap<NodeId, Vec<FeederId>>,
     ask_at: Mono,
     /// By then the devices have greeted.
     give_up_at: Mono,
@@ -35,32 +37,34 @@ impl Handover {
         }
         if now >= self.ask_at {
             self.ask_at = now + RETRY;
-            for (&relay, feeders) in &self.wanted {
+            for (&lender, feeders) in &self.wanted {
                 for part in feeders.chunks(FEEDERS_PER_MESSAGE) {
                     let ask = ControlMessage::AskListeners(part.to_vec());
-                    out.send(Role::Relay.node(relay), Message::Control(ask));
+                    out.send(lender, Message::Control(ask));
                 }
             }
         }
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.wanted.is_empty()
+        self.wanted.keys().any(|lender| lender.role == Role::Relay)
     }
 
     pub fn on_answer(&mut self, from: NodeId) {
-        self.wanted.remove(&from.index);
+        self.wanted.remove(&from);
     }
 
     fn follow(&mut self, now: Mono, me: u16, map: &ClusterMap) {
         let before = std::mem::take(&mut self.mine);
+        let controllers = Vec::from_iter(map.with_role(Role::Controller).map(|(node, _)| node));
         for (feeder, placed) in
             (0..=FeederId::MAX).zip(&map.placements).filter(|(_, it)| it.relays.contains(&me))
         {
             self.mine.insert(feeder);
-            for partner in placed.relays.into_iter().filter(|&relay| relay != me && !before.contains(&feeder))
-            {
-                self.wanted.entry(partner).or_default().push(feeder);
+            let partners =
+                placed.relays.into_iter().filter(|&relay| relay != me).map(|it| Role::Relay.node(it));
+            for lender in partners.chain(controllers.iter().copied()).filter(|_| !before.contains(&feeder)) {
+                self.wanted.entry(lender).or_default().push(feeder);
                 (self.ask_at, self.give_up_at) = (now, now + RELAY_PARTING);
             }
         }
@@ -75,18 +79,12 @@ pub fn answer(
     out: &mut Outbox,
 ) {
     let feeders: BTreeSet<&FeederId> = feeders.iter().collect();
-    let mut send = |region, listeners: &[Listener]| {
-        out.send(
-            asker,
-            Message::Control(ControlMessage::Listeners { region, listeners: listeners.to_vec() }),
-        );
-    };
     for (region, listeners) in regions {
         let shared: Vec<Listener> =
             listeners.iter().filter(|it| feeders.contains(&it.feeder)).copied().collect();
-        shared.chunks(LISTENERS_PER_MESSAGE).for_each(|part| send(region, part));
+        ControlMessage::listeners(region, &shared).for_each(|part| out.send(asker, Message::Control(part)));
     }
-    send(0, &[]);
+    out.send(asker, Message::Control(ControlMessage::NO_LISTENERS));
 }
 
 #[cfg(test)]
@@ -152,7 +150,8 @@ mod tests {
         for (_, message) in &out.0 {
             // High feeder numbers take two more bytes each.
             assert!(
-                postcard::to_stdvec(message).unwrap().len() + 2 * LISTENERS_PER_MESSAGE <= Lane::URGENT_BYTES
+                postcard::to_stdvec(message).unwrap().len() + 2 * ControlMessage::MOST_LISTENERS
+                    <= Lane::URGENT_BYTES
             );
             let Message::Control(ControlMessage::Listeners { listeners, .. }) = message else { panic!() };
             feeders.extend(listeners.iter().map(|listener| listener.feeder));

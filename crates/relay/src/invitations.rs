@@ -26,12 +26,20 @@ pub struct Invitations {
     invited: (Mono, FxHashSet<Seat>),
     /// Both numbers are halved so many times.
     halvings: u32,
+    members: f32,
 }
 
 impl Invitations {
     /// Takes the share of the region's votes that come to this relay. Under a quarter, it expects and invites fewer.
     pub fn set_share(&mut self, share: f32) {
         self.halvings = if share > 0.0 { ((0.25 / share).log2() as u32).min(AMPLE_VOTES.ilog2()) } else { 0 };
+    }
+
+    /// Takes the share of the region's meters that are members. Once that has halved, the votes so far say little.
+    pub fn set_members(&mut self, share: f32) {
+        if 2.0 * share <= std::mem::replace(&mut self.members, share) {
+            (self.votes, self.ample_until) = Default::default();
+        }
     }
 
     #[inline]
@@ -47,8 +55,13 @@ impl Invitations {
 
     /// The rank to tell a meter that has this one.
     pub fn rank(&mut self, now: Mono, seat: Seat, rank: u8) -> u8 {
-        if now < self.ample_until || !(NOMINAL_QUOTA..u8::MAX).contains(&rank) {
-            return rank;
+        if rank >= NOMINAL_QUOTA && self.invites(now, seat) { rank / NOMINAL_QUOTA } else { rank }
+    }
+
+    /// Whether a meter beyond the nominal quota is to vote. It may have been told so before this relay's start.
+    pub fn invites(&mut self, now: Mono, seat: Seat) -> bool {
+        if now < self.ample_until {
+            return false;
         }
         if now.since(self.invited.0) >= MEMORY {
             self.invited = (now, FxHashSet::default());
@@ -56,7 +69,7 @@ impl Invitations {
         if self.invited.1.len() < MOST_INVITED >> self.halvings {
             self.invited.1.insert(seat);
         }
-        if self.invited.1.contains(&seat) { rank / NOMINAL_QUOTA } else { rank }
+        self.invited.1.contains(&seat)
     }
 }
 
@@ -68,7 +81,7 @@ mod tests {
     fn a_bounded_number_are_invited_and_only_while_members_are_few() {
         let (mut invitations, now) = (Invitations::default(), Mono(100_000_000));
         let mut told = |index, rank| invitations.rank(now, Seat { feeder: 0, index }, rank);
-        assert_eq!([3, 16, 254, 255].map(|rank| told(0, rank)), [3, 1, 15, 255]);
+        assert_eq!([3, 16, 254, 255].map(|rank| told(0, rank)), [3, 1, 15, 15]);
         assert_eq!((0..5000).filter(|index| told(*index, 200) < NOMINAL_QUOTA).count(), MOST_INVITED);
 
         let seat = Seat { feeder: 0, index: 0 };

@@ -133,7 +133,10 @@ impl Relay {
             (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {
                 handover::answer(from, &feeders, dispatch().deliveries(now), out);
             }
-            (Role::Relay, Message::Control(ControlMessage::Listeners { region, listeners })) => {
+            (
+                Role::Relay | Role::Controller,
+                Message::Control(ControlMessage::Listeners { region, listeners }),
+            ) => {
                 self.handover.on_answer(from);
                 if !listeners.is_empty() {
                     dispatch().borrow(now, region, &listeners);

@@ -34,6 +34,8 @@ use crate::voters::{NoVoter, Voter, Voters};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
+/// How often it tells the controllers of its concentrators, for a [successor](crate::handover).
+const DEPOSIT: Duration = Duration::from_secs(2);
 /// Hellos of devices that are not enrolled, or have ended keys, leave no state, so they can be replayed. This bounds the answers.
 const REFUSALS_PER_S: u32 = 10_000;
 
@@ -82,6 +84,8 @@ struct Region {
     listed_at: Mono,
     listed: usize,
     changed: bool,
+    controllers: Vec<NodeId>,
+    next_deposit: Mono,
 }
 
 #[derive(Default)]
@@ -125,8 +129,6 @@ pub struct Reception {
     hello_limiter: HelloLimiter,
     held: HeldDevices,
     histories: Histories,
-    /// Those who have greeted, and whom it serves by turns. The driver drains this, for [`super::Dispatch::on_greeted`].
-    pub greeted: Vec<(RegionId, Listener)>,
 }
 
 impl Reception {
@@ -155,7 +157,6 @@ impl Reception {
             hello_limiter: HelloLimiter::default(),
             held: HeldDevices::default(),
             histories: Histories::default(),
-            greeted: Vec::new(),
         }
     }
 
@@ -176,6 +177,7 @@ impl Reception {
         self.regions.resize_with(sizes.len(), Region::default);
         for (region, panel) in self.regions.iter_mut().zip(sizes.iter().copied().map(Panel::of)) {
             region.panel = panel;
+            region.invitations.set_members(panel.share(Vote::NOMINAL_QUOTA.into()));
             region.changed = true;
         }
         for (&id, feeder) in &mut self.feeders {
@@ -188,7 +190,9 @@ impl Reception {
                 sides.count() as f32 / 2.0 * roll.open().max(1) as f32 / sizes[region].max(1) as f32;
         }
         self.regions.iter_mut().zip(&shares).for_each(|(region, share)| region.invitations.set_share(*share));
-        self.digester.configure(&ids.map(|region| homes.controllers(region)).collect::<Vec<_>>());
+        let lines = Vec::from_iter(ids.map(|region| homes.controllers(region)));
+        self.digester.configure(&lines);
+        self.regions.iter_mut().zip(lines).for_each(|(region, line)| region.controllers = line);
         self.digester.serve(&shares);
     }
 
@@ -321,6 +325,18 @@ impl Reception {
         if let Some(map) = &self.map {
             self.lookups.ask(now, map, out);
             self.histories.tell(now, map, out);
+        }
+        self.deposit(now, out);
+    }
+
+    /// Tells one region's controllers where its concentrators listen, if that is due.
+    fn deposit(&mut self, now: Mono, out: &mut Outbox) {
+        let mut regions = (0..=RegionId::MAX).zip(&mut self.regions);
+        let Some((id, region)) = regions.find(|(_, it)| now >= it.next_deposit) else { return };
+        region.next_deposit = now + DEPOSIT;
+        let all = region.feeders.iter().flat_map(|id| self.feeders[id].subscriptions.concentrators(now, *id));
+        for part in ControlMessage::listeners(id, &Vec::from_iter(all)) {
+            region.controllers.iter().for_each(|to| out.send(*to, Message::Control(part.clone())));
         }
     }
 
@@ -509,10 +525,6 @@ impl Reception {
                     });
                     feeder.greeted = now;
                     let greeting = feeder.subscriptions.on_hello(now, seat.index, &hello, from);
-                    if greeting != Greeting::Replayed {
-                        let shared = feeder.subscriptions.shared(seat);
-                        self.greeted.extend(shared.map(|listener| (roll.region, listener)));
-                    }
                     may_rest = feeder.subscriptions.may_rest(seat.index, &hello);
                     (feeder.addresses, greeting)
                 }
@@ -581,8 +593,11 @@ impl Reception {
             return Err(Rejected::Malformed);
         }
         // A meter that voted unasked would count for more than the others, so controllers are told its rank.
-        let rank = self.regions[usize::from(region)].panel.rank(lot, arrived);
-        if rank == u8::MAX || !digest::Vote::is_fresh(seat, window, arrived) {
+        let Region { panel, invitations, .. } = &mut self.regions[usize::from(region)];
+        let rank = panel.rank(lot, arrived);
+        if !digest::Vote::is_fresh(seat, window, arrived)
+            || rank == u8::MAX && !invitations.invites(now, seat)
+        {
             self.counters.stray_votes += 1;
             return Ok(());
         }

@@ -42,6 +42,7 @@ struct Subscriber {
     /// It is direct, and at its last hello had no complaint about the present partner. A concentrator always gets both
     /// relays' copies, since one lost datagram would be lost to all of its devices.
     hears_partner: bool,
+    is_concentrator: bool,
     /// The rank of its first relay.
     half: u8,
     heard: Mono,
@@ -123,6 +124,7 @@ impl Subscriptions {
         news |= now >= listener.until || (listener.seats == 1 && listener.round_trip_ms == 0);
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
         listener.hears_partner = !hello.bundled && !misses_partner;
+        listener.is_concentrator = hello.bundled;
         // Both relays must agree on it, and a NAT may show each of them another address.
         listener.half = if listener.seats == 1 { index.count_ones() as u8 & 1 } else { half(from) };
         listener.until =
@@ -176,11 +178,10 @@ impl Subscriptions {
         }
     }
 
-    /// A seat's listener, if the other relay is trusted to serve it too.
-    pub fn shared(&self, seat: nordlicht_wire::Seat) -> Option<Listener> {
-        let listener =
-            self.listener(seat.index).filter(|it| it.hears_partner && self.trusted_partner().is_some())?;
-        Some(self.stranger(listener.address, seat.feeder, listener.half))
+    pub fn concentrators(&self, now: Mono, feeder: FeederId) -> impl Iterator<Item = Listener> {
+        let listeners = if self.concentrator_until > Mono(0) { &self.listeners[..] } else { &[] };
+        let live = listeners.iter().filter(move |it| it.is_concentrator && it.seats > 0 && now < it.until);
+        live.map(move |it| self.stranger(it.address, feeder, it.half))
     }
 
     fn listener(&self, index: SeatId) -> Option<&Subscriber> {
@@ -229,6 +230,7 @@ impl Subscriptions {
                 seats: 0,
                 round_trip_ms: 0,
                 hears_partner: false,
+                is_concentrator: false,
                 half: 0,
                 heard: now,
                 until: now,

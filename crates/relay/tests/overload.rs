@@ -175,7 +175,6 @@ impl Relay {
         }
         let now = Mono(ms * 1000);
         self.reception.tick(now, ClusterTime(START_US + now.0), &mut Default::default());
-        self.dispatch.on_greeted(now, self.reception.greeted.drain(..));
         if let Some((region, deliveries)) = self.reception.relist(now) {
             self.dispatch.set_deliveries(region, deliveries);
         }

@@ -174,6 +174,8 @@ fn without_coordinators_a_gateway_can_tell_a_devices_seat_if_the_table_bears_it_
 fn only_a_device_that_has_many_neighbours_a_quick_link_and_no_vote_gets_a_long_ticket() {
     let (mut relay, mut long) = (reception(0), 0);
     place(&mut relay, 2, [0, 1], 100_000);
+    // These take the invitations to vote.
+    (10_000..11_100).for_each(|device| _ = greet(&mut relay, device, 1, 100, 0));
     for device in 0..600 {
         let (key, bundled) = (KEY.device_key(device), device < 500);
         let round_trip_ms = [10, 34, 64, 0][device as usize % 4];
@@ -186,7 +188,7 @@ fn only_a_device_that_has_many_neighbours_a_quick_link_and_no_vote_gets_a_long_t
             long += u32::from(may_rest);
         });
     }
-    assert!((20..200).contains(&long), "{long}");
+    assert!((200..226).contains(&long), "{long}");
 }
 
 #[test]
@@ -260,7 +262,7 @@ fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
         let true_rank = Panel::of(200_000).rank(KEY.key_and_lot(seat.index).1, TIME);
         assert!(rank == true_rank || rank == true_rank / Vote::NOMINAL_QUOTA);
         invited += usize::from(rank < true_rank);
-        ranked.extend((true_rank < u8::MAX).then_some((seat, true_rank)));
+        ranked.extend((rank < u8::MAX).then_some((seat, true_rank)));
         let vote = Vote {
             seat,
             boot: 1,

@@ -269,7 +269,6 @@ impl Server {
                         .into_iter()
                         .for_each(|(region, mhz)| reception.on_estimate(region, mhz));
                     reception.tick(now, time, out);
-                    dispatch.on_greeted(now, reception.greeted.drain(..));
                     if let Some((region, deliveries)) = reception.relist(now) {
                         dispatch.set_deliveries(region, deliveries);
                     }

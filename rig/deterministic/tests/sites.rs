@@ -56,6 +56,14 @@ fn steps_are_on_time_while_a_site_is_lost_or_cut_off() {
     assert!(edges.iter().all(|ms| (30..=100).contains(ms)), "{edges:?}");
 }
 
+/// Which of these would be late changes with any change of timing.
+#[test]
+fn so_they_are_whenever_a_lost_sites_voters_return() {
+    let cases = [333, 124, 289, 400, 350, 100, 91, 300, 306, 323, 340].map(|late_ms| (2, false, late_ms));
+    let edges: Vec<_> = cases.par_iter().map(edge_ms).collect();
+    assert!(edges.iter().all(|ms| (30..=100).contains(ms)), "{edges:?}");
+}
+
 #[test]
 fn so_they_are_with_more_relays_to_a_region_than_a_command_can_name() {
     let mut plan = Plan { feeders: vec![20; 96], bundled: vec![0], ..plan(0, false, 400) };

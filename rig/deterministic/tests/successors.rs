@@ -78,6 +78,16 @@ fn a_controller_that_never_heard_a_dead_relay_counts_its_tickets() {
     assert_eq!([8400, 9200].into_par_iter().map(reverted).collect::<Vec<_>>(), [0; 2]);
 }
 
+/// An eighth of the large region's devices don't vote, and some of those have no neighbour that would greet for them.
+#[test]
+fn relays_that_restart_together_serve_every_concentrator_again() {
+    let feeders = [[1900, 20].repeat(3), vec![1; 80]].concat();
+    let faults =
+        vec![dead(RELAYS[0], 6000..6800), dead(RELAYS[1], 6000..6800), (9000..9100, Fault::Order(0))];
+    let plan = Plan { timed_from: Some(8800 * MS), ..plan(&feeders, &[4500], faults) };
+    assert_eq!(played(plan, 1).reverted, 0);
+}
+
 #[test]
 fn a_standby_that_gets_no_maps_drives_out_no_holder_and_counts_as_down() {
     let [holder, standby] = CONTROLLERS;

@@ -159,8 +159,8 @@ impl Members {
     }
 
     /// Drops the rows of members that are long silent or no longer asked. That moves the other rows.
-    pub fn prune(&mut self, now_us: u64, quota: u8) {
-        let stays = |row: &Member| row.rank < quota && row.sampled_us.abs_diff(now_us) < MEMORY_US;
+    pub fn prune(&mut self, now_us: u64, quota: u16) {
+        let stays = |row: &Member| u16::from(row.rank) < quota && row.sampled_us.abs_diff(now_us) < MEMORY_US;
         if self.rows.unsorted() > 0 || !self.rows.iter().all(stays) {
             self.retain(stays);
         }
@@ -174,6 +174,11 @@ impl Members {
         if 4 * votes.len() >= self.feeders.len() {
             prefetch_all(&self.feeders[..]);
         }
+    }
+
+    /// Whether it is a member's first since an enrolment has changed the ranks.
+    pub fn has_new_rank(&self, vote: &Vote) -> bool {
+        self.rows.place(vote.seat).is_some_and(|place| self.rows[place].rank != vote.rank)
     }
 
     /// Returns whether the vote counts: it is its member's first in a later window.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::digest::Vote;
-use nordlicht_core::panel::{NOMINAL_QUOTA, Panel, RESTING_QUOTA};
+use nordlicht_core::panel::{ALL_RANKS, NOMINAL_QUOTA, Panel, RESTING_QUOTA};
 use nordlicht_wire::{FeederId, WINDOW_MS};
 
 use self::members::{Member, Members};
@@ -27,6 +27,8 @@ use self::schedule::{Among, Schedule, Voters};
 const NOMINAL_MHZ: u16 = 50_000;
 /// A vote further from the estimate disagrees with it.
 const NEAR_MHZ: u16 = 20;
+/// A grid is this near to 50 Hz, unless it is disturbed.
+const NORMAL_BAND_MHZ: u16 = 100;
 /// A larger change breaks the silence of most resting members, unless they have been told of it. Only then must the
 /// others prove it, and they need twice the votes, so that liars get no second chance.
 const LOUD_MHZ: u16 = 30;
@@ -37,7 +39,7 @@ const HEARD_US: u64 = 270_000;
 const STALL_US: u64 = 42_000;
 /// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
 const ALIVE_US: u64 = 700_000;
-/// The fewest meters that speak for a region, unless it has fewer than twice as many, or has lost a relay.
+/// The fewest meters that speak for a region, unless fewer than twice as many have run, or it has lost a relay.
 const QUORUM: u32 = 16;
 /// A feeder's meters are within so many standard errors of what its members show.
 const SURE_ERRORS: f32 = 3.0;
@@ -83,7 +85,9 @@ struct Census {
 pub struct Estimator {
     panel: Panel,
     /// The ranks below it are members.
-    ranks: Option<u8>,
+    ranks: Option<u16>,
+    /// The most devices that have held tickets at one time.
+    counted: Option<u32>,
     rest: Rest,
     members: Members,
     schedule: Schedule,
@@ -118,11 +122,22 @@ impl Estimator {
         self.schedule.rebuild(&self.members, self.last_vote_us);
     }
 
+    /// Takes the number of devices that hold tickets. No others can obey, so those that have never run raise no quorum.
+    pub fn on_counted(&mut self, devices: u32) {
+        self.counted = self.counted.max((devices > 0).then_some(devices));
+    }
+
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
     #[inline]
     pub fn on_vote(&mut self, now: ClusterTime, vote: &Vote) {
+        // Its relay may know of an enrolment first.
+        let vote = if self.panel.is_sample() {
+            *vote
+        } else {
+            Vote { rank: vote.rank.min(NOMINAL_QUOTA - 1), ..*vote }
+        };
         // Relays ask more meters to vote while they hear few. If only those vote, they are all that the region has.
-        let is_asked = vote.rank < self.ranks();
+        let is_asked = u16::from(vote.rank) < self.ranks() || self.members.has_new_rank(&vote);
         if !Vote::is_fresh(vote.seat, vote.window, now)
             || !(is_asked || now.0.abs_diff(*self.unasked_us.get_or_insert(now.0)) > HEARD_US)
         {
@@ -132,12 +147,12 @@ impl Estimator {
             (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
             (self.census, self.ranks, self.rest) = Default::default();
         }
-        self.ranks = if is_asked { self.ranks } else { Some(u8::MAX) };
+        self.ranks = if is_asked { self.ranks } else { Some(ALL_RANKS) };
         (self.last_vote_us, self.unasked_us) = (now.0, None);
         if vote.rests {
             self.rest.on_resting_vote(now.0);
         }
-        self.waiting.push(*vote);
+        self.waiting.push(vote);
         if self.waiting.len() == BATCH {
             self.take_votes();
         }
@@ -152,7 +167,8 @@ impl Estimator {
     pub fn update(&mut self, now: ClusterTime) {
         self.take_votes();
         let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
-        let rest = self.rest.is_seen(now_us) && self.panel.is_sample() && self.ranks() == NOMINAL_QUOTA;
+        let rest =
+            self.rest.is_seen(now_us) && self.panel.is_sample() && self.ranks() == u16::from(NOMINAL_QUOTA);
         let has_recalled = self.members.recall_returning(now_us, |relays| self.schedule.lagging(relays));
         if std::mem::replace(&mut self.members.rest, rest) != rest || has_recalled {
             self.schedule.rebuild(&self.members, now_us);
@@ -217,11 +233,11 @@ impl Estimator {
 
     /// Devices whose rank is below it are to vote in every window.
     pub fn quota(&self) -> u8 {
-        if self.census.lets_rest { RESTING_QUOTA } else { self.ranks() }
+        if self.census.lets_rest { RESTING_QUOTA } else { self.ranks().try_into().unwrap_or(u8::MAX) }
     }
 
-    fn ranks(&self) -> u8 {
-        self.ranks.unwrap_or(NOMINAL_QUOTA)
+    fn ranks(&self) -> u16 {
+        self.ranks.unwrap_or(NOMINAL_QUOTA.into())
     }
 
     /// The share of members that look frozen, or keep disagreeing with the rest.
@@ -311,9 +327,13 @@ impl Estimator {
             }
         }
         let (mut alive, mut newest_us, mut nominal, ranks) = (0, 0, 0, self.ranks());
+        let (mut callable, mut dissenting) = (0, 0);
         let mut voters = vec![[0; 2]; self.members.feeders.len()];
         for row in self.members.rows.iter().filter(|row| self.members.is_alive(row, now_us, 1)) {
-            voters[usize::from(row.feeder)][row.seat.index as usize & 1] += u32::from(row.rank < ranks);
+            let is_member = u16::from(row.rank) < ranks;
+            voters[usize::from(row.feeder)][row.seat.index as usize & 1] += u32::from(is_member);
+            callable += u32::from(is_member && row.rank < u8::MAX);
+            dissenting += u32::from(polls && self.members.abstains(row, Suspects::Dissenters));
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
         }
@@ -326,15 +346,23 @@ impl Estimator {
         let served = self.schedule.served(&self.members);
         let by_sample =
             u32::from(self.members.rest) * watching * u32::from(NOMINAL_QUOTA) / u32::from(RESTING_QUOTA);
+        let expected = asked.min(self.counted.unwrap_or(asked));
         let wait_us =
-            if 2.0 * heard.max(by_sample) as f32 > served * asked as f32 { WINDOW_US } else { ALIVE_US };
+            if 2.0 * heard.max(by_sample) as f32 > served * expected as f32 { WINDOW_US } else { ALIVE_US };
         let is_back = now_us >= self.returned_us + wait_us;
         if !is_back || served <= self.served.0 || now_us >= self.served.1 {
             self.served = (served, now_us + REPLACEMENT_US);
         }
-        let quorum = ((QUORUM.min(asked.div_ceil(2)) as f32 * self.served.0) as u32).max(1);
-        let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
-        let quota = if is_back { self.panel.quota(nominal) } else { self.ranks() };
+        let quorum = ((QUORUM.min(expected.div_ceil(2)) as f32 * self.served.0) as u32).max(1);
+        let is_calm =
+            |row: &&Member| row.record.far_votes > 0 && row.mhz.abs_diff(NOMINAL_MHZ) <= NORMAL_BAND_MHZ;
+        // An estimate of 50 Hz starts nothing, so dissenters that see no disturbance are enough for a dispatch to go on.
+        let is_harmless = || {
+            self.members.estimate_mhz == NOMINAL_MHZ
+                && self.members.heard().filter(is_calm).count() as u32 >= quorum
+        };
+        let is_enough = is_back && heard >= quorum && (heard - abstained >= quorum / 4 || is_harmless());
+        let quota = if is_back { self.panel.ranks(ranks, callable, nominal) } else { self.ranks() };
         let meters = if is_back { alive.max(by_sample) } else { asked } as f32
             / self.panel.share(self.ranks().min(quota));
         let known_us = is_enough.then_some(newest_us.min(now_us));
@@ -360,6 +388,12 @@ impl Estimator {
         };
         if is_back && polls {
             self.count_all(now_us);
+            if heard >= quorum
+                && alive - dissenting < quorum.min(dissenting)
+                && (!is_enough || self.census.is_doubted)
+            {
+                self.retreat(now_us);
+            }
         }
         self.ranks = Some(quota);
         let (scheduled_us, listed) = self.scheduled;
@@ -394,6 +428,19 @@ impl Estimator {
                 let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
                 self.census.is_doubted = self.poll.proof(halfway_mhz, direction, 0).is_some();
             }
+        }
+    }
+
+    /// Those that moved the estimate have gone, and dissenters are left. They may be the grid beside a dark island, or
+    /// liars beside an outage. So they can take the estimate back towards 50 Hz, and no further.
+    fn retreat(&mut self, now_us: u64) {
+        let (heard_us, from_mhz) = (now_us.saturating_sub(HEARD_US), self.members.estimate_mhz);
+        let direction = if from_mhz < NOMINAL_MHZ { Direction::Up } else { Direction::Down };
+        self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
+        if let Some((mhz, _)) = self.poll.verdict(from_mhz, direction, 0).filter(|_| from_mhz != NOMINAL_MHZ)
+        {
+            let mhz = mhz.clamp(from_mhz.min(NOMINAL_MHZ), from_mhz.max(NOMINAL_MHZ));
+            self.move_to(mhz, direction, heard_us, now_us);
         }
     }
 

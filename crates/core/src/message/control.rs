@@ -55,6 +55,17 @@ pub enum ControlMessage {
 }
 
 impl ControlMessage {
+    /// So many fit the urgent lane.
+    pub const MOST_LISTENERS: usize = 40;
+    /// It ends an answer.
+    pub const NO_LISTENERS: Self = Self::Listeners { region: 0, listeners: Vec::new() };
+
+    pub fn listeners(region: RegionId, all: &[Listener]) -> impl Iterator<Item = Self> {
+        all.chunks(Self::MOST_LISTENERS).map(move |part| Self::Listeners { region, listeners: part.to_vec() })
+    }
+}
+
+impl ControlMessage {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Issued(_)
@@ -90,7 +101,7 @@ pub struct Reach {
 pub enum Purpose {
     /// It goes out before any renewal.
     Change,
-    /// A region's renewals alternate in `turn`, by which a feeder's two relays share them.
+    /// A region's renewals alternate in `turn`, by which relays of 0.5.0 share them.
     Renewal { turn: bool },
 }
 

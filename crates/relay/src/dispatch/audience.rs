@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::Listener;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::queue::Group;
 
@@ -13,8 +13,6 @@ use super::queue::Group;
 const LOAN: Duration = Duration::from_secs(43);
 /// In one region. Any more wait for their own greeting.
 const MAX_BORROWED: usize = 250_000;
-/// A device greets when it has had no command for 900 ms, and its hold then has about this long to run.
-const REST_OF_HOLD: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Audience {
@@ -23,9 +21,6 @@ pub struct Audience {
     borrowed: (Vec<Listener>, Mono),
     /// Both lists in one, until either changes.
     merged: Option<Arc<[Listener]>>,
-    /// Each with the time of its hello.
-    greeted: FxHashMap<Listener, Mono>,
-    next_sweep: Mono,
 }
 
 impl Audience {
@@ -54,24 +49,5 @@ impl Audience {
             all.sort_by_key(Group::of);
             all.into()
         }))
-    }
-
-    pub fn on_greeted(&mut self, now: Mono, listener: Listener) {
-        if now >= self.next_sweep {
-            self.sweep(now);
-        }
-        self.greeted.insert(listener, now);
-    }
-
-    /// Those that may have greeted for want of commands, as from a new address. They have few tries left.
-    pub fn just_greeted(&mut self, now: Mono) -> impl Iterator<Item = Listener> {
-        self.sweep(now);
-        self.greeted.keys().copied()
-    }
-
-    fn sweep(&mut self, now: Mono) {
-        self.greeted.retain(|_, at| now.since(*at) < REST_OF_HOLD);
-        self.greeted.shrink_to(2 * self.greeted.len());
-        self.next_sweep = now + REST_OF_HOLD;
     }
 }

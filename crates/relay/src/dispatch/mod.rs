@@ -38,9 +38,9 @@ fn due(now: Mono, news: News, group: Group, is_second_copy: bool) -> Due {
         (News::Step, false) => [0, 0],
         // So a step is on time though the other relay has only just died.
         (News::Step, true) | (News::Correction, false) => [12, 0],
-        (News::Renewal, _) => [100, 0],
+        (News::Renewal, false) => [100, 0],
         // These use the time that is left. A ramp has no renewals, so a trickle of them must go even if none is.
-        (News::Correction, true) => [500, 500],
+        (News::Correction | News::Renewal, true) => [500, 500],
     }
     .map(Duration::from_millis);
     Due { by: now + patience + group.slack(), spread, news }
@@ -155,11 +155,6 @@ impl Dispatch {
         self.audience(region).borrow(now, listeners);
     }
 
-    /// These get the next few renewals, whichever relay's turn it is.
-    pub fn on_greeted(&mut self, now: Mono, greeted: impl IntoIterator<Item = (RegionId, Listener)>) {
-        greeted.into_iter().for_each(|(region, listener)| self.audience(region).on_greeted(now, listener));
-    }
-
     /// Takes a controller's command, and its word on which relays are `absent`. It replaces older ones for the same
     /// feeders.
     pub fn push(&mut self, now: Mono, signed: Bytes, purpose: Purpose, absent: &[u16]) {
@@ -183,17 +178,10 @@ impl Dispatch {
         }
         (region.last, region.first_copies) = (job.head, 0);
         let news = region.news;
-        if let Purpose::Renewal { turn } = purpose {
-            let others = region.audience.just_greeted(now).filter(|it| it.is_first == turn);
-            job.queues.extend(Queue::of_each(&others.collect()));
-        }
         for queue in &mut job.queues {
-            let (group, is_shared) = (queue.group, queue.group.is_shared(absent));
-            let is_second_copy = is_shared && group.is_second;
+            let is_second_copy = queue.group.is_second && queue.group.is_shared(absent);
             region.first_copies += if is_second_copy { 0 } else { queue.len() };
-            if !is_shared || purpose != (Purpose::Renewal { turn: !group.is_second }) {
-                queue.owe_all(due(now, news, group, is_second_copy));
-            }
+            queue.owe_all(due(now, news, queue.group, is_second_copy));
         }
         self.throttle.first_copies = self.regions.iter().map(|region| region.first_copies).sum();
         job.queues.retain(|queue| queue.due().is_some());

@@ -208,32 +208,38 @@ impl Served {
             Hello { counter: self.ms as u32, round_trip_ms: 10, ..hello }.seal(&KEY.device_key(device));
         self.reception.on_datagram(now, TIME, (address(port), Duration::ZERO, &frame), |_| ());
         self.reception.on_found(now, TIME, (device, Some(Seat { feeder: 0, index: device })), |_, _| ());
-        self.dispatch.on_greeted(now, self.reception.greeted.drain(..));
     }
 
-    /// The ports that get each of the next two renewals.
+    /// The ports that get the next renewal before a later one of another region leaves, and those that get it after.
     fn renew(&mut self, absent: &[u16]) -> [BTreeSet<u16>; 2] {
-        [true, false].map(|turn| {
-            self.ms += 315;
-            let now = at(self.ms);
-            if let Some((region, all)) = self.reception.relist(now) {
-                self.dispatch.set_deliveries(region, all);
-            }
-            self.dispatch.push(now, command(0, 1, self.ms, now), Purpose::Renewal { turn }, absent);
-            let batches = Vec::from_iter(std::iter::from_fn(|| self.dispatch.next_batch(now)));
-            batches.iter().flat_map(|batch| batch.addresses()).map(|to| to.port()).collect()
-        })
+        self.ms += 630;
+        let (now, later) = (at(self.ms), at(self.ms + 60));
+        if let Some((region, all)) = self.reception.relist(now) {
+            self.dispatch.set_deliveries(region, all);
+        }
+        self.dispatch.set_deliveries(1, [listener(u16::MAX, 100)].into());
+        for (region, now) in [(0, now), (1, later)] {
+            self.dispatch.push(
+                now,
+                command(region, 1, self.ms, now),
+                Purpose::Renewal { turn: true },
+                absent,
+            );
+        }
+        let batches = Vec::from_iter(std::iter::from_fn(|| self.dispatch.next_batch(later)));
+        let mut ports = batches.iter().flat_map(|batch| batch.addresses()).map(|to| to.port());
+        [ports.by_ref().take_while(|port| *port != u16::MAX).collect(), ports.collect()]
     }
 
-    /// The ports that get both.
-    fn always(&mut self, absent: &[u16]) -> Vec<u16> {
-        let [one, next] = self.renew(absent);
-        Vec::from_iter(&one & &next)
+    /// The ports that get it early, though it is their second relay.
+    fn taken_over(&mut self, rank: u32, absent: &[u16]) -> Vec<u16> {
+        let [early, _] = self.renew(absent);
+        early.into_iter().filter(|port| port.count_ones() % 2 != rank).collect()
     }
 }
 
 #[test]
-fn each_renewal_reaches_a_direct_device_from_one_relay_and_the_next_from_the_other() {
+fn each_renewal_reaches_a_direct_device_from_one_relay_and_in_spare_time_from_the_other() {
     let [[a, b], [c, d]] = [0, 1].map(|index| Served::new(index).renew(&[]));
     assert!(a == d && b == c && a.is_disjoint(&b) && [a.len(), b.len()] == [20; 2]);
 }
@@ -249,39 +255,36 @@ fn so_it_does_behind_a_nat_that_shows_each_relay_another_port() {
 }
 
 #[test]
-fn a_relay_takes_the_turns_of_a_partner_that_is_absent_or_that_several_devices_miss() {
+fn a_relay_takes_the_place_of_a_partner_that_is_absent_or_that_several_devices_miss() {
     let mut relay = Served::new(0);
-    assert_eq!([&[2], &[PARTNER]].map(|absent| relay.always(absent).len()), [0, 40]);
+    assert_eq!([&[2], &[PARTNER]].map(|absent| relay.taken_over(0, absent).len()), [0, 20]);
     let missing = |device| Hello { device, missed: [false, true], ..Hello::default() };
     relay.greet(7, missing(7));
     relay.ms += 2000;
-    assert_eq!(relay.always(&[]), [7]);
+    assert_eq!(relay.taken_over(0, &[]), [7]);
     (0..3).for_each(|port| relay.greet(port, missing(port.into())));
-    assert_eq!(relay.always(&[]).len(), 40);
+    assert_eq!(relay.taken_over(0, &[]).len(), 20);
     (0..13).for_each(|port| relay.greet(port, Hello { device: port.into(), ..Hello::default() }));
     relay.ms += 2000;
-    assert!(relay.always(&[]).is_empty());
+    assert!(relay.taken_over(0, &[]).is_empty());
 }
 
 #[test]
-fn a_concentrator_gets_every_renewal_and_so_does_a_device_that_has_just_greeted() {
-    let mut relay = Served::new(0);
-    relay.greet(100, Hello { device: 100, bundled: true, ..Hello::default() });
-    relay.greet(3, Hello { device: 3, ..Hello::default() });
-    relay.greet(204, Hello { device: 4, ..Hello::default() });
-    assert_eq!(relay.always(&[]), [3, 100, 204]);
-    relay.ms += 1000;
-    assert_eq!(relay.always(&[]), [100]);
+fn a_concentrator_gets_every_renewal_early_from_both() {
+    for mut relay in [0, 1].map(Served::new) {
+        relay.greet(100, Hello { device: 100, bundled: true, ..Hello::default() });
+        assert!(relay.renew(&[])[0].contains(&100));
+    }
 }
 
 #[test]
-fn a_new_relay_gets_no_turn_with_a_device_that_has_not_heard_of_it() {
+fn a_new_relay_is_left_no_device_that_has_not_heard_of_it() {
     for (index, left) in [(0, 39), (1, 40)] {
         let mut relay = Served::new(index);
         place(&mut relay.reception, 2, [0, 2], 6000);
-        assert_eq!(relay.always(&[]).len(), 40);
-        relay.greet(3, Hello { device: 3, ..Hello::default() });
+        assert_eq!(relay.renew(&[])[0].len(), 40);
+        relay.greet(7, Hello { device: 7, ..Hello::default() });
         relay.ms += 2000;
-        assert_eq!(relay.always(&[]).len(), left);
+        assert_eq!(relay.renew(&[])[0].len(), left);
     }
 }

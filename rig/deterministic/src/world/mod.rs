@@ -269,10 +269,10 @@ impl World {
             coordinator.proposals.drain(..).for_each(|command| self.log.propose(server.id.index, &command));
         }
         for (to, message) in server.out.0.drain(..) {
-            if let Message::Control(ControlMessage::Command { signed, purpose, .. }) = &message {
+            if let Message::Control(ControlMessage::Command { signed, .. }) = &message {
                 let head = Command::parse(signed).expect("a command").head;
                 self.oracle.on_issued(now, &head, &self.plan);
-                self.owed.extend(Owed::of(now, &head, *purpose, &self.plan));
+                self.owed.extend(Owed::of(now, &head, &self.plan));
             }
             if let Message::Control(ControlMessage::Loads { loads, .. }) = &message
                 && self.network.now < self.plan.healed

@@ -1,14 +1,12 @@
 //! What one fault alone may cost control: one takeover, within 500 ms, a return home that costs no command, and
 //! nothing else.
 
-use nordlicht_core::message::control::Purpose;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{CommandHead, Fence, RegionId};
 
 use super::World;
 use crate::constants::REGIONS;
-use crate::fault::Fault;
-use crate::party::{End, Party};
+use crate::party::End;
 use crate::plan::Plan;
 use crate::{MS, Micros};
 
@@ -24,19 +22,11 @@ pub struct Owed {
     issued: Micros,
     region: RegionId,
     fence: Fence,
-    /// That, or the one before it if a mute relay may have had the turn with a direct device.
-    direct_fence: Fence,
 }
 
 impl Owed {
-    pub fn of(issued: Micros, head: &CommandHead, purpose: Purpose, plan: &Plan) -> Option<Self> {
-        let mutes_relay = plan.faults.iter().any(|(span, fault)| {
-            issued < span.end && matches!(fault, Fault::Cut { from: Some(Party::Node(node)), to: Some(Party::Devices), .. } if node.role == Role::Relay)
-        });
-        let CommandHead { region, fence, .. } = *head;
-        let direct_fence =
-            Fence { seq: fence.seq - u64::from(mutes_relay && purpose != Purpose::Change), ..fence };
-        (issued >= plan.lone? + TAKEOVER).then_some(Self { issued, region, fence, direct_fence })
+    pub fn of(issued: Micros, head: &CommandHead, plan: &Plan) -> Option<Self> {
+        (issued >= plan.lone? + TAKEOVER).then_some(Self { issued, region: head.region, fence: head.fence })
     }
 }
 
@@ -70,12 +60,11 @@ impl World {
                 self.oracle.require(may_serve, now, || format!("{holder} has kept region {region}"));
             }
         }
-        while let Some(Owed { region, fence, direct_fence, .. }) =
+        while let Some(Owed { region, fence, .. }) =
             self.owed.pop_front_if(|owed| owed.issued + WAY_DOWN + BEARABLE_DELAY <= now)
         {
             let mut homes = self.homes.iter().filter(|home| home.feeder % REGIONS == region);
-            let owed = |feeder| if self.plan.bundled.contains(&feeder) { fence } else { direct_fence };
-            let late = homes.find(|home| home.order(now).is_none_or(|order| order.fence < owed(home.feeder)));
+            let late = homes.find(|home| home.order(now).is_none_or(|order| order.fence < fence));
             self.oracle.require(late.is_none(), now, || {
                 format!("device {:?} still lacks {fence:?}", late.map(|home| home.id))
             });
