@@ -320,7 +320,7 @@ class Device:
         self.unsent: list[Reading] = []
         self.last_sent: Reading | None = None
         self.frequency_mhz = self.voted_mhz = 50_000
-        self.has_read = False
+        self.has_read = self.is_held_up = False
         self.headroom: tuple[int, int, int] | None = None
         self.edition, self.next_change, self.must_report = boot_count % 3, now, True
 
@@ -422,8 +422,10 @@ class Device:
         if self.told_baseline is None and (self.told_unheard or self.is_unheard()):
             return 8, 2
         has_news = has_changed(self.told, self.claim()) or self.told_stop != self.held_by
-        lacking = [self.named is not None and self.clocks.of_relay.get(r) not in self.named for r in self.relays]
-        return 16 if self.is_unheard(3) or has_news or any(lacking) else self.routine, None
+        return 16 if self.is_unheard(3) or has_news or any(self.unnamed_relays()) else self.routine, None
+
+    def unnamed_relays(self) -> list[bool]:
+        return [self.named is not None and self.clocks.of_relay.get(r) not in self.named for r in self.relays]
 
     def is_unheard(self, seconds: int = 1) -> bool:
         return any(self.answered_window < w <= self.window - 5 * seconds - r.waited for w, r in self.unacked.items())
@@ -458,8 +460,10 @@ class Device:
         self.failed_tries = self.failed_tries + 1 if self.unanswered else 0
         relays = self.relays or [self.flashed_relay(self.failed_tries // 5 + n) for n in (0, 1)]
         status, self.unanswered = self.status(now), set(relays)
-        if self.seat and self.failed_tries and self.failed_tries % 5 == 0:
+        if is_lost := self.seat and self.failed_tries and self.failed_tries % 5 == 0:
             relays = [*relays, self.flashed_relay(self.failed_tries // 5)]
+        is_unserved = self.hello_counter % 5 == 0 if now - self.applied > 900 * MS else all(self.unnamed_relays())
+        if self.seat and (is_lost or (is_unserved and now - self.acked < SECOND)):
             self.send(seal(self.telemetry_key, self.counted(JOIN + 1, self.seat)), self.gateways[0])
         for relay in dict.fromkeys(relays):
             self.hello_counter += 1
@@ -478,6 +482,7 @@ class Device:
         hello = self.hellos.pop(counter)
         relay, asked = hello.relay, hello.asked
         self.unanswered.discard(relay)
+        self.is_held_up = now - asked > 150 * MS
         if header[0] == WELCOME:
             self.report("not_enrolled")
             self.turned_away_by.add(relay)
@@ -581,6 +586,8 @@ class Device:
         else:
             self.send_unsent(now, seat)
         quota, estimate_mhz = (self.command.quota, self.command.estimate_mhz) if self.command else (16, 0)
+        if quota == 16 and self.is_held_up and now - self.applied > 900 * MS:
+            quota, estimate_mhz = 3, self.voted_mhz
         rests, off_mhz = self.rank >= quota, abs(self.frequency_mhz - estimate_mhz)
         is_called = not rests or self.window % 8 == seat.index // 2 % 8 or off_mhz > 20
         if self.has_read and self.rank < max(quota, 16) and is_called:

@@ -7,7 +7,7 @@ pub const MEMBERS: u32 = 5_000;
 /// The ranks below it are those members.
 pub const NOMINAL_QUOTA: u8 = nordlicht_wire::Vote::NOMINAL_QUOTA;
 /// With this quota, about 940 of them vote in every window, and the others rest.
-pub const RESTING_QUOTA: u8 = 3;
+pub const RESTING_QUOTA: u8 = nordlicht_wire::Vote::RESTING_QUOTA;
 /// An outage that leaves fewer members raises the quota.
 const FEWEST_MEMBERS: u32 = 600;
 /// Beyond any command's quota. Meters of the last rank vote only if their relays invite them, which those do for 1,024.

@@ -72,6 +72,7 @@ impl Vote {
     pub const CALM: u8 = Kind::Vote as u8;
     /// Meters of a lower rank are always members.
     pub const NOMINAL_QUOTA: u8 = 16;
+    pub const RESTING_QUOTA: u8 = 3;
     /// A member that rests still votes once in so many windows.
     pub const TURNS: u64 = 8;
 

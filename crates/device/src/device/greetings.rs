@@ -18,6 +18,10 @@ use crate::{Backlog, DeviceTime, Event, Held, Host, NewKeys, Path, Stop, Withdra
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
+/// A vote that takes as long is too old to count.
+const HELD_UP_MS: u64 = 150;
+/// A device that relays answer and don't serve asks its gateway about them with one in so many urgent greetings.
+const DOUBTS: u32 = 5;
 /// A seat that gets no verdict for this long may be one that a restore has undone.
 const STRANDED_MS: u64 = 10_000;
 
@@ -181,7 +185,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.greet_at = now;
         if self.schedule.synced {
             self.contacts_mut().next_routine = self.next_routine(now);
-            if attempt.elsewhere {
+            // Relays that are cut off from the other servers go on naming themselves.
+            let is_unserved =
+                now.ms_since(self.last_command) >= COMMAND_SILENCE_MS || self.orders.unnamed_relays == BOTH;
+            let is_turn = situation.need < Need::Urgent || attempt.counter(0).is_multiple_of(DOUBTS);
+            if attempt.elsewhere || is_unserved && is_turn && !situation.lacks_acks {
                 self.join(self.contacts().owner, Servers::Relays, host);
             }
         }
@@ -200,6 +208,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             return;
         };
         let round_trip_ms = now.ms_since(attempt.at);
+        self.contacts_mut().is_held_up = round_trip_ms > HELD_UP_MS;
         let Some(place) = &welcome.place else {
             return self.on_turned_away(now, u8::from(!attempt.elsewhere) << relay);
         };

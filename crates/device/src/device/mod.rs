@@ -76,6 +76,8 @@ pub struct Contacts {
     is_turned_away: bool,
     /// A bit for each of its own relays that has said so, since any said otherwise.
     turned_away_by: u8,
+    /// The last welcome was so slow that the way to the relays may be full.
+    is_held_up: bool,
 }
 
 /// The fields are in the order of their use: commands, then sampling and acks.
@@ -151,6 +153,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             has_concentrator: provision.has_concentrator,
             is_turned_away: false,
             turned_away_by: 0,
+            is_held_up: false,
         };
         let mut device = Self {
             orders: Orders::new(now),

@@ -5,7 +5,7 @@ use core::net::SocketAddr;
 
 use nordlicht_wire::{HORIZON_WINDOWS, Mode, Route, Servers, Summons, Vote, WINDOW_MS, Window};
 
-use super::{Contacts, Device};
+use super::{COMMAND_SILENCE_MS, Contacts, Device};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
 
@@ -49,7 +49,17 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// both. Without a command to say so, a voter goes by which relay answers.
     #[inline(never)]
     fn vote(&mut self, now: DeviceTime, window: Window, frequency_mhz: u16, host: &mut impl Host) {
-        let summons = self.orders.summons(now);
+        let commanded = self.orders.summons(now);
+        // All members' votes could keep a link full, and so too old for any command to let them rest again.
+        let Contacts { is_held_up, last_vote_mhz, .. } = *self.contacts();
+        let gives_way = is_held_up
+            && commanded.quota == Vote::NOMINAL_QUOTA
+            && now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
+        let summons = if gives_way {
+            Summons { quota: Vote::RESTING_QUOTA, estimate_mhz: last_vote_mhz }
+        } else {
+            commanded
+        };
         if !summons.calls_for(self.rank, self.seat, window, frequency_mhz) {
             return;
         }
@@ -60,7 +70,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let Contacts { relays, control_key, greeter, .. } = self.contacts();
         let bundled = self.bundled && !greeter.has_concentrator_failed();
         let (own, missed, frame) = ((self.seat.index & 1) as usize, greeter.missed(), vote.seal(control_key));
-        let is_stranded = summons == Summons::NONE && missed[own] && !missed[1 - own];
+        let is_stranded = commanded == Summons::NONE && missed[own] && !missed[1 - own];
         host.send(Path { server: &relays[own], bundled }, &frame);
         if (summons.needs_both_relays() || is_stranded) && relays[0] != relays[1] {
             host.send(Path { server: &relays[1 - own], bundled }, &frame);

@@ -27,7 +27,7 @@ impl Bench {
         bench
     }
 
-    fn count_sent(&self, kind: Kind) -> usize {
+    pub fn count_sent(&self, kind: Kind) -> usize {
         self.wires.sent.iter().filter(|sent| sent.2[0] & 0xF0 == kind as u8).count()
     }
 }

@@ -30,3 +30,17 @@ fn or_if_it_has_no_command_and_only_the_other_relay_answers() {
     });
     assert_eq!(relays, [2, 1, 1, 1].map(Some));
 }
+
+#[test]
+fn without_commands_it_rests_while_the_way_to_its_relays_is_full() {
+    let votes = [(9, 10), (9, 250), (2, 250)].map(|(rank, delay_ms)| {
+        let mut bench = Bench::served(SEAT, rank);
+        bench.delay_ms = delay_ms;
+        bench.hellos(20, [true, false]);
+        let calm: usize = (0..16).map(|_| (bench.hellos(1, [true, false]), relays_voted_to(&bench)).1).sum();
+        bench.wires.meter_mhz = -300;
+        bench.hellos(1, [true, false]);
+        (calm, relays_voted_to(&bench))
+    });
+    assert_eq!(votes, [(16, 1), (2, 1), (16, 1)]);
+}
