@@ -4,6 +4,7 @@
 
 **Shows:** after a restore on new machines, the old relays fall silent and all 20 devices come over. Then the old coordinators restart, and the devices reboot.
 All 20 go back to the old cluster. It acks their readings, the new one gets none, and they are still commanded 20 s after the new one's confirmed stop.
+The readings also go to the old cluster if all its nodes were off during the restore, and start again afterwards.
 
 **Promise:** one controller commands a region, and the old relays fall silent after a restore (`docs/internals/coordinators.md`).
 

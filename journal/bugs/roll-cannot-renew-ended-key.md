@@ -5,6 +5,7 @@
 **Shows:** one controller misses step 2 of `rotate command`. The roll of step 3 stops after the first relay, with `controller:1 signs with a key that devices refuse`.
 `deploy/machines roll DIR controller:1`, which would give it its key, waits for the same reason and exits 2. The regions stay without a standby until the operator copies the file by hand.
 Before the fix, the roll went on and mended the controller.
+If both controllers have missed step 2, the roll stops with none of 8 devices commanded. Before the fix it ended with all of them commanded.
 
 **Promise:** keys rotate by `rotate` and `deploy/machines roll` (`docs/operate/keys.md`).
 
