@@ -31,3 +31,6 @@ In 12 an overload outlasts its allowance, by up to 0.6 s. That allowance is now 
 After the [second reading](../feed-forward.md#a-second-reading), 4 of 10,000 miss a dispatch, by up to 6%. The allowance against a push is 2.4 s in place of 3, and 20 overloads outlast theirs, by up to 0.8 s.
 
 A tolerance is no fix. `known_loops_miss_rarely` plays seeds 1,000 to 9,999 until one misses its dispatch, as 3217 did by 5.7%. The overloads are [overload-ends-late-rarely](overload-ends-late-rarely.md).
+
+**Traced** after [the bounds were restored](../restored-steering.md). Four of 10,000 miss: 3217, 3995, 8813 and 8973, by 6 to 11%. In each, one of the four feeders loses 99% or more of its readings for good, before the gain is known or while heat pumps are still on their way.
+The gain is then not measured again. Measuring it on the other three would lessen the miss, and was not built. It could not end it: with seed 8813, the unheard feeder has about 40% of the headroom, and gives 19% less than it says.
