@@ -1,5 +1,7 @@
 //! Whether the cluster can spare any one node now, as a rolling restart must know.
 
+use std::collections::BTreeSet;
+
 use nordlicht_api::reply::Region;
 use nordlicht_core::message::member::{GatewayReport, KEY_HAS_ENDED};
 use nordlicht_core::{NodeId, NodeState, Role};
@@ -44,9 +46,10 @@ impl View {
     /// Nodes that are all well may yet depend on one of them, because of what lies between them.
     fn indispensable(&self) -> Vec<String> {
         let pairs = self.relay_pairs();
-        // With two, acks pause for each restart whatever is mended.
-        let has_spare_gateway =
-            self.map.with_role(Role::Gateway).filter(|it| it.1.state == NodeState::Up).count() > 2;
+        let gateways = self.map.with_role(Role::Gateway).filter(|(_, info)| info.state == NodeState::Up);
+        let machines = Vec::from_iter(gateways.map(|(_, info)| info.peer.ip()));
+        // With two gateways, or two machines for them, acks pause for a restart whatever is mended.
+        let has_spare_gateway = machines.len() > 2 && BTreeSet::from_iter(machines).len() != 2;
         let cost = |&node: &NodeId| {
             let rest = self.without(|it| it == node);
             let cost = match node.role {
