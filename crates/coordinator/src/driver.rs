@@ -135,11 +135,11 @@ impl Driver {
             if std::mem::replace(&mut reported_ready, ready) != ready || now >= next_report {
                 next_report = now + REPORT;
                 self.report();
+                self.coordinator.warn_former_relays(now, &mut self.out);
             }
             if now >= next_notices {
                 next_notices = now + HEARTBEAT;
                 self.coordinator.notices().for_each(|(to, at, notice)| self.node.send_at(to, at, &notice));
-                self.coordinator.warn_former_relays(now, &mut self.out);
             }
             self.flush();
             if taken < BATCH {

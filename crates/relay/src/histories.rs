@@ -14,7 +14,7 @@ use nordlicht_wire::{DeviceId, MasterKeys, Rejected, Reminder};
 const HEARING: Duration = Duration::from_secs(120);
 /// Over twice the [quorum](nordlicht_core::witnesses::quorum), so that liars can't crowd one out.
 const KEPT: usize = 64;
-/// A restored cluster repeats its word ten times a second.
+/// A restored cluster repeats its word with each of its reports.
 const REPLACED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
