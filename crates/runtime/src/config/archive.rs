@@ -55,7 +55,7 @@ impl ArchiveConfig {
 }
 
 /// What the object store knows the cluster by.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveKey {
     pub id: String,

@@ -136,15 +136,21 @@ impl RootKeys {
         self.list_keys();
         if spec.archive.is_some() {
             let variables = ArchiveKey::VARIABLES;
-            let key = ArchiveKey::in_environment(variables)?.or(self.archive.take());
+            let key = ArchiveKey::in_environment(variables)?.or(self.archive.clone());
+            let gateways_key = ArchiveKey::in_environment(ArchiveKey::GATEWAY_VARIABLES)?;
+            // Keeping theirs would let a rehearsal write, and dropping it would let them delete.
+            ensure!(
+                key == self.archive || gateways_key.is_some() || self.gateways_archive.is_none(),
+                "the gateways have an archive key of their own; set {} too, to a new key or the same",
+                ArchiveKey::GATEWAY_VARIABLES.join(" and ")
+            );
             self.archive = Some(key.with_context(|| {
                 format!("the archive needs an access key; set both {}", variables.join(" and "))
             })?);
             // A key of their own keeps a stolen gateway from listing or deleting the archive; nothing to measure.
             // Off, since only the store's owner can make that key. Set it wherever the store has policies. See
             // journal/bugs/stolen-node-powers.md.
-            self.gateways_archive =
-                ArchiveKey::in_environment(ArchiveKey::GATEWAY_VARIABLES)?.or(self.gateways_archive.take());
+            self.gateways_archive = gateways_key.or(self.gateways_archive.take());
         }
         if self.cluster.is_none() {
             self.cluster = Some(self.link_secrets(OPERATOR)?.cluster_name());
