@@ -48,7 +48,9 @@ impl Histories {
         let word =
             masters.find_map(|it| Reminder::open(frame, &it.servers_key()).ok()).ok_or(Rejected::Forged)?;
         let mut relays = map.with_role(Role::Relay).filter_map(|(_, info)| info.public);
-        if word.version > map.version + Reminder::LEAP && relays.any(|it| it.ip() == from.ip().to_canonical())
+        // The roster's version leaps at a restore, and unlike the map's, at no restart.
+        if word.version > map.roster_version + Reminder::LEAP
+            && relays.any(|it| it.ip() == from.ip().to_canonical())
         {
             if !self.is_replaced(now) {
                 tracing::error!(
@@ -92,7 +94,7 @@ mod tests {
         let info = NodeInfo { peer: kept, public: Some(kept), site: String::new(), state: NodeState::Down };
         let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
         let nodes = [(Role::Relay.node(2), info)].into();
-        let map = ClusterMap { version: 50, nodes, placements, owners, roster_version: 1, settings };
+        let map = ClusterMap { version: 1 << 51, nodes, placements, owners, roster_version: 1, settings };
         let replaces = |from, version, key| {
             let (mut histories, frame) =
                 (Histories::default(), Reminder { device: None, unique: 0, version }.seal(&key));
