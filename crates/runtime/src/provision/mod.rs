@@ -265,7 +265,7 @@ impl ClusterDir {
         _ = fs::remove_file(self.path.join(UNANNOUNCED));
     }
 
-    /// Fails if writing would take a master key from a node's file, as after `admin/` was restored from an old backup.
+    /// Fails if writing would take a master key or the command key from a node's file, as after `admin/` was restored from an old backup.
     pub(crate) fn require_same_master_keys(&self) -> Result<()> {
         for node in self.spec.nodes.iter().filter(|_| !self.keys.unfinished.contains_key("devices")) {
             let path = self.node_path(node.id).join("secrets.toml");
@@ -275,6 +275,18 @@ impl ClusterDir {
             ensure!(
                 Secrets::load(&path, node.id).ok().is_none_or(|old| masters(old) == new),
                 "{KEYS} has another master key than {}, which would lock the devices out; restore the newest admin/, or give `init --force`",
+                path.display()
+            );
+        }
+        for node in
+            self.spec.with_role(Role::Controller).filter(|_| !self.keys.unfinished.contains_key("command"))
+        {
+            let path = self.node_path(node.id).join("secrets.toml");
+            let old = Secrets::load(&path, node.id).ok().and_then(|it| it.signing_key);
+            ensure!(
+                old.is_none_or(|old| old.0 == self.keys.command.0),
+                "{KEYS} has another command key than {}, and devices may refuse it; restore the newest admin/, or give \
+                 `init --force` and repeat every step of `rotate command` since the backup before you hand out any file",
                 path.display()
             );
         }
