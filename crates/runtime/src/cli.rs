@@ -118,9 +118,12 @@ impl Command {
     }
 }
 
-/// For what the operator must have read before the tool goes on.
+/// For what the operator must have read before the tool goes on, unless the reader has chosen to leave.
 fn print(text: &str) -> Result<()> {
-    std::io::stdout().write_all(format!("{text}\n").as_bytes()).context("cannot print")
+    match std::io::stdout().write_all(format!("{text}\n").as_bytes()) {
+        Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+        written => written.context("cannot print"),
+    }
 }
 
 fn changes(before: &BTreeMap<PathBuf, toml::Table>, cluster: &ClusterDir) -> String {
