@@ -1,6 +1,6 @@
 # roll-cannot-renew-ended-key
 
-**Open.** Found by a tester of the operator's tools. It is a regression, from the fix of [old-key-holder-keeps-region](old-key-holder-keeps-region.md).
+Found by a tester of the operator's tools. It is a regression, from the fix of [old-key-holder-keeps-region](old-key-holder-keeps-region.md).
 
 **Shows:** one controller misses step 2 of `rotate command`. The roll of step 3 stops after the first relay, with `controller:1 signs with a key that devices refuse`.
 `deploy/machines roll DIR controller:1`, which would give it its key, waits for the same reason and exits 2. The regions stay without a standby until the operator copies the file by hand.
@@ -10,5 +10,7 @@ If both controllers have missed step 2, the roll stops with none of 8 devices co
 **Promise:** keys rotate by `rotate` and `deploy/machines roll` (`docs/operate/keys.md`).
 
 **Cause:** the script skips `status --wait` only for a node that is down. Its `install` copies the file, but doesn't restart a node that runs.
+
+**Fix:** `deploy/machines` doesn't wait for a node whose ended key or full disk is all that is amiss.
 
 **Test:** the case `roll-cannot-renew-ended-key`.

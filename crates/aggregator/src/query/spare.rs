@@ -8,6 +8,9 @@ use nordlicht_core::{NodeId, NodeState, Role};
 
 use crate::{Copies, View};
 
+/// On a feeder with fewer running devices, one home with a bad link would pass for a cut.
+const LEAST_WITNESSES: u32 = 3;
+
 impl View {
     /// Every reason why it can't.
     pub(super) fn cannot_spare(&self, copies: &Copies, regions: &[Region]) -> Vec<String> {
@@ -45,7 +48,12 @@ impl View {
 
     /// Nodes that are all well may yet depend on one of them, because of what lies between them.
     fn indispensable(&self) -> Vec<String> {
-        let pairs = self.relay_pairs();
+        let reports = self.map.with_role(Role::Gateway).filter_map(|(node, _)| self.report(node));
+        let running = reports.flat_map(|it| it.reached.heard.iter());
+        let believed = BTreeSet::from_iter(running.filter(|it| it.1 >= LEAST_WITNESSES).map(|it| it.0));
+        let mut pairs = self.relay_pairs(|feeder| believed.contains(&feeder));
+        // No restart costs those anything that hear neither.
+        pairs.remove(&[None; 2]);
         let gateways = self.map.with_role(Role::Gateway).filter(|(_, info)| info.state == NodeState::Up);
         let machines = Vec::from_iter(gateways.map(|(_, info)| info.peer.ip()));
         // With two gateways, or two machines for them, acks pause for a restart whatever is mended.

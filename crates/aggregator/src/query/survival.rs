@@ -21,7 +21,7 @@ pub(super) struct Rest<'a, F> {
 impl View {
     pub fn site_losses(&self, copies: &Copies) -> Vec<SiteLoss> {
         let (sites, pairs) =
-            (BTreeSet::from_iter(self.map.nodes.values().map(|info| &info.site)), self.relay_pairs());
+            (BTreeSet::from_iter(self.map.nodes.values().map(|info| &info.site)), self.relay_pairs(|_| true));
         let loss = |site: &String| {
             let rest = self.without(|node| self.map.nodes.get(&node).is_some_and(|it| it.site == *site));
             let has_copy = |gateway| copies.is_present(gateway) && rest.has(Role::Gateway.node(gateway));
@@ -40,7 +40,8 @@ impl View {
         Rest { view: self, is_lost }
     }
 
-    pub(super) fn relay_pairs(&self) -> RelayPairs {
+    /// A feeder that is not believed is taken to hear both.
+    pub(super) fn relay_pairs(&self, is_believed: impl Fn(FeederId) -> bool) -> RelayPairs {
         let relays =
             self.map.with_role(Role::Relay).filter_map(|(relay, _)| Some((relay.index, self.report(relay)?)));
         let unheard =
@@ -48,7 +49,9 @@ impl View {
                 report.reached.unreached.iter().map(move |feeder| (relay, *feeder))
             }));
         let heard = |(feeder, placement): (FeederId, &Placement)| {
-            placement.relays.map(|relay| (!unheard.contains(&(relay, feeder))).then_some(relay))
+            placement
+                .relays
+                .map(|relay| (!unheard.contains(&(relay, feeder)) || !is_believed(feeder)).then_some(relay))
         };
         let mut pairs = BTreeSet::new();
         pairs.extend((0..=FeederId::MAX).zip(&self.map.placements).map(heard));
