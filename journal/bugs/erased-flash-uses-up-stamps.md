@@ -9,6 +9,6 @@ Breaks backup.md: a device "obeys again only after a later `resume` or `arm`", a
 
 Cause: `aggregator/src/http/calls.rs` passes on the highest stamp of any one hello. `next_stamp` in `core/src/settings.rs` then leaps a century at every `arm`, even of an armed region.
 
-**Fix:** from format 5 on, a stamp leaps at most a century past the order's time, and not past the last stamp. So leaps don't add up. `a_device_that_claims_the_highest_stamp_leaves_room_for_later_orders` had played 1,000 rounds, too few to show it, and now plays 6,000.
+**Fix:** from format 5 on, a stamp leaps at most a fixed lead past the order's time, and no longer counts from the last stamp. So leaps don't add up. `a_device_that_claims_the_highest_stamp_leaves_room_for_later_orders` had played 1,000 rounds, too few to show it, and now plays 6,000.
 
 **Test:** the case `erased-flash-uses-up-stamps`.

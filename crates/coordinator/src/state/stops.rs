@@ -5,8 +5,10 @@ use nordlicht_core::{ClusterTime, Settings};
 
 use super::Format;
 
-/// A century covers any wrong clock. A faulty or stolen device may claim any stop, and must not use up the stamps.
-const LONGEST_LEAP_US: u64 = 100 * 366 * 86_400_000_000;
+/// No stamp leaps further past its order's time. A faulty or stolen device may claim any stop, and must not use them up.
+const LONGEST_LEAD: u64 = u64::MAX - (1 << 56);
+/// Format 4 counted from the last stamp, so the leaps of repeated orders added up.
+const V4_LONGEST_LEAP_US: u64 = 100 * 366 * 86_400_000_000;
 
 /// Stamps an order that has just been carried out. `held` is the latest stop that devices were seen to hold.
 ///
@@ -20,8 +22,11 @@ pub fn stamp(
     format: Format,
 ) {
     let next = settings.next_stamp(at);
-    // Counted from the last stamp, the leaps of repeated orders add up.
-    let furthest = if format >= Format::V5 { at.0 } else { next }.saturating_add(LONGEST_LEAP_US);
+    let furthest = if format >= Format::V5 {
+        at.0.saturating_add(LONGEST_LEAD)
+    } else {
+        next.saturating_add(V4_LONGEST_LEAP_US)
+    };
     let stamp = if order.lifts() { next.max(held.min(furthest).saturating_add(1)) } else { next };
     match *order {
         Order::EmergencyStop { stop: true } if settings.stopped == 0 => settings.stopped = stamp,

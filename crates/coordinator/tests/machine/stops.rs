@@ -44,6 +44,11 @@ fn only_a_resume_or_arming_outranks_a_stop_that_devices_hold() {
     let disarm = Order::Arm { region: Some(1), armed: false };
     assert_eq!(give(&mut state, disarm, 100, 5000), [(Armed, 0), (Disarmed, 100)]);
     assert_eq!(give(&mut state, RESUME, 200, 5000)[0], (Armed, 5001));
+    assert_eq!(
+        give(&mut state, RESUME, 300, 1 << 63)[0],
+        (Armed, (1 << 63) + 1),
+        "as 0.5.0 may have left it"
+    );
 }
 
 #[test]
