@@ -11,6 +11,6 @@ If both controllers have missed step 2, the roll stops with none of 8 devices co
 
 **Cause:** the script skips `status --wait` only for a node that is down. Its `install` copies the file, but doesn't restart a node that runs.
 
-**Fix:** `deploy/machines` doesn't wait for a node whose ended key or full disk is all that is amiss.
+**Fix:** `deploy/machines` doesn't wait for a controller whose key has ended, or a gateway whose full disk is all that is amiss.
 
 **Test:** the case `roll-cannot-renew-ended-key`.
