@@ -54,6 +54,8 @@ pub(crate) struct Situation {
     pub lacks_acks: bool,
     pub is_unheard: bool,
     pub has_order: bool,
+    /// When the ticket in use runs out.
+    pub counted_until: DeviceTime,
     pub headroom: Watts,
     pub meter: Meter,
     pub held_by: u64,
@@ -178,7 +180,10 @@ impl Greeter {
             || lacks_acks && (has_order || is_active)
             || !has_order && self.misses % detour == detour - 1;
         let bundled = has_concentrator && !(self.misses > 0 && self.sent[0].bundled && doubts_concentrator);
-        let asked = if is_active || !bundled { BOTH } else { 1 << self.next_relay };
+        // Half of the ticket's life is over, so the last turn brought none that counts. No other turn would come in time.
+        let is_last_turn =
+            has_order && situation.counted_until < now.plus_ms(u64::from(self.routine) * WINDOW_MS * 3 / 2);
+        let asked = if is_active || !bundled || is_last_turn { BOTH } else { 1 << self.next_relay };
         // Until the first welcome, the counter keeps up with the uptime.
         let uptime = seat.map_or(Hello::counter_after(now.ms_since(self.booted)) >> 1, |_| 0);
         let attempt = Attempt {

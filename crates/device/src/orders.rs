@@ -130,7 +130,7 @@ pub(crate) struct Orders {
     /// It knows of no fence from before, so it takes only commands that were signed later.
     fenced_since: DeviceTime,
     /// The one in use.
-    ticket: Stub,
+    pub ticket: Stub,
     /// The saved stop's stamp in the device's region.
     stop_stamp: u64,
     /// What sampling uses starts behind its fence.

@@ -19,7 +19,7 @@ pub(crate) fn least(a: Watts, b: Watts) -> Watts {
 pub(crate) struct Stub {
     roll: u32,
     number: u32,
-    until: DeviceTime,
+    pub until: DeviceTime,
 }
 
 impl Stub {

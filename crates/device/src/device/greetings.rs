@@ -99,6 +99,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             has_concentrator: *has_concentrator,
             lacks_acks: self.lacks_acks(now),
             is_unheard,
+            counted_until: self.orders.ticket.until,
             has_order: self.order(now).is_some(),
             headroom: [claim.up_w, claim.down_w],
             meter: claim.meter,

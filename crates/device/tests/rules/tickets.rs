@@ -30,6 +30,17 @@ fn without_a_count_it_waits_900_ms_and_then_seeks_a_relay_as_eagerly_as_a_voter(
 }
 
 #[test]
+fn after_a_turn_whose_ticket_stays_uncounted_it_greets_both_relays() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.counted = bench.next_hello().counter;
+    let turns =
+        |bench: &mut Bench| Vec::from_iter(bench.hellos(210, [true; 2]).into_iter().filter(|it| *it > 0));
+    assert_eq!(turns(&mut bench), [1, 2]);
+    bench.counted = u32::MAX;
+    assert_eq!(turns(&mut bench), [1, 1]);
+}
+
+#[test]
 fn a_command_that_does_not_count_it_still_fences_older_ones() {
     let mut bench = Bench::attached();
     let older = bench.next_command();
