@@ -48,3 +48,5 @@ The change was signed on the lease's last 50 ms, and again after the renewal, wh
 
 **With 0.5,** one edge of 56 took 88 ms on one machine, just as relays were replaced, and the rest at most 68. [The slowest steps](../slowest-steps.md) has the runs and a likely cause.
 The first remedy's price turned out to be about half a second: see [second-relay-loss-late](second-relay-loss-late.md).
+
+The eleven moments that the known issue once played are all on time now, and gate CI as `so_they_are_whenever_a_lost_sites_voters_return`.

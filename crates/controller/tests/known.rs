@@ -31,3 +31,60 @@ fn known_slow_meters_late() {
     assert!(late.iter().all(|ms| ms.is_some_and(|ms| ms <= 130)), "it has got worse: {late:?}");
     assert!(late.is_empty(), "known issue: with 45% of slow meters, steps are commanded after {late:?} ms");
 }
+
+/// The four tests of `estimator.rs` that allow resting members more time, without that.
+#[test]
+#[ignore = "known issue"]
+fn known_resting_members_slow_steps() {
+    const COARSE: MeterKind = MeterKind { step_mhz: 10.0, bias_mhz: 10.0, ..MeterKind::DEFAULT };
+    const QUIET: MeterKind = MeterKind { step_mhz: 10.0, noise_mhz: 0.0, ..MeterKind::DEFAULT };
+    const REAL_METERS: [&[(f64, MeterKind)]; 4] =
+        [&[(1.0, COARSE)], &[(1.0, QUIET)], &[(0.5, QUIET), (0.5, MeterKind::DEFAULT)], &MeterKind::FIELD];
+    let stuck = |share, deviation_mhz, from_ms| {
+        Some(Bad { share, who: Who::Scattered, deviation_mhz, is_frozen: true, from_ms })
+    };
+    let step_ms = |world: World| world.step_ms(-250).expect("it is followed");
+    let world = World::new(4, 25_000);
+    let losses = [
+        World { dead_relays: (1500, 1), far_relay_ms: 3, ..world },
+        World { relays: 3, dead_relays: (1500, 1), ..world },
+        World { off: (1490, 0.7), ..world },
+        World { clock_error_ms: 30.0, ..world },
+        World { bad: stuck(0.4, 0, 1000), ..world },
+        World { bad: stuck(0.45, 300, 1000), ..world },
+    ];
+    let drifting = [-40.0, 25.0, 40.0].map(|drift_ms| {
+        let truth = |ms| if (1500.0..1800.0).contains(&ms) { -250.0 } else { 0.0 };
+        let estimates = World { drift_ms, ..World::new(1, 60_000) }.run(2100, truth);
+        let is_wrong = |ms: &u64| {
+            estimates[*ms as usize].is_none_or(|it| (f64::from(it) - truth(*ms as f64)).abs() > 10.0)
+        };
+        (1500..2100).filter(is_wrong).map(|ms| ms % 300 + 1).max().unwrap()
+    });
+    let ramps = (0..).zip(REAL_METERS).map(|(seed, meters)| {
+        let world = World { meters, bad: stuck(0.33, 0, 0), ..World::new(seed, 12_000) };
+        let lags_ms = world.lags_ms(|ms| -0.05 * (ms - 2000.0).max(0.0));
+        lags_ms[lags_ms.len() * 99 / 100]
+    });
+    let frozen = (0..4).map(|seed| {
+        step_ms(World {
+            meters: REAL_METERS[0],
+            bad: stuck(0.45, 0, 6000),
+            step_at_ms: 7000,
+            ..World::new(seed, 25_000)
+        })
+    });
+    let all = [
+        (55, losses.map(step_ms).to_vec()),
+        (22, drifting.to_vec()),
+        (65, ramps.collect()),
+        (33, frozen.collect()),
+    ];
+    for ((most_ms, times), more_ms) in all.iter().zip([3, 10, 15, 10]) {
+        assert!(times.iter().all(|ms| *ms <= most_ms + more_ms), "it has got worse: {all:?}");
+    }
+    assert!(
+        all.iter().all(|(most_ms, times)| times.iter().all(|ms| ms <= most_ms)),
+        "known issue: while members rest, these limits in ms meet these times: {all:?}"
+    );
+}
