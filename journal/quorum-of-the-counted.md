@@ -16,6 +16,8 @@ The quorum and the panel both went by the enrolled devices. Devices that had nev
 Only a device with a counted ticket pushes. So even a controller that has just started, and has no memory, asks for half of all who could obey it, or 16.
 When more devices start, their hellos raise the quorum. Until a census is whole, the enrolled count as before.
 
+The memory falls with the number enrolled. It doesn't know who was revoked, so replacing most of a region's devices in one step leaves the quorum where it was.
+
 ## Who votes
 
 Ranks still go by the enrolled. Sizing them by the running devices was weighed: a fleet that starts at once would then all get rank 0, and keep it for 20 s.

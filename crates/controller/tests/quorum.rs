@@ -77,6 +77,16 @@ fn nor_does_it_keep_a_new_controller_from_an_estimate() {
 }
 
 #[test]
+fn nor_does_it_bring_back_the_quorum_of_devices_that_were_revoked() {
+    let mut region = Region::of(100, 100);
+    region.enrol(12);
+    region.estimator.on_counted(100);
+    region.enrol(100);
+    region.estimator.on_counted(12);
+    assert_all(&region.run(1500, &[(12, 49_900)])[1000..], Some(49_900));
+}
+
+#[test]
 fn an_outage_lowers_no_quorum_and_devices_that_start_raise_it() {
     let mut region = Region::of(100, 12);
     assert_all(&region.run(1500, &[(12, 49_900)])[1000..], Some(49_900));

@@ -86,7 +86,7 @@ pub struct Estimator {
     panel: Panel,
     /// The ranks below it are members.
     ranks: Option<u16>,
-    /// The most devices that have held tickets at one time.
+    /// The most devices that have held tickets at one time. It falls with the enrolled.
     counted: Option<u32>,
     rest: Rest,
     members: Members,
@@ -124,7 +124,8 @@ impl Estimator {
 
     /// Takes the number of devices that hold tickets. No others can obey, so those that have never run raise no quorum.
     pub fn on_counted(&mut self, devices: u32) {
-        self.counted = self.counted.max((devices > 0).then_some(devices));
+        let most = devices.max(self.counted.unwrap_or(0)).min(self.panel.members(ALL_RANKS));
+        self.counted = (most > 0).then_some(most);
     }
 
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
