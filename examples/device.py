@@ -317,6 +317,7 @@ class Device:
         self.sampled_window = self.next_window = self.answered_sent = self.answered_window = 0
         self.credit, self.acked, self.is_refused = 256, now, False
         self.batches = False
+        self.missed_acks = False  # A summary has settled readings since the last retry.
         self.unsent: list[Reading] = []
         self.last_sent: Reading | None = None
         self.frequency_mhz = self.voted_mhz = 50_000
@@ -631,9 +632,12 @@ class Device:
         turn = self.window + seat.index + seat.feeder
         if now - self.acked < SECOND:
             lost = [r for r in self.unacked.values() if r.sent <= self.answered_sent]
-            burst = min(max(len(lost), 1), 16)
-            bursts = (turn + 1) * self.credit // (256 * burst) - turn * self.credit // (256 * burst)
-            due = lost[: min(burst * bursts, 120)]
+            saved_up, at_once = (
+                burst * ((turn + 1) * self.credit // (256 * burst) - turn * self.credit // (256 * burst))
+                for burst in (min(max(len(lost), 1), 16), 1)
+            )
+            due = lost[: min(max(saved_up, min(at_once, self.missed_acks)), 120)]
+            self.missed_acks &= not due
         else:
             due = list(self.unacked.values())[:1] if now - self.acked >= 5 * SECOND and turn % 5 == 0 else []
         due = [r for r in due if r.time_ms - due[0].time_ms < 2**16]
@@ -691,6 +695,7 @@ class Device:
             if windows and (not covered or self.fingerprint(covered, self.known.get(stretch, 0)) == fingerprint):
                 self.settle(now, covered, "saved", credit)
                 self.known[stretch] = fingerprint
+                self.missed_acks |= bool(covered)
         self.batches &= all(window > self.answered_window for window in self.unacked)
         self.change_seat(now)
 

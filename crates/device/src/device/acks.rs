@@ -60,8 +60,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             };
         }
         for summary in ack.summaries.iter().filter(|summary| summary.windows != 0) {
-            newest_ms =
-                newest_ms.max(self.on_summary(now, summary.stretch(ack.first), summary, newest_ms, host));
+            let settled_ms = self.on_summary(now, summary.stretch(ack.first), summary, newest_ms, host);
+            self.missed_acks |= settled_ms.is_some();
+            newest_ms = newest_ms.max(settled_ms);
         }
         // Only news counts as a sign of life, so a replayed ack changes nothing.
         let Some(newest_ms) = newest_ms else { return };

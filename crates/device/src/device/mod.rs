@@ -92,6 +92,8 @@ pub struct Device<B, C = Contacts> {
     bundled: bool,
     /// The oldest reading was lost: a newer one has been acked.
     overtaken: bool,
+    /// A summary has settled readings since the last retry. So acks were lost, and older readings may be saved too.
+    missed_acks: bool,
     /// That of the last headroom report, or 0 while it is outdated.
     edition: u8,
     credit: Credit,
@@ -168,6 +170,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             credit: Credit::whole(1),
             bundled: provision.has_concentrator,
             overtaken: false,
+            missed_acks: false,
             unseated: false,
             report_in: 0,
             way: Way::Usual,

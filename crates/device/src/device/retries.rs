@@ -5,9 +5,10 @@
 //! a gateway less than a new reading does.
 
 use core::borrow::BorrowMut;
+use core::cmp::Reverse;
 use core::ops::Range;
 
-use nordlicht_wire::{Ack, Batch, Credit, MAX_AHEAD_MS, MAX_DATAGRAM, Window};
+use nordlicht_wire::{Ack, Batch, Credit, Interval, MAX_AHEAD_MS, MAX_DATAGRAM, Stretch, Window};
 
 use super::{ACK_SILENCE_MS, Contacts, Device, RESEND_MS};
 use crate::backlog::{Status, first_from};
@@ -53,13 +54,37 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let burst = (0..end).filter(|&index| is_lost(self.backlog.at(index))).take(BURST).count();
         if burst > 0 {
             let credit = if silence_ms < ACK_SILENCE_MS { self.credit } else { Credit(0) };
-            let bursts_by = |turn| turn * (u64::from(credit.0) << slot.interval as u8) / (256 * burst as u64);
-            let most = burst * (bursts_by(turn + 1) - bursts_by(turn)) as usize + usize::from(!samples);
-            self.resend(0..end, is_lost, most, now, host);
+            let due = |burst: usize| {
+                let by = |turn| turn * (u64::from(credit.0) << slot.interval as u8) / (256 * burst as u64);
+                burst * (by(turn + 1) - by(turn)) as usize
+            };
+            // One duplicate settles 10 s, so it is not worth saving up for.
+            let most = due(burst).max(due(1).min(self.missed_acks.into())) + usize::from(!samples);
+            if most > 0 {
+                self.missed_acks = false;
+                let start = self.next_to_resend(end, is_lost, now);
+                let left = self.resend(start..end, is_lost, most, now, host);
+                self.resend(0..start, is_lost, left, now, host);
+            }
         }
     }
 
-    /// Resends the oldest lost readings in these places of the backlog.
+    /// The place of the oldest lost reading before `end`, unless its stretch has several readings in a window.
+    ///
+    /// No summary shows which of those the gateway lacks, and none fits until it has them all. So they take turns, or the
+    /// saved ones would be sent again and again, and the missing one never.
+    fn next_to_resend(&self, end: usize, is_lost: impl Fn(&Held) -> bool, now: DeviceTime) -> usize {
+        let at = |index: &usize| self.backlog.at(*index);
+        let Some(oldest) = (0..end).find(|it| is_lost(at(it))) else { return end };
+        let until_ms = Stretch::of(at(&oldest).window()).windows().end.start_ms();
+        let lost = (oldest..first_from(&self.backlog, until_ms).min(end)).filter(|it| is_lost(at(it)));
+        if lost.clone().all(|it| at(&it).interval() == Interval::Ms200) {
+            return oldest;
+        }
+        lost.min_by_key(|it| Reverse(at(it).ms_since_sent(now))).unwrap_or(oldest)
+    }
+
+    /// Resends the oldest lost readings in these places of the backlog, and returns what is left of `most`.
     fn resend(
         &mut self,
         mut places: Range<usize>,
@@ -67,16 +92,17 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         mut most: usize,
         now: DeviceTime,
         host: &mut impl Host,
-    ) {
+    ) -> usize {
         while most > 0 {
             let mut lost = [0; BATCH];
             let found = places.clone().filter(|&index| is_lost(self.backlog.at(index))).take(most);
             let found = lost.iter_mut().zip(found).map(|(place, index)| *place = index).count();
             let sent = self.send_old(&lost[..found], host);
-            let Some(last) = lost[..sent].last() else { return };
+            let Some(last) = lost[..sent].last() else { break };
             lost[..sent].iter().for_each(|&index| self.backlog.at_mut(index).set_sent(now));
             (places.start, most) = (last + 1, most - sent);
         }
+        most
     }
 
     /// Sends as many of these readings as fit one frame, and returns their number.

@@ -102,8 +102,28 @@ fn lost_readings_do_not_wait_behind_two_minutes_of_saved_ones() {
     gateway.serve(&mut bench, 10, [true; 2]);
     gateway.serve(&mut bench, 600, [true, false]);
     gateway.serve(&mut bench, 5, [false; 2]);
-    gateway.serve(&mut bench, 75, [true; 2]);
+    gateway.serve(&mut bench, 20, [true; 2]);
     assert_eq!(acked(&bench), bench.sampled());
+}
+
+/// No summary of its stretch fits until it has arrived, and this gateway has no time to compare duplicates with its log.
+#[test]
+fn a_lost_slot_does_not_wait_behind_the_saved_ones_of_its_stretch() {
+    for (place, later) in [(20, Interval::Ms200), (190, Interval::Ms200), (190, Interval::Ms25)] {
+        let (mut bench, mut gateway) = (Bench::attached(), Gateway::default());
+        bench.device.set_interval(Interval::Ms25);
+        gateway.serve(&mut bench, 10, [true; 2]);
+        let stretch = Stretch::of(gateway.saved.last_key_value().unwrap().1.head.window()).next();
+        gateway.serve(&mut bench, 80, [true, false]);
+        for stretch in [stretch, stretch.next()] {
+            let lost_ms = *gateway.saved.range(stretch.windows().start.start_ms()..).nth(place).unwrap().0;
+            gateway.saved.remove(&lost_ms);
+        }
+        bench.device.set_interval(later);
+        gateway.serve(&mut bench, 450 >> later as u8, [true; 2]);
+        assert_eq!(bench.device.unacked().count(), 0, "{place}, {later:?}");
+        assert!(acked(&bench) == bench.sampled() && gateway.saved.len() == bench.sampled().len());
+    }
 }
 
 /// Valid values whose hash is 0 at this time, as one reading's in 2^32 is. It runs the hash backwards.
