@@ -48,7 +48,7 @@ counters! {
     shed_disk_behind,
     /// Old readings for which the budget had no time.
     shed_backlog,
-    /// Their device has sent more batches, or more to be refused, than any credit allows.
+    /// Their device has sent more than its credit allows while time is short, or more than any credit does.
     shed_over_credit,
     shed_duplicates,
     /// Their commit was given up or came too late, or the copy differs in a duplicate's window.

@@ -119,8 +119,10 @@ impl Intake {
         receipts.acks = spare;
         let newest = Stretch::of(now.clamp(self.first, self.first.plus(Ack::DENSE_WINDOWS)));
         let live = [newest.previous(), newest];
+        let visited = if self.unrested > 0 { self.seat_states.len() } else { 0 };
+        self.unrested = self.unrested.saturating_sub(1);
         // By seat, that of its new rows which no note covers.
-        let mut fingerprints = self.summaries.add(&self.cells, self.seat_states.len(), floor);
+        let mut fingerprints = self.summaries.add(&self.cells, visited, floor);
         for Note { seat, fingerprint, .. } in &self.late {
             fingerprints[*seat as usize] = fingerprints[*seat as usize].wrapping_sub(*fingerprint);
         }
@@ -135,6 +137,7 @@ impl Intake {
             Drafter { feeder: self.feeder, credit, allows_batches: self.allows_batches, unique: *unique };
         self.contacts.on_commit(now, self.seat_states.len());
         self.ration.on_commit(self.seat_states.len());
+        self.debts.on_commit(credit, now.0.saturating_sub(self.first.0 + 1));
         let mut tables = live.map(|stretch| self.summaries.of(stretch, ledger));
         receipts.stretches.extend(live.into_iter().filter(|_| receipts.named > 0));
         for (seat, fingerprint) in (0..).zip(fingerprints) {

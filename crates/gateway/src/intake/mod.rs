@@ -4,6 +4,7 @@ mod acks;
 pub mod admission;
 mod batches;
 mod contacts;
+mod credits;
 mod next_keys;
 mod pace;
 pub mod pool;
@@ -29,6 +30,7 @@ use nordlicht_wire::{
 pub use self::acks::Closing;
 use self::acks::Note;
 use self::contacts::Contacts;
+use self::credits::Debts;
 use self::next_keys::NextKeys;
 use self::pace::Pace;
 use self::summaries::Summaries;
@@ -44,6 +46,8 @@ use crate::live::headroom::Headrooms;
 const SOURCES_SEARCHED: usize = 64;
 /// A seat is loaded from memory while this many frames before it are opened.
 const LOOK_AHEAD: usize = 12;
+/// No seat's state has a trace of a frame after so many commits: its ack may wait for one, and its sender outlasts that.
+const COMMITS_TO_REST: u8 = 3;
 
 /// One device's state. Its counts run from one commit to the next.
 #[derive(Clone, Copy)]
@@ -144,6 +148,9 @@ pub struct Intake {
     pub accepted: u32,
     pub backlog: u32,
     ration: Ration,
+    debts: Debts,
+    /// The commits that must still visit the seats.
+    unrested: u8,
     allows_batches: bool,
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
@@ -170,6 +177,8 @@ impl Intake {
             accepted,
             backlog: 0,
             ration: Ration::default(),
+            debts: Debts::default(),
+            unrested: 0,
             allows_batches: false,
             sources,
             late,
@@ -225,7 +234,7 @@ impl Intake {
             self.contacts.on_refused(seat, Cause::WrongKey);
             return shed(&mut counters.rejected_forged);
         }
-        seat_state.quota.answers = 1;
+        (seat_state.quota.answers, self.unrested) = (1, COMMITS_TO_REST);
         Some(seat_state.key)
     }
 

@@ -14,7 +14,7 @@ use nordlicht_wire::{
 };
 
 use super::acks::{LiveBit, note};
-use super::{Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
+use super::{COMMITS_TO_REST, Context, Frames, Intake, LOOK_AHEAD, Run, Sender};
 use crate::feeder::Ledger;
 use crate::intake::admission::{Admission, MOST_BATCHES, Ration, Sort, shed};
 use crate::live::Paired;
@@ -33,6 +33,8 @@ struct Taking<'a> {
     sender: Sender,
     /// Something else than a new reading is to be answered at its source.
     is_answered: bool,
+    /// It is one device's, whose credit is checked once.
+    is_batch: bool,
 }
 
 /// A reading as it has come: in a frame of its own, or out of a batch that has been opened.
@@ -144,6 +146,7 @@ impl Intake {
         };
         let admission =
             Admission::new(context.time, context.time_is_sure, wanted, context.table, context.vouched);
+        self.unrested = COMMITS_TO_REST;
         let taken_before = Ration::taken(&context.worker.counters);
         let (cells_before, sources_before) = (self.cells.len(), self.sources.len());
         let waiting = self.seat_states.get(run.frames.seat()).filter(|it| it.slots != 0).map(|it| it.source);
@@ -154,6 +157,7 @@ impl Intake {
             source: known.unwrap_or_else(|| self.source(run.from, run.frames.count() > 1)),
             sender: Sender::of(run.from),
             is_answered: false,
+            is_batch: matches!(run.frames, Frames::Batch(_)),
         };
         match run.frames {
             Frames::Single(frames) => self.take_train(frames, taking, context),
@@ -347,12 +351,14 @@ impl Intake {
         1
     }
 
-    fn open_batch(&mut self, frame: &[u8], Context { worker, .. }: &mut Context<'_>) -> Option<Batch> {
-        let (seat, counters) = (Kind::Batch.seat(frame)?.index, &mut worker.counters);
+    fn open_batch(&mut self, frame: &[u8], context: &mut Context<'_>) -> Option<Batch> {
+        let (seat, counters) = (Kind::Batch.seat(frame)?.index, &mut context.worker.counters);
         let Some(seat_state) = self.seat_states.get_mut(seat as usize) else {
             return shed(&mut counters.rejected_unknown_seat);
         };
-        if seat_state.quota.batches == MOST_BATCHES {
+        if seat_state.quota.batches == MOST_BATCHES
+            || !self.debts.allow(seat, context.credit, context.affords)
+        {
             counters.shed_over_credit += Batch::count_of(frame) as u64;
             return None;
         }
@@ -389,6 +395,11 @@ impl Intake {
                 || !context.vouched.covers_all(head.window())
         };
         let sort = taking.admission.sort(head, held, &seat_state.quota, limited, counters)?;
+        if matches!(sort, Sort::Old | Sort::Repeated)
+            && !(taking.is_batch || self.debts.allow(head.seat.index, context.credit, context.affords))
+        {
+            return shed(&mut counters.shed_over_credit);
+        }
         counters.frames_opened += 1;
         Some(sort)
     }
@@ -401,6 +412,9 @@ impl Intake {
         taking: &mut Taking<'_>,
         context: &mut Context<'_>,
     ) {
+        if matches!(sort, Sort::Old | Sort::Repeated) {
+            self.debts.charge(&reading.head, self.seat_states.len(), context.affords);
+        }
         let is_new = matches!(sort, Sort::Live | Sort::Old);
         if is_new && self.take_slot::<_, false>(&[*reading], taking, context, |_| false) == 1 {
             context.worker.counters.backlog_accepted += u64::from(sort == Sort::Old);

@@ -32,6 +32,7 @@ struct Bench {
     ledger: Ledger,
     worker: Worker,
     affords: Class,
+    credit: Credit,
     now_ms: u64,
     commits: u64,
     /// The port that frames come from.
@@ -61,7 +62,8 @@ fn bench() -> Bench {
     let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     let mut vouched = Vouched::default();
     vouched.extend(Window::NEVER, SeatSet::default());
-    Bench { vouched, intake, table, ledger, worker, affords, now_ms: NOW_MS, commits: 0, port: 1, store }
+    let (credit, now_ms) = (Credit::whole(CREDIT), NOW_MS);
+    Bench { vouched, intake, table, ledger, worker, affords, credit, now_ms, commits: 0, port: 1, store }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -84,7 +86,7 @@ impl Bench {
     }
 
     fn take_any(&mut self, frames: intake::Frames<'_>) {
-        let Self { intake, table, ledger, worker, affords, now_ms, port, vouched, .. } = self;
+        let Self { intake, table, ledger, worker, affords, credit, now_ms, port, vouched, .. } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
         intake.take(
             &intake::Run { feeder: 0, from, frames },
@@ -92,7 +94,7 @@ impl Bench {
                 time,
                 time_is_sure: true,
                 vouched,
-                credit: Credit::whole(CREDIT),
+                credit: *credit,
                 affords: *affords,
                 table,
                 ledger,
@@ -116,7 +118,7 @@ impl Bench {
             self.intake.on_recalled(recall, &mut self.worker.counters);
         }
         self.commits += 1;
-        let (time, credit) = (ClusterTime(self.now_ms * 1000), Credit::whole(CREDIT));
+        let (time, credit) = (ClusterTime(self.now_ms * 1000), self.credit);
         let closing = Closing { number: self.commits, time, floor: Window(0), credit, has_next: true };
         self.intake.close(closing, &self.ledger, &mut 0, Default::default())
     }
@@ -464,6 +466,59 @@ fn one_devices_replays_do_not_crowd_out_anothers_duplicate() {
     bench.take(&[frames[1]]);
     assert_eq!((bench.worker.counters.duplicates_accepted, bench.worker.counters.shed_duplicates), (5, 96));
     assert_eq!(summarised(&bench.acks(), &[reading(9, 6000)]).len(), 1);
+}
+
+#[test]
+fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
+    let mut bench = bench();
+    bench.affords = Class::Backlog;
+    (5..103).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
+    bench.take(&[reading(0, 0), reading(1, 5000)].map(sealed));
+    let taken = usize::from(2 * CREDIT + 2);
+    assert_eq!(
+        (bench.intake.cells.len(), bench.worker.counters.shed_over_credit),
+        (taken + 2, 98 - taken as u64)
+    );
+
+    let acks = Vec::from_iter(bench.acks().into_iter().map(|(_, ack)| ack));
+    let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
+    assert_eq!((5..103).filter(covered).count(), taken, "nothing shed is acked");
+}
+
+#[test]
+fn a_device_that_ignores_its_credit_leaves_its_feeders_ration_to_its_neighbours() {
+    for is_batched in [false, true] {
+        let (mut bench, mut neighbours) = (bench(), Vec::from_iter((1..10).map(|seat| reading(seat, 5000))));
+        (bench.affords, bench.credit) = (Class::Live, Credit(8));
+        for commit in 0..30 {
+            let own = Vec::from_iter((0..16).map(|step| reading(0, 200_000 - 200 * (16 * commit + step))));
+            match is_batched {
+                true => bench.take_any(intake::Frames::Batch(&batch(&own))),
+                false => own.iter().for_each(|it| bench.take(&[sealed(*it)])),
+            }
+            neighbours.iter().for_each(|it| bench.take(&[sealed(*it)]));
+            bench.now_ms += 400;
+            let acks = bench.acks();
+            neighbours.retain(|it| verdicts(&acks, 1, *it) != [Verdict::Saved]);
+        }
+        assert_eq!(neighbours.len(), 0, "batched: {is_batched}");
+    }
+}
+
+#[test]
+fn a_device_that_saves_its_credit_up_loses_nothing_at_any_interval() {
+    for interval in (0..4).map(Interval::from_bits) {
+        let (mut bench, mut saved) = (bench(), 0);
+        (bench.affords, bench.credit) = (Class::Backlog, Credit(64));
+        let old = (0..160).map(|step| reading(0, 100_000 - step * i64::from(interval.ms())));
+        let old = Vec::from_iter(old.map(|it| Reading { head: ReadingHead { interval, ..it.head }, ..it }));
+        for burst in old.chunks(16) {
+            bench.take_any(intake::Frames::Batch(&batch(burst)));
+            bench.now_ms += 64 * u64::from(interval.ms());
+            saved += bench.commit().readings;
+        }
+        assert_eq!(saved, 160, "{interval:?}");
+    }
 }
 
 #[test]
