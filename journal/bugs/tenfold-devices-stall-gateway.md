@@ -9,4 +9,13 @@ Promise: audit/promises.md, "An overloaded gateway keeps acking, and recovers un
 
 Cause, as in journal/rest-before-backlog.md: `gateway/src/live/latest.rs`, `load`, walks every silent seat ten times a second for 10 minutes.
 
-**Test:** `audit/cases/control/tenfold_devices_stall_gateway.py`.
+**Fix:** a silent seat costs no more than one that is heard, and a silent feeder next to nothing.
+
+- Silent seats are summed without branches, as heard ones are. Each had cost a search in the roster's terms.
+- A feeder that hears nobody keeps its sum until a frame comes, a seat ends or expires, or the bound of belief changes.
+- A commit visits no seat of a feeder that has had no frame for three commits.
+- An owner tells its copies of about 50,000 silent seats a second at most. By reading, it would have told all 3 million at once every 8 s, on the links that commits share.
+
+**Cost:** with very many silent seats, a copy learns of them later, by a second for each 50,000. A new owner reads from its log what it was not told.
+
+**Tests:** `a_feeder_that_has_fallen_silent_is_summed_again_only_when_its_load_changes` compares the kept sum with a fresh one at every step. The case is `audit/cases/control/tenfold_devices_stall_gateway.py`.

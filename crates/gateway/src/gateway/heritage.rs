@@ -16,6 +16,8 @@ use crate::live::Latest;
 const SEATS_A_SECOND: u64 = 100;
 /// up to this many seconds.
 const LONGEST_PAUSE_S: u64 = 8;
+/// Commits share the link. So all its feeders together take a second for so many, and a fifth of them at once at most.
+const ALL_SEATS_A_SECOND: u64 = 50_000;
 /// By then the devices that run have found a new owner. No ticket of one that went offline in the move has ended yet.
 const ARRIVING_BEATS: u64 = 3 * BEATS_A_SECOND;
 /// A search may pass over all windows of a ledger, so only so many begin in a beat.
@@ -28,6 +30,9 @@ fn tell(to: u16, feeder: FeederId, seats: Vec<SilentSeat>, out: &mut Outbox) {
 impl Gateway {
     /// An owner takes what it was told, and tells its copy. One that hands over tells its successor. Call it before loads are summed.
     pub(super) fn pass_heritage(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        let silent: u64 =
+            self.feeders.all_owned().map(|it| u64::from(it.intake.headrooms.silent_devices)).sum();
+        let mut room = ALL_SEATS_A_SECOND / 5;
         for (id, Feeder { role, heritage, .. }) in self.feeders.iter_mut() {
             heritage.expire(now);
             let (heir, is_owner) = (role.partner(), role.as_owner().is_some());
@@ -44,9 +49,12 @@ impl Gateway {
                     .inherit(told.filter(|(_, it)| it.is_silent(time) || !it.has_reading()), seats);
                 heritage.forget();
             }
-            if self.rhythm.beats >= heritage.due {
+            let must_wait = room == 0 && is_owner && owned.intake.headrooms.silent_devices > 0;
+            if self.rhythm.beats >= heritage.due && !must_wait {
                 let mut seats = owned.intake.headrooms.silent(time);
-                let pause_s = (1 + seats.len() as u64 / SEATS_A_SECOND).min(LONGEST_PAUSE_S);
+                let pause_s = (1 + seats.len() as u64 / SEATS_A_SECOND).min(LONGEST_PAUSE_S)
+                    + if seats.is_empty() { 0 } else { silent / ALL_SEATS_A_SECOND };
+                room = room.saturating_sub(seats.len() as u64);
                 // Later in a handover, the devices that have left would look silent.
                 heritage.due = if is_owner { self.rhythm.beats + pause_s * BEATS_A_SECOND } else { u64::MAX };
                 let had_silent = std::mem::replace(&mut heritage.has_told, !seats.is_empty());

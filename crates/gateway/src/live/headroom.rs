@@ -3,8 +3,10 @@
 //!
 //! None of it is saved. A new owner [inherits](crate::feeder::Heritage) the reports, and the silent devices.
 
+use std::ops::Range;
+
 use nordlicht_core::ClusterTime;
-use nordlicht_core::message::control::Load;
+use nordlicht_core::message::control::{Load, Silent};
 use nordlicht_core::message::power::{self, ClassPower, FeederPower, SilentSeat};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
@@ -34,6 +36,13 @@ struct Open {
     classes: [ClassPower; 4],
 }
 
+/// The last sum of a feeder that has fallen silent, and the seats and times for which it holds.
+struct Steady {
+    silent: Silent,
+    taken: Vec<Range<SeatId>>,
+    during_ms: Range<u64>,
+}
+
 #[derive(Default)]
 pub struct Headrooms {
     seats: Vec<Latest>,
@@ -48,6 +57,11 @@ pub struct Headrooms {
     opened: usize,
     /// The most that one device is believed, as of the last load.
     most_w: Option<u32>,
+    /// Some seat may have changed since then.
+    has_news: bool,
+    steady: Option<Steady>,
+    /// Those of the last load.
+    pub silent_devices: u32,
 }
 
 impl Headrooms {
@@ -69,6 +83,7 @@ impl Headrooms {
         self.make_room(seats);
         let is_news = self.ages[seat].1 == 0 || self.ages[seat].0 < report.number;
         if is_news {
+            self.has_news = true;
             self.seats[seat].on_report(report);
             self.ages[seat] = (report.number, SWEEPS_KEPT);
             self.untold.extend((self.untold.len() < 2 * seats).then_some(report.seat.index));
@@ -92,10 +107,20 @@ impl Headrooms {
         table: &SeatTable,
         most_w: u32,
     ) -> Option<Load> {
-        self.most_w = Some(most_w);
-        let is_taken = |index: SeatId| table.term(index).is_some_and(|term| term.covers(time.window()));
-        let load = Load { feeder, ..latest::load(&self.seats, time, most_w, is_taken) };
-        (load.devices + load.silent.devices > 0).then_some(load)
+        let has_news = std::mem::take(&mut self.has_news) | (self.most_w.replace(most_w) != Some(most_w));
+        let taken = table.terms().filter_map(|(seats, term)| term.covers(time.window()).then_some(seats));
+        let taken = Vec::from_iter(taken);
+        self.steady.take_if(|it| has_news || it.taken != taken || !it.during_ms.contains(&time.ms()));
+        let load = match &self.steady {
+            Some(steady) => Load { time, silent: steady.silent, ..Load::default() },
+            None => latest::load(&self.seats, time, most_w, &taken),
+        };
+        if self.steady.is_none() && !has_news && load.devices == 0 {
+            let during_ms = time.ms()..time.ms() + latest::steady_ms(&self.seats, time);
+            self.steady = Some(Steady { silent: load.silent, taken, during_ms });
+        }
+        self.silent_devices = load.silent.devices;
+        (load.devices + load.silent.devices > 0).then_some(Load { feeder, ..load })
     }
 
     pub fn silent(&self, time: ClusterTime) -> Vec<SilentSeat> {
@@ -145,6 +170,7 @@ impl Headrooms {
     #[inline(always)]
     pub fn seats(&mut self, seats: usize) -> &mut [Latest] {
         self.make_room(seats);
+        self.has_news = true;
         &mut self.seats[..seats]
     }
 
@@ -210,6 +236,7 @@ impl Open {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_core::roster::Run;
     use nordlicht_store::Row;
     use nordlicht_wire::{Class, Headroom, Mode, ReadingHead, Seat, State, Values};
 
@@ -392,5 +419,41 @@ mod tests {
         assert_eq!((quick.headroom.up_w, quick.outdated.up_w, quick.delivered_w), (9000, 6000, 1500));
         let [window] = sums(&mut headrooms, &[], NOW)[..] else { panic!("not one window") };
         assert_eq!((window.known_eighths, window.classes[0].delivered_w), (8, 1500));
+    }
+
+    #[test]
+    fn a_feeder_that_has_fallen_silent_is_summed_again_only_when_its_load_changes() {
+        let (mut headrooms, mut sums_left_out) = (Headrooms::default(), 0);
+        let run = Run {
+            first_seat: 0,
+            first_device: 0,
+            count: 11,
+            from: Window(0),
+            until: Window::NEVER,
+            moved: false,
+        };
+        let table = SeatTable::from_iter([run]);
+        let table = table.changed(table.ids_with(&[]), &[(1, false)], NOW.plus(400));
+        let rows = [0, 1, 2].map(|seat| row(NOW.minus(100 * u64::from(seat)), seat, Mode::Following, 7));
+        sums(&mut headrooms, &rows, NOW);
+        for step in 0..3300 {
+            let (now, most_w) = (NOW.plus(step), if (300..350).contains(&step) { 900 } else { u32::MAX });
+            match step {
+                100 => assert!(report(&mut headrooms, 0, (1, 1), 3000)),
+                200 => drop(sums(&mut headrooms, &[row(now, 3, Mode::Scheduled, 7)], now)),
+                _ => {}
+            }
+            let (time, taken) = (ClusterTime(now.start_ms() * 1000), [0..1, 1 + u32::from(step >= 400)..11]);
+            let expected = Some(latest::load(&headrooms.seats, time, most_w, &taken)).filter(|_| step < 3200);
+            assert_eq!(headrooms.load(0, time, &table, most_w), expected, "{step}");
+
+            let (seats, later) = (std::mem::take(&mut headrooms.seats), ClusterTime(time.0 + 100_000));
+            match headrooms.load(0, later, &table, most_w) {
+                Some(_) => sums_left_out += 1,
+                None => headrooms.steady = None,
+            }
+            headrooms.seats = seats;
+        }
+        assert!(sums_left_out > 3100, "{sums_left_out} loads needed no look at the seats");
     }
 }

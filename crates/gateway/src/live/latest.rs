@@ -3,9 +3,11 @@
 //! Every reading visits its seat, and every seat is summed ten times a second. So a seat is four words that never
 //! straddle a cache line, and its figures take only 32-bit arithmetic without branches, which the compiler vectorises.
 
+use std::ops::Range;
+
 use multiversion::multiversion;
 use nordlicht_core::ClusterTime;
-use nordlicht_core::message::control::{Holding, Load};
+use nordlicht_core::message::control::{Holding, Load, Silent};
 use nordlicht_core::message::power::Headroom;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_store::Row;
@@ -86,7 +88,12 @@ impl Latest {
     }
 
     pub fn is_silent(&self, now: ClusterTime) -> bool {
-        (HEARD_MS..SILENT_MS).contains(&self.age_ms(now.ms() as u32)) && self.has_reading()
+        self.is_silent_at(now.ms() as u32)
+    }
+
+    #[inline(always)]
+    fn is_silent_at(&self, now_ms: u32) -> bool {
+        (self.age_ms(now_ms) >= HEARD_MS) & (self.age_ms(now_ms) < SILENT_MS) & self.has_reading()
     }
 
     pub fn on_report(&mut self, report: &HeadroomReport) {
@@ -209,36 +216,46 @@ impl Latest {
         }
     }
 
-    fn add_silent(&self, now_ms: u32, Load { silent, .. }: &mut Load) {
-        let demand_w =
-            if self.is_current() && self.holds_command() { self.baseline_w() } else { self.power_w() };
-        silent.count(1, Meter::from_bits((self.report >> 12) as u8), self.age_ms(now_ms) as u64);
-        silent.unsure += u32::from(self.holds_command() && !self.is_current() || self.unit_w() == 0);
-        silent.headroom += headroom(self.offered_w());
-        *if demand_w > 0 { &mut silent.draw_w } else { &mut silent.feed_w } +=
-            u64::from(demand_w.unsigned_abs());
+    /// Whether its meter is too slow to vote, and whether it may still run: see [`Silent::awaited`].
+    #[inline(always)]
+    fn abstains_and_is_awaited(&self, now_ms: u32) -> [bool; 2] {
+        let meter = self.report >> 12 & 3;
+        let [slow_ms, slower_ms] =
+            const { [Silent::awaited_ms(Meter::Slow) as i32, Silent::awaited_ms(Meter::Slower) as i32] };
+        let awaited_ms = if meter == Meter::Slow as u32 { slow_ms } else { slower_ms };
+        [meter != Meter::Quick as u32, self.age_ms(now_ms) < awaited_ms]
     }
 }
 
-/// The sum over a feeder's seats. One that is silent counts only if it `is_taken`.
-pub fn load(seats: &[Latest], time: ClusterTime, most_w: u32, is_taken: impl Fn(SeatId) -> bool) -> Load {
-    let (mut load, mut ages_ms, now_ms) = (Load { time, ..Load::default() }, 0, time.ms() as u32);
-    for (first, seats) in (0..).step_by(SUMMED_AT_ONCE).zip(seats.chunks(SUMMED_AT_ONCE)) {
+/// The sum over a feeder's seats. One that is silent counts only if it is among the `taken`.
+pub fn load(seats: &[Latest], time: ClusterTime, most_w: u32, taken: &[Range<SeatId>]) -> Load {
+    let (mut load, now_ms) = (Load { time, ..Load::default() }, time.ms() as u32);
+    let (mut ages_ms, mut has_others) = (0, false);
+    for seats in seats.chunks(SUMMED_AT_ONCE) {
         prefetch_all(seats);
         let heard = heard_among(seats, now_ms, most_w);
         heard.add_to(&mut load);
         ages_ms += heard.ages_ms as u64;
-        if heard.others == 0 {
-            continue;
-        }
-        for (index, seat) in (first..).zip(seats) {
-            if seat.is_silent(time) && is_taken(index) {
-                seat.believed(most_w).add_silent(now_ms, &mut load);
-            }
+        has_others |= heard.others > 0;
+    }
+    for taken in taken.iter().filter(|_| has_others) {
+        let [start, end] = [taken.start, taken.end].map(|seat| seats.len().min(seat as usize));
+        for seats in seats[start..end].chunks(SUMMED_AT_ONCE) {
+            silent_among(seats, now_ms, most_w).add_to(&mut load.silent);
         }
     }
     load.age_ms = ages_ms.checked_div(load.devices.into()).unwrap_or(0) as u16;
     load
+}
+
+/// For how long time alone leaves the [`load`] as it is.
+pub fn steady_ms(seats: &[Latest], time: ClusterTime) -> u64 {
+    let ages_ms = seats.iter().filter(|it| it.has_reading()).map(|it| it.age_ms(time.ms() as u32));
+    let is_young = |age_ms| age_ms < Silent::awaited_ms(Meter::Slower) as i32;
+    let mut counted = ages_ms.filter(|age_ms| *age_ms < SILENT_MS);
+    let oldest_ms =
+        counted.try_fold(0, |oldest_ms, age_ms| (!is_young(age_ms)).then(|| age_ms.max(oldest_ms)));
+    oldest_ms.map_or(0, |age_ms| (SILENT_MS - age_ms) as u64)
 }
 
 /// New readings, each with its seat's report, in columns. Their power is added up together.
@@ -331,6 +348,50 @@ fn heard_among(seats: &[Latest], now_ms: u32, most_w: u32) -> Heard {
     sums
 }
 
+/// The part of a [`Silent`] that some seats add.
+#[derive(Default)]
+struct Unheard {
+    devices: i32,
+    headroom: [i32; 2],
+    /// What they would draw, and feed in.
+    demand_w: [i32; 2],
+    unsure: i32,
+    awaited: i32,
+    overdue: i32,
+}
+
+/// A silent device costs no more than one that is heard, or the end of a flood would be an overload of its own.
+#[multiversion(targets = "simd")]
+fn silent_among(seats: &[Latest], now_ms: u32, most_w: u32) -> Unheard {
+    let mut sums = Unheard::default();
+    for seat in seats {
+        let seat = seat.believed(most_w);
+        let (is_silent, holds, is_current) =
+            (seat.is_silent_at(now_ms), seat.holds_command(), seat.is_current());
+        let [abstains, is_awaited] = seat.abstains_and_is_awaited(now_ms);
+        let demand_w = seat.power_w().wrapping_add(only_if(is_current & holds, seat.delivered_w()));
+        add(&mut sums.devices, is_silent, 1);
+        add_both(&mut sums.headroom, is_silent, seat.offered_w());
+        add_both(&mut sums.demand_w, is_silent, [demand_w.max(0), demand_w.wrapping_neg().max(0)]);
+        add(&mut sums.unsure, is_silent & (holds & !is_current | (seat.unit_w() == 0)), 1);
+        add(&mut sums.awaited, is_silent & abstains & is_awaited, 1);
+        add(&mut sums.overdue, is_silent & abstains & !is_awaited, 1);
+    }
+    sums
+}
+
+impl Unheard {
+    fn add_to(&self, silent: &mut Silent) {
+        silent.devices += self.devices.cast_unsigned();
+        silent.headroom += headroom(self.headroom);
+        silent.draw_w += self.demand_w[0] as u64;
+        silent.feed_w += self.demand_w[1] as u64;
+        silent.unsure += self.unsure.cast_unsigned();
+        silent.awaited += self.awaited.cast_unsigned();
+        silent.overdue += self.overdue.cast_unsigned();
+    }
+}
+
 impl Held {
     #[inline(always)]
     fn add(&mut self, is_its: bool, is_current: bool, offered_w: [i32; 2], [delivered_w, moved_w]: [i32; 2]) {
@@ -388,6 +449,7 @@ mod tests {
     /// The low bits of the time have just wrapped.
     const NOW_MS: u64 = (400 << 32) + 700;
     const NOW: ClusterTime = ClusterTime(NOW_MS * 1000);
+    const ALL: Range<SeatId> = 0..SeatId::MAX;
 
     fn read(seat: &mut Latest, time_ms: u64, report: u8, state: State, power_w: i32) {
         let head = ReadingHead { seat: Seat::default(), time_ms, interval: Interval::Ms200, boot: 1, report };
@@ -463,7 +525,7 @@ mod tests {
             seat
         }));
         expected.age_ms = (ages_ms / u64::from(expected.devices)) as u16;
-        assert_eq!(load(&seats, NOW, u32::MAX, |_| false), expected);
+        assert_eq!(load(&seats, NOW, u32::MAX, &[]), expected);
     }
 
     #[test]
@@ -479,9 +541,9 @@ mod tests {
             device(500_000, 0, 30),
             device(0, 2_000_000, 4),
         ];
-        let Load { devices, power_w, quick, .. } = load(&seats, NOW, 100_000, |_| true);
+        let Load { devices, power_w, quick, .. } = load(&seats, NOW, 100_000, &[ALL]);
         assert_eq!((devices, power_w, quick.headroom.up_w, quick.delivered_w), (4, 734, 3000, 200));
-        let silent = load(&seats, ClusterTime(NOW.0 + 5_000_000), 100_000, |_| true).silent;
+        let silent = load(&seats, ClusterTime(NOW.0 + 5_000_000), 100_000, &[ALL]).silent;
         assert_eq!((silent.draw_w, silent.feed_w, silent.headroom.up_w), (934, 0, 3000));
         let mut paired = Paired::default();
         seats.into_iter().enumerate().for_each(|(index, seat)| paired.set(index, seat));
@@ -497,7 +559,7 @@ mod tests {
         idle.inherit(report);
         offline.inherit(report);
         offline.inherit(logged);
-        let Load { idle, silent, .. } = load(&[offline, idle], NOW, u32::MAX, |_| true);
+        let Load { idle, silent, .. } = load(&[offline, idle], NOW, u32::MAX, &[ALL]);
         assert_eq!((idle.up_w, silent.draw_w, silent.unsure), (3000, 2000, 0));
     }
 
@@ -505,7 +567,7 @@ mod tests {
     fn the_largest_devices_overflow_no_sum() {
         let mut seat = reported(wire::Headroom { baseline_w: i32::MIN, up_w: u32::MAX, down_w: 0 }.into());
         read(&mut seat, NOW_MS, 1, State::new(Class::Solar, true, 0), Values::MAX_POWER_W);
-        let Load { quick, power_w, .. } = load(&vec![seat; 10_000], NOW, u32::MAX, |_| true);
+        let Load { quick, power_w, .. } = load(&vec![seat; 10_000], NOW, u32::MAX, &[ALL]);
         assert_eq!(
             [power_w, quick.headroom.up_w, quick.moved.down_w],
             [10_000_000_000, 20_971_200_000, 20_485_760_000]
@@ -517,11 +579,11 @@ mod tests {
         let mut seat = Latest::default();
         read(&mut seat, NOW_MS, 0, State(0), 7);
         seat.expire(ClusterTime((NOW_MS + SILENT_MS as u64) * 1000));
-        assert_eq!(load(&[seat], ClusterTime((NOW_MS + (1 << 32)) * 1000), u32::MAX, |_| true).devices, 0);
+        assert_eq!(load(&[seat], ClusterTime((NOW_MS + (1 << 32)) * 1000), u32::MAX, &[ALL]).devices, 0);
 
         read(&mut seat, NOW_MS + 60_000, 0, State(0), 8);
-        assert_eq!(load(&[seat], NOW, u32::MAX, |_| true), Load { time: NOW, ..Load::default() });
+        assert_eq!(load(&[seat], NOW, u32::MAX, &[ALL]), Load { time: NOW, ..Load::default() });
         read(&mut seat, NOW_MS, 0, State(0), 9);
-        assert_eq!(load(&[seat], NOW, u32::MAX, |_| true).power_w, 9);
+        assert_eq!(load(&[seat], NOW, u32::MAX, &[ALL]).power_w, 9);
     }
 }
