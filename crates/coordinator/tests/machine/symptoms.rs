@@ -4,13 +4,10 @@ use std::collections::BTreeSet;
 
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::{Role, Roster};
+use nordlicht_core::{ClusterMap, Role, Roster};
 
 use crate::placement::{assert_at_rest, assert_even, gateway, holds_anything, owned};
 use crate::world::{World, founding};
-
-/// The joins a second of the largest feeder, if none of its devices gets acks.
-const ALL_JOIN: u32 = 12_000;
 
 #[test]
 fn a_failed_or_slow_disk_loses_its_feeders_and_is_retried_ever_more_rarely() {
@@ -133,8 +130,7 @@ fn a_gateway_cut_off_from_devices_or_aggregators_owns_nothing() {
                 let orphans = (0..)
                     .zip(&map.placements)
                     .filter(|(_, placement)| (placement.owner, placement.copy) == (0, index));
-                report.strays =
-                    orphans.map(|(feeder, _)| (feeder, if cut == "deaf" { 500 } else { ALL_JOIN })).collect();
+                report.strays = orphans.map(|(feeder, _)| (feeder, 500)).collect();
             }
             _ => {}
         });
@@ -156,7 +152,7 @@ fn silent_feeders_do_not_hide_a_gateway_that_is_cut_off_from_the_rest() {
             unheard.for_each(|feeder| feeder.offered_per_s = 0);
             if map.placement(active).is_some_and(|placement| (placement.owner, placement.copy) == (0, index))
             {
-                report.strays = vec![(active, if deaf { 500 } else { ALL_JOIN })];
+                report.strays = vec![(active, 500)];
             }
         });
         world.run(within_ms);
@@ -205,9 +201,42 @@ fn congestion_does_not_pile_every_feeder_on_a_gateway_that_returns() {
             let owned = owned(&world);
             assert!(owned.values().all(|&seats| 3 * seats <= 2 * owned.values().sum::<u32>()), "{owned:?}");
         }
-        // It becomes the copy of the 160 feeders that it had. While the two seem idle, they can't be told from two that
-        // are cut off from each other.
-        assert!(world.moves - moves <= if busy < 0.5 { 240 } else { 160 }, "{} moves", world.moves - moves);
+        // While the two seem idle, they can't be told from two that are cut off from each other.
+        assert!(world.moves - moves <= if busy < 0.5 { 240 } else { 0 }, "{} moves", world.moves - moves);
+    }
+}
+
+#[test]
+fn busy_gateways_that_stay_cut_off_from_each_other_are_parted_before_devices_drop_readings() {
+    let mut world = World::start(founding(3, 2, 60, 3));
+    let are_paired = |map: &ClusterMap| map.placements.iter().any(|it| it.owner + it.copy == 1);
+    world.kill(gateway(2));
+    world.run(1000);
+    world.ailment = Box::new(move |index, map, report| {
+        (report.busy, report.load) = (0.75, 0.75);
+        report.unreachable.extend((index < 2 && are_paired(map)).then(|| gateway(1 - index)));
+    });
+    world.run(2000);
+    world.boot(gateway(2));
+    world.run(125_000);
+    let paired_s = (0..240).filter(|_| (world.run(1000), are_paired(world.map())).1).count();
+    assert!(paired_s < 24, "{paired_s} s");
+}
+
+#[test]
+fn joins_from_before_a_fleet_fell_silent_do_not_make_its_gateway_deaf() {
+    for phase_ms in (0..1000).step_by(250) {
+        let mut world = World::start(founding(3, 2, 3, 3));
+        world.run(5000 + phase_ms);
+        world.ailment = Box::new(|index, map, report| {
+            report.strays.extend((map.placements[0].copy == index).then_some((0, 4000)));
+        });
+        world.run(500);
+        world.ailment = Box::new(|_, _, report| {
+            report.owned.iter_mut().for_each(|it| (it.offered_per_s, it.accepted_per_s) = (0, 0));
+        });
+        world.run(5000);
+        assert_eq!(world.moves, 0, "at {phase_ms} ms");
     }
 }
 

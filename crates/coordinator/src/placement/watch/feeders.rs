@@ -21,8 +21,10 @@ const DESERTION: Duration = Duration::from_secs(8);
 /// If some devices reach only the owner and others only the copy, the two take turns of this length.
 const TURN: Duration = Duration::from_secs(120);
 /// Shares of a feeder's devices. Lossy links always make up to the first look for another gateway. The second is worth a move.
-const TRICKLE: f32 = 0.02;
+pub const TRICKLE: f32 = 0.02;
 const MANY: f32 = 0.1;
+/// So large a share speaks against a gateway even if it is only one or two devices.
+const MOST: f32 = 0.75;
 /// A second, in a report that has one of each.
 pub const JOINS_OF_TWO: f32 = 8.0;
 /// A device that lacks an ack sends its owner something at least this often, even if it takes no new readings.
@@ -54,6 +56,10 @@ impl Peak {
             _ => [0; 2],
         }
     }
+
+    fn per_s(&self, now: Mono) -> f32 {
+        self.at(now).into_iter().max().unwrap_or(0) as f32
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +79,8 @@ struct Feeder {
     /// When its owner last reported a frame of it, or got it.
     heard: Mono,
     joins: Peak,
+    /// Those that came while its owner had long heard nothing, and still does.
+    unheard_joins: Peak,
     /// As many as there were when its owner last changed, for as long as they go on. A move doesn't end those, so they
     /// say nothing of any gateway.
     usual_joins: f32,
@@ -83,7 +91,15 @@ struct Feeder {
 
 impl Feeder {
     fn joins(&self, now: Mono) -> f32 {
-        self.joins.at(now).into_iter().max().unwrap_or(0) as f32
+        self.joins.per_s(now)
+    }
+
+    fn hear(&mut self, now: Mono) {
+        (self.heard, self.unheard_joins) = (now, Peak::default());
+    }
+
+    fn is_unheard(&self, now: Mono) -> bool {
+        now.since(self.heard) > RETRY
     }
 
     /// The share of its devices that sends so many joins a second. Each sends one for two readings.
@@ -111,7 +127,7 @@ impl Feeder {
         let home = match old {
             _ if old == new => home,
             _ if is_failover => home.or(Some((old, now))),
-            _ => home.filter(|(home, _)| *home == new || new[1] == home[0] || new == [home[0], old[0]]),
+            _ => home.filter(|(home, _)| [*home, [old[0], home[0]], [home[0], old[0]]].contains(&new)),
         };
         self.home = home.filter(|(home, _)| *home != new);
     }
@@ -135,7 +151,7 @@ impl Feeders {
             feeder.owner_changed = mark(new.owner != old.owner && !is_failover, feeder.owner_changed);
             if new.owner != old.owner {
                 (feeder.deserted, feeder.usual_joins) = (None, feeder.usual_joins.max(feeder.joins(now)));
-                feeder.heard = now;
+                feeder.hear(now);
             }
             feeder.follow_home(now, old, is_failover);
             feeder.copy_changed = mark(![old.owner, old.copy].contains(&new.copy), feeder.copy_changed);
@@ -156,6 +172,7 @@ impl Feeders {
             offered: 0,
             heard: now,
             joins: Peak::default(),
+            unheard_joins: Peak::default(),
             usual_joins: 0.0,
             deserted: None,
             shunned: None,
@@ -177,7 +194,7 @@ impl Feeders {
                     let live = live(entry.accepted_per_s);
                     let reports = if 8 * live < feeder.accepted { 256 } else { 8 };
                     feeder.accepted = ((reports - 1) * feeder.accepted + live) / reports;
-                    feeder.heard = now;
+                    feeder.hear(now);
                 }
                 feeder.offered = (7 * feeder.offered + live(entry.offered_per_s)) / 8;
                 // It halves in 5 s, since devices take a while to find the new copy.
@@ -200,6 +217,9 @@ impl Feeders {
         for &(id, joins_per_s) in strays {
             let Some(feeder) = self.all.get_mut(usize::from(id)) else { continue };
             feeder.joins.add(now, joins_per_s);
+            if feeder.is_unheard(now) {
+                feeder.unheard_joins.add(now, joins_per_s);
+            }
             if feeder.placement.copy != gateway || !feeder.are_many(joins_per_s as f32) {
                 continue;
             }
@@ -224,15 +244,21 @@ impl Feeders {
     /// The share of its devices that look for another gateway. None if they did so under its last owner too.
     pub fn deserting(&self, now: Mono, feeder: FeederId) -> Option<f32> {
         let feeder = self.all.get(usize::from(feeder))?;
-        match feeder.joining(now) {
-            ..=TRICKLE => Some(0.0),
-            share => (!feeder.joins_as_usual(now)).then_some(share),
-        }
+        Some(feeder.joining(now)).filter(|share| *share <= TRICKLE || !feeder.joins_as_usual(now))
+    }
+
+    /// Whether more of its devices look for another gateway than their own links explain.
+    pub fn is_deserted(&self, now: Mono, feeder: FeederId) -> bool {
+        let feeder = self.all.get(usize::from(feeder));
+        feeder.is_some_and(|it| it.share(it.joins(now) - JOINS_OF_TWO) > TRICKLE || it.joining(now) > MOST)
     }
 
     /// Its joins a second, if its owner hears not even the retries of the devices that send them.
     pub fn unheard_joins(&self, now: Mono, feeder: FeederId) -> Option<f32> {
-        self.all.get(usize::from(feeder)).filter(|it| now.since(it.heard) > RETRY).map(|it| it.joins(now))
+        self.all
+            .get(usize::from(feeder))
+            .filter(|it| it.is_unheard(now))
+            .map(|it| it.unheard_joins.per_s(now))
     }
 
     /// `conditions` come with their nominal weights, which stand unless a feeder is clearly hotter.

@@ -10,14 +10,14 @@ use std::time::Duration;
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Role};
 
-use super::feeders::{Feeders, JOINS_OF_TWO, REPORT_LIFE};
+use super::feeders::{Feeders, JOINS_OF_TWO, REPORT_LIFE, TRICKLE};
 use super::probation::Probation;
 use crate::placement::{Conditions, FULL, Pace, Readiness, SATURATED};
 
 /// If a gateway works over this share of the time, congestion may lose its acks and copies just as a cut would.
 const COOL: f32 = 0.6;
-/// A gateway that can't send is heard by no device. If fewer than this share look for another, the cause is theirs.
-const MOST: f32 = 0.75;
+/// Congestion that lets no copy through for this long is as bad as a cut. Devices keep readings five times as long.
+const CONGESTION: Duration = Duration::from_secs(120);
 const SLOW_COMMIT_MS: u32 = 250;
 /// Four reports.
 pub const LASTING: Duration = Duration::from_millis(900);
@@ -81,6 +81,8 @@ struct Evidence {
     lacks_aggregator: bool,
     /// On most of its active feeders, this share of the devices or more looks for another gateway.
     deserting: f32,
+    /// On most, those are too many for the cause to be theirs.
+    is_deserted: bool,
     /// On most, some do and it hears none. One or two devices may just have lost their retries.
     is_deaf: bool,
     /// It reaches the copy of some feeder that it owns, or holds nothing and so is untried.
@@ -99,7 +101,8 @@ impl Evidence {
         };
         // A feeder whose devices send nothing to anyone doesn't speak for the gateway, nor one that no owner satisfies.
         let active = report.owned.iter().filter_map(|it| Some((feeders.deserting(now, it.feeder)?, it)));
-        let mut active = Vec::from_iter(active.filter(|(share, it)| *share > 0.0 || it.offered_per_s > 0));
+        let mut active =
+            Vec::from_iter(active.filter(|(share, it)| *share > TRICKLE || it.offered_per_s > 0));
         active.sort_by(|a, b| b.0.total_cmp(&a.0));
         let unheard =
             Vec::from_iter(active.iter().filter_map(|(_, it)| feeders.unheard_joins(now, it.feeder)));
@@ -108,6 +111,8 @@ impl Evidence {
             holds_feeders,
             lacks_aggregator: !report.unreachable.is_empty() && map.owners.iter().any(reaches_none),
             deserting: active.get(active.len() / 2).map_or(0.0, |(share, _)| *share),
+            is_deserted: 2 * active.iter().filter(|(_, it)| feeders.is_deserted(now, it.feeder)).count()
+                > active.len(),
             is_deaf: 2 * unheard.len() > active.len() && unheard.iter().sum::<f32>() > JOINS_OF_TWO,
             may_pair: !holds_feeders || copies.any(|copy| !report.unreachable.contains(&copy)),
             report,
@@ -120,7 +125,12 @@ impl Evidence {
 
     /// Whether nothing of its own keeps acks from its devices, or answers from its partners.
     fn is_at_ease(&self) -> bool {
-        self.report.busy < COOL && !self.report.is_behind && self.report.commit_ms < SLOW_COMMIT_MS
+        self.report.busy < COOL && self.has_time()
+    }
+
+    /// The same, but its links may be full.
+    fn has_time(&self) -> bool {
+        self.report.load < SATURATED && !self.report.is_behind && self.report.commit_ms < SLOW_COMMIT_MS
     }
 
     /// `peers` are the other gateways that own feeders. An idle one fails at nothing, and so is no yardstick.
@@ -147,7 +157,7 @@ impl Evidence {
             Verdict::Broken(Fault::NoAggregator)
         } else if is_slow {
             Verdict::Behind
-        } else if self.deserting > MOST
+        } else if self.is_deserted
             && self.is_at_ease()
             && !awaits_copy
             && is_rare(&|it| it.deserting >= self.deserting / 2.0)
@@ -167,7 +177,7 @@ struct Gateway {
     fault: Option<Fault>,
     broken: Probation,
     saturated: Probation,
-    /// The partners that have not answered it, though both were at ease.
+    /// The partners that have not answered it, though both had the time.
     cuts: BTreeMap<u16, Probation>,
 }
 
@@ -204,23 +214,31 @@ impl Gateways {
             tracing::warn!("{node} has no time to spare");
         }
         for (other, _) in map.with_role(Role::Gateway) {
+            let both = |test: fn(&Evidence) -> bool| {
+                test(&evidence) && self.evidence(now, other.index).is_some_and(test)
+            };
             // A gateway goes on naming a former partner that was dead, for a while after it is back.
             let is_cut = evidence.report.unreachable.contains(&other)
-                && evidence.is_at_ease()
-                && self.is_at_ease(now, other.index)
+                && both(Evidence::has_time)
                 && runs(map, other)
                 && map.placements.iter().any(|it| (it.owner, it.copy) == (index, other.index));
-            if (is_cut || gateway.cuts.contains_key(&other.index))
-                && gateway.cuts.entry(other.index).or_default().observe(now, is_cut.then_some(LASTING))
-            {
-                tracing::warn!("{node} can't reach {other}");
+            if is_cut || gateway.cuts.contains_key(&other.index) {
+                let cut = gateway.cuts.entry(other.index).or_default();
+                let is_clear = both(Evidence::is_at_ease) || cut.is_on_record(now);
+                if cut.observe(now, is_cut.then_some(if is_clear { LASTING } else { CONGESTION })) {
+                    tracing::warn!("{node} can't reach {other}");
+                }
             }
         }
         self.0.insert(index, Gateway { evidence, ..gateway });
     }
 
     pub fn is_at_ease(&self, now: Mono, index: u16) -> bool {
-        self.0.get(&index).is_some_and(|it| it.evidence.is_fresh(now) && it.evidence.is_at_ease())
+        self.evidence(now, index).is_some_and(Evidence::is_at_ease)
+    }
+
+    fn evidence(&self, now: Mono, index: u16) -> Option<&Evidence> {
+        self.0.get(&index).map(|it| &it.evidence).filter(|it| it.is_fresh(now))
     }
 
     /// Whether most of the gateways that publish to this aggregator can't reach it, though they are at ease.
@@ -274,6 +292,11 @@ impl Gateways {
             self.0.iter().flat_map(|(one, it)| it.cuts.iter().map(move |(other, cut)| (*one, *other, cut)));
         for (one, other, _) in cuts.filter(|(.., cut)| may_pair && cut.lasts(now)) {
             conditions.apart.extend([(one, other), (other, one)]);
+        }
+        // Going home takes a new copy, which the owner would have to send through links that are full already.
+        for (feeder, placement) in conditions.feeders.iter_mut().zip(&map.placements) {
+            let cut = self.0.get(&placement.owner).and_then(|it| it.cuts.get(&placement.copy));
+            feeder.home = feeder.home.filter(|_| !cut.is_some_and(Probation::shows));
         }
         // If most can't own, the fault is not theirs, and the few others could not carry the fleet.
         let running = conditions.gateways.values().filter(|condition| condition.readiness != Readiness::Gone);

@@ -32,14 +32,22 @@ impl Probation {
             self.is_stubborn = self.lasts(now);
         }
         if has_lasted && !self.lasts(now) {
-            let is_first = self.until == Mono(0) || now.since(self.until) > FORGIVEN;
-            self.relapses = if is_first { 0 } else { (self.relapses + 1).min(MAX_DOUBLINGS) };
+            self.relapses = if self.is_on_record(now) { (self.relapses + 1).min(MAX_DOUBLINGS) } else { 0 };
         }
         if has_lasted {
             self.until = now + FIRST_PENALTY * (1 << self.relapses);
         }
         self.is_confirmed = has_lasted;
         is_new
+    }
+
+    pub fn shows(&self) -> bool {
+        self.showing_since.is_some()
+    }
+
+    /// Whether it has counted, and is not forgiven yet.
+    pub fn is_on_record(&self, now: Mono) -> bool {
+        self.until != Mono(0) && now.since(self.until) <= FORGIVEN
     }
 
     /// Whether the trouble counts, or did so too lately for another trial.
