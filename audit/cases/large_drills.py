@@ -1,10 +1,13 @@
 """Bugs that have shown only in drills at full size."""
 
+import json
+import subprocess
+import sys
 from pathlib import Path
 
 from harness import Json
 
-from .case import CASES, Wrong
+from .case import CASES, ROOT, Case, NoVerdict, Stage, Wrong
 from .drills import drill, overloaded, unacked
 
 
@@ -22,7 +25,20 @@ def step_of_seconds(report: Json, _out: Path) -> Wrong | None:
     return Wrong(f"a step took {seconds:.1f} s", seconds) if seconds > 1 else None
 
 
+def slow_drain(stage: Stage) -> Wrong | None:
+    """At a load of 0.7, the backlog of a pause of 10 s must drain in about three times that."""
+    folder = ROOT / "drills/overload"
+    subprocess.run([sys.executable, folder / "play", stage.binary, stage.folder, folder / "pause.toml"])
+    if not (path := stage.folder / "pause/report.json").exists() or (report := json.loads(path.read_text()))["void"]:
+        raise NoVerdict("the drill was void, or was not played to its end")
+    if not report["safe"]:
+        return Wrong(f"the drill is not safe: {report['violations']}", float("inf"))
+    seconds = report["backlog_drain_s"]
+    return unacked(report, folder) or (Wrong(f"the backlog took {seconds} s to drain") if seconds > 32 else None)
+
+
 CASES += [
+    Case("worst-day-collapses", "pause-at-70-percent", slow_drain, cores=10),
     drill("heatwave-fails-now-and-then", "drills/heatwave.toml", heatwave, cores=24),
     drill("storm-long-on-one-copy", "drills/storm.toml", long_on_one_copy, cores=30),
     drill("direct-step-takes-seconds", "drills/direct-large.toml", step_of_seconds, cores=30),
