@@ -72,8 +72,8 @@ enum Resumming {
     Wanted,
     /// The sums have only what was committed since it began.
     Running,
-    /// It has ended since the last commit. The sums are as good as they get, even if the log has lost some readings.
-    Ended,
+    /// It has ended since the last commit. The sums are as good as they get, though the log has lost so many readings.
+    Ended(u64),
 }
 
 /// One seat's duplicates in a stretch.
@@ -208,11 +208,13 @@ impl Summaries {
     }
 
     fn is_ready(&self, stretch: Stretch, ledger: &Ledger) -> bool {
-        self.resumming.get(&stretch) == Some(&Resumming::Ended) || self.is_whole(stretch, ledger)
+        matches!(self.resumming.get(&stretch), Some(Resumming::Ended(_))) || self.is_whole(stretch, ledger)
     }
 
+    /// Whether the sums have all of the ledger, but for what the log has just failed to show.
     fn is_whole(&self, stretch: Stretch, ledger: &Ledger) -> bool {
-        self.columns.get(&stretch).map_or(0, |it| it.sums.readings) == total(ledger.counts(stretch))
+        let lost = if let Some(Resumming::Ended(lost)) = self.resumming.get(&stretch) { *lost } else { 0 };
+        self.columns.get(&stretch).map_or(0, |it| it.sums.readings) + lost == total(ledger.counts(stretch))
     }
 
     /// `ledger` must have counted every bit that is claimed. A stretch whose sums are not whole has empty summaries.
@@ -232,7 +234,7 @@ impl Summaries {
 
     /// A commit has taken its summaries.
     pub fn on_committed(&mut self) {
-        self.resumming.retain(|_, it| *it != Resumming::Ended);
+        self.resumming.retain(|_, it| !matches!(it, Resumming::Ended(_)));
         self.ripe = self.disputes.len();
     }
 
@@ -271,11 +273,11 @@ impl Summaries {
 
     pub fn on_recalled(&mut self, resums: &[Resum], disputes: &[Dispute]) {
         self.contested.extend(disputes.iter().filter(|it| it.is_saved == Some(false)).map(|it| it.row.seat));
-        for Resum { stretch, sums, .. } in resums {
+        for Resum { stretch, sums, left } in resums {
             // An intake that was opened since has not asked for it.
             if let Some(state @ Resumming::Running) = self.resumming.get_mut(stretch) {
                 self.columns.entry(*stretch).or_default().sums.merge(sums);
-                *state = Resumming::Ended;
+                *state = Resumming::Ended(total(*left));
             }
         }
     }
