@@ -11,5 +11,6 @@ It keeps to its order while its neighbour answers, and before that fix it did so
 Its gap then exceeds 2.5 s, or `Metering::on_poll` discards the answer as late. Each time, the battery is released and loses its baseline.
 
 **Fix:** each unit has a connection of its own again, unless its address [has shown that it takes only one](two-units-one-connection.md).
+The case still failed after 36 s, when the silent unit's tries had used up the address's connections. So the refusal of a unit that has once had room proves nothing.
 
 **Test:** `audit/cases/homes/silent_unit_drops_neighbour.py`.

@@ -1,6 +1,7 @@
 //! A unit's Modbus TCP connection. It has its own, so that no neighbour holds it up, unless its address takes only one.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -29,7 +30,10 @@ pub struct NoConnection;
 /// What the units of one address have in common.
 #[derive(Default)]
 pub struct Host {
-    /// When it last refused a connection, or ended a young one.
+    last_answer: Cell<Option<(Instant, u8)>>,
+    /// The units that it has served beside another connection.
+    had_room: RefCell<BTreeSet<u8>>,
+    /// When it last refused any other unit a connection, or ended a young one.
     turned_away: Cell<Option<Instant>>,
     /// Another connection has outlived that. From then on the units take turns on `shared`.
     pub takes_one: Cell<bool>,
@@ -64,11 +68,17 @@ impl<'a> Line<'a> {
             *shared = shared.take().or(own);
             return self.ask_on(&mut shared, unit, request, patience).await;
         }
-        let turned_away = host.turned_away.get();
+        let (turned_away, before) = (host.turned_away.get(), host.last_answer.get());
         let answer = self.ask_on(&mut own, unit, request, patience).await?;
         if own.as_ref().is_some_and(|it| Some(it.opened) < turned_away) && !host.takes_one.replace(true) {
             info!("{} takes no further connection, so its units share one", self.address);
         }
+        if let Some((_, other)) =
+            before.filter(|&(at, other)| other != unit && own.as_ref().is_some_and(|it| it.opened < at))
+        {
+            host.had_room.borrow_mut().extend([unit, other]);
+        }
+        host.last_answer.set(Some((Instant::now(), unit)));
         self.own = own;
         Ok(answer)
     }
@@ -86,14 +96,15 @@ impl<'a> Line<'a> {
         let opened = open.as_ref().map_or_else(Instant::now, |it| it.opened);
         let mut modbus = match open.take() {
             Some(it) => it.modbus,
-            None => {
-                connect(self.address).await.context(NoConnection).inspect_err(|_| self.on_break(opened))?
-            }
+            None => connect(self.address)
+                .await
+                .context(NoConnection)
+                .inspect_err(|_| self.on_break(unit, opened))?,
         };
         modbus.set_slave(Slave(unit));
         for _ in 0..tries {
             if let Ok(answer) = timeout(patience, modbus.call(request.clone())).await {
-                let answer = answer.inspect_err(|_| self.on_break(opened))?;
+                let answer = answer.inspect_err(|_| self.on_break(unit, opened))?;
                 *open = Some(Connection { modbus, opened });
                 return Ok(answer);
             }
@@ -102,10 +113,10 @@ impl<'a> Line<'a> {
         Err(silence(patience))
     }
 
-    fn on_break(&self, opened: Instant) {
+    fn on_break(&self, unit: u8, opened: Instant) {
         if self.host.takes_one.get() {
             self.host.breaks.update(|it| it.wrapping_add(1));
-        } else if opened.elapsed() < SHORT_LIFE {
+        } else if opened.elapsed() < SHORT_LIFE && !self.host.had_room.borrow().contains(&unit) {
             self.host.turned_away.set(Some(Instant::now()));
         }
     }
