@@ -200,3 +200,7 @@ From reading:
 - A hybrid inverter whose solar power exceeds its battery's rating is not steered meanwhile.
 
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.
+
+## From the documents
+
+- `docs/internals/census.md` says that a moved device whose welcome is lost pushes uncounted until its next try. That would break the page's invariant, and no test shows it.

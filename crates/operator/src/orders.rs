@@ -29,7 +29,7 @@ pub enum Command {
     EmergencyStop(Target),
     /// Lift the emergency stop.
     Resume(Target),
-    /// Replace a region's droop law with a fixed activation, for a while.
+    /// Suspend a region's droop law, dispatch and sold products for a fixed activation, for a while.
     Setpoint {
         #[command(flatten)]
         region: Region,
@@ -99,7 +99,7 @@ pub enum Command {
         #[command(flatten)]
         force: Force,
     },
-    /// Show every order, with who gave it and when.
+    /// Show the last 100,000 orders, with who gave them and when. Of a stream it has only a few setpoints.
     Audit {
         #[command(flatten)]
         cluster: Target,
