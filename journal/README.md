@@ -38,6 +38,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Taking back a token or a key](keys-and-tokens.md)
 - [Replacing the devices' keys](spare-keys.md)
 - [A way through firewalls](tunnel.md)
+- [When a lane turns to a tunnel](tunnel-lanes.md)
 
 ## Saving readings
 
@@ -77,6 +78,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The IEC 104 station](iec104.md)
 - [The agent](agent.md)
 - [Products, schedules, the stream of setpoints and energy](products.md)
+- [One verdict on delivery](delivery.md)
 
 ## Control
 
@@ -95,6 +97,9 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The last wrong orders](wrong-orders.md)
 - [Steering: one account for the dispatch and the limits](steering.md)
 - [Feeder limits](feeder-limits.md)
+- [How far one device is believed](belief.md)
+- [A quorum of the devices that can obey](quorum-of-the-counted.md)
+- [Winning back the bounds of steering](restored-steering.md)
 
 ## Orders, time and restores
 
@@ -126,6 +131,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Taking a backlog only after a rest](rest-before-backlog.md)
 - [Four fixed partners for each gateway](fixed-partners.md)
 - [Waiting for the dead, and for the log](dead-neighbours.md)
+- [One test for sparing a node](sparing-a-node.md)
 
 ## Scale
 
@@ -151,6 +157,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A review by reading](review.md)
 - [Tests that fail by chance](flaky-tests.md)
 - [Fault tests and judges that changed since 0.3.0](changed-tests.md)
+- [Where the documents disagreed](contradictions.md)
 
 ## Bugs
 
