@@ -14,7 +14,7 @@ The rule for both: where the product breaks the stronger statement, that stateme
 | Restarting relays | They need no pause. [Fixed](bugs/relay-dies-after-restart.md) |
 | A relay's death | It interrupts nothing. The other breach was [tiny-region-loses-control](bugs/tiny-region-loses-control.md) |
 | How many meters may lie | A quarter, or 45% far off. "Any minority" [can't be had](bugs/minority-moves-region.md) |
-| The loss of a site | It is covered. The breaches are [site-loss-late](bugs/site-loss-late.md) and [full-relay-links](bugs/full-relay-links.md) |
+| The loss of a site | It is covered. The breach is [site-loss-late](bugs/site-loss-late.md), and was also [full-relay-links](bugs/full-relay-links.md) |
 | The loop at 4 million | The README has both figures |
 | The worst step without a site | Only `docs/scale.md` states it |
 | A direct device's cost | About 21 times in calm, and 43 in a step |
