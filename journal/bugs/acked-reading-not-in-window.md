@@ -12,9 +12,10 @@ Cause: `gateway/src/live/publisher.rs`, `tick`, sends totals ten times a second,
 
 **Fix:** no ack may wait for an aggregator, so the request waits. A query of recent windows is answered once each of the region's gateways has spoken since it arrived, or has been silent for long enough to make them `stale`.
 `a_question_about_a_time_range_waits_until_what_was_acked_before_it_is_counted_or_marked` shows it.
+There was a second way: while its copy differs, a gateway holds totals back for 1 s before it says so. The request then waits for that too.
 
 A field that says up to when an answer is whole would have cost no time. But every client that checks its acks would have had to learn of it.
 
-**Cost:** a query that reaches into the last ten minutes takes about 0.1 s longer, and up to 1.5 s when a gateway falls silent.
+**Cost:** a query that reaches into the last ten minutes takes about 0.1 s longer, 1.1 s in a handover, and up to 1.5 s when a gateway falls silent.
 
 **Left:** the current window and live events are for being quick, and don't wait. The manual states their delay.

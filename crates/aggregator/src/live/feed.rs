@@ -186,8 +186,15 @@ impl Feed {
         Some(now.since(self.heard)).filter(|pause| *pause < SILENT_AFTER)
     }
 
+    /// For how long it may have acked readings that no window counts, and that no mark stands for. While its copy may
+    /// differ, that includes the time for which it withholds totals without a word.
+    pub fn unmarked_for(&self, now: Mono) -> Option<Duration> {
+        let may_withhold = self.watermark.as_ref().is_some_and(|it| !it.uncompared.is_empty());
+        Some(self.unmarked_silence(now)? + Watermark::NAMED_AFTER * u32::from(may_withhold))
+    }
+
     /// How long ago it spoke, unless that is long enough to cast doubt on every window that it may revise.
-    pub fn unmarked_silence(&self, now: Mono) -> Option<Duration> {
+    fn unmarked_silence(&self, now: Mono) -> Option<Duration> {
         Some(now.since(self.heard)).filter(|silence| *silence < BACKLOG_AFTER)
     }
 

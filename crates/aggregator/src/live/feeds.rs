@@ -267,10 +267,10 @@ impl Feeds {
         streams.filter_map(|feed| feed.pause(now)).max().unwrap_or_default()
     }
 
-    /// For how long its gateways may have acked readings that no window counts, and that no mark stands for.
-    pub fn unmarked_silence(&self, now: Mono, window: Window) -> Duration {
+    /// The longest [`Feed::unmarked_for`] of its gateways.
+    pub fn unmarked_for(&self, now: Mono, window: Window) -> Duration {
         let running = self.gateways(None, window).into_iter().filter(|it| is_up(&self.map, *it));
-        running.filter_map(|it| self.streams.get(&it)?.unmarked_silence(now)).max().unwrap_or_default()
+        running.filter_map(|it| self.streams.get(&it)?.unmarked_for(now)).max().unwrap_or_default()
     }
 
     /// Asks for the refills that are due.

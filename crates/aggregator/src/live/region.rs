@@ -216,7 +216,7 @@ impl OwnedRegion {
             standing: self.standing.clone(),
             turnouts: self.balancer.turnouts.clone(),
             acks_counted_to: ClusterTime(
-                time.0.saturating_sub(self.feeds.unmarked_silence(now, time.window()).as_micros() as u64),
+                time.0.saturating_sub(self.feeds.unmarked_for(now, time.window()).as_micros() as u64),
             ),
         }
     }

@@ -415,3 +415,16 @@ fn a_question_about_a_time_range_waits_until_what_was_acked_before_it_is_counted
         assert_eq!((waited, window.revision, window.stale), expected);
     }
 }
+
+#[test]
+fn such_a_question_also_waits_for_as_long_as_a_gateway_may_withhold_totals_without_a_word() {
+    let mut world = World::after(20.0);
+    world.compared = false;
+    let (asked, range) = (world.view(0).time, World::span(10, 11));
+    let question = Question::Windows { step: Step::Window, range, now: world.window(), rows: 9 };
+    let awaits = [0.9, 0.1].map(|seconds| {
+        world.run_s(seconds);
+        question.awaits_acks(world.view(0).served(0).unwrap(), asked)
+    });
+    assert_eq!(awaits, [true, false]);
+}

@@ -1,6 +1,7 @@
 //! Gateways and aggregators: the totals of feeder windows.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,10 @@ pub struct Watermark {
 }
 
 impl Watermark {
+    /// A window is among the `withheld` this long after its first ack. Usually the next commit or the one after
+    /// publishes it, as while two gateways own a feeder.
+    pub const NAMED_AFTER: Duration = Duration::from_secs(1);
+
     pub fn names_a_feeder(&self) -> bool {
         self.uncompared.len() + self.parting.len() + self.copied.len() + self.withheld.len() > 0
     }

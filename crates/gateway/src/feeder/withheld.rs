@@ -5,13 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use nordlicht_core::Mono;
+use nordlicht_core::message::windows::Watermark;
 use nordlicht_wire::Window;
 
-/// Usually the next commit or the one after publishes it, as while two gateways own a feeder.
-const NAMED_AFTER: Duration = Duration::from_secs(1);
 /// A former owner never learns what its successor has published. It names a window in so many strong beats after its
 /// handover, and the aggregators remember.
 const LAST_BEATS: u8 = 10;
@@ -25,7 +23,7 @@ struct Wait {
 
 impl Wait {
     fn is_overdue(&self, now: Mono) -> bool {
-        now.since(self.first_ack) >= NAMED_AFTER
+        now.since(self.first_ack) >= Watermark::NAMED_AFTER
     }
 }
 
@@ -76,7 +74,7 @@ mod tests {
         withheld.on_acked(Mono(0), Window(7), 20);
         let named = [10, 20].map(|readings| {
             withheld.on_published(Window(7), readings);
-            withheld.name(Mono(0) + NAMED_AFTER, Window(0), true)
+            withheld.name(Mono(0) + Watermark::NAMED_AFTER, Window(0), true)
         });
         assert_eq!(named, [Some(Window(7)..Window(8)), None]);
     }
