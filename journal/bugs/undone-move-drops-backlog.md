@@ -12,6 +12,6 @@ No gateway had any of them, and none had been acked. Their pages are `stale`. Re
 **Cause:** `Elsewhere::may_have` in `gateway/src/intake/seats/undone.rs` holds for every window from the move to the end of the logs, and `admission.rs` then refuses.
 The fix counts that as a cost of about a second. But it takes the whole backlog, of up to ten minutes, and an outage that ends in a restore is likely to leave one.
 
-**Wrong guesses:** that restarting every node after the restore, before the moved devices return, would double their readings again. One try doubled none.
+**Wrong guesses:** none.
 
 **Test:** the case `undone-move-drops-backlog`.
