@@ -571,7 +571,7 @@ class Device:
         self.checked, self.frequency_mhz = now, self.battery.frequency_mhz()
         if self.command:
             self.overruled = self.command.is_contradicted(self.frequency_mhz)
-            if not self.overruled:
+            if not self.overruled or self.frequency_mhz < 49_950:
                 self.refuted_mhz = self.denials_left = 0
             elif self.denials_left:
                 self.denials_left -= 1

@@ -21,4 +21,4 @@ That is in the library, and so in the agent, and in the Python device. `a_held_r
 | Give a hold only once a sample has shown its event | That was the first fix, and the control room's day failed with it. Its dip can be shorter than a sample, and a device that has not looked has refuted nothing |
 | Judge anew after a lapse of commands | Devices would join a false hold halfway. One run on a crowded machine had 15 s of it, most likely so |
 
-**Left:** firmware of 0.5.0 ignores the bit, and gives the hold as before. So do the devices whose own meters erred, and some of the others if the error lasts under two of their samples. One that sits out a false hold gives no other response during it.
+**Left:** firmware of 0.5.0 ignores the bit, and gives the hold as before. So do the devices whose own meters erred, and some of the others if the error lasts under two of their samples. One that sits out a false hold gives no other response during it, unless its meter [falls below 49.95 Hz](refuted-hold-drops-fcr.md).

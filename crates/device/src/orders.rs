@@ -12,6 +12,8 @@ use crate::{DeviceTime, Stop, Terms};
 /// A sample contradicts a command's frequency if it is more than this on the side that asks for less. The protocol
 /// lets a meter be off by as much, and the two together are the 100 mHz by which a response may be wrong.
 const CONTRADICTION_MHZ: i32 = 50;
+/// A meter below this shows that the frequency has fallen, though one that averages may never show how far.
+const FALLEN_MHZ: u16 = 50_000 - CONTRADICTION_MHZ as u16;
 
 /// The command in force.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,7 +51,7 @@ enum Held {
     Unsampled,
     /// One sample has contradicted it, and may have come just after a brief event.
     Doubted,
-    /// Two have, and none has agreed. Samples are from then on held against the frequency that it answered then.
+    /// Two have, and none has agreed or fallen. Samples are from then on held against the frequency that it answered then.
     Refuted,
     Seen,
 }
@@ -248,7 +250,7 @@ impl Orders {
         self.order.sample_mhz = sample_mhz;
         self.order.held = match self.order.held {
             same @ (Held::No | Held::Seen) => same,
-            _ if !self.order.is_contradicted() => Held::Seen,
+            _ if sample_mhz < FALLEN_MHZ || !self.order.is_contradicted() => Held::Seen,
             Held::Unsampled => Held::Doubted,
             Held::Doubted | Held::Refuted => Held::Refuted,
         };
