@@ -502,6 +502,8 @@ fn two_disks_that_were_replaced_since_the_backup_are_a_loss_only_if_they_were_on
                 marks.filter(|_| gateway <= last).for_each(|mark| mark.run = (7 + u64::from(gateway)) << 32);
             });
             world.boot(gateway(last));
+            // So its repair doesn't end.
+            world.disks.get_mut(&last).unwrap().cannot_tidy = true;
             world.run(if together && last == 0 { 0 } else { 60_000 });
         }
         let has_lost =
