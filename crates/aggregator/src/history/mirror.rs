@@ -69,15 +69,18 @@ impl Mirror {
             let chunk = chunk.map_err(io::Error::other)?;
             all.entry(chunk.key).and_modify(|it| it.merge(&chunk)).or_insert(chunk);
         }
+        let load = |key| files.load(key).map_err(io::Error::other);
         let (mut lacking, mut has_grown) = (Vec::new(), false);
         let [first, end] = [hour_of(hour.1.minus(1)).windows().start, hour.1]
             .map(|it| ChunkKey::containing(Step::Window, it));
         for key in (first.number..end.min(closed).number).map(|it| ChunkKey::new(Step::Window, it)) {
             let theirs = all.get(&key).map_or(0, |it| it.summary().commands);
             if theirs > weight(key) && !is_outgrown(key.windows().end) {
-                lacking.extend(all.get(&key).cloned());
+                // A log that is known to be whole takes no more. A rehearsed restore may have written to the archive.
+                let is_whole = load(key)?.is_some_and(|own| key.row_starts().all(|it| own.is_logged(it)));
+                lacking.extend(all.get(&key).filter(|_| !is_whole).cloned());
             } else if theirs < weight(key)
-                && let Some(chunk) = files.load(key).map_err(io::Error::other)?
+                && let Some(chunk) = load(key)?
             {
                 all.entry(key).or_insert_with(|| Chunk::empty(key)).merge(&chunk.only_log());
                 has_grown = true;
