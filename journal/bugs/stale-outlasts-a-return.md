@@ -29,8 +29,10 @@ It was found by reading, and has a unit test. A traced run of `horizon` without 
 ## Left
 
 **The last step home can come 0.4 s after the swap.** In seed 32 of the pair's return, one feeder's past was then marked for 0.35 s, until 4.1 s after the return. Neither of the gateways that held it during
-the cut is a holder by then, and probably their tenure has yet to end. A wait before that step would delay every return, and was not tried. Test: `known_stale_outlasts_a_return`.
-On 0.5.1 seed 32 passes, but only by a shift of timing: of seeds 9 to 89, 37 and 47 show it, with 4.1 and 4.6 s. The test plays 37.
+the cut is a holder by then, and probably their tenure has yet to end. Test: `known_stale_outlasts_a_return`.
+On 0.5.1 seed 32 passes, but only by a shift of timing: of seeds 9 to 89, 37 and 47 show it, with 4.1 and 4.6 s. After a further shift, only 82 of the seeds 9 to 100 did, with 4.2 s, and the test plays that.
+
+Letting that last step wait until owner and copy have agreed after the swap was tried, and dropped: seed 82 then took 5.0 s.
 
 **After every gateway has failed its reads,** the simulation's marks last 2.2 to 2.8 s, which leaves a crowded machine no slack. Two changes were tried, each alone, and dropped:
 

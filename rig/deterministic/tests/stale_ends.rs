@@ -104,7 +104,7 @@ fn after_a_pair_returns_and_gets_its_feeders_back() {
 #[test]
 #[ignore = "known issue"]
 fn known_stale_outlasts_a_return() {
-    let more = stale_after_a_pairs_return(37, vec![0, 1]);
+    let more = stale_after_a_pairs_return(82, vec![0, 1]);
     assert!(more < 7500 * MS, "stale for {} ms more", more / MS);
     assert!(more < WITHIN, "known issue: stale for {} ms more", more / MS);
 }
