@@ -12,6 +12,6 @@ The block is still dropped and fetched again, like any other damaged one.
 **Wrong guess:** that comparing the logs proves it, if the blocks that only the other log has are as long as the damaged stretch. Small feeders' blocks are often of one length. So a block that both have lost,
 and an unacked one that only the other has, would pass, and a true loss would be hidden.
 
-**Left:** wider damage that no index knows is still a `possible` loss if both logs have some. For a sector that is gone, nothing else is true: both stretches may have held the same block of any backlog.
+**Left:** [wide-damage-names-false-loss](wide-damage-names-false-loss.md).
 
 **Tests:** the case `damaged-logs-name-false-loss`, and `one_bad_byte_is_placed_without_any_index`.

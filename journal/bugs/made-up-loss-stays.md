@@ -16,7 +16,6 @@
 
 **Fix:** a lost file is a sure loss only while the later files of its period have fewer readings than it had. Otherwise it is `possible` (`Catalogue::is_sure`).
 
-**Why it is not withdrawn:** all that is left of the file is a count and a sum of hashes. A log with all its readings and one more can't be told from one that lacks one and has two more, short of trying subsets.
-The tenure that would vouch for the log ended when its gateway was removed. So pages of that time stay `stale`.
+**Left:** [returned-readings-stay-marked](returned-readings-stay-marked.md).
 
 **Tests:** the case `made-up-loss-stays`, and `a_lost_file_is_a_sure_loss_only_while_later_files_have_too_few_readings`.

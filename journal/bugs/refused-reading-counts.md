@@ -7,7 +7,7 @@
 **Cause:** a refusal is given without asking the former owner, and is not recorded. A returning log is merged whole, since any of it may have been acked.
 
 **Fix:** the owner keeps both. It notes each former owner from the maps, until that one has handed over (`gateway/src/replication/formers.rs`). A second reading for a slot of such a one's time is saved and acked.
-That is what the window would hold once the former owner is back.
+That is what the window would hold once the former owner is back. After a restart, any gateway that is down in the first map counts as a former owner of every feeder.
 
 **Weighed:** giving no verdict until then, which was [twin-waits-for-absent-holder](twin-waits-for-absent-holder.md). And recording refusals, so that a returning log drops them. But a pair that was cut off may have acked that very reading.
 
@@ -15,6 +15,6 @@ That is what the window would hold once the former owner is back.
 
 **Cost:** after a failover, two devices with one id can both count for 10 s more, and for any backlog. `conflicts` says so. A seat gets one such reading in a window, so a stolen key gains no more than before.
 
-**Left:** a gateway that has restarted knows no former owners. And a reading that is refused for its age may be in an absent log. Nobody can tell by then, and its device can't keep it any longer.
+**Left:** [aged-out-reading-counts](aged-out-reading-counts.md).
 
-**Test:** the case `refused-reading-counts`.
+**Tests:** the cases `refused-reading-counts` and `refused-reading-counts-after-restart`.

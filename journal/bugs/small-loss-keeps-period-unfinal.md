@@ -10,6 +10,6 @@
 
 **Cost:** readings that turn up for such a closed period after all, as from an old snapshot of a disk, are `late`. Their loss was never withdrawn anyway.
 
-**Left:** the loss of a whole log or file keeps its periods open, since that may return. What it brings is sealed as one file for the period, and may have unacked readings of any window.
+**Left:** [lost-log-keeps-period-unfinal](lost-log-keeps-period-unfinal.md).
 
 **Tests:** the case `small-loss-keeps-period-unfinal`, and `a_loss_holds_up_the_rest_of_its_period_only_if_a_log_may_withdraw_it`.

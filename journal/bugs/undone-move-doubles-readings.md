@@ -18,6 +18,6 @@ undone moves (`coordinator/src/catalogue/moves.rs`). On those seats it refuses n
 
 **Cost:** two new kinds of message, and up to 300 kB in a memo. A moved device's unacked readings from before the stop are refused whether or not the other seat has them. That is usually its last second.
 
-**Left:** the memo has the newest 16,384 runs of seats. And if the new feeder's gateways stopped later than the others, and start later too, readings of the time between can still be doubled.
+**Left:** [late-pair-doubles-undone-move](late-pair-doubles-undone-move.md).
 
 **Tests:** the case `undone-move-doubles-readings`, and the test in `gateway/src/intake/seats/undone.rs`.

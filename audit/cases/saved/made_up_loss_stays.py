@@ -20,3 +20,11 @@ def made_up_loss_stays(stage: Stage) -> Wrong | None:
         f"all {total(acked)} acked readings are back; {len(sure)} losses are named as sure, "
         f"a page's stale_cause is {cause}, and an export exits {code}",
     )
+
+
+@case
+def returned_readings_stay_marked(stage: Stage) -> Wrong | None:
+    """Not even a possible loss may stay."""
+    cluster, _, acked, *_ = lost_then_supplemented(stage)
+    losses = cluster.status()["losses"]
+    return verdict(not losses, f"all {total(acked)} acked readings are back, and {len(losses)} losses are named")

@@ -16,6 +16,16 @@ from ..case import Stage, Wrong, case, need, verdict
 
 @case
 def refused_reading_counts(stage: Stage) -> Wrong | None:
+    return play(stage, restarts=False)
+
+
+@case
+def refused_reading_counts_after_restart(stage: Stage) -> Wrong | None:
+    """The other gateways restart before the verdicts, and so have not seen the failover."""
+    return play(stage, restarts=True)
+
+
+def play(stage: Stage, restarts: bool) -> Wrong | None:
     cluster, fleet = stage.started([4])
     (owner, _), ports, twin = pair(cluster), cluster.gateway_ports(), Fleet(cluster)
 
@@ -34,6 +44,10 @@ def refused_reading_counts(stage: Stage) -> Wrong | None:
     twin.delay_s = sound
     wait_for("the twin's acks", lambda: twin.saved[0] and not unacked.keys() & twin.devices[0].unacked.copy())
     twin.switch_off([0])
+    if restarts:
+        others = [it for it in cluster.named("gateway") if it != owner]
+        cluster.end_nodes(SIGKILL, *others)
+        cluster.start_nodes(*others)
     fleet.delay_s = sound
     wait_for("the verdicts", lambda: not unacked.keys() & fleet.devices[0].unacked.copy())
     refused = set(unacked.values()) - set(fleet.saved[0])

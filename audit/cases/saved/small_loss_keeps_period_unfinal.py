@@ -38,3 +38,21 @@ def small_loss_keeps_period_unfinal(stage: Stage) -> Wrong | None:
     return verdict(
         is_final, f"{lost_ms} ms are lost; of {len(found)} later windows, {final} are final and {stale} are stale"
     )
+
+
+@case
+def lost_log_keeps_period_unfinal(stage: Stage) -> Wrong | None:
+    """The same after every gateway's disk was replaced early in the period."""
+    cluster, fleet = stage.started([2], drill=True, minute=(minute := first_minute()))
+    fleet.collect(15)
+    cluster.stop()
+    for name in () if stage.control else cluster.named("gateway"):
+        cluster.wipe(name)
+    cluster.start()
+    fleet.collect(75)
+    start, end = span(fleet.collect(15))
+    power_cut(cluster, fleet, minute + 25)
+    is_final = within(30, lambda: final_count(cluster, start, end))
+    found = windows(cluster, start, end)
+    need(not any(it["stale"] for it in found), "the loss names the later windows too")
+    return verdict(is_final, f"of {len(found)} windows after the loss, {sum(it['final'] for it in found)} are final")

@@ -76,7 +76,10 @@ impl Gateway {
         let old = self.view.replace((Arc::clone(&map), Arc::clone(&roster))).map(|(old, _)| old);
         match &old {
             Some(old) => self.formers.on_map(self.me.index, (old, &map), time.window()),
-            None => self.feeders.raise_floor(settled_before(time.window())),
+            None => {
+                self.formers.on_first_map(self.me.index, &map, time.window());
+                self.feeders.raise_floor(settled_before(time.window()));
+            }
         }
         self.live.configure(&map, &roster);
         self.publisher.configure(now, &map, &roster);
