@@ -11,3 +11,9 @@
 **Test:** `after_a_restore_recent_windows_are_stale_while_one_log_is_gone_and_another_is_unheard`.
 
 **Cost:** none.
+
+## At a tentative time
+
+On a crowded machine the case failed once more, with 95 of 95 windows short. The coordinators had heard no device at first, so their time went on from the backup's.
+An aggregator asks only about windows from before its start, and by that time it had started before them. That cause is from reading the logs and the code.
+It now asks about all the undone time. The same test has an aggregator whose start lies before that time.

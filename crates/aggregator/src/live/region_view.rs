@@ -112,9 +112,13 @@ impl RegionView {
 
     /// Of the windows in memory, by each feeder's place.
     fn doubts(&self) -> &RegionDoubts {
+        // A start at a tentative time is dated at the backup, and yet has seen nothing of the undone time.
+        let undone =
+            self.copies.catalogue().and_then(|it| it.undone().last()).filter(|it| it.end != Window::NEVER);
+        let started = undone.map_or(self.started, |it| it.end.max(self.started));
         // A doubt of what has left the ledgers is no doubt of later windows.
-        let settled = republished_from(self.time.window()).min(self.started);
-        let parts = [self.memory_from().max(settled)..self.started, self.memory_from()..settled];
+        let settled = republished_from(self.time.window()).min(started);
+        let parts = [self.memory_from().max(settled)..started, self.memory_from()..settled];
         self.cache.doubts.get_or_init(|| {
             let mut all = self.doubts.clone();
             for windows in parts.iter().filter(|it| !it.is_empty()) {

@@ -455,14 +455,17 @@ fn after_a_restore_new_windows_are_stale_while_two_gateways_of_one_site_have_not
 
 #[test]
 fn after_a_restore_recent_windows_are_stale_while_one_log_is_gone_and_another_is_unheard() {
-    for log_is_whole in [true, false] {
+    // One that doesn't restart stands for one that has started at a tentative time.
+    for (log_is_whole, restarts) in [(true, true), (false, true), (false, false)] {
         let mut world = World::after(20.0);
         world.catalogue.disks.extend([8, 9].map(|it| (it, Default::default())));
         let ends = ClusterTime(World::span(5, 5).start.start_ms() * 1000);
         world.catalogue.undo(ends, world.window(), [8, 9].map(|it| (it, "far".to_owned())).into());
         let (stamp, log_saved, log_from, files, log) = Default::default();
         world.edit(Change::Checked { gateway: 8, stamp, log_is_whole, log_saved, log_from, files, log });
-        world.start(0);
+        if restarts {
+            world.start(0);
+        }
         world.run_s(5.0);
         let read = world.read(0, Step::Window, World::span(10, 11)).unwrap();
         assert!(!read.is_empty() && read.iter().all(|window| window.stale != log_is_whole));
