@@ -2,11 +2,11 @@
 
 **Open. Found by** the work on [undone-move-doubles-readings](undone-move-doubles-readings.md), whose fix leaves it.
 
-**Shows,** by reading: a restore undoes a move, within 10 minutes of the stop. The new feeder's gateways had stopped later than all others, and also start later. The moved devices' last unacked readings are then saved on both seats.
-So are those of moves beyond the newest 16,384 runs of seats. The windows are `stale`.
+**Shows,** by reading: a restore undoes a move, within 10 minutes of the stop, and the new feeder's gateways start only after they have counted as down. The moved devices' last unacked readings are then saved on both seats.
+So are those of moves beyond the newest 16,384. The windows are `stale`.
 
-**Cause:** the old seat refuses readings only up to the end of the logs that have been heard of.
+**Cause:** the old seat refuses only the readings that a running gateway has on the new one.
 
-**Weighed:** refusing up to the restore while any gateway is unheard costs the moved devices their whole backlog at nearly every restore. Holding the backlog until all are heard costs it if one is gone for good.
+**Weighed:** refusing on suspicion [drops valid readings](undone-move-drops-backlog.md). So does holding the backlog until all are heard, if one is gone for good. Marking the later copy `late` was not tried.
 
 **Test:** none.

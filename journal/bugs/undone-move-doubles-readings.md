@@ -7,16 +7,16 @@ Those windows are `stale`, and the export needs `--allow-missing`.
 
 **Cause:** the restored roster sends the devices back to their old seats, where they resend what is unacked. A ledger knows only its own feeder.
 
-**Fix:** the memo names the seats that were left, and when. After a restore each gateway tells the leader where its log ends, and takes only live readings until it has been checked. By then the leader has told it of the
-undone moves (`coordinator/src/catalogue/moves.rs`). On those seats it refuses new readings from the move up to the end of the logs, as it would for a slot that is taken.
+**Fix:** the memo names each move's old and new seat. After a restore the leader asks every running gateway which windows its ledgers have of the new seats, and tells all of them (`coordinator/src/catalogue/moves.rs`).
+The old seat refuses just those readings, as it would for a slot that is taken. Until then, gateways take only live readings.
 
 | Weighed | Why not |
 |---|---|
 | Refusing the whole undone time, as first planned | It takes in the outage. A restore that lasts ten minutes can double nothing, and would have cost the moved devices their whole backlog |
+| Refusing from the move to the end of the logs | It was built, and [dropped the backlog of devices that had been offline](undone-move-drops-backlog.md) |
 | Giving no verdict | Devices resend their oldest readings first, and change seats only once those are settled |
-| Asking the other feeder's owner about each reading | Exact, but the memo would need every device's new seat, and that feeder may not exist after the restore |
 
-**Cost:** two new kinds of message, and up to 300 kB in a memo. A moved device's unacked readings from before the stop are refused whether or not the other seat has them. That is usually its last second.
+**Cost:** three new kinds of message, and up to 300 kB in a memo. Backlogs wait until every gateway has answered or counts as down.
 
 **Left:** [late-pair-doubles-undone-move](late-pair-doubles-undone-move.md).
 

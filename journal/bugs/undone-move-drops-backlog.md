@@ -1,6 +1,6 @@
 # undone-move-drops-backlog
 
-**Open.** A regression from the fix of [undone-move-doubles-readings](undone-move-doubles-readings.md).
+A regression from the fix of [undone-move-doubles-readings](undone-move-doubles-readings.md).
 
 **Found by** a tester of that fix.
 
@@ -13,5 +13,7 @@ No gateway had any of them, and none had been acked. Their pages are `stale`. Re
 The fix counts that as a cost of about a second. But it takes the whole backlog, of up to ten minutes, and an outage that ends in a restore is likely to leave one.
 
 **Wrong guesses:** none.
+
+**Fix:** the guess is gone. The gateways [are asked](undone-move-doubles-readings.md) which readings the new seat has, and only those are refused.
 
 **Test:** the case `undone-move-drops-backlog`.

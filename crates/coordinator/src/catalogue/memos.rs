@@ -13,12 +13,13 @@ use nordlicht_core::catalogue::{
     Catalogue, Change, FileId, FormerLog, LogMark, Loss, Miscount, Recollection, Undone,
 };
 use nordlicht_core::message::admin::Order;
-use nordlicht_core::message::sealed::{Memo, MemoId, Vacated};
+use nordlicht_core::message::sealed::{Memo, MemoId};
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterTime, Role, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::moves::Move;
 use crate::state::{Cluster, Command, Format, Seatings, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
@@ -28,7 +29,7 @@ const UNSEALED_WINDOWS: u64 = 3 * HORIZON_WINDOWS;
 /// Between two searches for the files that have left the gateways.
 const SEARCH_EVERY_MS: u64 = 1000;
 /// About 300 kB.
-const VACATED_KEPT: usize = 16_384;
+const MOVES_KEPT: usize = 16_384;
 
 /// It is stored in CBOR, so a further field needs only a default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,9 +56,9 @@ struct Contents {
     revoked_tokens: BTreeSet<u64>,
     #[serde(default)]
     seatings: Arc<Seatings>,
-    /// The newest, each with its feeder, its first seat, the one after its last, and its window.
+    /// The newest.
     #[serde(default)]
-    vacated: Arc<Vec<(FeederId, SeatId, SeatId, Window)>>,
+    moves: Arc<Vec<Move>>,
     /// By gateway: a run of the log that it has now. Whatever went with an earlier one is among the `losses`.
     #[serde(default)]
     logs: BTreeMap<u16, u64>,
@@ -114,12 +115,12 @@ impl Memos {
     pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
         let Cluster { map, roster, catalogue, stocked, .. } = cluster;
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
-        let ((feeders, vacated), seatings) = match last.filter(|(_, version, _)| *version == roster.version) {
-            Some((.., last)) => ((last.feeders.clone(), last.vacated.clone()), last.seatings.clone()),
+        let ((feeders, moves), seatings) = match last.filter(|(_, version, _)| *version == roster.version) {
+            Some((.., last)) => ((last.feeders.clone(), last.moves.clone()), last.seatings.clone()),
             None => {
                 let known = last.map(|(.., last)| last.seatings.clone()).unwrap_or_default();
                 let vacated = vacated(roster);
-                let newest = vacated[vacated.len().saturating_sub(VACATED_KEPT)..].to_vec();
+                let newest = newest_moves(roster, &vacated);
                 (
                     (last_changes(roster, &vacated).into(), newest.into()),
                     Seatings::of(roster, &state.additions.seams, &known).into(),
@@ -147,7 +148,7 @@ impl Memos {
             refilled,
             logs,
             seatings,
-            vacated,
+            moves,
             revoked_tokens: map.settings.revoked_tokens.clone(),
             archived,
             late: catalogue.late.clone(),
@@ -186,14 +187,14 @@ impl Memos {
         memos.filter_map(|(_, it)| it.refilled.get(&gateway)).any(|it| LogMark::are_of_one_log(*it, run))
     }
 
-    /// The seats that were vacated in an undone time, and that the roster has go on.
-    pub fn undone_moves(&self, state: &State, Cluster { roster, catalogue, .. }: &Cluster) -> Vec<Vacated> {
+    /// The moves that the memos of undone times have, and that the backup lacked.
+    pub fn undone_moves(&self, state: &State, Cluster { roster, catalogue, .. }: &Cluster) -> BTreeSet<Move> {
+        let term = |&[(feeder, seat), _]: &Move| roster.table(feeder)?.term(seat);
         let memos = self.of_undone_times(state, catalogue).into_values();
-        let all = BTreeSet::from_iter(memos.flat_map(|(contents, _)| contents.vacated.iter().copied()));
-        let all =
-            all.into_iter().map(|(feeder, first, end, from)| Vacated { feeder, seats: first..end, from });
-        let term = |it: &Vacated| roster.table(it.feeder)?.term(it.seats.start);
-        all.filter(|it| term(it).is_none_or(|term| it.from < term.until)).collect()
+        let moves = memos.flat_map(|(contents, undone)| {
+            contents.moves.iter().filter(move |it| term(it).is_none_or(|term| term.from >= undone.end))
+        });
+        moves.copied().collect()
     }
 
     /// Puts [`Change::Replaced`] before the check of each gateway that has got its present disk in an undone time.
@@ -306,6 +307,20 @@ fn vacated(roster: &Roster) -> Vec<(FeederId, SeatId, SeatId, Window)> {
         Vec::from_iter(left.map(|(feeder, it, term)| (feeder, it.start, it.end, term.until.max(term.from))));
     left.sort_by_key(|(.., from)| *from);
     left
+}
+
+fn newest_moves(roster: &Roster, vacated: &[(FeederId, SeatId, SeatId, Window)]) -> Vec<Move> {
+    let seats = vacated
+        .iter()
+        .rev()
+        .flat_map(|&(feeder, first, end, left)| (first..end).map(move |it| (feeder, it, left)));
+    let moves = seats.take(MOVES_KEPT).flat_map(|(feeder, seat, left)| {
+        let device = roster.table(feeder).and_then(|table| table.device(seat));
+        let later =
+            device.into_iter().flat_map(|it| roster.history(it)).filter(move |(_, term)| term.from >= left);
+        later.map(move |(new, _)| [(new.feeder, new.index), (feeder, seat)])
+    });
+    moves.filter(|[new, old]| new != old).take(MOVES_KEPT).collect()
 }
 
 fn last_changes(

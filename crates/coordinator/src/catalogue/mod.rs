@@ -147,9 +147,7 @@ impl History {
                 );
                 self.gateways.on_inventory(from.index, stamp, files);
             }
-            (Role::Gateway, SealedMessage::SavedUntil(until)) => {
-                self.moves.on_saved_until(from.index, until, &cluster.catalogue)
-            }
+            (Role::Gateway, SealedMessage::Filled(filled)) => self.moves.on_filled(from.index, filled),
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {
                 if let Some(update) = cluster.catalogue.update(after) {
                     out.send(from, Message::Sealed(SealedMessage::Catalogue(Box::new(update))));
@@ -214,7 +212,7 @@ impl History {
             }
         }
         changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
-        self.moves.tell(at.window(), || self.memos.undone_moves(state, cluster), &states, out);
+        self.moves.tell((at.window(), catalogue), || self.memos.undone_moves(state, cluster), &states, out);
         for (gateway, state) in states.running() {
             let (disk, compared) = (catalogue.disks.get(&gateway), self.sealing.copies(gateway));
             let unlisted = disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied();

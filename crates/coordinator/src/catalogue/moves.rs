@@ -1,53 +1,79 @@
-//! Tells the gateways which moves a restore has undone, so that no reading of that time is saved on two seats.
+//! After a restore has undone moves, tells the gateways which readings of the old seats are saved on the new ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::{Catalogue, SPAN_WINDOWS, settled_before};
-use nordlicht_core::message::sealed::{SealedMessage, Vacated};
+use nordlicht_core::catalogue::{Catalogue, settled_before};
+use nordlicht_core::message::sealed::{Filled, SealedMessage};
 use nordlicht_core::{Message, Outbox, Role};
-use nordlicht_wire::Window;
+use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
 use super::gateways::States;
 
-/// A gateway that has stopped with the others, and is not back yet, may have made a commit more.
-const SLACK_WINDOWS: u64 = 3;
+/// A seat that a device has got, and one that it had before.
+pub type Move = [(FeederId, SeatId); 2];
 
 #[derive(Default)]
 pub struct UndoneMoves {
-    /// Where each gateway's log ended at its start after the restore.
-    saved_until: BTreeMap<u16, Window>,
+    /// By gateway.
+    answers: BTreeMap<u16, Filled>,
+    /// The moves that those are about.
+    moves: BTreeSet<Move>,
     /// What the gateways that are present have been told.
-    told: Option<(Arc<Vec<Vacated>>, Window)>,
+    told: Option<Arc<Filled>>,
 }
 
 impl UndoneMoves {
-    pub fn on_saved_until(&mut self, gateway: u16, until: Window, catalogue: &Catalogue) {
-        // One that has run through the restore takes a moment to notice. A later end is of readings since.
-        if catalogue.undone().last().is_some_and(|undone| until.minus(SPAN_WINDOWS) < undone.end) {
-            self.saved_until.insert(gateway, until);
-        }
+    pub fn on_filled(&mut self, gateway: u16, filled: Filled) {
+        self.answers.insert(gateway, filled);
+        self.told = None;
     }
 
-    /// Only while devices may resend readings of that time.
+    /// Only while devices may resend readings of the undone time.
     pub fn tell(
         &mut self,
-        now: Window,
-        moves: impl FnOnce() -> Vec<Vacated>,
+        (now, catalogue): (Window, &Catalogue),
+        moves: impl FnOnce() -> BTreeSet<Move>,
         states: &States,
         out: &mut Outbox,
     ) {
-        self.saved_until.retain(|_, until| *until > settled_before(now));
-        let Some(until) = self.saved_until.values().max().map(|it| it.plus(SLACK_WINDOWS)) else { return };
-        let moves = Arc::new(moves());
-        let is_news = self.told.replace((moves.clone(), until)) != self.told;
-        for (gateway, state) in states.running() {
-            if !moves.is_empty() && (is_news || state.present.is_none()) {
-                out.send(
-                    Role::Gateway.node(gateway),
-                    Message::Sealed(SealedMessage::UndoneMoves(moves.clone(), until)),
+        let is_recent = catalogue.undone().last().is_some_and(|it| it.end > settled_before(now));
+        let moves = if is_recent { moves() } else { BTreeSet::new() };
+        if moves != self.moves {
+            *self = Self { moves, ..Self::default() };
+        }
+        if self.moves.is_empty() {
+            return;
+        }
+        let mut send = |gateway, message| out.send(Role::Gateway.node(gateway), Message::Sealed(message));
+        if states.running().any(|(gateway, _)| !self.answers.contains_key(&gateway)) {
+            let firsts = BTreeMap::from_iter(self.moves.iter().rev().map(|[new, _]| *new));
+            for (gateway, _) in states.running() {
+                let open = firsts.iter().filter(|_| !self.answers.contains_key(&gateway));
+                send(
+                    gateway,
+                    SealedMessage::AskFilled(open.map(|(&feeder, &index)| Seat { feeder, index }).collect()),
                 );
             }
+            self.told = None;
+            return;
         }
+        let told = self.told.clone().unwrap_or_else(|| self.elsewhere().into());
+        for (gateway, _) in
+            states.running().filter(|(_, state)| self.told.is_none() || state.present.is_none())
+        {
+            send(gateway, SealedMessage::FilledElsewhere(told.clone()));
+        }
+        self.told = Some(told);
+    }
+
+    fn elsewhere(&self) -> Filled {
+        let mut all = Filled::new();
+        for (seat, windows) in self.answers.values().flatten() {
+            let new = (seat.feeder, seat.index);
+            let olds = self.moves.range([new, (0, 0)]..=[new, (FeederId::MAX, SeatId::MAX)]);
+            all.extend(olds.map(|&[_, (feeder, index)]| (Seat { feeder, index }, windows.clone())));
+        }
+        all
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, SeatId, Window};
+use nordlicht_wire::{FeederId, Seat, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::{
@@ -56,20 +56,17 @@ pub enum SealedMessage {
     /// The archive had a manifest with this version of the settings before the sender wrote any.
     ArchiveHad(u64),
     Catalogue(Box<Update>),
-    /// After a restore, before an inventory: the gateway has started with no reading from this window on.
-    SavedUntil(Window),
-    /// The leader to each gateway, before the jobs that say it is checked: a restore has undone these moves, and their
-    /// devices may have readings before this window on other seats.
-    UndoneMoves(Arc<Vec<Vacated>>, Window),
+    /// The leader to each gateway, after a restore has undone moves: what do you have of each feeder's seats from this
+    /// one on? It comes before the jobs that say the gateway is checked, and is repeated until all have answered.
+    /// It is empty for one that has.
+    AskFilled(Vec<Seat>),
+    Filled(Filled),
+    /// Then, what the devices on these seats have had saved on others.
+    FilledElsewhere(Arc<Filled>),
 }
 
-/// The devices on these seats have had others, or may have, `from` this window on.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Vacated {
-    pub feeder: FeederId,
-    pub seats: Range<SeatId>,
-    pub from: Window,
-}
+/// Seats, each with a stretch of windows that all have a reading.
+pub type Filled = Vec<(Seat, Range<Window>)>;
 
 /// All that a gateway has to do now. Whatever an earlier one named, and this one doesn't, is called off.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -26,9 +26,9 @@ impl Gateway {
     }
 
     /// Tells the intakes of [undone moves](crate::intake::seats::undone).
-    pub(super) fn follow_restore(&mut self, time: ClusterTime) {
+    pub(super) fn follow_restore(&mut self, now: Mono, time: ClusterTime) {
         let is_restored = self.view.as_ref().is_some_and(|(map, _)| map.settings.restored_to.is_some());
-        let awaited = (is_restored && !self.files.was_checked)
+        let awaited = (is_restored && !self.files.was_checked || self.seating.undone.is_asked(now))
             .then(|| Window::of_ms(time.ms().saturating_sub(LIVE_MS)));
         if self.seating.undone.is_due(awaited.is_some(), self.feeders.floor()) {
             for owned in self.feeders.all_taking() {

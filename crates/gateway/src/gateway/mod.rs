@@ -33,7 +33,6 @@ use crate::disk::{Done, FoundLog, Read, Write};
 use crate::feeder::Feeders;
 use crate::intake::pool::{MOST_WORKERS, Worker};
 use crate::intake::seats::Seating;
-use crate::intake::seats::undone::Undone;
 use crate::live::LiveView;
 use crate::live::publisher::Publisher;
 use crate::replication::backlogs::Backlogs;
@@ -120,7 +119,7 @@ impl Gateway {
             formers: Formers::default(),
             files: Files::new(boot),
             offers: Offers::new(boot),
-            seating: Seating { undone: Undone::new(saved_until.window()), ..Seating::default() },
+            seating: Seating::default(),
             budget: Budget::new(),
             counters: Counters::default(),
             doubt: Doubt::new(me, boot),
@@ -217,7 +216,7 @@ impl Gateway {
             return;
         }
         self.follow_enrolments(now, out);
-        self.follow_restore(time);
+        self.follow_restore(now, time);
         if now >= self.rhythm.due {
             self.beat(now, time, out);
         }

@@ -5,6 +5,7 @@ use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 
 use super::Gateway;
 use crate::disk::Read;
+use crate::intake::seats::undone::filled;
 
 impl Gateway {
     pub(super) fn on_sealed_message(
@@ -16,18 +17,18 @@ impl Gateway {
     ) {
         match (from.role, message, self.member.time(now)) {
             (Role::Coordinator, SealedMessage::Jobs(jobs), Some(time)) => {
-                if !self.files.was_checked && self.map().is_some_and(|map| map.settings.restored_to.is_some())
-                {
-                    out.send(
-                        from,
-                        Message::Sealed(SealedMessage::SavedUntil(self.seating.undone.saved_until)),
-                    );
-                }
                 self.files.on_jobs((now, time), from, *jobs, &mut self.log, out);
             }
-            (Role::Coordinator, SealedMessage::UndoneMoves(moves, until), _) => {
-                self.seating.undone.on_told(&moves, until)
+            (Role::Coordinator, SealedMessage::AskFilled(firsts), _) => {
+                self.seating.undone.asked = Some(now);
+                if !firsts.is_empty() {
+                    let each = firsts
+                        .into_iter()
+                        .filter_map(|it| Some(filled(&self.feeders.get(it.feeder)?.ledger, it)));
+                    out.send(from, Message::Sealed(SealedMessage::Filled(each.flatten().collect())));
+                }
             }
+            (Role::Coordinator, SealedMessage::FilledElsewhere(all), _) => self.seating.undone.on_told(&all),
             (Role::Gateway, SealedMessage::FetchPiece { file, offset, len }, _) => {
                 self.reads.push(Read::Piece { to: from, file, offset, len });
             }

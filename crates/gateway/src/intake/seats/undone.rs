@@ -1,21 +1,27 @@
 //! After a restore has undone a move, the device is back on its old seat, and sends its unacked readings there. Its
-//! other seat may have them, where no ledger of this feeder would show it.
+//! other seat may have them, where no ledger of this feeder would show it. The coordinators' leader finds that out.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use nordlicht_core::message::sealed::Vacated;
-use nordlicht_wire::{FeederId, SeatId, Window};
+use nordlicht_core::Mono;
+use nordlicht_core::message::sealed::Filled;
+use nordlicht_core::ranges::{contains, merged};
+use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
-/// By the first of some seats: the one after the last, and the window from which their devices had others.
-type Seats = BTreeMap<SeatId, (SeatId, Window)>;
+use crate::feeder::Ledger;
 
-/// What a gateway has been told of such moves. It only grows, since a later leader may not have read the memos.
+/// A leader that has stopped asking may have been replaced by one that has not read the memos.
+const QUESTION_LIFE: Duration = Duration::from_secs(3);
+
+type Seats = BTreeMap<SeatId, Vec<(Window, Window)>>;
+
+/// What a gateway has been told of such moves. It only grows.
 #[derive(Default)]
 pub struct Undone {
-    /// Where its own log ended at its start.
-    pub saved_until: Window,
+    /// When the leader last asked, unless it has told the outcome since.
+    pub asked: Option<Mono>,
     feeders: BTreeMap<FeederId, Arc<Seats>>,
     until: Window,
     /// Whether intakes may have been told of anything.
@@ -27,19 +33,40 @@ pub struct Undone {
 pub struct Elsewhere {
     /// No later reading is in doubt.
     pub until: Window,
-    /// None until the coordinators have read this gateway's memos.
+    /// None until the leader has had its say.
     seats: Option<Arc<Seats>>,
 }
 
+/// What a ledger has of the seats from the `first` on.
+pub fn filled(ledger: &Ledger, first: Seat) -> Filled {
+    let words = ledger.since(Window(0)).filter_map(|(_, entry)| Some(entry.slot_bits().next()?.len())).max();
+    let mut all = Filled::new();
+    for word in first.index as usize / 64..words.unwrap_or(0) {
+        let (seen, mut starts) = (|window| ledger.get(window).map_or(0, |it| it.seen(word)), [Window(0); 64]);
+        let bits = |of: u64| (0..if of == 0 { 0 } else { 64 }).filter(move |bit: &usize| of >> bit & 1 == 1);
+        for (window, _) in ledger.since(Window(0)) {
+            bits(seen(window) & !seen(window.minus(1))).for_each(|bit| starts[bit] = window);
+            for bit in bits(seen(window) & !seen(window.plus(1))) {
+                let seat = Seat { index: (word * 64 + bit) as SeatId, ..first };
+                all.extend((seat.index >= first.index).then_some((seat, starts[bit]..window.plus(1))));
+            }
+        }
+    }
+    all
+}
+
 impl Undone {
-    pub fn new(saved_until: Window) -> Self {
-        Self { saved_until, ..Self::default() }
+    pub fn is_asked(&self, now: Mono) -> bool {
+        self.asked.is_some_and(|at| now.since(at) < QUESTION_LIFE)
     }
 
-    pub fn on_told(&mut self, moves: &[Vacated], until: Window) {
-        self.until = self.until.max(until);
-        for &Vacated { feeder, seats: Range { start, end }, from } in moves {
-            Arc::make_mut(self.feeders.entry(feeder).or_default()).insert(start, (end, from));
+    pub fn on_told(&mut self, elsewhere: &Filled) {
+        self.asked = None;
+        for (seat, windows) in elsewhere {
+            self.until = self.until.max(windows.end);
+            let known =
+                Arc::make_mut(self.feeders.entry(seat.feeder).or_default()).entry(seat.index).or_default();
+            *known = merged(known.iter().copied().chain([(windows.start, windows.end)]));
         }
     }
 
@@ -49,7 +76,7 @@ impl Undone {
         std::mem::replace(&mut self.is_in_force, is_in_force) || is_in_force
     }
 
-    /// While the coordinators' word is `awaited`, that is the window before which readings wait for it.
+    /// While the leader's word is `awaited`, that is the window before which readings wait for it.
     pub fn of(&self, feeder: FeederId, awaited: Option<Window>) -> Elsewhere {
         match (awaited, self.feeders.get(&feeder)) {
             (Some(until), _) => Elsewhere { until, seats: None },
@@ -60,30 +87,36 @@ impl Undone {
 }
 
 impl Elsewhere {
-    /// Whether another seat may have this one's reading. None if that is not known yet.
+    /// Whether another seat has a reading of this one's device. None if that is not known yet.
     pub fn may_have(&self, seat: SeatId, window: Window) -> Option<bool> {
         if window >= self.until {
             return Some(false);
         }
-        let found = self.seats.as_ref()?.range(..=seat).next_back();
-        Some(found.is_some_and(|(_, &(end, from))| seat < end && from <= window))
+        Some(self.seats.as_ref()?.get(&seat).is_some_and(|it| contains(it, &(window..window.plus(1)))))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_store::{Encoder, Row};
+
     use super::*;
 
     #[test]
-    fn only_the_moved_seats_are_in_doubt_and_only_until_the_gateways_stopped() {
-        let mut undone = Undone::default();
+    fn only_the_readings_that_a_ledger_has_are_taken() {
+        let (mut undone, mut ledger) = (Undone::default(), Ledger::default());
         let awaited = undone.of(3, Some(Window(90)));
         assert_eq!([89, 90].map(|it| awaited.may_have(0, Window(it))), [None, Some(false)]);
-        undone.on_told(&[Vacated { feeder: 3, seats: 5..7, from: Window(20) }], Window(50));
-        undone.on_told(&[], Window(0));
-        let is_in_doubt =
-            |(feeder, seat, window)| undone.of(feeder, None).may_have(seat, Window(window)).unwrap();
-        assert_eq!([(3, 5, 20), (3, 6, 49)].map(is_in_doubt), [true; 2]);
-        assert_eq!([(2, 5, 20), (3, 4, 20), (3, 7, 20), (3, 5, 19), (3, 5, 50)].map(is_in_doubt), [false; 5]);
+        let saved = [(4, 20), (5, 20), (5, 21), (5, 49), (5, 50), (70, 21)];
+        for (seat, window) in saved {
+            ledger.merge(
+                &Encoder::default().encode(3, &[Row { seat, window: Window(window), ..Row::default() }]),
+            );
+        }
+        undone.on_told(&filled(&ledger, Seat { feeder: 3, index: 5 }));
+        undone.on_told(&Filled::new());
+        let all = (0..80).flat_map(|seat| (0..60).map(move |window| (seat, window)));
+        let taken = all.filter(|&(seat, window)| undone.of(3, None).may_have(seat, Window(window)).unwrap());
+        assert_eq!(Vec::from_iter(taken), saved[1..]);
     }
 }
