@@ -14,6 +14,9 @@ It also showed once as a gateway got its feeders back after a cut from the coord
 
 A second way in was not shown: `Feeds::unmarked_silence` doesn't wait for a gateway that the map has as down, though that may still ack.
 
+**Left to try:** naming such windows at once would mark every drain, which `a_drain_names_no_window_as_withheld` forbids. So the request has to wait instead. That takes a new kind of message, in which a gateway says
+since when it has acks that it has not published.
+
 **Wrong guesses:** that a backlog which is acked just after the copy's death would show it. Six tries didn't.
 
 **Test:** the case `handover-leaves-window-short`. It is a race, which showed in four runs of four.
