@@ -47,9 +47,9 @@ def breaks(promise: str) -> Sign:
     def sign(_report: Json, out: Path) -> Wrong | None:
         command = [sys.executable, str(ROOT / "audit/check"), "--jobs", "1", str(out)]
         done = subprocess.run(command, capture_output=True, text=True)
-        if not (found := re.search(rf"(?m)^(?:holds +{promise}|BROKEN +{promise}.*\n +(.+))", done.stdout)):
+        if not (found := re.search(rf"(?m)^(?:holds +{promise}|BROKEN +{promise}.*((?:\n +.+)+))", done.stdout)):
             raise RuntimeError(done.stderr)
-        return Wrong(found[1]) if found[1] else None
+        return Wrong(found[1].strip()) if found[1] else None
 
     return sign
 
@@ -58,7 +58,7 @@ def leaps(report: Json, out: Path) -> Wrong | None:
     """Its size is the seconds by which cluster time does."""
     if not (wrong := breaks("steady_cluster_time")(report, out)):
         return None
-    return Wrong(wrong.evidence, abs(float(re.findall(r"leaps by (\S+) s", wrong.evidence)[0])))
+    return Wrong(wrong.evidence, max(abs(float(it)) for it in re.findall(r"leaps by (\S+) s", wrong.evidence)))
 
 
 def no_commands(from_s: int, until_s: int) -> Sign:

@@ -42,7 +42,12 @@ interface Region extends Aggregate {
     test: object | null;
     clamped_to_w: number | null;
   } | null;
-  schedule: { in_force: boolean; missed: boolean; unconfirmed: boolean; next_shortfall: object | null } | null;
+  schedule: {
+    in_force: boolean;
+    missed: boolean;
+    unconfirmed: boolean;
+    next_shortfall: object | null;
+  } | null;
   setpoint: { activation: number; until: number } | null;
   held_devices: number;
   not_following: boolean;
