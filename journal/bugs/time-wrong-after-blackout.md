@@ -34,3 +34,5 @@ that the time is only a lower bound. They now enter that in the map, and windows
 
 Seed 40242 has the same way in: one gateway can't read its disk, and the other has lost its segment. `time_that_resumes_too_soon_costs_no_acked_reading` plays all five seeds with misdated readings allowed.
 Each keeps every acked reading on two disks and in the totals. They refuse 4 to 1,221 readings, and two of them end with conflicts.
+
+The five seeds then turned out to be [rebooted-device-reuses-slot](rebooted-device-reuses-slot.md). `time_that_no_log_can_check_resumes_past_every_saved_reading` has replaced both of their tests.

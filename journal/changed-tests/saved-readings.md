@@ -9,3 +9,5 @@
 | `time_that_resumes_too_soon_costs_no_acked_reading`, `known_time_wrong_after_blackout` | Five seeds use slots twice, and lose nothing | They use no slot twice, and lose nothing | They had [this cause](../bugs/rebooted-device-reuses-slot.md) |
 | `blocks_of_closed_time_are_late_unless_a_counted_file_has_them` | A log may make up for any loss elsewhere in its period | The same for a lost file | Around [a loss that nothing withdraws](../bugs/small-loss-keeps-period-unfinal.md), windows are now `final`, so the log's extra readings must be `late` |
 | `time_that_format_4_has_closed_in_spite_of_a_lost_log_is_open_again` | A loss opens its period again | The same | Its loss lacked the tenure that a lost log leaves, and by which that is now told from a damaged block |
+
+After [the second reader's verdict](saved-readings-verdict.md), the inputs that these rows had lost are tested again: one bad byte beside another log's index, and a loss without tenures at the upgrade.

@@ -45,6 +45,7 @@ pub fn rebuild(
     let (is_shared, feeders) = (lives.has_younger(life, Life(None)), roster.feeders().len());
     let search = Search { archive, objects, manifest: Some((life, manifest)), is_shared, feeders };
     let Contents { files, unreadable, mut doubts } = search.run(|_| true, each_file)?;
+    let of_files = doubts.len();
     if roster.version < manifest.roster || Roster::is_outdone(life, roster_name, objects) {
         let since = roster.feeders().iter().map(Roll::last_change).max().unwrap_or_default();
         let doubt = format!(
@@ -59,6 +60,7 @@ pub fn rebuild(
             format!("the newest manifest is damaged, so orders and revoked tokens after {name} are undone");
         doubts.push(Doubt::new(manifest.complete_until..Window::NEVER, doubt));
     }
+    let of_records = doubts.len() - of_files;
 
     let (held, misshapen) = (Archive::files(objects), Archive::misshapen(objects));
     let (mut files, mut faults) = (Vec::from_iter(files.into_values()), Vec::new());
@@ -91,8 +93,9 @@ pub fn rebuild(
     {
         catalogue.losses.push(loss_of_all(now, feeders, from..until));
     }
-    // First, since only so many are shown, and these tell of undone revocations.
-    faults.splice(..0, reasons);
+    faults.extend(reasons);
+    // Only so many are shown, and those of the records tell of undone revocations.
+    faults.rotate_right(of_records);
     let (settings, is_listed) = (manifest.settings.clone(), manifest.lists.is_some());
     Ok(Rebuilt { catalogue, complete_until, roster, settings, faults, is_listed })
 }

@@ -422,9 +422,11 @@ fn one_bad_byte_is_placed_without_any_index() {
     let disk = MemoryDisk::new();
     let (_, offsets) = open_segment(&disk, 0);
     disk.remove(RUNNING).unwrap();
-    let whole = disk.snapshot();
-    for byte in offsets[20]..offsets[21] {
-        disk.restore(&whole);
+    let (without, mut foreign, other) = (disk.snapshot(), disk.snapshot(), MemoryDisk::new());
+    open_segment(&other, 100);
+    foreign.0.insert(RUNNING.into(), other.snapshot().0[RUNNING].clone());
+    for (whole, byte) in (offsets[20]..offsets[21]).flat_map(|it| [(&without, it), (&foreign, it)]) {
+        disk.restore(whole);
         [0, 1 + byte % 7].into_iter().for_each(|bit| disk.flip_bit(&segment(1), 8 * byte + bit));
         assert!(holes(&open(&disk)).into_iter().eq(Some(20..21)), "byte {}", byte - offsets[20]);
     }
