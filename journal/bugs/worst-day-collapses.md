@@ -63,3 +63,18 @@ rolling restart at 70% keeps live readings late for about 8 s. On real processes
 **[Traces of real processes](../paced-repair.md)** show that new copies crowd out live readings, and that gateways on one core all claim its spare time. A design against both was not kept. `storm` collapsed once in three runs with it.
 
 **[A trace by windows](../rest-before-backlog.md)** shows that live readings are late in bursts, at the peaks of a swinging budget. A rule without an estimate ended those in one void run, and is not yet compared on `storm`.
+
+**Seven more changes were tried in the simulation, and none was kept.** Seconds until a rolling restart of six gateways at 70% has drained, where about 6 are due:
+
+| Change | Seeds 1 to 5 |
+|---|---|
+| None | 22.4, 12.0, 15.6, 20.6, 14.4 |
+| No seat is [held to its credit](../retries-that-get-somewhere.md) | 14.0, never, never, 19.4, 14.2 |
+| Acks may wait for the next commit during a backlog | 16.0, 16.4, 22.0, 19.2, 15.2 |
+| Fetches wait for half a bucket, or for 3 s | 14.4, 17.6, 20.8, 15.0, 15.0 |
+| The credit aims at 1.5 times the spare time | 18.0, never, 15.4, 14.8, 13.6 |
+| An owner ignores the joins of devices that it hears | 19.8 with seed 1 |
+| Relief leaves room for feeders that are coming home, or keeps their claim to go home | Both the same as none |
+
+Only waiting fetches look any better. They keep readings on one copy for longer, and were not played on real processes. With waiting acks, waiting fetches and a target of 99% together, the other three rows still miss by 1.5 to 4.5 s.
+A trace of seed 1 shows the returned gateway saturated for 4 s, by fetches and recalls beside its feeders. Its load leaves those out. It ends with the largest backlog, and with a load of 78% where its peers have 62 to 72.
