@@ -244,7 +244,7 @@ impl Controller {
                 region.follow(&context);
                 if self.surveys % KEPT_SURVEYS == u64::from(id) % KEPT_SURVEYS {
                     pass_on_census(now, id, region, lease.is_some(), out);
-                    region.estimator.on_counted(counted_devices(region));
+                    region.on_counted(counted_devices(region));
                 }
             }
             if let Some(lease) = lease {

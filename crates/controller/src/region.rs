@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose, Standing};
-use nordlicht_core::message::power::{Activations, PowerMessage, Reach, Told};
+use nordlicht_core::message::power::{Activations, Ffr, PowerMessage, Reach, Told};
 use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
 use nordlicht_lease::{Contact, Lease, TERM};
@@ -78,6 +78,8 @@ pub struct Region {
     activations: Activations,
     /// When the holder last told them.
     activations_told: ClusterTime,
+    /// The devices that had been counted when FFR fired.
+    ffr_witnesses: Option<u32>,
     /// With the time until which it counts.
     capacity: (Mono, Capacity),
     relays: Carriers,
@@ -108,6 +110,7 @@ impl Region {
             pace,
             activations: Activations::default(),
             activations_told: ClusterTime(0),
+            ffr_witnesses: None,
             capacity: Default::default(),
             relays,
             pairs: BTreeMap::new(),
@@ -158,6 +161,19 @@ impl Region {
 
     pub fn is_settled(&self, now: Mono) -> bool {
         self.pace.is_settled(now)
+    }
+
+    /// Takes the number of devices that hold tickets. FFR that the first few have fired binds none that start later: it
+    /// has to fire again, by their quorum.
+    pub fn on_counted(&mut self, devices: u32) {
+        self.estimator.on_counted(devices);
+        let has_fired = matches!(self.activations.ffr, Ffr::Fired(_));
+        if has_fired && self.ffr_witnesses.is_some_and(|it| self.estimator.disowns(it)) {
+            self.activations.ffr = Ffr::Ready;
+        }
+        if !matches!(self.activations.ffr, Ffr::Fired(_)) {
+            self.ffr_witnesses = self.estimator.counted();
+        }
     }
 
     /// Keeps the steering in step.

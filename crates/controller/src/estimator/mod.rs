@@ -128,6 +128,18 @@ impl Estimator {
         self.counted = (most > 0).then_some(most);
     }
 
+    /// Whether so many devices would be too few for the quorum now. If so, there is no estimate until the next census.
+    pub fn disowns(&mut self, devices: u32) -> bool {
+        let are_few = devices < QUORUM.min(self.counted.unwrap_or(0).div_ceil(2));
+        self.census.known_us = self.census.known_us.filter(|_| !are_few);
+        are_few
+    }
+
+    /// The devices by which the quorum goes, once a census has counted any.
+    pub fn counted(&self) -> Option<u32> {
+        self.counted
+    }
+
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
     #[inline]
     pub fn on_vote(&mut self, now: ClusterTime, vote: &Vote) {

@@ -300,3 +300,15 @@ fn a_change_late_in_a_handover_waits_for_the_renewal_but_only_briefly() {
     assert!(waits(1150, 1200, true) && waits(1154, 1200, false));
     assert!(!waits(1156, 1370, false) && !waits(1165, 1200, true));
 }
+
+#[test]
+fn ffr_that_too_few_of_those_now_counted_have_fired_must_fire_again() {
+    for (first, holds) in [(3, false), (15, false), (16, true)] {
+        let mut region = Region::new(0);
+        region.estimator.configure(&[(0, 60, [0, 1])]);
+        region.on_counted(first);
+        region.activations.ffr = Ffr::Fired(ClusterTime(1));
+        (first..=60).for_each(|devices| region.on_counted(devices));
+        assert_eq!(matches!(region.activations.ffr, Ffr::Fired(_)), holds, "{first}");
+    }
+}
