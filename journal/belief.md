@@ -15,15 +15,17 @@ Control summed whatever devices said. One figure in mW then overloaded a feeder,
 A device is believed up to twice the higher of its feeder's limit and the default, and at least up to 100 kW. Twice the limit takes a feeder from one limit to the other, so no more can be of use.
 The default counts too, since an operator may set a limit far below a real device's power in order to curtail it.
 
+That alone [hid an honest solar park](bugs/lowered-limit-hides-large-device.md) whose limit was lowered. So a device is also believed if its headroom only takes its baseline back within the bound.
+An inverter with both figures in mW says just what that park does, and is believed too. Honest devices come first.
+
 Relays give no ticket beyond that, count the claim in `relay_refused_claims`, and log the device. Gateways leave such figures out of loads and of delivered megawatts.
 
-**Cost:** an honest device beyond the bound is neither steered nor relieved until the limit or the default is raised. A false figure within the bound is still believed, and on a feeder of 125 homes or more that is any valid reading.
+**Cost:** an honest battery or uncontrollable load beyond the bound is neither steered nor relieved until the limit or the default is raised. A false figure within the bound is still believed, and on a feeder of 125 homes or more that is any valid reading.
 Loads take a few more vector operations for each seat, which was not measured.
 
 ## Energy
 
-Each store gives only its own power, so a few large ones don't make a fleet last. Relays sort a feeder's stores into bands by how long each lasts, and controllers sort the feeders in the same way.
-None counts for longer than two to four times what over a quarter of the power lasts. No message changes, and stores that last 10 to 200 minutes count in full.
+Each store gives only its own power, so a few large ones don't make a fleet last. Relays sort a region's stores into bands by how long each lasts, and send those once a second.
+None counts for longer than two to four times what the sold power lasts. Where over a quarter of the power is sold, that quarter decides, so stores that last 10 to 200 minutes count in full. With nothing sold, all count.
 
-The exact figure depends on the power that is sold, so it would need the bands in each return and each logged command. That was not built.
-**Cost:** if three quarters of the power is nearly empty and the rest could carry a small sale for hours, the endurance is too low, and recharging starts early.
+The first version always went by the quarter, in the relays, and needed no new message. It [called a fleet empty](bugs/few-full-stores-count-as-empty.md) whose few full stores could carry its sale.

@@ -175,6 +175,11 @@ impl Controller {
                     region.steering.census_mut().on_kept(now, returns.iter());
                 }
             }
+            (Role::Relay, Message::Census(CensusMessage::Stores { region, stores })) => {
+                if let Some(region) = self.regions.get_mut(&region) {
+                    region.steering.endurance.on_stores(now, from.index, stores);
+                }
+            }
             (Role::Controller, Message::Census(CensusMessage::Named { region, rolls })) => {
                 if let Some(region) = self.regions.get_mut(&region) {
                     region.steering.census_mut().on_named(rolls.iter());

@@ -329,6 +329,8 @@ impl Region {
             let call = Call::suspended((settings, self.id), time, frequency_mhz, &mut self.activations);
             return Wanted { basis, response: 0, answers_mhz: NOMINAL_MHZ, offset, call };
         }
+        self.steering.endurance.sold =
+            settings.schedules.at(self.id, time).map(|it| it.lasting()).unwrap_or_default();
         let capacity = || {
             if now >= self.capacity.0 {
                 self.capacity = (now + CAPACITY_LASTS, self.steering.standing(now, 0).capacity());

@@ -1,6 +1,7 @@
 //! How far one device's word is believed. The roster has no ratings, and a figure in the wrong unit outweighs a whole feeder.
 
 use nordlicht_wire::FeederId;
+use serde::{Deserialize, Serialize};
 
 use crate::Settings;
 
@@ -18,11 +19,20 @@ pub fn most_w(settings: &Settings, feeder: FeederId, enrolled: u32) -> u32 {
     across_w.clamp(ANY_HOME_W, u32::MAX.into()) as u32
 }
 
+/// Whether a baseline and its headroom, up and down, are believed. They may exceed [`most_w`] if the headroom only takes
+/// the baseline back within it, since a limit may be set in order to curtail that very device.
+#[inline(always)]
+pub fn allows(most_w: u32, baseline_w: i32, [up_w, down_w]: [u32; 2]) -> bool {
+    let (size_w, [back_w, onward_w]) =
+        (baseline_w.unsigned_abs(), if baseline_w < 0 { [down_w, up_w] } else { [up_w, down_w] });
+    (size_w.abs_diff(back_w) <= most_w) & (onward_w <= most_w)
+}
+
 /// Stores of energy, by how long each lasts at its own power.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Stores([Band; BANDS]);
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Band {
     power_w: i64,
     energy_wh: i64,
@@ -37,16 +47,28 @@ impl Stores {
         band.energy_wh += sign * energy_wh as i64;
     }
 
-    /// What they hold as a fleet. A few can't stand in for the rest, however much they have left. So none counts for longer
-    /// than two to four times what over a quarter of the power lasts.
-    pub fn usable_wh(&self) -> i64 {
-        let (all_w, mut lasting_w) = (self.0.iter().map(|it| it.power_w).sum::<i64>(), 0);
-        let usual = self.0.iter().rposition(|band| {
-            lasting_w += band.power_w;
-            4 * lasting_w > all_w
+    pub fn merge(&mut self, other: &Self) {
+        for (mine, theirs) in self.0.iter_mut().zip(other.0) {
+            mine.power_w = mine.power_w.saturating_add(theirs.power_w);
+            mine.energy_wh = mine.energy_wh.saturating_add(theirs.energy_wh);
+        }
+    }
+
+    /// The share of their energy that counts, if this share of their power is `needed`. A few can't give that, however
+    /// much they have left. So none counts for longer than two to four times what that power lasts, or a quarter of all.
+    pub fn usable(&self, needed: f32) -> f32 {
+        let bands = self.0.map(|it| (it.power_w as f32, it.energy_wh as f32));
+        let (all_w, all_wh) = bands.iter().fold((0.0, 0.0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        if needed <= 0.0 || all_wh <= 0.0 {
+            return 1.0;
+        }
+        let mut lasting_w = 0.0;
+        let usual = bands.iter().rposition(|(power_w, _)| {
+            lasting_w += power_w;
+            lasting_w > needed.min(0.25) * all_w
         });
-        let longest_s = 4 << usual.unwrap_or(0);
-        self.0.iter().map(|it| it.energy_wh.min(it.power_w.saturating_mul(longest_s) / 3600)).sum()
+        let longest_h = (4 << usual.unwrap_or(0)) as f32 / 3600.0;
+        bands.iter().map(|(power_w, energy_wh)| energy_wh.min(power_w * longest_h)).sum::<f32>() / all_wh
     }
 }
 
@@ -67,10 +89,24 @@ mod tests {
     fn unlike_stores_count_in_full_and_a_few_vast_ones_do_not() {
         let mut stores = Stores::default();
         (1..=20).for_each(|it| stores.add(3000, 500 * it, 1));
-        assert_eq!(stores.usable_wh(), 105_000);
+        assert_eq!(stores.usable(0.5), 1.0);
         stores.add(3000, 9_000_000, 1);
-        assert!(stores.usable_wh() < 135_000);
+        assert!(stores.usable(0.5) * 9_105_000.0 < 135_000.0);
         stores.add(3000, 9_000_000, -1);
-        assert_eq!(stores.usable_wh(), 105_000);
+        assert_eq!(stores.usable(0.5), 1.0);
+    }
+
+    #[test]
+    fn a_few_full_stores_count_if_they_can_give_what_is_needed() {
+        let mut stores = Stores::default();
+        (0..40).for_each(|it| stores.add(3000, if it < 8 { 10_000 } else { 100 }, 1));
+        assert!(stores.usable(0.1) == 1.0 && stores.usable(0.3) < 0.1);
+    }
+
+    #[test]
+    fn a_larger_device_is_believed_only_if_it_can_be_curtailed() {
+        assert!(allows(100_000, -300_000, [0, 300_000]) && allows(100_000, 300_000, [250_000, 5000]));
+        assert!(allows(100_000, -100_000, [100_000, 0]) && allows(100_000, 0, [100_000; 2]));
+        assert!(!allows(100_000, -400_000, [0; 2]) && !allows(100_000, 2000, [2_000_000, 0]));
     }
 }

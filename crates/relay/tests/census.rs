@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nordlicht_core::belief::Stores;
 use nordlicht_core::message::census::{CensusMessage, Cover, Return};
 use nordlicht_core::products::{Booking, Product, Quarter, Schedules};
 use nordlicht_core::settings::Droop;
@@ -43,6 +44,8 @@ struct World {
     relays_are_apart: bool,
     /// Whether the controller passes their messages on. One of 0.5.0 doesn't.
     forwards: bool,
+    /// What each relay last said of the energy up.
+    stores: [Stores; 3],
     /// Its welcomes reach nobody.
     mute: Option<u16>,
     /// What it sends to the controller, and to other relays, takes so many milliseconds longer.
@@ -94,6 +97,7 @@ impl World {
             delay_ms: 0,
             relays_are_apart: false,
             forwards: false,
+            stores: Default::default(),
             mute: None,
             slow: (0, [0; 2]),
             rests: |_| false,
@@ -137,6 +141,10 @@ impl World {
                     || postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES
             );
             let Message::Census(message) = message else { panic!("{message:?}") };
+            if let CensusMessage::Stores { stores, .. } = &message {
+                self.stores[usize::from(from.index)] = stores[0];
+                continue;
+            }
             if !self.forwards && matches!(message, CensusMessage::Via { .. }) {
                 continue;
             }
@@ -331,12 +339,13 @@ fn a_claim_beyond_belief_gets_no_ticket_until_the_limit_allows_for_it() {
 }
 
 #[test]
-fn one_vast_store_adds_little_to_a_feeders_energy() {
+fn one_vast_store_adds_little_to_the_usable_energy() {
     let mut world = World::new(15, &SIZES);
     world.devices.iter_mut().for_each(|it| it.hello.claim.up_wh = 100);
     world.devices[0].hello.claim.up_wh = 1_000_000;
     world.run(1000);
-    assert_eq!([0, 1].map(|feeder| world.controller.once(feeder).energy_up_wh), [1384, 1200]);
+    assert_eq!((world.stores[0].usable(0.5) * 1_002_300.0) as i64, 2584);
+    assert_eq!(world.stores[2].usable(0.5), 1.0);
 }
 
 #[test]

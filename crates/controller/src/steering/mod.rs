@@ -6,6 +6,7 @@
 mod allotment;
 mod demand;
 mod dispatch;
+mod endurance;
 mod feeder;
 mod lasting;
 mod orders;
@@ -15,7 +16,6 @@ mod uncounted;
 
 use std::time::Duration;
 
-use nordlicht_core::belief::Stores;
 use nordlicht_core::census::Census;
 use nordlicht_core::message::census::Return;
 use nordlicht_core::message::control::{Load, Standing};
@@ -26,6 +26,7 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
 
 use self::allotment::Allotment;
 use self::dispatch::{Delivery, Dispatcher};
+use self::endurance::Endurance;
 use self::feeder::{Feeder, UNBOUNDED};
 use self::orders::Orders;
 use self::swing::Swing;
@@ -99,6 +100,7 @@ pub struct Steering {
     /// Its limits, in the order of their feeders.
     limits: Vec<Limit>,
     dispatcher: Dispatcher,
+    pub(crate) endurance: Endurance,
     stocktaken: Mono,
     returned: Mono,
     shared: Mono,
@@ -266,7 +268,7 @@ impl Steering {
     pub fn standing(&self, now: Mono, dispatch_w: i64) -> Standing {
         let mut classes = [Swing::default(); 4];
         let (mut waiting_w, mut abstaining) = (0.0, Swing::default());
-        let (mut stored, mut stores) = (Swing::default(), [Stores::default(); 2]);
+        let (mut stored, mut stored_wh) = (Swing::default(), Swing::default());
         for feeder in &self.feeders {
             let obeying =
                 if self.is_ignored { feeder.seen_obeying(now).into_iter().sum() } else { feeder.obeying };
@@ -278,25 +280,21 @@ impl Steering {
             stored = stored + given(claims.stored.into());
             abstaining = abstaining + given(claims.abstaining.into());
             waiting_w += up * claims.waiting.iter().map(|it| it.headroom_w / 2).sum::<i64>() as f32;
-            let running = |figure: i64| (figure as f32 * (obeying.size() / counted.size().max(1.0))) as u64;
-            stores[0].add(running(claims.stored.up_w), running(claims.energy_up_wh), 1);
-            stores[1].add(running(claims.stored.down_w), running(claims.energy_down_wh), 1);
+            let claimed_wh = Swing { up: claims.energy_up_wh as f32, down: claims.energy_down_wh as f32 };
+            stored_wh = stored_wh + claimed_wh * (obeying.size() / counted.size().max(1.0));
             for (sum, class) in classes.iter_mut().zip(feeder.turnout.claims.headroom.map(Swing::from)) {
                 *sum = *sum + given(class);
             }
         }
         let reserve_w = classes.into_iter().sum::<Swing>().towards(dispatch_w as f32) as i64;
+        let [up_wh, down_wh] = self.endurance.usable_wh(stored_wh, stored, classes.into_iter().sum());
         Standing {
             reserve: classes.map(Swing::into),
             capped: self.feeders.iter().filter(|it| it.is_capped(now)).map(|it| it.id).collect(),
             shortfall_w: (dispatch_w.abs() - reserve_w).max(0),
             waiting_w: waiting_w as i64,
             abstaining: abstaining.into(),
-            energy: Energy {
-                up_wh: stores[0].usable_wh(),
-                down_wh: stores[1].usable_wh(),
-                reserve: stored.into(),
-            },
+            energy: Energy { up_wh, down_wh, reserve: stored.into() },
             ..Standing::default()
         }
     }

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::Lane;
 use super::packed::{Encoded, Packed};
 use super::power::Headroom;
+use crate::belief::Stores;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CensusMessage {
@@ -37,12 +38,18 @@ pub enum CensusMessage {
         region: RegionId,
         rolls: Packed<(u32, u32)>,
     },
+    /// Relay to a region's controllers, once a second: those of all its feeders there, up and down.
+    Stores {
+        region: RegionId,
+        stores: Box<[Stores; 2]>,
+    },
 }
 
 impl CensusMessage {
     /// Without returns no device pushes for long, so they need no more of the network than commands do.
     pub fn lane(&self) -> Lane {
-        if matches!(self, Self::Returns { .. } | Self::Kept { .. } | Self::Named { .. }) {
+        if matches!(self, Self::Returns { .. } | Self::Kept { .. } | Self::Named { .. } | Self::Stores { .. })
+        {
             Lane::Urgent
         } else {
             Lane::Bulk

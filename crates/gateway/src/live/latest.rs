@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use multiversion::multiversion;
-use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::{Holding, Load, Silent};
 use nordlicht_core::message::power::Headroom;
+use nordlicht_core::{ClusterTime, belief};
 use nordlicht_runtime::prefetch_all;
 use nordlicht_store::Row;
 use nordlicht_wire::{Class, HeadroomReport, MAX_AHEAD_MS, Meter, Mode, ReadingHead, SeatId, State, Values};
@@ -200,14 +200,17 @@ impl Latest {
         [side(self.sides & 0xFFFF, EMPTY), side(self.sides >> 16, FULL)]
     }
 
-    /// Without what is [beyond belief](nordlicht_core::belief::most_w). Such a power counts as 0, and either voids the report.
+    /// Without what is [beyond belief](belief::allows). Such a power counts as 0, and either voids the report.
     #[inline(always)]
     fn believed(self, most_w: u32) -> Self {
-        let units = (self.sides & 0xFFFF).max(self.sides >> 16);
-        let reported_w =
-            units.wrapping_mul(self.unit_w().cast_unsigned()).max(self.baseline_w().unsigned_abs());
-        let [of_power, of_report] = [self.power_w().unsigned_abs(), reported_w]
-            .map(|watts| u32::from(watts <= most_w).wrapping_neg());
+        let sides_w =
+            [self.sides & 0xFFFF, self.sides >> 16].map(|it| it.wrapping_mul(self.unit_w().cast_unsigned()));
+        let is_allowed = belief::allows(most_w, self.baseline_w(), sides_w);
+        let beyond_w = self
+            .power_w()
+            .unsigned_abs()
+            .saturating_sub(only_if(is_allowed, self.baseline_w()).unsigned_abs());
+        let [of_power, of_report] = [beyond_w <= most_w, is_allowed].map(|it| u32::from(it).wrapping_neg());
         Self {
             // Its meter stays known.
             report: self.report & (of_power & of_report | 0xF000),

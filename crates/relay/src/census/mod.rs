@@ -231,7 +231,7 @@ impl Census {
         }
         let feeder =
             self.feeders.get_mut(seat.feeder).filter(|it| !it.register.has_left(seat.index, device))?;
-        if claim.baseline_w.unsigned_abs().max(claim.up_w).max(claim.down_w) > feeder.most_w {
+        if !belief::allows(feeder.most_w, claim.baseline_w, [claim.up_w, claim.down_w]) {
             self.disbelieved += 1;
             if now >= self.next_warning {
                 self.next_warning = now + WARNING_EVERY;
@@ -297,7 +297,8 @@ impl Census {
             CensusMessage::Returns { .. }
             | CensusMessage::Kept { .. }
             | CensusMessage::Via { .. }
-            | CensusMessage::Named { .. } => {}
+            | CensusMessage::Named { .. }
+            | CensusMessage::Stores { .. } => {}
         }
         None
     }
@@ -321,6 +322,14 @@ impl Census {
         (self.next_round, self.rounds) = (now + ROUND, self.rounds + 1);
         let regions = self.feeders.all.chunk_by_mut(|one, next| one.region == next.region);
         for ((&region, rolls), feeders) in self.rolls.iter_mut().zip(regions) {
+            if self.rounds.is_multiple_of(SWEEP_ROUNDS) {
+                let mut stores = Box::<[belief::Stores; 2]>::default();
+                for feeder in feeders.iter() {
+                    (0..2).for_each(|way| stores[way].merge(&feeder.register.stores[way]));
+                }
+                let message = Message::Census(CensusMessage::Stores { region, stores });
+                rolls.controllers.iter().for_each(|to| out.send(*to, message.clone()));
+            }
             let feeders = feeders.iter_mut().zip(self.rounds..).map(|(Feeder { register, .. }, turn)| {
                 if turn.is_multiple_of(SWEEP_ROUNDS) {
                     register.sweep(now);

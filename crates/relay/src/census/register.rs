@@ -51,9 +51,9 @@ pub struct Register {
     pub rank: usize,
     rounds: u32,
     seats: Vec<Seat>,
-    /// Their energy is that of `stores`, up and down, as of the last return.
     sums: Claims,
-    stores: Box<[Stores; 2]>,
+    /// Up and down.
+    pub stores: Box<[Stores; 2]>,
     /// `None` once they have changed.
     encoded: Option<Encoded<Claims>>,
     /// Each with the time at which its last ticket runs out.
@@ -113,10 +113,12 @@ fn count(sums: &mut Claims, stores: &mut [Stores; 2], entry: &Entry, sign: i32) 
     sums.add_waiting(claim, headroom);
     if claim.up_wh < Claim::UNLIMITED_WH {
         sums.stored.up_w += headroom.up_w;
+        sums.energy_up_wh += i64::from(sign) * i64::from(claim.up_wh);
         stores[0].add(claim.up_w.into(), claim.up_wh.into(), sign.into());
     }
     if claim.down_wh < Claim::UNLIMITED_WH {
         sums.stored.down_w += headroom.down_w;
+        sums.energy_down_wh += i64::from(sign) * i64::from(claim.down_wh);
         stores[1].add(claim.down_w.into(), claim.down_wh.into(), sign.into());
     }
 }
@@ -233,12 +235,7 @@ impl Register {
 
     pub fn make_return(&mut self, now: Mono) -> Return {
         self.rounds += 1;
-        let encode = || {
-            [self.sums.energy_up_wh, self.sums.energy_down_wh] =
-                self.stores.each_ref().map(Stores::usable_wh);
-            self.sums.into()
-        };
-        let claims = self.encoded.get_or_insert_with(encode).clone();
+        let claims = self.encoded.get_or_insert_with(|| self.sums.into()).clone();
         Return {
             feeder: self.feeder,
             register: self.id,
