@@ -25,4 +25,7 @@ The shifted stocktaking broke two tests that had passed by its phase. A device w
 
 ## Cost
 
+The first version let quick devices give up their room after both relays had restarted too. Some got no commands then, and the case `forgotten-devices-overload-feeder` reached 145%. No room is taken from them now while returns are added.
+A device that loses its link just as others join still keeps its room for up to 2 s, on top of theirs.
+
 A device that states under 100 ms and lets go slowly can now overload its feeder beside newcomers, until it has let go. Beside devices that state more, a pushed feeder still dips for about a second.

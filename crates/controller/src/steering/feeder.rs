@@ -148,8 +148,10 @@ impl Feeder {
         for lasting in [&mut self.missing, &mut self.refusing] {
             lasting.lower(claims.joined_since(&before).into());
         }
+        // While returns are added, relays may have forgotten devices. Those keep the order that they hold.
+        let yielding = if most.size() > self.turnout.counted().size() { Claims::default() } else { before };
         for (side, sign) in SIGNS.into_iter().enumerate().filter(|it| more.towards(-it.1) > 0.0) {
-            let push = self.first_push(self.load(now), sign, &before, more.towards(-sign));
+            let push = self.first_push(self.load(now), sign, &yielding, more.towards(-sign));
             let earlier = self.newcomers[side].unwrap_or(Newcomers { headroom_w: 0.0, push });
             let headroom_w = earlier.headroom_w + more.towards(-sign);
             self.newcomers[side] =
