@@ -132,6 +132,8 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Four fixed partners for each gateway](fixed-partners.md)
 - [Waiting for the dead, and for the log](dead-neighbours.md)
 - [One test for sparing a node](sparing-a-node.md)
+- [Retries that get somewhere](retries-that-get-somewhere.md)
+- [A minority without acks, and a return during congestion](minorities-and-congestion.md)
 
 ## Scale
 

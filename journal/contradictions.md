@@ -8,7 +8,7 @@ The rule for both: where the product breaks the stronger statement, that stateme
 | About | Settled |
 |---|---|
 | Whether `final` can change | It can't. [Fixed](bugs/final-window-changes-after-withdrawn-loss.md) |
-| What an unmarked window has | Every acked reading. [Fixed](bugs/acked-reading-not-in-window.md). The audit's 2 s are slack of that check |
+| What an unmarked window has | Every acked reading. [Fixed](bugs/acked-reading-not-in-window.md), [but for handovers](bugs/handover-leaves-window-short.md). The audit's 2 s are slack of that check |
 | A gateway's safe load | 70%. The breach is [worst-day-collapses](bugs/worst-day-collapses.md) |
 | Relay cores for direct devices | Two for 10,000 is measured. `config check` gives the model's lower bound, and the manual says so |
 | Restarting relays | They need no pause. [Fixed](bugs/relay-dies-after-restart.md) |

@@ -204,3 +204,20 @@ No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual a
 ## From the documents
 
 - `docs/internals/census.md` says that a moved device whose welcome is lost pushes uncounted until its next try. That would break the page's invariant, and no test shows it.
+
+## From the tests of the second fixes
+
+Each was seen once or only read, and has no test.
+
+- During a false FFR hold, devices that have refuted it give no FCR-N between 49.95 and 50 Hz.
+- A held `resume` or `arm` of the command line renews its `If-Match`, so it may set a later setpoint going.
+- Short of CPU, two controllers pass a region to and fro about twice a second.
+- Of 32 orders at a time on one subject, some get 503.
+- With deaf devices, a dispatch was at 65% for 2.8 s after a resume.
+- A query doesn't wait for a gateway that is marked as down and still acks.
+- Restored relays silence themselves for 40 s if their old addresses are forwarded to them.
+- Batteries that take 0.6 s for a write give less than the agent offers.
+- The console's dialogs leave out a schedule beside a dispatch or setpoint, and name a clamped stream's whole power.
+- `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
+- The outside check's `dispatch` and `orders` each failed once while their devices ran late.
+- A drill with a bypassed concentrator and a dead gateway passed with windows that were 73 s old at p99.

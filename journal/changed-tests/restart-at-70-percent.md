@@ -7,3 +7,5 @@ One seed can't tell a worsening there. It took 19.2 s before the changes to retr
 
 The row now plays those five seeds. Their median must be live within 9 s and drained within 19, and is at 7.4 and 15.6. The right behaviour is demanded of all five.
 That is stricter for the usual run, and **looser for seed 1 alone**, whose 22.4 s now pass. The other rows are unchanged.
+
+**A second reader** holds that this alone is not as strict. So seed 1 keeps its 12 and 22 s in a test of its own, which is [a known issue](../bugs/busy-restart-drains-later.md).

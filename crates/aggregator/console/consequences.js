@@ -72,12 +72,16 @@ export const underSetpoint = (region) =>
     .join(" and ");
 
 /** What keeps such an order from acting now, or "". @param {string} kind @param {number | "all"} id @param {Picture} picture */
-export function suspension(kind, id, { status, placements }) {
+export function suspension(kind, id, { status, settings, placements }) {
   if (id === "all") return halt(status?.regions.find((it) => it.armed) ?? status?.regions[0], status);
   const region = status?.regions[kind === "limit" ? placements[id]?.region : id];
   const yields = region?.setpoint && ["dispatch", "droop"].includes(kind);
   const isSold = kind === "droop" && region?.schedule?.in_force;
-  return halt(region, status) || (yields ? "a setpoint" : isSold ? "the schedule" : "");
+  // The settings and the status come apart, and either may be the first to have a disarming.
+  const armed = Boolean(region?.armed) && settings?.regions[region?.id ?? 0]?.armed !== false;
+  return (
+    halt(region && { ...region, armed }, status) || (yields ? "a setpoint" : isSold ? "the schedule" : "")
+  );
 }
 
 /** For an order of the form. @param {string} kind @param {number | "all"} id @param {Picture} picture */

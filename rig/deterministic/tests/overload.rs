@@ -140,3 +140,11 @@ fn failovers() {
         );
     }
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_busy_restart_drains_later() {
+    let recovery = play(Trouble::RollingRestart, 6, 70, 25);
+    assert!(recovery.live_ms <= 12_000 && recovery.backlog_percent == 0, "it has got worse: {recovery}");
+    assert!(recovery.drained_ms <= 22_000, "known issue: {recovery}");
+}
