@@ -22,3 +22,6 @@ were taken for down dozens of times, thousands of feeders moved each time, and `
 **Cost:** with very many silent seats, a copy learns of them later, by a second for each 50,000. A new owner reads from its log what it was not told.
 
 **Tests:** `a_feeder_that_has_fallen_silent_is_summed_again_only_when_its_load_changes` compares the kept sum with a fresh one at every step. The case is `audit/cases/control/tenfold_devices_stall_gateway.py`.
+
+**It still shows, and may have got worse.** In one run after the change to silent seats, the gateways acked 0.14 of 2 million readings a second once the flood had ended. The tester's runs of 0.5.0 had 1.1 to 1.3 million. The two were not compared on the same cores.
+On a debug build, gateways and aggregators were marked as down dozens of times, and thousands of feeders kept moving. Look there first.

@@ -78,3 +78,5 @@ rolling restart at 70% keeps live readings late for about 8 s. On real processes
 
 Only waiting fetches look any better. They keep readings on one copy for longer, and were not played on real processes. With waiting acks, waiting fetches and a target of 99% together, the other three rows still miss by 1.5 to 4.5 s.
 A trace of seed 1 shows the returned gateway saturated for 4 s, by fetches and recalls beside its feeders. Its load leaves those out. It ends with the largest backlog, and with a load of 78% where its peers have 62 to 72.
+
+**That row's bound of 22 s is within its noise.** Seed 1 missed it by 0.4 s for a while, and was back within it once an unrelated message had shifted the timing. The test is unchanged. A median of five seeds was written, and dropped as looser for seed 1.

@@ -6,11 +6,7 @@ use rayon::prelude::*;
 /// Whatever else it shows, the other oracles must hold unless the backlog is still there at the end.
 fn play(trouble: Trouble, gateways: u16, percent: u64, watched_s: u64) -> Recovery {
     let seed = std::env::var("OVERLOAD_SEED").map_or(1, |seed| seed.parse().expect("a seed is a number"));
-    play_seed(Overload { gateways, percent, trouble, watched_s }, seed)
-}
-
-fn play_seed(row @ Overload { gateways, percent, trouble, .. }: Overload, seed: u64) -> Recovery {
-    let (recovery, outcome) = row.play(seed);
+    let (recovery, outcome) = Overload { gateways, percent, trouble, watched_s }.play(seed);
     println!("{trouble:?}, {gateways} gateways at {percent}%: {recovery}");
     let failure = outcome.err().filter(|it| !(it.contains("still unacked") && recovery.backlog_percent > 0));
     assert_eq!(failure, None, "{trouble:?} at {percent}%");
@@ -89,29 +85,26 @@ fn a_rolling_restart_moves_each_feeder_away_and_back() {
 }
 
 /// Heirs with little time to spare. Each row has its bounds: how soon live readings must be acked even now, and the
-/// backlog be gone, in seconds. They are for the median of so many seeds.
+/// backlog be gone, in seconds.
 #[test]
 #[ignore = "known issue"]
 fn known_worst_day_collapses() {
     let rows = [
-        (Trouble::Loss(1), 3, 57, 15, [3, 12], 1),
-        (Trouble::Loss(1), 4, 64, 25, [3, 15], 1),
-        (Trouble::RollingRestart, 3, 45, 22, [3, 9], 1),
-        (Trouble::RollingRestart, 6, 70, 25, [9, 19], 5),
+        (Trouble::Loss(1), 3, 57, 15, [3, 12]),
+        (Trouble::Loss(1), 4, 64, 25, [3, 15]),
+        (Trouble::RollingRestart, 3, 45, 22, [3, 9]),
+        (Trouble::RollingRestart, 6, 70, 25, [12, 22]),
     ];
-    let misses = rows.into_par_iter().filter_map(
-        |(trouble, gateways, percent, watched_s, [live_s, drained_s], seeds)| {
-            let play = |seed| play_seed(Overload { gateways, percent, trouble, watched_s }, seed);
-            let all: Vec<Recovery> = (1..=seeds).into_par_iter().map(play).collect();
-            let most = |holds: &dyn Fn(&&Recovery) -> bool| 2 * all.iter().filter(holds).count() > all.len();
-            let row = format!("{trouble:?} at {percent}%: {}", all[0]);
+    let misses =
+        rows.into_par_iter().filter_map(|(trouble, gateways, percent, watched_s, [live_s, drained_s])| {
+            let recovery = play(trouble, gateways, percent, watched_s);
+            let row = format!("{trouble:?} at {percent}%: {recovery}");
             assert!(
-                most(&|it| it.live_ms <= live_s * 1000) && most(&|it| it.drained_ms <= drained_s * 1000),
+                recovery.live_ms <= live_s * 1000 && recovery.drained_ms <= drained_s * 1000,
                 "it has got worse: {row}"
             );
-            (!all.iter().all(Recovery::is_whole)).then_some(row)
-        },
-    );
+            (!recovery.is_whole()).then_some(row)
+        });
     let misses: Vec<String> = misses.collect();
     assert!(misses.is_empty(), "known issue: {}", misses.join("; "));
 }
@@ -139,12 +132,4 @@ fn failovers() {
             "{lost} of {gateways} lost: all moved after {moved:?} ms, live after {live:?} ms, {copies:?} new copies"
         );
     }
-}
-
-#[test]
-#[ignore = "known issue"]
-fn known_busy_restart_drains_later() {
-    let recovery = play(Trouble::RollingRestart, 6, 70, 25);
-    assert!(recovery.live_ms <= 12_000 && recovery.backlog_percent == 0, "it has got worse: {recovery}");
-    assert!(recovery.drained_ms <= 22_000, "known issue: {recovery}");
 }
