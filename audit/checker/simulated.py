@@ -77,8 +77,11 @@ def scattered_and_noisy(case: Case) -> Iterator[str]:
     traced = [readings for readings in devices if is_traced(seed, one_in, readings[0].feeder, readings[0].seat)]
     # Devices that boot together sample together until they are welcomed. An ack within 1 s shows that they were.
     prompt = [[r.sampled_us for r in own if (r.settled_us or NEVER) < r.sampled_us + SECOND] for own in traced]
+    dark_us = min((fault.at_us for fault in case.record.faults if fault.do == "off"), default=NEVER)
+    early = [[r.sampled_us for r in own if r.sampled_us < dark_us] for own in traced]
+    middles = [[own[len(own) // 2] for own in part if own] for part in (early, prompt)]
     faster = any(fault.do == "rate" for fault in case.record.faults)
-    for times in zip(*((own[len(own) // 2], own[-1]) for own in prompt if own), strict=True):
+    for times in (*middles, [own[-1] for own in prompt if own]):
         phases = Counter(time % WINDOW * 4 // WINDOW for time in times)
         if phases.total() >= ENOUGH // 4 and not faster and min(phases[n] for n in range(4)) < phases.total() / 8:
             yield f"the quarters of a window have {sorted(phases.values())} of the devices' samples"

@@ -47,6 +47,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             let mut report = controller.report(now);
             node.add_counters(&mut report);
             controller.member().report(now, report, &mut out);
+            controller.name_key(&mut out);
         }
         node.flush(&mut out);
         controller.logbook().take_jobs().into_iter().for_each(|job| _ = jobs.try_send(job));

@@ -304,6 +304,14 @@ impl Controller {
         }
     }
 
+    /// Relays hand out a list of keys only once a controller can sign under it.
+    fn name_key(&self, out: &mut Outbox) {
+        let key = self.signer.key.verifying_key().to_bytes();
+        for (relay, _) in self.member.map().iter().flat_map(|map| map.with_role(Role::Relay)) {
+            out.send(relay, Message::Member(MemberMessage::SignsWith(key)));
+        }
+    }
+
     pub fn report(&self, now: Mono) -> Report {
         let is_starting = self.learning_since.is_none_or(|since| now < since + LEARNING);
         let mut report = Report { is_starting, ..Report::default() };

@@ -7,11 +7,12 @@ use std::thread::{self, Builder};
 use std::time::Duration;
 
 use nordlicht_core::message::census::CensusMessage;
-use nordlicht_core::message::member::{CommandKeys, MemberMessage, Report};
+use nordlicht_core::message::member::{CommandKeys, LIST_IS_HELD_BACK, MemberMessage, Report};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::{Key, RegionId, Reminder, Vote};
 
+use crate::key_list::OwnList;
 use crate::senders::Senders;
 use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
 
@@ -45,6 +46,7 @@ struct Shared {
     detours: Mutex<Vec<Found>>,
     census: Mutex<Vec<(NodeId, CensusMessage)>>,
     estimates: Mutex<BTreeMap<RegionId, u16>>,
+    key_list: Mutex<OwnList>,
     reception_counters: Mutex<Report>,
     senders: Senders,
     servers_key: Key,
@@ -68,12 +70,12 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         detours: Mutex::default(),
         census: Mutex::default(),
         estimates: Mutex::default(),
+        key_list: Mutex::default(),
         reception_counters: Mutex::new(Report { is_starting: true, ..Report::default() }),
     };
-    let mut reception = Reception::new(node.id, node.boot, key);
-    let key_list = config.secrets.key_list()?;
-    reception.key_list = key_list;
-    let relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
+    let reception = Reception::new(node.id, node.boot, key);
+    let mut relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
+    relay.key_list = OwnList::new(config.secrets.key_list()?);
     thread::scope(|scope| {
         let started = (0..shared.senders.count())
             .try_for_each(|index| {
@@ -85,7 +87,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
             });
         if started.is_ok() {
-            shared.serve_nodes(&mut node, relay, key_list.as_ref().map(CommandKeys::of));
+            shared.serve_nodes(&mut node, relay);
         }
         node.stop();
         shared.senders.dismiss();
@@ -95,7 +97,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
 }
 
 impl Shared {
-    fn serve_nodes(&self, node: &mut Node, mut relay: Relay, keys: Option<CommandKeys>) {
+    fn serve_nodes(&self, node: &mut Node, mut relay: Relay) {
         let mut out = Outbox::default();
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
@@ -107,6 +109,7 @@ impl Shared {
             }
             let now = node.now();
             relay.tick(now, &mut out);
+            *lock(&self.key_list) = relay.key_list;
             if let Some((version, places)) = relay.former_relays.take() {
                 let mut words = SendBatch::default();
                 let word = Reminder { device: None, unique: version, version }.seal(&self.servers_key);
@@ -138,9 +141,11 @@ impl Shared {
                 let mut report = lock(&self.reception_counters).clone();
                 self.senders.dispatch().add_counters(now, &mut report);
                 report.is_starting |= relay.handover.is_waiting();
+                report.gauges.insert(LIST_IS_HELD_BACK.to_owned(), relay.key_list.is_held_back().into());
                 self.socket.add_counters(&mut report);
                 node.add_counters(&mut report);
                 member.report(now, report, &mut out);
+                let keys = relay.key_list.to_hand_out().as_ref().map(CommandKeys::of);
                 if let Some((map, keys)) = member.map().zip(keys) {
                     for (controller, _) in map.with_role(Role::Controller) {
                         out.send(controller, Message::Member(MemberMessage::CommandKeys(keys)));
@@ -160,6 +165,7 @@ impl Shared {
         let (mut out, mut counted) = (Outbox::default(), Mono(0));
         while !self.node.stopping() {
             let membership = lock(&self.membership).clone();
+            reception.key_list = *lock(&self.key_list);
             let [earliest, latest] = if let Some(Membership { map, roster, clocks: Some(clocks) }) =
                 membership
             {

@@ -15,6 +15,7 @@ mod held;
 mod hello_limiter;
 mod histories;
 mod invitations;
+mod key_list;
 mod lookups;
 mod pacer;
 mod reception;
@@ -40,6 +41,7 @@ use nordlicht_wire::{DeviceId, RegionId, Seat};
 pub use reception::Reception;
 
 use self::handover::Handover;
+use self::key_list::OwnList;
 
 /// A coordinator's word on where a device sits, if it is enrolled.
 pub type Found = (DeviceId, Option<Seat>);
@@ -48,6 +50,7 @@ pub struct Relay {
     me: NodeId,
     boot: u64,
     handover: Handover,
+    key_list: OwnList,
     /// Pass its map and roster to [`Reception::configure`].
     pub member: Member,
     /// The driver drains this, for [`Reception::on_found`] or [`DeviceClocks::on_found`].
@@ -68,6 +71,7 @@ impl Relay {
             me,
             boot,
             handover: Handover::default(),
+            key_list: OwnList::default(),
             member: Member::new(me, coordinators, boot),
             found: Vec::new(),
             detours: Vec::new(),
@@ -111,6 +115,9 @@ impl Relay {
             }
             (Role::Coordinator, Message::Member(MemberMessage::FormerRelays { restored, places })) => {
                 self.former_relays = Some((restored, places))
+            }
+            (Role::Controller, Message::Member(MemberMessage::SignsWith(key))) => {
+                self.key_list.on_controllers_key(key)
             }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {

@@ -27,6 +27,7 @@ use crate::held::HeldDevices;
 use crate::hello_limiter::HelloLimiter;
 use crate::histories::Histories;
 use crate::invitations::Invitations;
+use crate::key_list::OwnList;
 use crate::lookups::Lookups;
 use crate::round_trips::RoundTrips;
 use crate::subscriptions::{Greeting, LIFETIME, Subscriptions};
@@ -107,7 +108,7 @@ pub struct Reception {
     boot: u64,
     key: MasterKeys,
     /// For devices that hold an older one.
-    pub key_list: Option<KeyList>,
+    pub(crate) key_list: OwnList,
     roster: Arc<Roster>,
     map: Option<Arc<ClusterMap>>,
     directory: Directory,
@@ -137,7 +138,7 @@ impl Reception {
             me,
             boot,
             key: key.into(),
-            key_list: None,
+            key_list: OwnList::default(),
             roster: Arc::default(),
             map: None,
             detours: Detours::default(),
@@ -468,7 +469,7 @@ impl Reception {
     ) -> Result<bool, Rejected> {
         let have_ended = KeyList::generation(Hello::peek_key_list(hello)?) < self.key.generation;
         self.counters.old_key_hellos += u64::from(have_ended);
-        if let Some(list) = self.key_list.filter(|_| have_ended && self.may_answer_stranger(now)) {
+        if let Some(list) = self.key_list.list.filter(|_| have_ended && self.may_answer_stranger(now)) {
             reply(&list.frame(Hello::peek(hello)?.device));
         }
         Ok(have_ended)
@@ -569,7 +570,9 @@ impl Reception {
         self.unique += 1;
         self.hello_limiter.on_welcome(now);
         reply(&welcome.seal(&key, self.unique));
-        if let Some(list) = self.key_list.filter(|list| place.is_some() && list.number() > hello.key_list) {
+        if let Some(list) =
+            self.key_list.to_hand_out().filter(|list| place.is_some() && list.number() > hello.key_list)
+        {
             self.counters.old_key_hellos += 1;
             reply(&list.frame(device));
         }

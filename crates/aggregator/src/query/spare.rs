@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use nordlicht_api::reply::Region;
-use nordlicht_core::message::member::{GatewayReport, KEY_HAS_ENDED};
+use nordlicht_core::message::member::{GatewayReport, KEY_HAS_ENDED, LIST_IS_HELD_BACK};
 use nordlicht_core::{NodeId, NodeState, Role};
 
 use crate::{Copies, View};
@@ -99,6 +99,8 @@ impl View {
             Some("waits for a disk that hangs")
         } else if report.gauges.get(KEY_HAS_ENDED) == Some(&1.0) {
             Some("signs with a key that devices refuse")
+        } else if report.gauges.get(LIST_IS_HELD_BACK) == Some(&1.0) {
+            Some("waits for a controller that has the new command key")
         } else if node.role == Role::Gateway && self.gateway_report(node).is_none_or(|it| it.is_behind) {
             Some("has a backlog")
         } else {

@@ -80,15 +80,16 @@ impl<F: Fn(NodeId) -> bool> Rest<'_, F> {
         pairs.iter().all(|pair| pair.iter().flatten().any(|it| serving.contains(it)))
     }
 
-    /// Whether two gateways are left that could ack readings together.
+    /// Whether two gateways are left that are seen to reach each other, and so could ack readings together.
     pub fn keeps_a_pair(&self) -> bool {
         let Self { view, .. } = self;
         let hears = |one, other: NodeId| {
             // A gateway of 0.5.0 greets nobody, and names no peers.
-            let greets = view.report(other).is_some_and(|it| !it.peers.is_empty());
+            let greets = |node| view.report(node).is_some_and(|it| !it.peers.is_empty());
+            let is_greeted = view.report(one).is_some_and(|it| it.peers.contains(&(other.index, true)));
             let is_answered = |it: &GatewayReport| !it.unreachable.contains(&other);
             view.gateway_report(one).is_some_and(is_answered)
-                && view.report(one).is_some_and(|it| !(greets && it.peers.contains(&(other.index, false))))
+                && (is_greeted || !(greets(one) && greets(other)))
         };
         let machine = |node: NodeId| view.map.nodes[&node].peer.ip();
         let are_apart = |one, other| {

@@ -132,6 +132,8 @@ pub enum MemberMessage {
         restored: u64,
         places: Vec<SocketAddr>,
     },
+    /// A controller to the relays: the key by which its commands verify.
+    SignsWith([u8; 32]),
 }
 
 /// The keys whose commands a relay tells devices to obey, and the number of that list.
@@ -143,6 +145,8 @@ pub struct CommandKeys {
 
 /// The gauge in which a controller reports that a relay tells devices to refuse its key.
 pub const KEY_HAS_ENDED: &str = "controller_key_ended";
+/// The gauge in which a relay reports that no controller signs with a key of its list.
+pub const LIST_IS_HELD_BACK: &str = "relay_key_list_held_back";
 
 impl CommandKeys {
     pub fn of(list: &KeyList) -> Self {
