@@ -14,4 +14,4 @@ Nobody knew whether two gateways that are not paired reach each other.
 | Every gateway greets every other | It grows with the square of the servers |
 | **Each greets two to either side, in the ring of their numbers** | Chosen. Up to five gateways, that is every pair |
 
-**Cost.** A gateway sends up to four tiny messages every 0.75 s, on the lane that copies take. A pair that doesn't greet counts as working, so with six or more gateways, or those of 0.5.0, a cut can still pass.
+**Cost.** A gateway sends up to four tiny messages every 0.75 s, on the lane that copies take. Gateways of 0.5.0 don't greet, so a cut between those can still pass.

@@ -5,6 +5,7 @@ import time
 from functools import partial
 
 from harness import Deployment, Json, wait_for
+from harness.disks import damage_blocks
 
 from .case import NoVerdict, Stage, Wrong, case
 
@@ -72,16 +73,7 @@ def loss_names_sound_time(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([2])
     acked = fleet.collect(150)[0]
     cluster.stop()
-    logs = {it: bytearray(it.read_bytes()) for it in cluster.dir.glob("nodes/gateway-*/data/readings-*.seg")}
-    blocks, rest = [], bytes(max(logs.values(), key=len))
-    while length := int.from_bytes(rest[8:12], "little"):
-        blocks.append(rest[:length])
-        rest = rest[length:]
-    for segment, content in logs.items():
-        for block in (blocks[len(blocks) // 4], blocks[len(blocks) * 3 // 4]):
-            if (at := content.find(block)) >= 0:
-                content[at + len(block) // 2] ^= 1
-        segment.write_bytes(content)
+    damage_blocks(cluster, 0.25, 0.75)
     cluster.start()
     fleet.collect(75)
     losses = wait_for("a loss", lambda: cluster.status()["losses"])

@@ -61,3 +61,17 @@ class Disk:
     def preload(self, source: str, option: str) -> None:
         subprocess.run(["cc", "-shared", "-fPIC", "-o", self.home / "disk.so", AUDIT / source, option], check=True)
         self.environment["LD_PRELOAD"] = str(self.home / "disk.so")
+
+
+def damage_blocks(cluster: Deployment, *places: float) -> None:
+    """Flips a bit of the same blocks in every log. Each place is a share of the way through the longest."""
+    logs = {it: bytearray(it.read_bytes()) for it in cluster.dir.glob("nodes/gateway-*/data/readings-*.seg")}
+    blocks, rest = [], bytes(max(logs.values(), key=len))
+    while length := int.from_bytes(rest[8:12], "little"):
+        blocks.append(rest[:length])
+        rest = rest[length:]
+    for segment, content in logs.items():
+        for block in (blocks[int(len(blocks) * place)] for place in places):
+            if (at := content.find(block)) >= 0:
+                content[at + len(block) // 2] ^= 1
+                segment.write_bytes(content)

@@ -1,9 +1,15 @@
 # skipped-step-ends-control
 
-**Open.** It remains of [old-key-holder-keeps-region](old-key-holder-keeps-region.md). A tester of the keys saw it once.
+**Found by** a tester of the keys. It remained of [old-key-holder-keeps-region](old-key-holder-keeps-region.md).
 
-**Shows:** no controller gets step 2 of `rotate command`, and step 3 is rolled out. No device is commanded, and the roll stops. It names the controllers, and rolling those ends it.
+**Showed:** no controller gets step 2 of `rotate command`, and the relays get step 3. None of 8 devices was commanded.
 
-**Cause:** a relay hands out a list that withdraws a key although every controller still signs with it. It could hold the list back until it has carried a command under the new key. That has not been tried.
+**Cause:** a relay handed out a list that withdraws a key although every controller still signed with it. So the old key was destroyed before the new one was proven.
 
-It has no test.
+**Fix:** controllers tell the relays their public key with each report. A relay hands out its list once any has named a key of it. Until then `status --wait` names the relay.
+
+**Weighed:** waiting until the relay has carried a command under the new key. That needs no message, but a stolen controller that keeps its lease could then put off the withdrawal for good.
+
+**Cost:** a relay hands out no list until it has heard a controller of 0.5.1. The upgrade's order has controllers first.
+
+**Test:** the case `skipped-step-ends-control`, which fails at ef7695e7.

@@ -1,29 +1,19 @@
 """A battery turns from charging to discharging between two small dips of the frequency."""
 
-import subprocess
 import time
 
-from agent.home import Home
-from agent.mqtt_battery import CONFIG, MqttBattery
 from agent.plant import Plant
-from harness import Appliance, Trace, wait_for
+from harness import Trace, wait_for
 
 from ..case import Stage, Wrong, case
+from .scheduled_battery import start_with
 
 
 @case
 def brief_release_keeps_old_baseline(stage: Stage) -> Wrong | None:
     """A low frequency must not make it draw more than on its own schedule. The control has 10 s between the dips."""
     plant = Plant(3000, refresh_s=0.2)
-    cluster, fleet = stage.started([20, 1], appliances=[Appliance() for _ in range(20)])
-    cluster.order("default-limit", "--w-per-device", "10000")
-    Home.start_broker(stage.folder / "mosquitto.conf")
-    wait_for("the broker", lambda: MqttBattery(plant), 10)
-    (stage.folder / "20.json").write_text(cluster.cli("device-keys", "20"))
-    config = stage.folder / "agent.toml"
-    config.write_text('[[appliance]]\nkeys = "20.json"\n' + CONFIG)
-    with (stage.folder / "agent.log").open("w") as log:
-        subprocess.Popen([stage.binary, "agent", "--config", config], stdout=log, stderr=log)
+    _, fleet = start_with(stage, plant)
 
     def set_frequency(mhz: int) -> None:
         plant.hz = mhz / 1000

@@ -5,25 +5,20 @@ whole or stale. In the control the coordinators stop with the rest.
 """
 
 import time
-from signal import SIGTERM
 
 from harness import wait_for
 from harness.procedures import start_without
 from harness.readings import lacking, pair, total
 
 from ..case import Stage, Wrong, case, verdict
+from .early_stop import stop_coordinators_first
 
 
 @case
 def empty_disk_passes_for_whole(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([8], drill=True)
     owner, copy = pair(cluster)
-    fleet.collect(15)
-    if not stage.control:
-        cluster.end_nodes(SIGTERM, *cluster.named("coordinator"))
-    fleet.collect(150)
-    acked = fleet.collect(50)
-    cluster.stop()
+    acked = stop_coordinators_first(stage, cluster, fleet)
     fleet.switch_off(range(8))
     cluster.wipe(owner)
     start_without(cluster, copy)

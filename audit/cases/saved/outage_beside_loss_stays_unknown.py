@@ -4,6 +4,7 @@ An export that begins after that loss, and crosses the outage, must work. The co
 """
 
 from harness import wait_for
+from harness.disks import damage_blocks
 from harness.procedures import first_minute, power_cut
 from harness.readings import span
 from harness.tools import export
@@ -17,16 +18,8 @@ def outage_beside_loss_stays_unknown(stage: Stage) -> Wrong | None:
     fleet.collect(100)
     start = span(fleet.collect(25))[0]
     cluster.stop()
-    logs = {it: bytearray(it.read_bytes()) for it in cluster.dir.glob("nodes/gateway-*/data/readings-*.seg")}
-    blocks, rest = [], bytes(max(logs.values(), key=len))
-    while length := int.from_bytes(rest[8:12], "little"):
-        blocks.append(rest[:length])
-        rest = rest[length:]
-    block = blocks[len(blocks) // 4]
-    for segment, content in logs.items():
-        if not stage.control and (at := content.find(block)) >= 0:
-            content[at + len(block) // 2] ^= 1
-            segment.write_bytes(content)
+    if not stage.control:
+        damage_blocks(cluster, 0.25)
     power_cut(cluster, fleet, minute + 25)
     end = span(fleet.collect(200))[1]
     losses = cluster.status()["losses"]

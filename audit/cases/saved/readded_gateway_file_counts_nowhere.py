@@ -4,11 +4,11 @@ They are then added again with their disks. Every acked reading is back, so the 
 control the two return without having been removed.
 """
 
-from harness import wait_for
-from harness.procedures import back_up, power_cut, restore
-from harness.readings import lacking, page, pair, sealed, span, windows
+from harness.procedures import back_up, power_cut
+from harness.readings import lacking, page, pair, span, windows
 
 from ..case import Stage, Wrong, case, verdict
+from .readded import restore_and_readd
 
 
 @case
@@ -18,17 +18,7 @@ def readded_gateway_file_counts_nowhere(stage: Stage) -> Wrong | None:
     start, end = span(acked)
     wanted = sum(start <= at < end for times in acked.values() for at in times)
     power_cut(cluster, fleet, -35, absent=set(cluster.named("gateway")) - set(sealers))
-    wait_for("the file", lambda: sealed(cluster))
-    fleet.collect(50)
-    restore(cluster, log, absent=sealers)
-    fleet.collect(25)
-    for name in [] if stage.control else sealers:
-        cluster.order("node", "remove", name, "--force")
-    cluster.order("resume")
-    fleet.collect(75)
-    cluster.start_nodes(*sealers)
-    for name in [] if stage.control else sealers:
-        cluster.order("node", "add", name)
+    restore_and_readd(stage, cluster, fleet, log, sealers)
     fleet.collect(150)
     found, pages = windows(cluster, start, end), [page(cluster, device, [start, end - 1]) for device in acked]
     counted, late = sum(it["revision"] for it in found), sum(len(it["late"]) for it in pages)

@@ -4,12 +4,12 @@ The others seal that time with other bounds. The two are added again with their 
 way. Their readings must be in the pages, or named as lost. The control leaves out the first removal.
 """
 
-from harness import wait_for
-from harness.procedures import back_up, first_minute, power_cut, restore
-from harness.readings import lacking, pair, sealed, span, total
+from harness.procedures import back_up, first_minute, power_cut
+from harness.readings import lacking, pair, span, total
 from harness.tools import attempt, export
 
 from ..case import Stage, Wrong, case, verdict
+from .readded import restore_and_readd
 
 
 @case
@@ -19,21 +19,10 @@ def readded_gateway_file_stays_unlisted(stage: Stage) -> Wrong | None:
     )
     log, sealers, acked = back_up(cluster), pair(cluster), fleet.collect(50)
     power_cut(cluster, fleet, minute + 12, absent=set(cluster.named("gateway")) - set(sealers))
-    wait_for("the file", lambda: sealed(cluster))
-    fleet.collect(50)
-    restore(cluster, log, absent=sealers)
-    fleet.collect(25)
-    for name in [] if stage.control else sealers:
-        cluster.order("node", "remove", name, "--force")
-    cluster.order("resume")
-    fleet.collect(75)
-    cluster.start_nodes(*sealers)
-    for name in [] if stage.control else sealers:
-        cluster.order("node", "add", name)
+    restore_and_readd(stage, cluster, fleet, log, sealers)
     fleet.collect(100)
-    power_cut(
-        cluster, fleet, minute + 25
-    )  # It stands for the 11 minutes in which all of a new gateway's disk is read for a page.
+    # This stands for the 11 minutes in which all of a new gateway's disk is read for a page.
+    power_cut(cluster, fleet, minute + 25)
     fleet.collect(100)
     for name in sealers:
         attempt(cluster, "node", "remove", name, seconds=40)

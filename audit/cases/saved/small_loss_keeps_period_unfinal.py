@@ -4,6 +4,7 @@ The later windows of that period have all their readings, and must become final.
 """
 
 from harness import wait_for, within
+from harness.disks import damage_blocks
 from harness.procedures import first_minute, power_cut
 from harness.readings import final_count, span, windows
 
@@ -16,16 +17,8 @@ def small_loss_keeps_period_unfinal(stage: Stage) -> Wrong | None:
     fleet.collect(50)
     start, end = span(fleet.collect(15))
     cluster.stop()
-    logs = {it: bytearray(it.read_bytes()) for it in cluster.dir.glob("nodes/gateway-*/data/readings-*.seg")}
-    blocks, rest = [], bytes(max(logs.values(), key=len))
-    while length := int.from_bytes(rest[8:12], "little"):
-        blocks.append(rest[:length])
-        rest = rest[length:]
-    block = blocks[len(blocks) // 4]
-    for segment, content in logs.items():
-        if not stage.control and (at := content.find(block)) >= 0:
-            content[at + len(block) // 2] ^= 1
-            segment.write_bytes(content)
+    if not stage.control:
+        damage_blocks(cluster, 0.25)
     power_cut(cluster, fleet, minute + 25)
     lost_ms = 0
     if not stage.control:

@@ -5,24 +5,19 @@ that is gone. In the control the coordinators stop with the rest.
 """
 
 import time
-from signal import SIGTERM
 
 from harness import wait_for
 from harness.readings import lacking, pair
 
 from ..case import Stage, Wrong, case, verdict
+from .early_stop import stop_coordinators_first
 
 
 @case
 def tentative_time_cuts_loss_short(stage: Stage) -> Wrong | None:
     cluster, fleet = stage.started([8], drill=True)
     holders = pair(cluster)
-    fleet.collect(15)
-    if not stage.control:
-        cluster.end_nodes(SIGTERM, *cluster.named("coordinator"))
-    fleet.collect(150)
-    acked = fleet.collect(50)
-    cluster.stop()
+    acked = stop_coordinators_first(stage, cluster, fleet)
     fleet.switch_off(range(8))
     for name in holders:
         cluster.wipe(name)

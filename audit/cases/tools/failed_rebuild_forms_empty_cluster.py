@@ -1,32 +1,24 @@
 """A rebuild that has failed gives no leave to form a cluster."""
 
-import os
 import shutil
 import subprocess
 import time
 
-from harness import Deployment, Fleet, wait_for
 from harness.object_store import ObjectStore
 
 from ..case import NoVerdict, Stage, Wrong, case
 from ..last_copies import power_cut
+from .archived import start_archiving, wait_until_archived
 
 
 @case
 def failed_rebuild_forms_empty_cluster(stage: Stage) -> Wrong | None:
     """`rebuild` fails on a full disk. Space is freed, and the nodes start. They must form no cluster."""
     store, devices = ObjectStore(), range(4)
-    os.environ |= {"NORDLICHT_ARCHIVE_KEY_ID": "grid", "NORDLICHT_ARCHIVE_SECRET": "made-up"}
-    table = f'[archive]\nurl = "{store.url}"\nafter_s = 0\n'
-    cluster = Deployment.init(stage.binary, stage.folder, [2, 2], drill=True, tables=table)
-    cluster.set_wall_clocks(-30)
-    cluster.start()
-    fleet = Fleet(cluster)
-    fleet.switch_on(devices[:3])
-    fleet.collect(10)
+    cluster, fleet = start_archiving(stage, store, devices[:3])
     cluster.enrol_rows(["3,,,revoke"])
     power_cut(cluster, fleet, 0)
-    wait_for("the archive", lambda: store.named("readings-") and not any(cluster.dir.glob("nodes/*/data/*.sealed")))
+    wait_until_archived(cluster, store)
     cluster.stop()
     fleet.switch_off(devices)
     for name in cluster.nodes:

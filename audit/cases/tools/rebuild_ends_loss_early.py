@@ -1,28 +1,19 @@
 """A rebuilt cluster names all that had not reached the archive."""
 
-import os
-
-from harness import Deployment, Fleet, wait_for
 from harness.object_store import ObjectStore
 
 from ..case import Stage, Wrong, case
 from ..last_copies import power_cut
+from .archived import start_archiving, wait_until_archived
 
 
 @case
 def rebuild_ends_loss_early(stage: Stage) -> Wrong | None:
     """The machine that runs `rebuild` is two minutes behind the servers. The last readings must be in the loss."""
     store, devices = ObjectStore(), range(4)
-    os.environ |= {"NORDLICHT_ARCHIVE_KEY_ID": "grid", "NORDLICHT_ARCHIVE_SECRET": "made-up"}
-    table = f'[archive]\nurl = "{store.url}"\nafter_s = 0\n'
-    cluster = Deployment.init(stage.binary, stage.folder, [2, 2], drill=True, tables=table)
-    cluster.set_wall_clocks(-30)
-    cluster.start()
-    fleet = Fleet(cluster)
-    fleet.switch_on(devices)
-    fleet.collect(10)
+    cluster, fleet = start_archiving(stage, store, devices)
     power_cut(cluster, fleet, 0 if stage.control else 2)
-    wait_for("the archive", lambda: store.named("readings-") and not any(cluster.dir.glob("nodes/*/data/*.sealed")))
+    wait_until_archived(cluster, store)
     times = fleet.collect(15)[0]
     fleet.collect(5)
     cluster.stop()

@@ -21,7 +21,7 @@ def skipped_step_ends_control(stage: Stage) -> Wrong | None:
     def following() -> int:
         return sum(order is not None for order in fleet.orders())
 
-    def lists() -> set[int]:
+    def lists() -> set[bytes]:
         return {device.key_list for device in fleet.devices.values()}
 
     first = lists()

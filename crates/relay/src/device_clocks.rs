@@ -220,15 +220,7 @@ mod tests {
         for (devices, uptime_ms) in [(0..2, 900_000), (0..2, 950_000), (2..10, 8000), (10..200, 400)] {
             for device in devices {
                 let counter = Hello::counter_after(uptime_ms) + device % 2;
-                let hello = Hello {
-                    device,
-                    boot: 1,
-                    counter,
-                    bundled: false,
-                    round_trip_ms: 0,
-                    key_list: 0,
-                    ..Hello::default()
-                };
+                let hello = Hello { device, boot: 1, counter, ..Hello::default() };
                 device_clocks.on_datagram(Mono(1_000_000), &hello.seal(&key.device_key(device)));
             }
         }
@@ -251,15 +243,7 @@ mod tests {
         let clock_report = |devices: std::ops::Range<u32>, round_trip_ms, sealer: &MasterKey, now_s: u64| {
             let mut device_clocks = DeviceClocks::new(ME, key.clone());
             for device in devices {
-                let hello = Hello {
-                    device,
-                    boot: 1,
-                    counter: 1,
-                    bundled: false,
-                    round_trip_ms,
-                    key_list: 0,
-                    ..Hello::default()
-                };
+                let hello = Hello { device, boot: 1, counter: 1, round_trip_ms, ..Hello::default() };
                 device_clocks.on_datagram(Mono(0), &hello.seal(&sealer.device_key(device)));
             }
             look_up(&mut device_clocks, Mono(0), &roster);

@@ -70,9 +70,7 @@ fn greet(
     round_trip_ms: u8,
 ) -> Option<Welcome> {
     let (key, mut welcome) = (KEY.device_key(device), None);
-    let hello =
-        Hello { device, boot: 1, counter, bundled: false, round_trip_ms, key_list: 0, ..Hello::default() }
-            .seal(&key);
+    let hello = Hello { device, boot: 1, counter, round_trip_ms, ..Hello::default() }.seal(&key);
     reception.on_datagram(at(0), TIME, (address(port), Duration::ZERO, &hello), |frame| {
         welcome = Welcome::open(frame, &key).ok()
     });
@@ -108,16 +106,7 @@ fn only_a_rising_hello_is_answered_and_it_moves_only_its_own_device() {
 fn coordinators_are_asked_in_turn_about_a_first_hello_and_not_about_the_next() {
     let (mut relay, key) = (reception(0), KEY.device_key(5));
     let hello = |counter, key: &nordlicht_wire::Key| {
-        Hello {
-            device: 5,
-            boot: 1,
-            counter,
-            bundled: false,
-            round_trip_ms: 0,
-            key_list: 0,
-            ..Hello::default()
-        }
-        .seal(key)
+        Hello { device: 5, boot: 1, counter, ..Hello::default() }.seal(key)
     };
     let asked = |relay: &mut Reception, ms| {
         let mut out = Outbox::default();
@@ -151,16 +140,7 @@ fn without_coordinators_a_gateway_can_tell_a_devices_seat_if_the_table_bears_it_
     let mut seat_after = |index, counter| {
         relay.on_detour(at(0), (5, Some(Seat { feeder: 0, index })));
         relay.on_detour(at(0), (5, None));
-        let hello = Hello {
-            device: 5,
-            boot: 1,
-            counter,
-
-            bundled: false,
-            round_trip_ms: 0,
-            key_list: 0,
-            ..Hello::default()
-        };
+        let hello = Hello { device: 5, boot: 1, counter, ..Hello::default() };
         let mut place = None;
         relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello.seal(&key)), |frame| {
             place = Welcome::open(frame, &key).unwrap().place
@@ -418,16 +398,7 @@ fn every_one_of_many_regions_is_listed_though_a_round_lists_only_one() {
     let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
     place_regions(&mut relay, 1, [0, 1], &[1; 500]);
     for device in 0..500 {
-        let hello = Hello {
-            device,
-            boot: 1,
-            counter: 1,
-
-            bundled: false,
-            round_trip_ms: 0,
-            key_list: 0,
-            ..Hello::default()
-        };
+        let hello = Hello { device, boot: 1, counter: 1, ..Hello::default() };
         relay.on_datagram(
             at(0),
             TIME,

@@ -1,0 +1,27 @@
+"""A site that draws 12 kW goes offline, on a feeder of 20 kW that a setpoint holds at its limit."""
+
+import time
+
+from harness import Appliance, Deployment, Fleet, Trace, wait_for
+
+from ..case import Stage, Wrong, verdict
+from ..steering import LIMIT_W, limit
+
+SITE_W = 12_000
+
+
+def site_offline_for(stage: Stage, seconds: int) -> tuple[Deployment, Fleet]:
+    cluster, fleet = stage.started([21], appliances=[Appliance() for _ in range(20)] + [Appliance(SITE_W, 0, 0)])
+    limit(cluster, fleet)
+    cluster.order("setpoint", "all", "--activation=-1", "--for-s", "600")
+    fleet.collect(25)
+    fleet.switch_off([20])
+    time.sleep(seconds)
+    wait_for("the limit", lambda: 0.9 * LIMIT_W < fleet.load_w() + SITE_W <= LIMIT_W, 10)
+    return cluster, fleet
+
+
+def keeps_limit(fleet: Fleet, seconds: int) -> Wrong | None:
+    load = Trace(lambda: fleet.load_w() + SITE_W, seconds)
+    over_s, most = load.seconds_with(lambda watts: watts > 1.05 * LIMIT_W), max(load.values) / LIMIT_W
+    return verdict(over_s < 1, f"the feeder was over its limit for {over_s:.1f} of {seconds} s, at up to {most:.0%}")
