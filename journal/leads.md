@@ -210,7 +210,6 @@ No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual a
 Each was seen once or only read, and has no test.
 
 - During a false FFR hold, devices that have refuted it give no FCR-N between 49.95 and 50 Hz.
-- A held `resume` or `arm` of the command line renews its `If-Match`, so it may set a later setpoint going.
 - Short of CPU, two controllers pass a region to and fro about twice a second.
 - Of 32 orders at a time on one subject, some get 503.
 - With deaf devices, a dispatch was at 65% for 2.8 s after a resume.

@@ -23,6 +23,8 @@ So a bare date gets 503. The subcommands work out their date on the present cloc
 
 **`If-Match`** now also refuses a resume or an arming that would set an unseen order going, and any order of power after an unseen stop. A stream no longer holds up a disarming, an arming or the end of a manual setpoint.
 
+The subcommands renew their `If-Match`, and go by date. So a held `resume` can set a later setpoint going. That is the outcome of both in the order in which they were given.
+
 **Left.** Enrolments go by version only. Their subject is each device, and with the whole roster as one subject, a large file would make the revocation of a stolen device fail.
 
 **Cost.** Orders of two senders on one subject that cross within their own latency now give one a 412, where both had 200.
