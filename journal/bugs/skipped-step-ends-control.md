@@ -10,6 +10,8 @@
 
 **Weighed:** waiting until the relay has carried a command under the new key. That needs no message, but a stolen controller that keeps its lease could then put off the withdrawal for good.
 
-**Cost:** a relay hands out no list until it has heard a controller of 0.5.1. The upgrade's order has controllers first.
+**Wrong guess:** that an upgrade takes the controllers first. Its order is free, and controllers of 0.5.0 name no key, so the first form would have blocked it. A relay now takes silent controllers for those.
+
+**Cost:** a relay hands out no list until it has heard a controller.
 
 **Test:** the case `skipped-step-ends-control`, which fails at ef7695e7.
