@@ -21,10 +21,12 @@ fn lasts(fault: &Fault) -> (Micros, Micros) {
     }
 }
 
-/// When any answer may be stale: around a fault of an aggregator or a coordinator, and while too little is left to know.
+/// When any answer may be stale: around a fault of an aggregator or of the time, and while too little is left to know.
 pub fn excused(health: &Health) -> Spans {
-    let concerns_all = |node: &String| node.starts_with("aggregator") || node.starts_with("coordinator");
-    let faults = health.faults().filter(|fault| fault.nodes.iter().any(concerns_all));
+    let strikes = |fault: &Fault, role| fault.nodes.iter().any(|node| node.starts_with(role));
+    let faults = health
+        .faults()
+        .filter(|it| strikes(it, "aggregator") || it.action == "clock" && strikes(it, "coordinator"));
     let causes: Spans = faults.map(lasts).chain([(DAWN, 0)]).collect();
     causes
         .or(&health.no_saving)
