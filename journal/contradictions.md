@@ -31,7 +31,7 @@ The rule for both: where the product breaks the stronger statement, that stateme
 | Whether the agent needs UDP | A tunnel does too |
 | Orders without an aggregator | Only the stop, with `--dir` |
 | The API's limits | The table has those of schedules and the audit log |
-| How long a retry acts once | For 4,096 requests. A dated one is refused after that |
+| How long a retry acts once | For 4,096 requests. A dated one is refused after that, so it never acts twice. No finite memory can tell every undated retry from a new order |
 | Bad lines | All are counted, and 1,000 or 100 named |
 | What `audit` shows | The last 100,000 orders |
 | What `setpoint` suspends | The droop, the dispatch and the products |

@@ -1,6 +1,6 @@
 # arrived-devices-stay-awaited
 
-**Open. Found by** a tester of the fix of [move-into-vacated-seats-overloads-feeder](move-into-vacated-seats-overloads-feeder.md), which caused it. 48a1a33 doesn't have it.
+**Found by** a tester of the fix of [move-into-vacated-seats-overloads-feeder](move-into-vacated-seats-overloads-feeder.md), which caused it. 48a1a33 doesn't have it.
 
 **Shows:** 15 running devices are moved to a limited feeder, and 20 that are off are enrolled on it, in one file or within 6 s. Once all moved ones are heard, a dispatch of 17.5 kW, within the reserve, still gets 11 kW.
 

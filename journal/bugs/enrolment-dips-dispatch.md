@@ -1,6 +1,6 @@
 # enrolment-dips-dispatch
 
-**Open. Found by** a tester of the fix of [enrolled-devices-overload-feeder](enrolled-devices-overload-feeder.md), which caused it. 48a1a33 doesn't have it.
+**Found by** a tester of the fix of [enrolled-devices-overload-feeder](enrolled-devices-overload-feeder.md), which caused it. 48a1a33 doesn't have it.
 
 **Shows:** 40 devices that are off are enrolled on a limited feeder, beside 20 that run. A running dispatch falls from 15 to 6 kW for 6 s.
 

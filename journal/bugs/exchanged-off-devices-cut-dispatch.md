@@ -1,6 +1,6 @@
 # exchanged-off-devices-cut-dispatch
 
-**Open. Found by** a tester of the fix of [move-into-vacated-seats-overloads-feeder](move-into-vacated-seats-overloads-feeder.md), which caused it. 48a1a33 doesn't have it.
+**Found by** a tester of the fix of [move-into-vacated-seats-overloads-feeder](move-into-vacated-seats-overloads-feeder.md), which caused it. 48a1a33 doesn't have it.
 
 **Shows:** two limited feeders exchange 10 devices that are off. A running dispatch falls from 26 to 14 kW. That lasted for the 25 s that were watched, and by the code for 10 minutes.
 

@@ -43,7 +43,7 @@ It then holds all else that only it has, whether its log has come back or never 
 
 ## What can't be known
 
-**Open.** Damage still can't be placed if it is in what was written in the last second before a power cut, in a log's very last block, or in both a block and its entry. The gateway then leaves its whole tenures.
+**Left at first.** Damage still can't be placed if it is in what was written in the last second before a power cut, in a log's very last block, or in both a block and its entry. The gateway then leaves its whole tenures.
 They are named as lost if it had the last copy, and so is whatever the other log has lost. A second fsync before each ack would end the first case alone.
 If the second disk goes before the new copy has caught up, the loss is named, even if what it lacked turns out to be nothing that was acked.
 

@@ -16,7 +16,7 @@ If its log is what fills the disk, sealing waits for `repair_after_s`, as repair
 **Cost:** a gateway that keeps its log stays failed until an operator or retention frees space. Meanwhile new readings are in one site, and the windows that it is awaited for are not `final`. While sealing waits, all logs grow.
 It waits for all feeders, since periods are sealed whole. So old unsealed readings that have lost a copy elsewhere show as `one_copy` for that long too, and a new leader begins the wait anew.
 
-**Open:** a log that has filled its disk is trimmed, and those files are in one site until repair has copied them. `site_losses` shows it. So is a log whose writes fail while the disk reports room, as under a quota.
+**Left at first:** a log that has filled its disk is trimmed, and those files are in one site until repair has copied them. `site_losses` shows it. So is a log whose writes fail while the disk reports room, as under a quota.
 A disk without room must delete before it can write the files, or never take another reading. Only space that is set aside beforehand would avoid both, and that was not built.
 
 **Ended in 0.5.** Every gateway that has its site's only copy keeps its log. The wait for `repair_after_s`, and the guess of whether trimming would give room, are deleted.

@@ -1,6 +1,6 @@
 # twin-waits-for-absent-holder
 
-**Open** for an absent owner. A seat no longer waits for a gateway that was only the present owner's copy, which can have nothing that the owner lacks:
+**Left at first** for an absent owner. A seat no longer waits for a gateway that was only the present owner's copy, which can have nothing that the owner lacks:
 `a_twin_does_not_wait_for_a_gateway_that_was_only_its_copy` in `rig/deterministic/tests/twins.rs`. The ways out below were worked out, and none was built.
 
 **Found by** the deterministic simulation, once it drew twins.

@@ -17,7 +17,7 @@ A former holder that doesn't become the copy keeps its reading, and offers it ag
 **What failed:** putting offers off while the intake stayed open. An old disk can pass for a holder that has handed over, so in seed 1065273 a misdated reading got the slot of an acked one.
 Putting them off only for an empty or damaged log missed old disks, and zeroed bytes that pass for a torn write.
 
-**Open:** the unacked reading can still win in two cases. The first is `known_unacked_rival_still_replaces_acked_reading` in the same file.
+**Left at first:** the unacked reading can still win in two cases. The first is `known_unacked_rival_still_replaces_acked_reading` in the same file.
 
 - The new owner has lost the acked one, and its copy is silent for 500 ms, or takes over 5 s to give it back.
 - One successor misses the sealing, and after further moves the other is not a holder of every tenure of the period.

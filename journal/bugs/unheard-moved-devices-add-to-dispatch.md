@@ -1,6 +1,6 @@
 # unheard-moved-devices-add-to-dispatch
 
-**Open. Found by** a tester of devices and clients.
+**Found by** a tester of devices and clients.
 
 **Showed:** 8 devices that reached their relays and no gateway were moved during a dispatch of 30 kW. Their new region gave 40 kW for about 10 s. After a move within one region, it gave up to 45 kW for 2 to 4 s.
 

@@ -13,4 +13,4 @@ Each of these had come to excuse more than its fault can cause.
 | Its plan `long` | It ended before paced sealing was due | It is 450 s longer |
 | The control room's day | Retries for 90 s, and 408 or 503 | One try, and 412 |
 | Its `connect` | Any failure, for 90 s | The first client must get data. It is replaced once if c104 then takes itself for muted |
-| `scattered_and_noisy` | All after the first power cut of a device | The middle and the last of each device's promptly acked readings |
+| `scattered_and_noisy` | All after the first power cut of a device | The same, and also the middle and the last of each device's promptly acked readings |
