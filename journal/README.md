@@ -77,6 +77,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [The console](console.md)
 - [The IEC 104 station](iec104.md)
 - [The agent](agent.md)
+- [Slow meters in every window](carried-readings.md)
 - [Products, schedules, the stream of setpoints and energy](products.md)
 - [One verdict on delivery](delivery.md)
 

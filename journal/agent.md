@@ -7,12 +7,12 @@ No appliance that people own could join: it needed new firmware. The agent runs 
 | Option | Verdict |
 |---|---|
 | Repeat the value in each window | It invents four readings in five |
-| The reserved slow reading, which covers several windows | Not built. The pace would have to enter the stored blocks, the totals and the recount, and a window's revision would no longer be its own readings. It stays reserved |
+| The reserved slow reading, which covers several windows | Not built. The pace would have to enter the stored blocks, the totals and the recount, and a window's revision would no longer be its own readings |
 | An ordinary reading, only where the meter has refreshed | Chosen. No frame or stored format changes, and no work is added for a reading |
 
 A window's coverage is then true, but it reads 20% for a healthy fleet. A gateway's load already counts the distinct devices of the last 1.7 s, and a relay's register knows which
 claims are slow. Both now go into the nodes' reports, and give a region's `heard_coverage` and `slow_devices`. Taking the first from the loads in the aggregator was the first idea,
-but aggregators pass those on unread. The price remains that a window's watts have only a fifth of such a device, and that the two new figures have no history.
+but aggregators pass those on unread. The two new figures have no history. A window's watts had only a fifth of such a device, until [carried readings](carried-readings.md).
 
 ## Devices that obey and don't vote
 

@@ -46,7 +46,7 @@ The rule for both: where the product breaks the stronger statement, that stateme
 | They end at half of the change | Open: no drill times the whole change |
 | Small regions and slow meters | [slow-meters-late](bugs/slow-meters-late.md) has the proof for slow meters. Under 100 meters, too few votes come in time |
 | Faults of relays and sites; storms of reconnects | Two points, and bugs: see above |
-| Devices behind the agent | An appliance that measures once a second has no more to report. Its power is [slow-meter-counts-a-fifth](bugs/slow-meter-counts-a-fifth.md) |
+| Devices behind the agent | An appliance that measures once a second has nothing new to report in between, so its last values are [carried](carried-readings.md) |
 | The fence's assumptions | No lease is safe without a bound on clocks, and Modbus carries no deadline |
 | One controller after a restore | [Fixed](bugs/old-cluster-commands-after-restore.md) wherever a message can pass |
 | The safe default after 2 s | That is the device's lease. An appliance's timer only backs up a dead agent |

@@ -6,7 +6,7 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
-from harness import Deployment, Fleet, wait_for
+from harness import Deployment, Fleet, Json, wait_for
 
 from . import mqtt_battery
 from .inverter import Inverter
@@ -111,6 +111,5 @@ class Home:
     def wait_for_default(self) -> None:
         self.wait_for_power({name: plant.own_w for name, plant in self.plants.items()})
 
-    def readings(self, name: str, start_ms: int, end_ms: int) -> list[tuple[int, float, bool]]:
-        rows = self.cluster.pages(f"/v1/devices/{self.ids[name]}/readings?", "readings", start_ms, end_ms)
-        return [(row["power_w"], row["frequency_hz"], row["following"]) for row in rows]
+    def readings(self, name: str, start_ms: int, end_ms: int) -> list[Json]:
+        return self.cluster.pages(f"/v1/devices/{self.ids[name]}/readings?", "readings", start_ms, end_ms)

@@ -122,7 +122,7 @@ class Agent(unittest.TestCase):
             home.push()
         wait_for("UDP again", lambda: connections() == {"direct"}, 120)
 
-    def test_each_refresh_is_one_reading_and_a_frozen_meter_gives_none(self) -> None:
+    def test_each_refresh_is_one_new_reading_and_a_frozen_meter_gives_none(self) -> None:
         home, frozen = self.home, self.home.plants["rates"]
         home.push()
         frozen.refresh_s = 1e9
@@ -131,13 +131,15 @@ class Agent(unittest.TestCase):
         start_ms = int(time.time()) * 1000
         time.sleep(4)
         windows = home.cluster.pages("/v1/feeders/windows?ids=1&", "windows", start_ms, start_ms + 3000)
+        saved = {name: home.readings(name, start_ms, start_ms + 3000) for name in home.plants}
         # Five meters refresh three times. One at an edge may fall on either side.
-        self.assertAlmostEqual(sum(it["devices"] for it in windows), 15, delta=5)
+        self.assertAlmostEqual(sum(not row["carried"] for rows in saved.values() for row in rows), 15, delta=5)
+        self.assertEqual(sum(it["devices"] for it in windows), sum(map(len, saved.values())))
         region = home.cluster.get("/v1/regions/0")
         self.assertEqual((region["heard_within_ms"], region["slow_devices"]), (1700, 6))
         wait_for("25 of 26", lambda: home.cluster.get("/v1/regions/0")["heard_coverage"] == 0.961538, 5)
         for name, plant in home.plants.items():
-            rows = home.readings(name, start_ms, start_ms + 3000)
+            rows = [(row["power_w"], row["frequency_hz"], row["following"]) for row in saved[name]]
             expected = {(round(plant.power_w), 50.3, name in STEERED)} if plant is not frozen else set()
             self.assertEqual(set(rows), expected, name)
 

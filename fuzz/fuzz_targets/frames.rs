@@ -75,7 +75,6 @@ fn openers(frame: &[u8]) -> usize {
         Ack::open(frame, &KEY).is_ok(),
         Batch::open(frame, &KEY).is_ok(),
         nordlicht_wire::LiveBatch::open(frame, &KEY).is_ok(),
-        SlowReading::open(frame, &KEY).is_ok(),
         Join::open(frame, &KEY).is_ok(),
         Route::open(frame, &KEY).is_ok(),
         Hello::open(frame, &KEY).is_ok(),

@@ -20,8 +20,7 @@ pub fn block_of(bytes: &[u8]) -> (Block, Vec<Row>) {
         values: Values {
             power_w: i32::from_le_bytes([p0, p1, p2, p3]),
             frequency_mhz: u16::from_le_bytes([f0, f1]),
-            state: State(state),
-        },
+            state: State(state), is_carried: false },
     };
     let mut rows: Vec<Row> = bytes.as_chunks().0.iter().map(row).collect();
     rows.sort();

@@ -1,6 +1,6 @@
 """An inverter draws 2 kW, and refreshes its meter once a second. Its feeder's windows of 1 s must show that power.
 
-The control's meter is quick.
+They must equal its readings, and those that are no new measurement must say so. The control's meter is quick.
 """
 
 import statistics
@@ -23,4 +23,10 @@ def slow_meter_counts_a_fifth(stage: Stage) -> Wrong | None:
     time.sleep(15)
     found = home.cluster.get(f"/v1/feeders/windows?ids=1&step=1s&from={start}&to={start + 10_000}")["windows"]
     shown_w = statistics.mean(it["power_w"] or 0 for it in found)
-    return verdict(abs(shown_w - 2000) < 300, f"the feeder draws 2000 W, and its windows show {shown_w:.0f} W")
+    rows = home.cluster.pages("/v1/devices/20/readings?", "readings", start, start + 10_000)
+    is_counted = sum(it["watt_eighths"] for it in found) == sum(8 * row["power_w"] for row in rows)
+    new = sum(not row.get("carried") for row in rows)
+    return verdict(
+        abs(shown_w - 2000) < 300 and is_counted and (stage.control or new <= 11),
+        f"the feeder draws 2000 W, and its windows show {shown_w:.0f} W, from {len(rows)} readings, {new} of them new",
+    )

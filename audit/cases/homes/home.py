@@ -52,10 +52,9 @@ class Home:
         self.cluster.order("setpoint", "0", "--activation", str(share), "--for-s", "300")
 
     def readings(self, seconds: int, appliance: int = 0) -> list[Json]:
-        """What the cluster saves of it in the next seconds."""
+        """The new measurements that the cluster saves of it in the next seconds."""
         began = int(time.time() * 1000)
         time.sleep(seconds + 2)
         path = f"/v1/devices/{20 + appliance}/readings?"
-        return wait_for("readings", lambda: [self.cluster.pages(path, "readings", began, began + 1000 * seconds)], 20)[
-            0
-        ]
+        [rows] = wait_for("readings", lambda: [self.cluster.pages(path, "readings", began, began + 1000 * seconds)], 20)
+        return [row for row in rows if not row.get("carried")]

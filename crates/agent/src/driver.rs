@@ -84,6 +84,9 @@ impl Host for Firmware {
     fn note(&mut self, event: Event) {
         let verdict = match event {
             Event::Acked(_) => Ok(()),
+            Event::Refused(reading, Refusal::Invalid) if reading.values.is_carried => {
+                return debug!("the cluster takes no carried readings until it is upgraded");
+            }
             Event::Refused(_, refusal) => Err(refusal),
             _ => return debug!(?event),
         };

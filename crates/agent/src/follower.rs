@@ -6,6 +6,7 @@ use nordlicht_wire::{Claim, Class, Meter, Values, WINDOW_MS, Wait};
 use crate::baseline::Baseline;
 use crate::ms_between;
 use crate::port::{LONGEST_GAP_MS, Refresh};
+use crate::rhythm::Rhythm;
 use crate::sample::{Ratings, Sample};
 
 /// For this long after a gap, the meter may leave another.
@@ -21,7 +22,9 @@ pub struct Follower {
     last: Option<Refresh>,
     /// When the refresh before `last` came.
     previous: Option<DeviceTime>,
-    unread: Option<Values>,
+    /// Those of the last refresh, unless it had no valid ones. They are carried once a slot has passed.
+    values: Option<Values>,
+    rhythm: Rhythm,
     /// Whether its last reading was too old for a vote.
     abstains: bool,
     /// The end of the last gap that was too long for a [`Meter::Slow`].
@@ -36,7 +39,8 @@ impl Follower {
             reserve_percent: reserve_percent.into(),
             last: None,
             previous: None,
-            unread: None,
+            values: None,
+            rhythm: Rhythm::default(),
             abstains: true,
             long_gap: None,
             baseline: Baseline::new(delay_ms),
@@ -44,7 +48,10 @@ impl Follower {
     }
 
     pub fn on_refresh(&mut self, refresh: Refresh) {
-        let Some(values) = refresh.sample.values() else { return };
+        self.values = refresh.sample.values();
+        if self.values.is_none() {
+            return;
+        }
         let gap_ms = self.last.as_ref().map_or(0, |last| ms_between(last.at, refresh.at));
         if gap_ms > LONGEST_GAP_MS {
             self.baseline.watts = None;
@@ -53,14 +60,17 @@ impl Follower {
         if gap_ms > Meter::Slow.gap_ms() {
             self.long_gap = Some(refresh.at);
         }
-        self.unread = Some(values);
+        self.rhythm.on_gap(gap_ms);
         self.previous = self.last.replace(refresh).map(|it| it.at);
     }
 
-    /// Each refresh gives one reading at most.
+    /// Each refresh gives one new reading at most, and carried ones until the next is overdue.
     pub fn take_reading(&mut self, now: DeviceTime) -> Option<Values> {
         let age_ms = ms_between(self.last.as_ref()?.at, now);
-        let values = self.unread.take().filter(|_| age_ms <= FRESH_MS)?;
+        let values = self.values.replace(self.values?.carried())?;
+        if values.is_carried || age_ms > FRESH_MS {
+            return (age_ms < self.rhythm.overdue_ms()).then_some(values.carried());
+        }
         self.abstains = !self.may_vote(now);
         Some(values)
     }
@@ -194,12 +204,45 @@ mod tests {
     }
 
     #[test]
-    fn a_refresh_gives_one_reading_and_an_old_or_impossible_one_gives_none() {
+    fn a_meter_of_any_rhythm_is_in_every_window_until_its_next_value_is_overdue() {
+        for gaps_ms in
+            [&[400][..], &[1000], &[800, 1200, 1000], &[1000, 1000, 1000, 2000], &[5000], &[60_000]]
+        {
+            let (mut follower, mut ms) = (Follower::new(1000, 10), 0);
+            for (number, gap_ms) in gaps_ms.iter().cycle().take(24).enumerate() {
+                follower.on_refresh(refresh(ms, number as f64, 60.0, Some(0)));
+                for age_ms in (0..*gap_ms).step_by(200) {
+                    let taken =
+                        follower.take_reading(at(ms + age_ms + 190)).map(|it| (it.power_w, it.is_carried));
+                    assert!(
+                        number < 8 || taken == Some((number as i32, age_ms > 0)),
+                        "{gaps_ms:?}: {number}"
+                    );
+                }
+                ms += gap_ms;
+            }
+            assert_eq!(
+                follower.take_reading(at(ms + gaps_ms.iter().max().unwrap() / 2)),
+                None,
+                "{gaps_ms:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn one_outage_is_no_rhythm() {
         let mut follower = settled();
-        assert_eq!(follower.take_reading(at(4010)).map(|it| it.power_w), Some(500));
-        assert_eq!(follower.take_reading(at(4210)), None);
+        follower.on_refresh(refresh(34_000, 500.0, 60.0, Some(0)));
+        assert_eq!([35_200, 35_400].map(|ms| follower.take_reading(at(ms)).is_some()), [true, false]);
+    }
+
+    #[test]
+    fn a_refresh_gives_one_new_reading_and_an_old_or_impossible_one_gives_none() {
+        let mut follower = settled();
+        assert_eq!(follower.take_reading(at(4010)).map(|it| (it.power_w, it.is_carried)), Some((500, false)));
+        assert!(follower.take_reading(at(4210)).unwrap().is_carried);
         follower.on_refresh(refresh(5000, 500.0, 60.0, Some(0)));
-        assert_eq!(follower.take_reading(at(5300)), None);
+        assert!(follower.take_reading(at(5300)).unwrap().is_carried);
         for (power_w, percent) in [(f64::NAN, 60.0), (2e6, 60.0), (0.0, 101.0)] {
             follower.on_refresh(refresh(6000, power_w, percent, Some(0)));
             assert_eq!(follower.take_reading(at(6000)), None);

@@ -12,6 +12,7 @@ mod flash;
 mod follower;
 mod mqtt;
 mod port;
+mod rhythm;
 mod sample;
 mod sunspec;
 mod uplink;

@@ -41,6 +41,7 @@ impl Sample {
             power_w: self.power_w.round() as i32,
             frequency_mhz: (self.frequency_hz * 1000.0).round() as u16,
             state: State::new(self.class, false, (percent * 0.15).round() as u8).with_mode(mode),
+            is_carried: false,
         };
         (values.is_valid() && self.power_w.is_finite() && (0.0..=100.0).contains(&percent)).then_some(values)
     }

@@ -723,6 +723,9 @@ pub struct Reading {
     /// In fifteenths.
     pub charge: u8,
     pub fault: bool,
+    /// It is no new measurement: a slow meter's last values still stood.
+    #[serde(default)]
+    pub carried: bool,
 }
 
 /// One device's saved readings, in the order of time.

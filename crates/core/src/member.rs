@@ -66,6 +66,7 @@ pub struct Member {
     next_echo: Mono,
     next_report: Mono,
     next_counters: Mono,
+    is_upgraded: bool,
     left: bool,
 }
 
@@ -90,6 +91,7 @@ impl Member {
             next_echo: Mono(0),
             next_report: Mono(0),
             next_counters: Mono(0),
+            is_upgraded: false,
             left: false,
         }
     }
@@ -121,6 +123,7 @@ impl Member {
             MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. } => {
                 self.fetcher.on_tables(tables)
             }
+            MemberMessage::Upgraded => return self.is_upgraded = true,
             MemberMessage::Warn(warning) => return self.on_warning(now, from, warning, out),
             MemberMessage::WarningOver(over) => _ = self.warning.take_if(|it| it.0 == over),
             _ => return,
@@ -188,6 +191,11 @@ impl Member {
         self.clock.is_sure()
     }
 
+    /// See [`MemberMessage::Upgraded`].
+    pub fn is_upgraded(&self) -> bool {
+        self.is_upgraded
+    }
+
     /// For coordinators that have no sure time.
     pub fn pass_on_device_clocks(&mut self, now: Mono, clock_report: ClockReport) {
         self.hears_devices = true;
@@ -244,6 +252,7 @@ impl Member {
             gateway: report.gateway.take(),
             aggregator: report.aggregator.clone(),
             disk_failed: report.disk_failed,
+            version: report.version,
             ..Report::default()
         };
         if self.me.role == Role::Relay {

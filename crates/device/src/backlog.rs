@@ -4,7 +4,7 @@ use nordlicht_wire::{Interval, State, Values, WINDOW_MS, Window};
 
 use crate::DeviceTime;
 
-const STATUS_SHIFT: u32 = 60;
+const STATUS_SHIFT: u32 = 61;
 const NEWEST: usize = 32;
 /// It divides a window, and 16 bits of it outlast the 10 minutes for which a reading is held.
 const SENT_STEP_MS: u32 = 20;
@@ -24,7 +24,7 @@ pub(crate) enum Status {
 pub struct Held {
     /// Its sample time in the high 48 bits, and when it was last sent, in [`SENT_STEP_MS`], in the low 16.
     times: u64,
-    /// From the lowest bits up: power (32), frequency (16), state (8), interval (2), edition (2) and status.
+    /// From the lowest bits up: power (32), frequency (16), state (8), interval (2), edition (2), carried (1) and status.
     rest: u64,
 }
 
@@ -41,7 +41,8 @@ impl Held {
             | u64::from(values.frequency_mhz) << 32
             | u64::from(values.state.0) << 48
             | (interval as u64) << 56
-            | u64::from(edition) << 58;
+            | u64::from(edition) << 58
+            | u64::from(values.is_carried) << 60;
         Self { times: time_ms << 16 | u64::from(sent_steps(sent)), rest }
     }
 
@@ -72,7 +73,12 @@ impl Held {
     #[inline]
     pub(crate) fn values(&self) -> Values {
         let rest = self.rest;
-        Values { power_w: rest as i32, frequency_mhz: (rest >> 32) as u16, state: State((rest >> 48) as u8) }
+        Values {
+            power_w: rest as i32,
+            frequency_mhz: (rest >> 32) as u16,
+            state: State((rest >> 48) as u8),
+            is_carried: rest >> 60 & 1 != 0,
+        }
     }
 
     #[inline]

@@ -27,6 +27,7 @@ pub trait Host {
     fn now(&mut self) -> DeviceTime;
 
     /// Takes a reading now. `None` skips this slot. The device sets the mode, unless it is a fault.
+    /// Between two values of a slow meter, give the last one [`Values::carried`].
     fn measure(&mut self) -> Option<Values>;
 
     /// False if the last measurement may be older than a window. Its vote would then date a change too late.

@@ -50,6 +50,7 @@ pub const READINGS: Table<Reading> = &[
     ("fault", Flag(|reading| reading.row.values.state.mode() == Mode::Fault)),
     ("overruling", Flag(|reading| reading.row.values.state.mode() == Mode::Overruling)),
     ("late", Flag(|reading| reading.is_late)),
+    ("carried", Flag(|reading| reading.row.values.is_carried)),
 ];
 
 #[derive(Clone)]

@@ -76,7 +76,7 @@ impl Host for Wires {
     }
 
     fn measure(&mut self) -> Option<Values> {
-        Some(Values { power_w: 100, frequency_mhz: 50_000, state: State::new(Class::Battery, true, 0) })
+        Some(Values::new(100, 50_000, State::new(Class::Battery, true, 0)))
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {

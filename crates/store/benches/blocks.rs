@@ -87,6 +87,7 @@ fn traffic(shape: &Shape) -> Vec<Vec<Row>> {
                     power_w: (power + noise(&mut rng, 20.0)) as i32 - 3000 * i32::from(following),
                     frequency_mhz: if stuck { 49_000 } else { frequency as u16 },
                     state: State::new(class, following, charge),
+                    is_carried: false,
                 };
                 if rng.random_bool(shape.share) {
                     arrivals.push((

@@ -39,9 +39,9 @@ impl Row {
 
     /// All that it says beyond its window and seat.
     #[inline]
-    fn content(&self) -> (u8, Interval, i32, u16, u8) {
-        let Values { power_w, frequency_mhz, state } = self.values;
-        (self.offset_ms, self.interval, power_w, frequency_mhz, state.0)
+    fn content(&self) -> (u8, Interval, i32, u16, u8, bool) {
+        let Values { power_w, frequency_mhz, state, is_carried } = self.values;
+        (self.offset_ms, self.interval, power_w, frequency_mhz, state.0, is_carried)
     }
 }
 

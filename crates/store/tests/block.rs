@@ -38,6 +38,7 @@ fn any_rows() -> impl Strategy<Value = Vec<Row>> {
                             power_w,
                             frequency_mhz: if tame { 49_990 + frequency % 20 } else { frequency },
                             state: State(if tame { seat as u8 } else { state }),
+                            is_carried: luck % 8 == 1 && !tame,
                         },
                     }
                 });

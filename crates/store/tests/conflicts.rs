@@ -51,7 +51,7 @@ fn crowded_rows() -> impl Strategy<Value = Vec<Row>> {
             seat: 50 * seat,
             offset_ms,
             interval: Interval::from_bits(interval),
-            values: Values { power_w, frequency_mhz: 50_000 + seat as u16, state: State(8 * state) },
+            values: Values::new(power_w, 50_000 + seat as u16, State(8 * state)),
         },
     );
     prop::collection::vec(row, 1..120)
@@ -141,8 +141,8 @@ fn large_feeder(seed: u64) -> Vec<Row> {
         let habit = if seed.is_multiple_of(2) { rng.random_range(0..3) } else { rng.random_range(0..5) };
         rows.extend(habits[habit].iter().map(|&(offset_ms, interval)| {
             let frequency_mhz = rng.random_range(if seat % 5 == 0 { 49_000..51_000 } else { 49_990..50_010 });
-            let values =
-                Values { power_w: rng.random_range(-9000..9000), frequency_mhz, state: State(rng.random()) };
+            let values = Values::new(rng.random_range(-9000..9000), frequency_mhz, State(rng.random()));
+            let values = Values { is_carried: seat % 7 == 0 && window.0 > 0, ..values };
             Row { window, seat, offset_ms, interval: Interval::from_bits(interval), values }
         }));
     }

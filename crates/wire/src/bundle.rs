@@ -40,7 +40,6 @@ impl Kind {
             4 => (Self::Route, Route::LEN),
             5 => (Self::Hello, Hello::LEN),
             6 => (Self::Welcome, Welcome::LEN),
-            7 => (Self::SlowReading, Reading::LEN),
             8 => (Self::Command, bytes.len()),
             9 => (Self::KeyList, KeyList::FRAME),
             11 => (Self::Headroom, HeadroomReport::LEN),

@@ -18,7 +18,6 @@ pub enum Kind {
     Route = 0x40,
     Hello = 0x50,
     Welcome = 0x60,
-    SlowReading = 0x70,
     /// Signed, not sealed. It fills the rest of its datagram.
     Command = 0x80,
     /// Signed, not sealed.

@@ -41,7 +41,7 @@ pub use headroom::{Connection, Headroom, HeadroomReport, ScaledHeadroom};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey, MasterKeys};
 pub use live_batch::LiveBatch;
-pub use reading::{Class, Mode, Reading, ReadingHead, SlowReading, State, Values};
+pub use reading::{Class, Mode, Reading, ReadingHead, State, Values};
 pub use reminder::Reminder;
 pub use route::{Join, Route, Servers};
 pub use server_list::{ListedServer, ServerList};

@@ -1,7 +1,7 @@
 //! What devices measure, and the frames that carry one reading.
 
 use crate::bytes::{Reader, Writer, i24};
-use crate::frame::{open_body, seal, seal_draft, sized};
+use crate::frame::{open_body, seal_draft, sized};
 use crate::{HEADER, Interval, Key, Kind, Rejected, Seat, TAG, WINDOW_MS, Window, phase_ms};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -95,17 +95,31 @@ impl State {
 
 /// What a device measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct Values {
     /// Positive when drawn from the grid.
     pub power_w: i32,
     pub frequency_mhz: u16,
     pub state: State,
+    /// Its meter has nothing new for this slot, and these are its last values, which still stand. They count in the
+    /// window like any others, and tell control nothing.
+    pub is_carried: bool,
 }
 
 impl Values {
     pub const FREQUENCY_MHZ: core::ops::RangeInclusive<u16> = 40_000..=60_000;
     pub const MAX_POWER_W: i32 = 1_000_000;
+    /// The bits that travel flipped in carried values. Each makes its value invalid, so release 0.5.0 refuses them.
+    const CARRIED: u64 = 1 << 15 | 1 << 46;
+
+    /// A new measurement.
+    #[inline(always)]
+    pub const fn new(power_w: i32, frequency_mhz: u16, state: State) -> Self {
+        Self { power_w, frequency_mhz, state, is_carried: false }
+    }
+
+    pub const fn carried(self) -> Self {
+        Self { is_carried: true, ..self }
+    }
 
     /// Gateways refuse values that no home device can measure.
     #[inline]
@@ -117,13 +131,20 @@ impl Values {
     /// The six bytes that travel. Power beyond their 24 bits saturates, and so stays invalid.
     #[inline(always)]
     pub(crate) fn bits(&self) -> u64 {
-        u64::from(self.frequency_mhz) | u64::from(self.state.0) << 16 | u64::from(i24(self.power_w)) << 24
+        let plain = u64::from(self.frequency_mhz)
+            | u64::from(self.state.0) << 16
+            | u64::from(i24(self.power_w)) << 24;
+        if self.is_carried { plain ^ Self::CARRIED } else { plain }
     }
 
     #[inline(always)]
     pub(crate) fn read(reader: &mut Reader<'_>) -> Self {
-        let (frequency_mhz, state) = (reader.u16(), State(reader.u8()));
-        Self { power_w: reader.i24(), frequency_mhz, state }
+        let of = |bits: u64| Self::new((bits >> 16) as i32 >> 8, bits as u16, State((bits >> 16) as u8));
+        let bits = reader.uint::<6>();
+        if of(bits).is_valid() {
+            return of(bits);
+        }
+        Some(of(bits ^ Self::CARRIED).carried()).filter(Self::is_valid).unwrap_or(of(bits))
     }
 
     /// What a reading with these values adds to an ack's fingerprint.
@@ -275,28 +296,26 @@ impl Reading {
     }
 }
 
-/// The reading of a meter that refreshes less often than once a window. Reserved: no gateway takes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SlowReading {
-    /// Its interval is [`Interval::Ms200`], for the window in which it was taken.
-    pub reading: Reading,
-    /// An index into [`Self::PACES_MS`].
-    pub pace: u8,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl SlowReading {
-    pub const PACES_MS: [u16; 4] = [400, 1000, 2000, 5000];
-
-    pub fn seal(&self, key: &Key) -> [u8; Reading::LEN] {
-        let Reading { head, values } = self.reading;
-        seal(key, Kind::SlowReading as u8 | self.pace & 3 | (head.report & 3) << 2, |writer| {
-            head.write(writer).uint::<6>(values.bits());
-        })
+    fn travelled(values: Values) -> Values {
+        Values::read(&mut Reader(&values.bits().to_le_bytes()))
     }
 
-    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        let frame = sized(Kind::SlowReading, frame)?;
-        let head = ReadingHead { interval: Interval::Ms200, ..ReadingHead::read(frame) };
-        Ok(Self { reading: Reading { head, values: Reading::open_values(frame, key)? }, pace: frame[0] & 3 })
+    #[test]
+    fn carried_values_keep_their_mark_and_no_single_wild_value_passes_for_it() {
+        let valid = |at: i32| Values::new(at * 100 - 1_000_000, 40_000 + at as u16, State(at as u8));
+        for values in (0..=20_000).map(valid) {
+            assert_eq!([values, values.carried()].map(travelled), [values, values.carried()]);
+            let [power_w, frequency_mhz] =
+                [values.power_w ^ 1 << 22, i32::from(values.frequency_mhz) ^ 1 << 15];
+            for wild in
+                [Values { power_w, ..values }, Values { frequency_mhz: frequency_mhz as u16, ..values }]
+            {
+                assert!(travelled(wild) == wild && !wild.is_valid());
+            }
+        }
     }
 }

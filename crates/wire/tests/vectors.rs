@@ -21,7 +21,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let phase = phase_ms(SEAT);
     let time_ms = 1_800_000_000_000 + u64::from(phase);
     let head = ReadingHead { seat: SEAT, time_ms, interval: Interval::Ms200, boot: 3, report: 1 };
-    let values = Values { power_w: -2500, frequency_mhz: 49_987, state: State::new(Class::Battery, true, 9) };
+    let values = Values::new(-2500, 49_987, State::new(Class::Battery, true, 9));
     let reading = Reading { head, values };
     let vote = Vote {
         seat: SEAT,
@@ -58,7 +58,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     };
     let batch = Batch::seal(4, [reading, next], &telemetry, &mut [0; MAX_DATAGRAM]).unwrap().0.to_vec();
     let (live_batch, _) = LiveBatch::seal([reading, next], &telemetry).unwrap();
-    let slow = SlowReading { reading, pace: 1 };
+    let carried = Reading { values: values.carried(), ..next };
     let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
     let headroom = Headroom { baseline_w: -400, up_w: 3000, down_w: 4500 }.into();
     let report = HeadroomReport {
@@ -167,7 +167,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert!(LiveBatch::open(&live_batch, &telemetry).unwrap().readings().eq([reading, next]));
     let allowing = Ack { allows_batches: true, ..ack };
     assert_eq!(Ack::open(&allowing.seal(&telemetry, 1), &telemetry), Ok(allowing));
-    assert_eq!(SlowReading::open(&slow.seal(&telemetry), &telemetry), Ok(slow));
+    assert_eq!(Reading::open(&carried.seal(&telemetry), &telemetry), Ok(carried));
     assert_eq!(Welcome::open(&welcome.seal(&control, 1), &control), Ok(welcome));
     let parsed = Command::parse(&command).unwrap();
     assert_eq!((parsed.head, parsed.order_for(17), parsed.order_for(18)), (command_head, -200, -450));
@@ -208,7 +208,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("key list: number 2, the key of seed 60 to 7f, then the command key".into(), list.0.into()),
         ("batch: counter 4, the reading and one 200 ms later with 700 W".into(), batch),
         ("live batch: the same two".into(), live_batch.into()),
-        ("slow reading: the reading, of a meter that refreshes once a second".into(), slow.seal(&telemetry).into()),
+        (format!("carried reading: the values of the reading, 200 ms later; its print is {}", carried.print()), carried.seal(&telemetry).into()),
     ]
 }
 
@@ -223,7 +223,6 @@ fn is_accepted(bytes: &[u8]) -> bool {
         || Ack::open(bytes, &telemetry).is_ok()
         || LiveBatch::open(bytes, &telemetry).is_ok()
         || Batch::open(bytes, &telemetry).is_ok()
-        || SlowReading::open(bytes, &telemetry).is_ok()
         || Join::open(bytes, &telemetry).is_ok()
         || HeadroomReport::open(bytes, &telemetry).is_ok()
         || Route::open(bytes, &telemetry).is_ok()

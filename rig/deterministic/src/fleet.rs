@@ -175,6 +175,7 @@ impl Host for Firmware<'_, '_> {
                 self.meter.read((network.now / MS) as i64, hz)
             },
             state: State::new(class(self.id), false, 7),
+            is_carried: false,
         })
     }
 

@@ -270,6 +270,7 @@ fn entry(reading: &Listed) -> Entry {
             power_w: reading.power_w,
             frequency_mhz: reading.frequency_mhz,
             state: State(reading.state),
+            is_carried: false,
         },
     }
 }

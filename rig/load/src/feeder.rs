@@ -73,6 +73,7 @@ impl Feeder {
                 power_w: baseline_w + self.noise.i32(-36..=36),
                 frequency_mhz: self.noise.u16(49_992..=50_008),
                 state: State::new(Class::Battery, false, 8),
+                is_carried: false,
             };
             drafts.push((Reading { head, values }.draft(), device.key));
             device.unacked |= 1 << (window.0 % REMEMBERED);

@@ -96,7 +96,7 @@ mod tests {
     /// The figures come from the Python in `rig/record/README.md`.
     #[test]
     fn matches_the_documented_format() {
-        let values = Values { power_w: -1500, frequency_mhz: 49_987, state: State(4) };
+        let values = Values::new(-1500, 49_987, State(4));
         let tally = Tally::of(&Entry { seat: 7, slot: 1, interval: Interval::Ms100, values });
         assert_eq!((tally.watt_eighths, tally.checksum), (-6000, 13977073918796348778));
         let traced: Vec<_> = (0..40).filter(|&index| is_traced(5, 7, Seat { feeder: 3, index })).collect();

@@ -356,6 +356,7 @@ fn reading(feeder: FeederId, row: &Row) -> Reading {
         overruling: state.mode() == Mode::Overruling,
         charge: state.charge(),
         fault: state.mode() == Mode::Fault,
+        carried: row.values.is_carried,
     }
 }
 

@@ -1,10 +1,14 @@
 //! When the log goes on to a newer [`Format`]. A coordinator can't read the entries of one that it doesn't know.
+//! Gateways and aggregators likewise wait for each other before a block has what release 0.5.0 can't read.
 
 use nordlicht_core::{Mono, Outbox, Role};
 
 use super::background::Background;
 use super::{COMPLAIN_EVERY, Coordinator};
 use crate::state::{Cluster, Command, Format};
+
+/// The first release that reads carried readings.
+const READS_CARRIED: [u16; 3] = [0, 5, 1];
 
 impl<B: Background> Coordinator<B> {
     pub fn format(&self) -> Format {
@@ -28,6 +32,18 @@ impl<B: Background> Coordinator<B> {
                 tracing::warn!("the rules of this release wait for {node}; start it, or remove it");
             }
             _ => {}
+        }
+    }
+
+    /// Only after the log has gone on, since until then a node may go back.
+    pub(super) fn upgrade_readers(&mut self, now: Mono, cluster: &Cluster, out: &mut Outbox) {
+        let mut readers =
+            cluster.map.nodes.keys().filter(|it| matches!(it.role, Role::Gateway | Role::Aggregator));
+        if self.state.format >= Format::V5
+            && !self.state.additions.readers_upgraded
+            && readers.all(|node| self.releases.get(node) >= Some(&READS_CARRIED))
+        {
+            self.insist(now, self.term, Command::ReadersUpgraded, out);
         }
     }
 }

@@ -67,6 +67,7 @@ impl<B: Background> Coordinator<B> {
             (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
                 self.liveness.on_report(now, from);
+                self.releases.insert(from, report.version);
                 self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
             }
             (MemberMessage::MayAdopt, Some(_)) => {
@@ -144,6 +145,9 @@ impl<B: Background> Coordinator<B> {
         let map_version = if self.serves_maps(now) && !self.lags_behind(now, to) { offered } else { 0 };
         if let Some(time) = self.time(now).filter(|_| to.role == Role::Gateway && self.floor.is_some()) {
             enrolment::unchanged(&self.state, time).into_iter().for_each(|message| out.send(to, message));
+        }
+        if to.role == Role::Gateway && self.state.additions.readers_upgraded {
+            out.send(to, Message::Member(MemberMessage::Upgraded));
         }
         let stamp = Stamp { boot: self.boot, clock: now };
         let kind = if self.is_tentative(now) { MemberMessage::TentativeEcho } else { MemberMessage::Echo };

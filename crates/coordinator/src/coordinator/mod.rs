@@ -120,6 +120,8 @@ pub struct Coordinator<B = Worker> {
     promised: Promised,
     timekeeper: Timekeeper,
     liveness: Liveness,
+    /// As each node has last reported it. Those of 0.5.0 tell coordinators none.
+    releases: HashMap<NodeId, [u16; 3]>,
     partings: Partings,
     holders: Holders,
     notices: Notices,
@@ -179,6 +181,7 @@ impl<B: Background> Coordinator<B> {
             promised: Promised::new(now),
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
+            releases: HashMap::new(),
             partings: Partings::default(),
             holders: Holders::default(),
             notices: Notices::default(),
@@ -489,6 +492,7 @@ impl<B: Background> Coordinator<B> {
 
     fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters, out: &mut Outbox) {
         self.upgrade(now, cluster, out);
+        self.upgrade_readers(now, cluster, out);
         if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers) {
             self.insist(now, voters.version, step, out);
         }

@@ -49,6 +49,8 @@ pub struct Additions {
     /// The public addresses that a restore has taken relays from. They may still run there.
     pub(crate) former_relays: Vec<SocketAddr>,
     pub(crate) seams: super::seatings::Seams,
+    /// Blocks may have carried readings.
+    pub(crate) readers_upgraded: bool,
 }
 
 impl State {

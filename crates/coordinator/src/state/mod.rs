@@ -157,6 +157,8 @@ pub enum Command {
     },
     /// All that restores are known to have undone. Since format 5.
     UndoneSeatings(Arc<Seatings>),
+    /// Every gateway and aggregator has left release 0.5.0. Since format 5.
+    ReadersUpgraded,
 }
 
 impl Command {
@@ -315,6 +317,7 @@ impl State {
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Revoked { at, ref tokens } => restore::revoke_again(self, index, at, tokens),
             Command::UndoneSeatings(ref all) => self.additions.undone_seatings = all.clone(),
+            Command::ReadersUpgraded => self.additions.readers_upgraded = true,
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),
             Command::Dates { at, are_sure } => step::mark_dates(self, index, at.window(), are_sure),

@@ -183,3 +183,21 @@ fn a_log_of_format_4_refuses_the_orders_that_0_5_did_and_no_others() {
         assert_eq!(dates.map(|(ms, _)| (ms, log.0.voids(late, "", &dated(ms)).is_some())), dates);
     }
 }
+
+#[test]
+fn gateways_wait_for_every_reader_of_blocks_to_be_upgraded_and_no_restart_undoes_that() {
+    let founding = founding(3, 2, 3, 2);
+    let (mut world, gateway) = (World::start(founding.clone()), Role::Gateway.node(0));
+    let readers = founding.nodes.keys().filter(|it| matches!(it.role, Role::Gateway | Role::Aggregator));
+    for node in readers {
+        assert!(!world.members[&gateway].is_upgraded(), "before {node}");
+        world.upgraded.push(*node);
+        world.run(2000);
+    }
+    assert!(world.members[&gateway].is_upgraded());
+
+    founding.nodes.keys().for_each(|node| world.kill(*node));
+    founding.nodes.keys().filter(|it| **it != Role::Gateway.node(1)).for_each(|node| world.boot(*node));
+    world.run(8000);
+    assert!(world.members[&gateway].is_upgraded());
+}

@@ -83,6 +83,8 @@ pub struct World {
     pub lagging: BTreeSet<u16>,
     /// Coordinators that send the others only the two kinds of message that release 0.5.0 has.
     pub of_0_5: BTreeSet<u16>,
+    /// The other nodes that name a later release in their reports.
+    pub upgraded: Vec<NodeId>,
     /// All that aggregators have been told of requests.
     pub replies: Vec<Result<Reply, Refusal>>,
     /// The map versions that nodes say they had before their start.
@@ -126,6 +128,7 @@ impl World {
             cut_off: BTreeSet::new(),
             lagging: BTreeSet::new(),
             of_0_5: BTreeSet::new(),
+            upgraded: Vec::new(),
             replies: Vec::new(),
             saved_versions: BTreeMap::new(),
             wall_steps_s: [0; 3],
@@ -274,11 +277,15 @@ impl World {
                     member.pass_on_device_clocks(now, clock_report);
                 }
                 member.tick(now, &mut out);
+                let version = if self.upgraded.contains(&node) { [0, 5, 1] } else { [0; 3] };
                 if let Some(map) =
                     member.map().filter(|_| node.role == Role::Gateway && member.report_due(now))
                 {
                     let gateway = Some(self.report(node.index, map, member.roster().unwrap()));
-                    member.report(now, Report { gateway, ..Report::default() }, &mut out);
+                    member.report(now, Report { gateway, version, ..Report::default() }, &mut out);
+                } else if self.upgraded.contains(&node) && node.role == Role::Aggregator {
+                    let aggregator = Some(Default::default());
+                    member.report(now, Report { aggregator, version, ..Report::default() }, &mut out);
                 }
                 self.members.insert(node, member);
                 self.send(node, out);

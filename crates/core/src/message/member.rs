@@ -134,6 +134,8 @@ pub enum MemberMessage {
     },
     /// A controller to the relays: the key by which its commands verify.
     SignsWith([u8; 32]),
+    /// To a gateway, before each echo: no node that reads blocks has release 0.5.0 any more, or can go back to it.
+    Upgraded,
 }
 
 /// The keys whose commands a relay tells devices to obey, and the number of that list.

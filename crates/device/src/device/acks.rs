@@ -12,6 +12,9 @@ use super::{Contacts, Device, LOST_MS, Way};
 use crate::backlog::{Status, first_from};
 use crate::{Backlog, DeviceTime, Event, Host};
 
+/// After a carried reading is refused, the next waits so long.
+const CARRY_AGAIN_MS: u64 = 60_000;
+
 /// What a stretch's fingerprint has beyond the backlog: mostly readings that have left it.
 ///
 /// They leave in order, so only the stretch of the last to leave can have both kinds.
@@ -160,6 +163,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                     self.unseated |= refusal == Refusal::NotEnrolled;
                     if matches!(refusal, Refusal::FutureDated | Refusal::NotEnrolled) {
                         self.ask_again(now, LOST_MS);
+                    }
+                    if refusal == Refusal::Invalid && held.values().is_carried {
+                        self.contacts_mut().carries_from = now.plus_ms(CARRY_AGAIN_MS);
                     }
                     Status::Refused
                 }

@@ -71,6 +71,8 @@ pub struct Contacts {
     /// The last reading that it has sent since it began to batch.
     last_batched: Option<batches::Gist>,
     last_vote_mhz: u16,
+    /// Until then it takes no carried readings, since a cluster that can't store them has refused one.
+    carries_from: DeviceTime,
     has_concentrator: bool,
     /// The last welcome said that the device is not enrolled.
     is_turned_away: bool,
@@ -152,6 +154,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             trials: bypass::Trials::default(),
             last_batched: None,
             last_vote_mhz: 0,
+            carries_from: now,
             has_concentrator: provision.has_concentrator,
             is_turned_away: false,
             turned_away_by: 0,

@@ -13,7 +13,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     pub(super) fn sample(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
         let Some(mut values) = host.measure() else { return };
-        if self.orders.on_sample(now, values.frequency_mhz) {
+        if values.is_carried && now < self.contacts().carries_from {
+            return;
+        }
+        if !values.is_carried && self.orders.on_sample(now, values.frequency_mhz) {
             host.note(Event::Checked(self.orders.order));
         }
         if values.state.mode() != Mode::Fault && host.can_follow() {
@@ -22,7 +25,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // Just after a boot, or after the clock was set back, the slot may have a reading.
         let is_unused = self.schedule.is_unused(slot);
         self.schedule.has_read |= is_unused;
-        if slot.leads && self.schedule.has_read && self.votes(now) && host.may_vote() {
+        if slot.leads && self.schedule.has_read && self.votes(now) && !values.is_carried && host.may_vote() {
             self.vote(now, Window::of_ms(slot.time_ms), values.frequency_mhz, host);
         }
         if !is_unused {

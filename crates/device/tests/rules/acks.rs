@@ -136,6 +136,7 @@ fn hashing_to_zero(time_ms: u64, interval: Interval) -> Values {
         power_w: (bits >> 16) as i32 >> 8,
         frequency_mhz: bits as u16,
         state: State((bits >> 16) as u8),
+        is_carried: false,
     };
     let is_sent_as_it_is = |it: &Values| it.is_valid() && it.state.mode() == nordlicht_wire::Mode::Fault;
     bits.filter(|it| it >> 48 == 0).map(values).find(is_sent_as_it_is).unwrap()

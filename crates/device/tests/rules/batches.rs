@@ -43,7 +43,7 @@ fn each_reading_is_sent_once_in_a_batch_and_each_vote_at_once() {
 
 #[test]
 fn a_change_of_power_or_state_is_sent_at_once_and_noise_is_not() {
-    let usual = Values { power_w: 100, frequency_mhz: 50_000, state: State::new(Class::Battery, true, 0) };
+    let usual = Values::new(100, 50_000, State::new(Class::Battery, true, 0));
     let faulty = Values { state: usual.state.with_mode(Mode::Fault), ..usual };
     for (values, sent) in
         [(Values { power_w: 150, ..usual }, 0), (Values { power_w: 151, ..usual }, 2), (faulty, 2)]

@@ -56,7 +56,7 @@ impl Host for Wires {
 
     fn measure(&mut self) -> Option<Values> {
         let frequency_mhz = 50_000u16.wrapping_add_signed(self.meter_mhz);
-        let usual = Values { power_w: 100, frequency_mhz, state: State::new(Class::Battery, true, 0) };
+        let usual = Values::new(100, frequency_mhz, State::new(Class::Battery, true, 0));
         Some(self.next_values.take().unwrap_or(usual))
     }
 

@@ -4,6 +4,7 @@ mod acks;
 mod batches;
 mod bench;
 mod bypass;
+mod carried;
 mod greetings;
 mod headroom;
 mod nonces;

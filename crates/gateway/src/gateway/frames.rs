@@ -115,6 +115,7 @@ impl Gateway {
             self.workers_for(runs.iter().map(|run| run.frames.count()).sum::<usize>() / FRAMES_FOR_A_WORKER);
         let (Some((_, roster)), credit) = (&self.view, self.budget.credit()) else { return };
         let (time_is_sure, affords) = (self.member.time_is_sure(), self.budget.affords());
+        let takes_carried = self.member.is_upgraded();
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = self.feeders.jobs(by_feeder);
@@ -135,6 +136,7 @@ impl Gateway {
                 let context = &mut Context {
                     time,
                     time_is_sure,
+                    takes_carried,
                     vouched: &owned.vouched,
                     credit,
                     affords,

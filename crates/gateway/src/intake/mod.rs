@@ -126,6 +126,8 @@ pub struct Context<'a> {
     pub time: ClusterTime,
     /// Otherwise the time may be far behind.
     pub time_is_sure: bool,
+    /// Every node can read a block that has a carried reading.
+    pub takes_carried: bool,
     pub vouched: &'a Vouched,
     pub table: &'a SeatTable,
     pub ledger: &'a mut Ledger,

@@ -248,7 +248,7 @@ impl Intake {
         &mut self,
         frames: &[F],
         &Taking { ref usual_ms, source, sender, .. }: &Taking<'_>,
-        Context { time, ledger, worker, .. }: &mut Context<'_>,
+        Context { time, ledger, worker, takes_carried, .. }: &mut Context<'_>,
         mut put_off: impl FnMut(&F) -> bool,
     ) -> usize {
         let (first, seat_states) = (frames[0].head(), &mut self.seat_states[..]);
@@ -283,6 +283,9 @@ impl Intake {
             }
             prefetch_at(&cells, cells.len() + LOOK_AHEAD);
             let Some(values) = frame.open(&seat_state.key).ok().filter(Values::is_valid) else { break };
+            if values.is_carried && !*takes_carried {
+                break;
+            }
 
             claims.claim(seat);
             let row =

@@ -39,6 +39,7 @@ struct Bench {
     port: u16,
     store: Store,
     vouched: Vouched,
+    takes_carried: bool,
 }
 
 /// Seat `n` is device `n`. Seats 0 to 9 are enrolled, 10 was revoked and 11 moved, both ten windows ago.
@@ -63,13 +64,26 @@ fn bench() -> Bench {
     let mut vouched = Vouched::default();
     vouched.extend(Window::NEVER, SeatSet::default());
     let (credit, now_ms) = (Credit::whole(CREDIT), NOW_MS);
-    Bench { vouched, intake, table, ledger, worker, affords, credit, now_ms, commits: 0, port: 1, store }
+    Bench {
+        vouched,
+        intake,
+        table,
+        ledger,
+        worker,
+        affords,
+        credit,
+        now_ms,
+        commits: 0,
+        port: 1,
+        store,
+        takes_carried: true,
+    }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
     let (seat, time_ms) = (Seat { feeder: 0, index }, NOW_MS.strict_sub_signed(age_ms));
     let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 };
-    Reading { head, values: Values { power_w: 100, frequency_mhz: 50_000, state: State(0) } }
+    Reading { head, values: Values::new(100, 50_000, State(0)) }
 }
 
 fn sealed(reading: Reading) -> [u8; Reading::LEN] {
@@ -86,13 +100,16 @@ impl Bench {
     }
 
     fn take_any(&mut self, frames: intake::Frames<'_>) {
-        let Self { intake, table, ledger, worker, affords, credit, now_ms, port, vouched, .. } = self;
+        let Self {
+            intake, table, ledger, worker, affords, credit, now_ms, port, vouched, takes_carried, ..
+        } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
         intake.take(
             &intake::Run { feeder: 0, from, frames },
             &mut Context {
                 time,
                 time_is_sure: true,
+                takes_carried: *takes_carried,
                 vouched,
                 credit: *credit,
                 affords: *affords,
@@ -169,6 +186,22 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
         3,
         "a refusal doesn't take the slot, and older windows were enrolled"
     );
+}
+
+#[test]
+fn a_carried_reading_counts_in_its_window_once_all_are_upgraded_and_never_in_a_load() {
+    let (mut bench, measured) = (Bench { takes_carried: false, ..bench() }, reading(0, 600));
+    let carried = Reading { values: measured.values.carried(), ..reading(0, 0) };
+    bench.retry(&[measured, carried]);
+    assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
+
+    bench.takes_carried = true;
+    let [(_, ack)] = bench.retry(&[carried, carried])[..] else { panic!("not one ack") };
+    assert_eq!((ack.verdict, ack.fingerprint), (Verdict::Saved, carried.print()));
+    let totals = bench.ledger.get(carried.head.window()).unwrap().totals();
+    assert_eq!((totals.readings, totals.watt_eighths), (1, 800));
+    let load = bench.intake.headrooms.load(0, ClusterTime(NOW_MS * 1000), &bench.table, u32::MAX).unwrap();
+    assert_eq!((load.devices, load.age_ms), (1, 600));
 }
 
 #[test]

@@ -263,12 +263,7 @@ mod tests {
     /// A battery that feeds in 1 kW.
     fn row(window: Window, seat: u32, mode: Mode, charge: u8) -> Row {
         let state = State::new(Class::Battery, false, charge).with_mode(mode);
-        Row {
-            window,
-            seat,
-            values: Values { power_w: -1000, frequency_mhz: 50_000, state },
-            ..Row::default()
-        }
+        Row { window, seat, values: Values::new(-1000, 50_000, state), ..Row::default() }
     }
 
     fn one(reading: Latest) -> Paired {

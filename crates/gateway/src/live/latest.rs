@@ -63,9 +63,9 @@ impl Latest {
         [self.sides, self.report, self.reading, self.time_ms]
     }
 
-    /// The log has no reports.
+    /// The log has no reports. Nor does a carried reading say when it was measured, so its device is silent.
     pub fn from_log(row: &Row) -> Self {
-        let time_ms = (row.window.start_ms() + u64::from(row.offset_ms)) as u32;
+        let time_ms = (row.time_ms() as u32).wrapping_add_signed(only_if(row.values.is_carried, -HEARD_MS));
         Self { reading: packed(&row.values, 0), time_ms, ..Self::default() }
     }
 
@@ -105,12 +105,14 @@ impl Latest {
             | u32::from(baseline.cast_unsigned()) << 16;
     }
 
-    /// Keeps a valid reading unless it has a later one, and returns it paired with the report. A reading is after
-    /// `latest_ms` only if cluster time was set back, and then gives way to any.
+    /// Keeps a valid reading unless it is carried or the seat has a later one, and returns it paired with the report.
+    /// A reading is after `latest_ms` only if cluster time was set back, and then gives way to any.
     #[inline(always)]
     pub fn on_reading(&mut self, head: &ReadingHead, values: &Values, latest_ms: u64) -> Self {
         let (reading, time_ms) = (packed(values, head.report), head.time_ms as u32);
-        if !self.has_reading() || u64::from(self.time_ms.wrapping_sub(time_ms)) + head.time_ms > latest_ms {
+        let is_newest =
+            !self.has_reading() || u64::from(self.time_ms.wrapping_sub(time_ms)) + head.time_ms > latest_ms;
+        if is_newest && !values.is_carried {
             (self.reading, self.time_ms) = (reading, time_ms);
         }
         Self { reading, time_ms, ..*self }
@@ -456,7 +458,7 @@ mod tests {
 
     fn read(seat: &mut Latest, time_ms: u64, report: u8, state: State, power_w: i32) {
         let head = ReadingHead { seat: Seat::default(), time_ms, interval: Interval::Ms200, boot: 1, report };
-        seat.on_reading(&head, &Values { power_w, frequency_mhz: 50_000, state }, NOW_MS + MAX_AHEAD_MS);
+        seat.on_reading(&head, &Values::new(power_w, 50_000, state), NOW_MS + MAX_AHEAD_MS);
     }
 
     fn reported(headroom: ScaledHeadroom) -> Latest {
@@ -564,6 +566,14 @@ mod tests {
         offline.inherit(logged);
         let Load { idle, silent, .. } = load(&[offline, idle], NOW, u32::MAX, &[ALL]);
         assert_eq!((idle.up_w, silent.draw_w, silent.unsure), (3000, 2000, 0));
+    }
+
+    #[test]
+    fn a_carried_reading_from_the_log_is_not_taken_for_the_present() {
+        let values = Values::new(970, 50_000, State(0)).carried();
+        let seat = Latest::from_log(&Row { window: NOW.window(), values, ..Row::default() });
+        let Load { devices, silent, .. } = load(&[seat], NOW, u32::MAX, &[ALL]);
+        assert_eq!((devices, silent.draw_w), (0, 970));
     }
 
     #[test]

@@ -5,11 +5,12 @@ use nordlicht_wire::{Interval, SeatId, State, Values, Window};
 use super::plane::SEATS;
 use crate::Row;
 
-/// From the lowest bit, a position has the seat, the interval and the window.
+/// From the lowest bit, a position has the seat, the interval, whether it is carried, and the window.
 const INTERVAL_SHIFT: u32 = SEATS.ilog2();
-const WINDOW_SHIFT: u32 = INTERVAL_SHIFT + 2;
+const CARRIED_SHIFT: u32 = INTERVAL_SHIFT + 2;
+const WINDOW_SHIFT: u32 = CARRIED_SHIFT + 1;
 
-/// A [`Row`] whose seat has 24 bits, and whose window lies before the year 3700.
+/// A [`Row`] whose seat has 24 bits, and whose window lies before the year 2800.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C, align(16))]
 pub struct Cell {
@@ -51,6 +52,7 @@ impl Cell {
             frequency_mhz: self.content as u16,
             state: State((self.content >> 16) as u8),
             power_w: (self.content >> 24) as i32,
+            is_carried: self.position >> CARRIED_SHIFT & 1 != 0,
         }
     }
 
@@ -71,7 +73,10 @@ impl From<Row> for Cell {
     fn from(Row { window, seat, offset_ms, interval, values }: Row) -> Self {
         assert!(seat < SEATS, "a seat beyond 24 bits");
         Self {
-            position: window.0 << WINDOW_SHIFT | (interval as u64) << INTERVAL_SHIFT | u64::from(seat),
+            position: window.0 << WINDOW_SHIFT
+                | u64::from(values.is_carried) << CARRIED_SHIFT
+                | (interval as u64) << INTERVAL_SHIFT
+                | u64::from(seat),
             content: u64::from(values.frequency_mhz)
                 | u64::from(values.state.0) << 16
                 | u64::from(values.power_w.cast_unsigned()) << 24

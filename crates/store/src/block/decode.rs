@@ -8,8 +8,9 @@ use super::varint::Input;
 use super::{Block, Columns, Damage, column, plane};
 use crate::{Row, Span};
 
-/// A timing has 2 bits of interval and 8 of offset. The other 6 are kept for slower intervals.
-const TIMINGS: u16 = 1 << 10;
+/// A timing has 2 bits of interval, 8 of offset, and this one. Release 0.5.0 takes a block that has it for damaged.
+pub(super) const CARRIED: u16 = 1 << 10;
+const TIMINGS: u16 = CARRIED << 1;
 
 impl Block {
     /// Appends the rows in the order of the planes and their seats, or on damage nothing.
@@ -116,7 +117,7 @@ impl Block {
                         let (&power, &state) = first.next().ok_or(Damage::Malformed)?;
                         (power, state as u8)
                     };
-                    let values = Values { power_w, frequency_mhz: frequency as u16, state: State(state) };
+                    let values = Values::new(power_w, frequency as u16, State(state));
                     *previous = Previous::new(seat, values);
                     check_timing(Seat { feeder: self.feeder, index: seat }, place, timing as u16)?;
                     visit(place, seat, timing as u16, values);
@@ -146,5 +147,6 @@ fn offset_ms(seat: Seat, slot: u8, timing: u16) -> u8 {
 pub(super) fn row(span: Span, place: u16, seat: Seat, timing: u16, values: Values) -> Row {
     let (window, offset_ms) =
         (span.windows().start.plus((place / 8).into()), offset_ms(seat, place as u8 % 8, timing));
+    let values = Values { is_carried: timing & CARRIED != 0, ..values };
     Row { window, seat: seat.index, offset_ms, interval: Interval::from_bits(timing as u8), values }
 }

@@ -7,6 +7,7 @@ use multiversion::multiversion;
 use nordlicht_core::totals::Counter;
 use nordlicht_wire::{FeederId, Interval, Seat, Window, phase_ms};
 
+use super::decode::CARRIED;
 use super::fingerprint::Hasher;
 use super::grid::{Grid, place};
 use super::history::{History, Previous};
@@ -231,13 +232,16 @@ fn count_and_time(
         *mhz = cell.values().frequency_mhz;
         *frequency = (*mhz).into();
         let phase = phase_ms(Seat { feeder, index: cell.seat() });
-        unusual |= u32::from(cell.interval() != Interval::Ms200) | u32::from(cell.offset_ms() ^ phase);
+        unusual |= u32::from(cell.interval() != Interval::Ms200)
+            | u32::from(cell.offset_ms() ^ phase)
+            | u32::from(cell.values().is_carried);
     }
     timing.fill(0);
     if unusual != 0 {
         for (cell, timing) in cells.iter().zip(timing) {
             let scheduled = cell.interval().offset_ms(phase_ms(Seat { feeder, index: cell.seat() }), slot);
             *timing = cell.interval() as i32 | i32::from(cell.offset_ms() ^ scheduled) << 2;
+            *timing |= if cell.values().is_carried { CARRIED.into() } else { 0 };
         }
     }
     counter

@@ -16,7 +16,7 @@ impl Hasher {
     /// `place` is its plane's, and `timing` is as in the timing column.
     #[inline]
     pub fn of(self, place: u16, seat: SeatId, timing: u16, values: Values) -> u64 {
-        let Values { power_w, frequency_mhz, state } = values;
+        let Values { power_w, frequency_mhz, state, .. } = values;
         let when = u64::from(seat) << 32 | u64::from(place) << 16 | u64::from(timing);
         let values =
             u64::from(power_w.cast_unsigned()) << 32 | u64::from(frequency_mhz) << 8 | u64::from(state.0);

@@ -188,7 +188,7 @@ fn widen(windows: &mut Range<Window>, window: Window) {
 /// A block's values, each column in the order of its planes and their seats.
 #[derive(Default)]
 struct Columns {
-    /// The interval, and above it the bits in which the offset differs from the scheduled one.
+    /// From the lowest bit: the interval, the bits in which the offset differs from the scheduled one, and whether it is carried.
     timing: Vec<i32>,
     frequency: Vec<i32>,
     /// For each seat's first reading.

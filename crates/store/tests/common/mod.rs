@@ -23,8 +23,7 @@ impl Id {
         let noise =
             (window.0 << 27 | u64::from(slot) << 24 | u64::from(seat)).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         let noise = (noise ^ noise >> 32).rotate_left(self.feeder.into());
-        let values =
-            Values { power_w: (noise as i16).into(), frequency_mhz: 50_000, state: State(seat as u8) };
+        let values = Values::new((noise as i16).into(), 50_000, State(seat as u8));
         Row { window, seat, offset_ms: slot * 100 + 7, interval: Interval::Ms100, values }
     }
 }

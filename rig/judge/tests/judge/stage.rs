@@ -103,6 +103,7 @@ fn reading(seat: Seat, ms: i64, following: bool) -> Reading {
         power_w: seat.index as i32 * 37 - ms as i32 % 900,
         frequency_mhz: (hz(ms) * 1000.0).round() as u16,
         state: State::new(Class::Battery, following, 7),
+        is_carried: false,
     };
     Reading { head: ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1, report: 1 }, values }
 }

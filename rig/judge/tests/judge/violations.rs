@@ -107,7 +107,7 @@ fn with_a_twin(tamper: fn(u16, FeederId, &mut Vec<Row>)) -> Verdict {
         let listed =
             part.readings.iter().find(|it| (it.feeder, it.window, it.seat) == (3, WINDOW, 0)).unwrap();
         let twin = Listed { power_w: TWIN_W, ..*listed };
-        let values = Values { power_w: TWIN_W, frequency_mhz: twin.frequency_mhz, state: State(twin.state) };
+        let values = Values::new(TWIN_W, twin.frequency_mhz, State(twin.state));
         let tally = Tally::of(&Entry { seat: 0, slot: twin.slot, interval: Interval::Ms200, values });
         part.readings.push(twin);
         let row = part.windows.iter_mut().find(|it| (it.feeder, it.window) == (3, WINDOW)).unwrap();

@@ -84,6 +84,7 @@ impl Host for Sampling<'_> {
             power_w: (power_w + POWER_NOISE_W * world.gaussian.draw(random >> 24)) as i32,
             frequency_mhz: mhz,
             state: State::new(household.appliance.class, false, household.battery.fifteenths()),
+            is_carried: false,
         })
     }
 

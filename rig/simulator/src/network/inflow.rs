@@ -178,8 +178,7 @@ mod tests {
     fn frames_come_out_sealed_in_order_and_never_early() {
         let (mut inflow, start, key) = (Inflow::default(), u64::from(u32::MAX) - 10, Key([5; 16]));
         let head = Reading::head_of(&std::array::from_fn(|index| 0xF0 - index as u8));
-        let reading =
-            Reading { head, values: Values { power_w: -7, frequency_mhz: 50_001, state: State(0x84) } };
+        let reading = Reading { head, values: Values::new(-7, 50_001, State(0x84)) };
         let expected = |link: u16| if link % 3 == 1 { vec![9; 32] } else { reading.seal(&key).to_vec() };
         for (link, after) in (0..).zip([20, 9, 70, 8, 21]) {
             let sent = if link % 3 == 1 { Sent::Sealed(&[9; 32]) } else { Sent::Reading(&reading, &key) };

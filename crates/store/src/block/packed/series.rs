@@ -71,11 +71,7 @@ impl Series {
     pub fn readings(&self, coder: &Coder) -> impl Iterator<Item = (u16, u16, Values)> {
         let timed = if self.is_timed { u16::MAX } else { 0 };
         (0..self.len.min(PLACES)).map(move |at| {
-            let values = Values {
-                power_w: self.power_w[at],
-                frequency_mhz: self.mhz[at],
-                state: State(self.states[at]),
-            };
+            let values = Values::new(self.power_w[at], self.mhz[at], State(self.states[at]));
             (coder.places[usize::from(self.positions[at])], self.timings[at] & timed, values)
         })
     }

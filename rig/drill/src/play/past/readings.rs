@@ -38,6 +38,7 @@ impl<'a> Readings<'a> {
                     + (a + b + c - 382) * 20 / 128,
                 frequency_mhz: (hz + (d + e + f - 382) * 5 / 128) as u16,
                 state,
+                is_carried: false,
             };
             let offset_ms = phase_ms(Seat { feeder, index: seat });
             Row { window, seat, offset_ms, interval: Interval::Ms200, values }

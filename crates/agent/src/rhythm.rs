@@ -1,0 +1,24 @@
+//! For how long a meter's value stands: until its next is overdue, by the gaps that it has lately left.
+
+/// A value that comes more seldom says too little about the time between.
+const LONGEST_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub struct Rhythm {
+    /// The newest is first.
+    gaps_ms: [u64; 16],
+}
+
+impl Rhythm {
+    pub fn on_gap(&mut self, gap_ms: u64) {
+        self.gaps_ms.rotate_right(1);
+        self.gaps_ms[0] = gap_ms;
+    }
+
+    /// The longest gap may have been an outage, so it goes by the second longest.
+    pub fn overdue_ms(&self) -> u64 {
+        let mut gaps_ms = self.gaps_ms;
+        gaps_ms.sort_unstable_by(|a, b| b.cmp(a));
+        gaps_ms[1].min(LONGEST_MS) * 5 / 4
+    }
+}
