@@ -291,7 +291,7 @@ impl Region {
             };
             logbook.enter(issued, map, out);
         }
-        let (counted, relief_w) = self.steering.reach();
+        let (counted, relief_w) = self.steering.reach(now);
         for aggregator in map.owners(self.id).receivers() {
             let reach = PowerMessage::Reach { region: self.id, time, reach: Reach { counted, relief_w } };
             out.send(Role::Aggregator.node(aggregator), Message::Power(reach));

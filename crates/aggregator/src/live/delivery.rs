@@ -92,8 +92,8 @@ impl RegionView {
         let unseen =
             orders.map(|order| unheard.at(activation(order)) - unheard.at(share)).chain([their_part_w]);
         let unseen_w = unseen.fold([0.0_f64; 2], |[least, most], it| [least.min(it), most.max(it)]);
-        // Relief is given beside what is asked, and is no more exact.
-        let (over_w, unsure_w) = (all.delivered_w - relief_w - asked_w, TOLERANCE * relief_w.abs());
+        // Relief is given beside what is asked. The controller has measured it a moment earlier.
+        let (over_w, unsure_w) = (all.delivered_w - relief_w - asked_w, BLUR * relief_w.abs());
         let (least_w, most_w) = (over_w + unseen_w[0] - unsure_w, over_w + unseen_w[1] + unsure_w);
 
         // FFR is sized for the quick devices alone, so the others add to it.

@@ -113,6 +113,16 @@ fn no_power_that_is_given_is_called_missed_and_none_that_lacks_goes_unmarked() {
 }
 
 #[test]
+fn a_large_relief_hides_no_miss_and_keeps_no_dispatch_unconfirmed() {
+    let mut world = commanded();
+    dispatch(&mut world, 0);
+    for (strength, is_missed) in [(1.0, false), (0.96, true)] {
+        let shown = play(&mut world, Fleet { strengths: [strength; 2], relief_w: 550_000.0, ..SOUND }).1;
+        assert_eq!((shown.dispatch_missed, shown.dispatch_unconfirmed), (is_missed, false), "{strength}");
+    }
+}
+
+#[test]
 fn ffr_may_be_exceeded_by_what_the_slow_devices_add_and_by_no_more() {
     let mut world = commanded();
     sell(&mut world, Product::Ffr, [ASKED_W; 2]);

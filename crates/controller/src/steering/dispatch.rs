@@ -39,7 +39,7 @@ const COARSE: f32 = 50.0;
 /// and makes up for its rounding within about this time.
 const ROUNDING: Duration = Duration::from_millis(500);
 
-/// What some devices with current baselines give, and are to give without the lead.
+/// What some devices with current baselines give, and are to give without the lead. Relief is no part of either.
 #[derive(Clone, Copy, Default)]
 struct Tally {
     swing: Swing,
@@ -62,19 +62,19 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    /// `aims` are the feeder's orders without the lead, for the devices that follow and those that overrule.
-    pub fn add(&mut self, feeder: &Feeder, load: &Load, [follow, overrule]: [f32; 2]) {
+    /// `aim` is the feeder's order without the lead.
+    pub fn add(&mut self, feeder: &Feeder, load: &Load, aim: f32) {
         self.all_slow = self.all_slow + feeder.turnout.slow();
         self.all_quick = self.all_quick + (feeder.turnout.counted() - feeder.turnout.slow());
         self.obeying = self.obeying + feeder.obeying;
         self.wait = feeder.turnout.waits().into_iter().map(|it| it.0).fold(self.wait, Duration::max);
-        let aim = follow + (overrule - follow) * load.overruling as f32 / load.devices.max(1) as f32;
         let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
         let weight = (feeder.obeying.size() / (quick + slow).size().max(1.0)).min(MOST_ALIKE);
         for (tally, swing, holding) in
             [(&mut self.quick, quick, load.quick), (&mut self.slow, slow, load.slow)]
         {
             tally.swing = tally.swing + swing * weight;
+            let weight = weight * (1.0 - feeder.relief_in(aim));
             tally.delivered_w += weight * holding.delivered_w as f32;
             tally.moved = tally.moved + Swing::from(holding.moved) * weight;
             tally.aim_w += weight * swing.at(aim);

@@ -327,7 +327,7 @@ impl Feeder {
     /// the demand that may be theirs: what the load doesn't show, and their share of the limit while it still has them.
     fn leaving_w(&self, now: Mono, side: usize, demand_w: f32) -> f32 {
         let load @ Load { quick, slow, silent, .. } = self.load(now);
-        let unsure_w = self.turnout.obeying(load).unsure.at(f32::from(self.bounded(0)) / FULL);
+        let unsure_w = self.turnout.obeying(load).unsure.at(self.rest());
         let heard_w = (load.power_w + quick.delivered_w + slow.delivered_w) as f32 + unsure_w;
         let unshown_w = demand_w - SIGNS[side] * heard_w - [silent.draw_w, silent.feed_w][side] as f32;
         let [still_heard_w, all_w] = [load.devices.saturating_sub(self.enrolled), self.leaving]
@@ -368,6 +368,24 @@ impl Feeder {
     /// What it is told of an order, if doubtful feeders have this cap.
     pub fn told(&self, order: i16, cap: Option<i16>) -> i16 {
         self.bounded(cap.filter(|_| self.is_doubtful).map_or(order, |cap| order.clamp(-cap, cap)))
+    }
+
+    /// The order that it gets if nothing is asked.
+    pub fn rest(&self) -> f32 {
+        f32::from(self.bounded(0)) / FULL
+    }
+
+    /// The share of an order that is relief.
+    pub fn relief_in(&self, order: f32) -> f32 {
+        if self.rest() == 0.0 { 0.0 } else { share(self.rest().abs(), order.abs()) }
+    }
+
+    /// The relief within what it gives at this order. Claims stand in only for the devices that a load doesn't measure.
+    pub fn relief_w(&self, now: Mono, order: f32) -> f32 {
+        let load = self.load(now);
+        let unmeasured = self.may_obey - self.turnout.obeying(load).current;
+        self.relief_in(order) * (load.quick.delivered_w + load.slow.delivered_w) as f32
+            + unmeasured.at(self.rest())
     }
 
     /// The shares of its headroom that full activation adds each way. Relief is given anyway, and is no part of them.

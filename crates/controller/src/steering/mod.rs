@@ -299,9 +299,13 @@ impl Steering {
         }
     }
 
-    /// The headroom that commands count, and the relief that its devices are told to give whatever is asked.
-    pub fn reach(&self) -> (Headroom, i64) {
-        let relief_w = self.feeders.iter().map(|it| it.may_obey.at(f32::from(it.told(0, None)) / FULL));
+    /// The headroom that commands count, and the relief that its devices give whatever is asked.
+    pub fn reach(&self, now: Mono) -> (Headroom, i64) {
+        let relief_w = self
+            .feeders
+            .iter()
+            .filter(|it| it.rest() != 0.0)
+            .map(|it| it.relief_w(now, self.aim(now, it, 0)));
         (self.all_counted.into(), relief_w.sum::<f32>() as i64)
     }
 
@@ -332,15 +336,20 @@ impl Steering {
 
     fn delivery(&self, now: Mono) -> Delivery {
         let lead = (FULL * self.dispatcher.state.lead) as i16;
-        let aims = self.told.map_or([0; 2], |(_, wanted)| wanted.map(|order| order - lead));
         let mut delivery = Delivery::default();
         for feeder in &self.feeders {
-            let limit =
-                self.limits.binary_search_by_key(&feeder.id, |it| it.feeder).map(|it| self.limits[it]);
-            let told = |aim: i16| limit.map_or(feeder.told(aim, None), |it| aim.max(it.low).min(it.high));
-            delivery.add(feeder, feeder.load(now), aims.map(|aim| f32::from(told(aim)) / FULL));
+            delivery.add(feeder, feeder.load(now), self.aim(now, feeder, lead));
         }
         delivery
+    }
+
+    /// A feeder's last order without this lead, in the mean of the devices that follow and those that overrule.
+    fn aim(&self, now: Mono, feeder: &Feeder, lead: i16) -> f32 {
+        let aims = self.told.map_or([0; 2], |(_, wanted)| wanted.map(|order| order - lead));
+        let limit = self.limits.binary_search_by_key(&feeder.id, |it| it.feeder).map(|it| self.limits[it]);
+        let told = |aim: i16| limit.map_or(feeder.told(aim, None), |it| aim.max(it.low).min(it.high));
+        let ([follow, overrule], load) = (aims.map(|aim| f32::from(told(aim)) / FULL), feeder.load(now));
+        follow + (overrule - follow) * load.overruling as f32 / load.devices.max(1) as f32
     }
 
     /// The order that gives these watts by the devices' word, before limits. It may be beyond the full one. Where next

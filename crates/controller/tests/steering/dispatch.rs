@@ -253,3 +253,22 @@ fn weak_devices_are_made_up_for_once_the_frequency_no_longer_cancels_it() {
     let trace = Region { response: vec![(0.0, -160), (50.0, 0)], ..region.clone() }.run(80.0);
     assert!(trace.miss(57.0..80.0, region.dispatch_w) < 0.03);
 }
+
+#[test]
+fn it_adds_to_the_relief_of_weak_or_strong_devices_and_the_aggregators_are_told_the_true_relief() {
+    for gain in [0.7, 0.8, 1.25] {
+        for dispatch_w in [-1.2e6, -6e5, -4e5, 4e5, 1.8e6] {
+            let feeders = vec![Feeder::of(&[Make { says: Some(1.0 / gain), ..BATTERIES }]); 2];
+            let mut region = Region { dispatch_w, ..Region::of(feeders) };
+            region.feeders[0].demand_w = vec![(0.0, 4.48e6)];
+            let relief_w = Region { dispatch_w: 0.0, ..region.clone() }.run(30.0).0.last().unwrap().given_w;
+            let trace = region.run(40.0);
+            let added = trace.span(22.0..40.0, |it| (it.given_w - relief_w) / dispatch_w);
+            let shown = trace.span(22.0..40.0, |it| (it.given_w - it.relief_w) / dispatch_w);
+            assert!(
+                [added.0, added.1, shown.0, shown.1].iter().all(|it| (it - 1.0).abs() < 0.05),
+                "{dispatch_w} W at a gain of {gain} add {added:.2?} of that, and seem to add {shown:.2?}"
+            );
+        }
+    }
+}

@@ -48,7 +48,7 @@ impl PowerMessage {
 pub struct Reach {
     /// The headroom of the devices that it lets push, heard or not.
     pub counted: Headroom,
-    /// What they are told to give to relieve their feeders, beside what the region is asked.
+    /// What they give to relieve their feeders, beside what the region is asked.
     pub relief_w: i64,
 }
 

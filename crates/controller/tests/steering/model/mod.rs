@@ -268,6 +268,7 @@ pub struct Moment {
     pub given_w: f64,
     /// As of the last command.
     pub standing: Standing,
+    pub relief_w: f64,
 }
 
 pub struct Trace(pub Vec<Moment>);

@@ -40,6 +40,7 @@ struct World<'a> {
     /// The last command's tick, and its holder, response and rough offset.
     sent: (usize, Option<(usize, i16, i16)>),
     standing: Standing,
+    relief_w: f64,
 }
 
 fn at<T: Copy + Default>(steps: &[(f64, T)], second: f64) -> T {
@@ -68,6 +69,7 @@ impl Region {
             waiting: Vec::new(),
             sent: (0, None),
             standing: Standing::default(),
+            relief_w: 0.0,
         };
         (0..2).for_each(|index| world.configure(index));
         Trace((0..ticks(seconds)).map(|tick| world.play(tick)).collect())
@@ -181,6 +183,7 @@ impl World<'_> {
             let (learned, counted) =
                 (steering.share(now, &told), steering.census().counted().first().map_or(0, |it| it.up_to));
             self.standing = steering.standing(now, dispatch_w.unwrap_or(0));
+            self.relief_w = steering.reach(now).1 as f64;
             self.send(1, Mail::Told(1 - holder, told.clone(), learned));
             let way = self.rng.random_range(2..7);
             self.send(way, Mail::Command(told, asked[holder].is_some(), counted));
@@ -219,7 +222,14 @@ impl World<'_> {
 
     fn advance(&mut self) -> Moment {
         let (region, second, standing) = (self.region, self.clocks().0, self.standing.clone());
-        let mut moment = Moment { second, loads: Vec::new(), orders: Vec::new(), given_w: 0.0, standing };
+        let mut moment = Moment {
+            second,
+            loads: Vec::new(),
+            orders: Vec::new(),
+            given_w: 0.0,
+            standing,
+            relief_w: self.relief_w,
+        };
         for (feeder, groups) in region.feeders.iter().zip(&mut self.groups) {
             let demand_w = feeder.demand_at(second);
             groups
