@@ -141,6 +141,11 @@ class Command:
         above = frequency_mhz - self.frequency_mhz
         return (self.response > 0 and above > 50) or (self.response < 0 and above < -50)
 
+    def unheld(self) -> "Command":
+        """With only the part of a held response that answers the present frequency."""
+        part = next(((up_to + 2**31) % 2**32 - 2**31 for roll, up_to in self.counts if roll == 0), 0)
+        return replace(self, response=part, boost=0, frequency_mhz=self.estimate_mhz)
+
     def order(self, feeder: int, overruled: bool) -> int:
         order = clamp(self.offset) if overruled else clamp(self.response + self.offset) + self.boost
         for limited, low, high in self.limits:
@@ -342,7 +347,8 @@ class Device:
         """In thousandths of the present headroom, or None for the safe default."""
         if not (self.command and self.is_asked() and self.is_counted and self.ticket) or self.feeder is None:
             return None
-        order = self.command.order(self.feeder, self.overruled)
+        command = self.command.unheld() if self.refuted_mhz else self.command
+        order = command.order(self.feeder, self.overruled and command.is_contradicted(self.frequency_mhz))
         worth, present = self.ticket.worth[order < 0], self.battery.headroom_w()[1:][order < 0]
         return order if worth >= present else int(order * worth / present)
 

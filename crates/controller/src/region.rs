@@ -10,8 +10,8 @@ use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
 use nordlicht_lease::{Contact, Lease, TERM};
 use nordlicht_wire::{
-    Class, Command, CommandHead, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM, MAX_HOLD_MS, RegionId,
-    SigningKey, drift,
+    Class, Command, CommandHead, Counted, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM, MAX_HOLD_MS,
+    RegionId, SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
@@ -227,8 +227,11 @@ impl Region {
         let standing = wanted.map(|_| self.standing(now, &call)).unwrap_or_default();
         let most_relays = MAX_ANCHORS - context.clocks.anchors(now, std::iter::empty()).len();
         let census = self.steering.census();
-        let ranges =
-            self.relays.split(now, most_relays, limits, (census.counted(), |it| census.rolls_of(it)));
+        let unheld = call.is_held().then(|| call.droop + self.steering.response(call.unheld_w()));
+        let unheld = unheld.filter(|it| *it != 0).map(Counted::unheld);
+        let counted = [unheld.as_slice(), census.counted()].concat();
+        let rolls_of = |feeder| census.rolls_of(feeder).chain(unheld.map(|it| it.roll));
+        let ranges = self.relays.split(now, most_relays, limits, (&counted, rolls_of));
         assert!(now < lease.until, "a command is signed only within its lease");
 
         for Range { first: first_feeder, last: last_feeder, relays, limits, counted } in ranges {

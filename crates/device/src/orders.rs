@@ -41,6 +41,8 @@ pub struct Order {
     /// The device's own meter contradicts the frequency that the command answers, so it drops `response`.
     pub is_overruled: bool,
     held: Held,
+    /// As [`Command::unheld_for`].
+    unheld: [i16; 2],
 }
 
 /// Whether the response is kept up as the frequency recovers.
@@ -66,7 +68,11 @@ impl Order {
     /// Call it after each change of what the activation follows from.
     #[inline(always)]
     fn update_activation(&mut self) {
-        let asked = if self.is_overruled { self.activations[1] } else { self.activations[0] };
+        let asked = match (self.is_overruled, self.held, self.unheld) {
+            (false, ..) => self.activations[0],
+            (true, Held::Refuted, [part, order]) if !self.contradicts(part, self.estimate_mhz) => order,
+            (true, ..) => self.activations[1],
+        };
         let share = if asked < 0 { self.shares[1] } else { self.shares[0] };
         let activation = i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION);
         self.activation = if self.acts { activation as i16 } else { 0 };
@@ -79,8 +85,13 @@ impl Order {
 
     #[inline]
     fn is_contradicted(&self) -> bool {
-        let above_mhz = i32::from(self.sample_mhz) - i32::from(self.frequency_mhz);
-        above_mhz * i32::from(self.response.signum()) > CONTRADICTION_MHZ
+        self.contradicts(self.response, self.frequency_mhz)
+    }
+
+    #[inline]
+    fn contradicts(&self, response: i16, answers_mhz: u16) -> bool {
+        let above_mhz = i32::from(self.sample_mhz) - i32::from(answers_mhz);
+        above_mhz * i32::from(response.signum()) > CONTRADICTION_MHZ
     }
 }
 
@@ -254,12 +265,13 @@ impl Orders {
             Held::Unsampled => Held::Doubted,
             Held::Doubted | Held::Refuted => Held::Refuted,
         };
-        if self.order.is_contradicted() == self.order.is_overruled {
+        if self.order.is_contradicted() == self.order.is_overruled && self.order.held != Held::Refuted {
             return false;
         }
-        self.order.is_overruled ^= true;
+        let before = (self.order.is_overruled, self.order.activation);
+        self.order.is_overruled = self.order.is_contradicted();
         self.order.update_activation();
-        self.in_force(now).is_some()
+        before != (self.order.is_overruled, self.order.activation) && self.in_force(now).is_some()
     }
 
     /// The cheap checks, which come before the signature's.
@@ -313,6 +325,9 @@ impl Orders {
         };
         (order.fence, order.hold_until, order.is_counted) = (head.fence, hold_until, is_counted);
         order.response = head.response;
+        if order.held != Held::No {
+            order.unheld = command.unheld_for(feeder);
+        }
         (order.activations, order.quota) = (asked.activations, head.quota);
         order.estimate_mhz = head.estimate_mhz;
         order.acts = head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0;

@@ -137,6 +137,15 @@ pub struct Counted {
     pub up_to: u32,
 }
 
+impl Counted {
+    /// No ticket has this roll. It carries the part of a [held](CommandHead::HELD) response that answers the present frequency.
+    pub const UNHELD: u32 = 0;
+
+    pub fn unheld(response: i16) -> Self {
+        Self { roll: Self::UNHELD, up_to: i32::from(response).cast_unsigned() }
+    }
+}
+
 /// A well-formed command. Only [`Command::verify`] shows that a controller signed it.
 #[derive(Clone, Copy, Debug)]
 pub struct Command<'a> {
@@ -282,6 +291,12 @@ impl<'a> Command<'a> {
     #[inline(always)]
     pub fn orders_for(&self, feeder: FeederId) -> [i16; 2] {
         self.limited(feeder, [self.head.activation().saturating_add(self.head.boost), self.head.offset])
+    }
+
+    /// The part of a held response that answers the present frequency, and the order of a device that drops the rest.
+    pub fn unheld_for(&self, feeder: FeederId) -> [i16; 2] {
+        let part = self.counted().find(|it| it.roll == Counted::UNHELD).map_or(0, |it| it.up_to as i16);
+        [part, self.limited(feeder, [part.saturating_add(self.head.offset)])[0]]
     }
 
     /// Whether the feeder's limit rules out an order of 0.

@@ -102,6 +102,11 @@ impl Call {
         self.ffr_w.is_some() && self.response_w > 0
     }
 
+    /// The part of a held response that answers the present frequency.
+    pub fn unheld_w(&self) -> i64 {
+        self.committed.response_w(self.frequency_mhz)
+    }
+
     /// What is asked whatever the frequency, if anything is.
     pub fn offset_w(&self) -> Option<i64> {
         (self.dispatch_w.is_some() || self.recharge_w != 0)

@@ -121,6 +121,7 @@ pub struct Bench {
     /// The next command, but for its fence.
     pub head: CommandHead,
     pub limits: Vec<Limit>,
+    pub unheld: Option<i16>,
     /// The tickets that commands count: those of hellos up to this counter.
     pub counted: u32,
     pub life_s: u8,
@@ -169,6 +170,7 @@ impl Bench {
             under_way: VecDeque::new(),
             head,
             limits: Vec::new(),
+            unheld: None,
             counted: u32::MAX,
             life_s: 60,
             region: 0,
@@ -275,7 +277,8 @@ impl Bench {
             &head,
             &anchors,
             &self.limits,
-            &[Counted { roll: 1, up_to: self.counted }],
+            &[&[Counted { roll: 1, up_to: self.counted }], self.unheld.map(Counted::unheld).as_slice()]
+                .concat(),
             key,
             &mut [0; MAX_DATAGRAM],
         )
