@@ -1,6 +1,6 @@
 //! How far one device's word is believed. The roster has no ratings, and a figure in the wrong unit outweighs a whole feeder.
 
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, Values};
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
@@ -10,22 +10,31 @@ const ANY_HOME_W: u64 = 100_000;
 /// Stores are sorted by the logarithm of their seconds. The last band has all that last six days or more.
 const BANDS: usize = 20;
 
-/// The most that a device of this feeder is believed to draw, feed in or offer.
-///
-/// That takes a feeder from one limit to the other. A limit may be set far below what the line carries, so the default counts too.
+/// What a feeder's line is taken to carry. A limit may be set far below that, so the default counts too.
+pub fn line_w(settings: &Settings, feeder: FeederId, enrolled: u32) -> u64 {
+    settings
+        .feeder_limit_w(feeder, enrolled)
+        .max(u64::from(settings.limit_w_per_device) * u64::from(enrolled))
+}
+
+/// The most that a device of this feeder is believed to draw, feed in or offer. That takes it from one limit to the other.
 pub fn most_w(settings: &Settings, feeder: FeederId, enrolled: u32) -> u32 {
-    let default_w = u64::from(settings.limit_w_per_device) * u64::from(enrolled);
-    let across_w = settings.feeder_limit_w(feeder, enrolled).max(default_w).saturating_mul(2);
-    across_w.clamp(ANY_HOME_W, u32::MAX.into()) as u32
+    line_w(settings, feeder, enrolled).saturating_mul(2).clamp(ANY_HOME_W, u32::MAX.into()) as u32
+}
+
+/// Whether a device is [allowed](allows) only so that it can be curtailed. It may as well have all its figures in a wrong unit.
+pub fn is_outsized(most_w: u32, baseline_w: i32) -> bool {
+    baseline_w.unsigned_abs() > most_w
 }
 
 /// Whether a baseline and its headroom, up and down, are believed. They may exceed [`most_w`] if the headroom only takes
-/// the baseline back within it, since a limit may be set in order to curtail that very device.
+/// the baseline back within it, since a limit may be set in order to curtail that very device. But no reading
+/// could bear out a baseline beyond [`Values::MAX_POWER_W`].
 #[inline(always)]
 pub fn allows(most_w: u32, baseline_w: i32, [up_w, down_w]: [u32; 2]) -> bool {
     let (size_w, [back_w, onward_w]) =
         (baseline_w.unsigned_abs(), if baseline_w < 0 { [down_w, up_w] } else { [up_w, down_w] });
-    (size_w.abs_diff(back_w) <= most_w) & (onward_w <= most_w)
+    (size_w.abs_diff(back_w) <= most_w) & (onward_w <= most_w) & (size_w <= Values::MAX_POWER_W as u32)
 }
 
 /// Stores of energy, by how long each lasts at its own power.
@@ -108,5 +117,6 @@ mod tests {
         assert!(allows(100_000, -300_000, [0, 300_000]) && allows(100_000, 300_000, [250_000, 5000]));
         assert!(allows(100_000, -100_000, [100_000, 0]) && allows(100_000, 0, [100_000; 2]));
         assert!(!allows(100_000, -400_000, [0; 2]) && !allows(100_000, 2000, [2_000_000, 0]));
+        assert!(!allows(100_000, -5_000_000, [0, 5_000_000]));
     }
 }

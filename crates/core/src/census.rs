@@ -316,7 +316,7 @@ impl Feeder {
             if lacks_named(&united, known) || !is_silent(*came) && lacks_due(&united, other) {
                 **sum.get_or_insert_with(|| Box::new(best.claims)) += *claims;
                 if has_far_more(claims.seats, &fullest) {
-                    fullest = Claims { joined: fullest.joined, ..*claims };
+                    fullest = Claims { joined: fullest.joined, returned_w: fullest.returned_w, ..*claims };
                 }
                 used.push(other.register);
                 united.covers.extend_from_slice(&other.covers);

@@ -116,6 +116,13 @@ impl World {
         self.relays.iter_mut().flatten().for_each(|relay| relay.configure(&self.map, &self.roster));
     }
 
+    /// Of the first feeder. The relays have yet to learn of it.
+    fn end_seats(&mut self, seats: &[(u32, bool)]) {
+        let table = self.roster.table(0).unwrap();
+        let table = table.changed(table.ids_with(&[]), seats, Window(9));
+        self.roster.set_table(0, Some(table.into()));
+    }
+
     fn greet(&mut self, index: usize) {
         let (device, now) = (&mut self.devices[index], self.now);
         device.hello.counter += 1;
@@ -465,9 +472,7 @@ fn a_dead_device_leaves_the_count_as_soon_where_watts_are_sold() {
 fn a_relay_with_an_old_roster_counts_no_device_that_the_other_has_welcomed_elsewhere() {
     let mut world = World::new(7, &SIZES);
     world.run(1000);
-    let table = world.roster.table(0).unwrap();
-    let table = table.changed(table.ids_with(&[]), &[(0, true)], Window(9));
-    world.roster.set_table(0, Some(table.into()));
+    world.end_seats(&[(0, true)]);
     world.relays[1].as_mut().unwrap().configure(&world.map, &world.roster);
     let mut moved = world.devices.remove(0);
     for _ in 0..3 {
@@ -484,9 +489,7 @@ fn a_relay_with_an_old_roster_counts_no_device_that_the_other_has_welcomed_elsew
 fn a_moved_device_counts_on_its_old_feeder_until_it_greets_and_a_revoked_one_until_its_ticket_ends() {
     let mut world = World::new(7, &SIZES);
     world.run(1000);
-    let table = world.roster.table(0).unwrap();
-    let table = table.changed(table.ids_with(&[]), &[(0, true), (1, true)], Window(9));
-    world.roster.set_table(0, Some(table.into()));
+    world.end_seats(&[(0, true), (1, true)]);
     world.configure();
     world.devices[1].next_hello = Mono(u64::MAX);
     world.holds(1000);
@@ -497,6 +500,67 @@ fn a_moved_device_counts_on_its_old_feeder_until_it_greets_and_a_revoked_one_unt
     assert_eq!(world.run(400), [(11_000, 11_000), (13_000, 13_000), (12_000, 12_000)]);
     assert_eq!(world.controller.of(0).seats, 11);
     assert_eq!(world.run(60_000)[0], (10_000, 10_000));
+}
+
+/// Its first device has been moved, and has greeted once. The welcome was lost, so it has its old tickets.
+fn after_a_lost_welcome() -> (World, impl FnMut(&mut World, [bool; 2])) {
+    let mut world = World::new(7, &SIZES);
+    world.run(1000);
+    world.end_seats(&[(0, true)]);
+    world.configure();
+    let mut hello = world.devices.remove(0).hello;
+    let mut greet = move |world: &mut World, missed| {
+        (hello.counter, hello.missed) = (hello.counter + 2, missed);
+        world.relays[1].as_mut().unwrap().on_hello(world.now, Seat { feeder: 1, index: 12 }, &hello, false);
+    };
+    greet(&mut world, [false; 2]);
+    (world, greet)
+}
+
+#[test]
+fn a_moved_device_counts_on_its_old_feeder_while_it_says_that_no_welcome_comes() {
+    let (mut world, mut greet) = after_a_lost_welcome();
+    for (missed, counted_w) in [([true; 2], 12_000), ([true; 2], 12_000), ([true, false], 11_000)] {
+        greet(&mut world, missed);
+        assert_eq!(world.run(400)[0].1, counted_w);
+        world.run(3000);
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_moved_device_pushes_uncounted() {
+    let counted_w = after_a_lost_welcome().0.run(400)[0].1;
+    assert!(counted_w >= 11_000, "it has got worse");
+    assert!(counted_w == 12_000, "known issue: until its next hello arrives, it is not counted");
+}
+
+#[test]
+fn a_device_that_is_back_within_ten_minutes_is_told_from_a_new_one() {
+    let mut world = World::new(17, &SIZES);
+    world.devices.iter_mut().for_each(|it| it.hello.claim.baseline_w = 700);
+    world.run(1000);
+    for (off_ms, returned_w) in [(30_000, 0), (70_000, 700), (670_000, 700)] {
+        world.devices[0].is_on = false;
+        world.run(off_ms);
+        world.devices[0].is_on = true;
+        world.run(1000);
+        assert_eq!(world.controller.once(0).returned_w, returned_w);
+    }
+}
+
+#[test]
+fn a_device_is_outsized_for_as_long_as_its_feeders_limit_makes_it_so() {
+    let mut world = World::new(18, &SIZES);
+    let claim = &mut world.devices[0].hello.claim;
+    (claim.baseline_w, claim.down_w) = (-300_000, 300_000);
+    for (limit_w, outsized_w) in [(400_000, 0), (140_000, 300_000), (160_000, 0)] {
+        world.map.settings.feeder_limits_w.insert(0, limit_w);
+        world.configure();
+        world.run(500);
+        let claims = world.controller.once(0);
+        assert_eq!([claims.outsized.down_w, -claims.outsized_baseline_w], [outsized_w; 2]);
+    }
 }
 
 #[test]

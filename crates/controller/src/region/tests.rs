@@ -312,3 +312,13 @@ fn ffr_that_too_few_of_those_now_counted_have_fired_must_fire_again() {
         assert_eq!(matches!(region.activations.ffr, Ffr::Fired(_)), holds, "{first}");
     }
 }
+
+#[test]
+fn a_held_command_says_what_the_other_products_ask() {
+    let mut bench = Bench::selling(&[(Product::Ffr, 3000), (Product::FcrN, 2000)]);
+    bench.run(1500, Some(0));
+    for (deviation_mhz, unheld) in [(-40, 0), (-300, 200), (-40, 80), (30, -60)] {
+        let (_, signed) = bench.run(800, Some(deviation_mhz)).pop().unwrap();
+        assert_eq!(Command::parse(&signed).unwrap().unheld_for(0), [unheld; 2], "{deviation_mhz}");
+    }
+}

@@ -67,6 +67,7 @@ pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
     limit_w: f32,
+    pub line_w: f32,
     /// The devices that were moved or revoked, and whose demand it still has, and what each added to a default limit.
     leaving: u32,
     limit_each_w: f32,
@@ -84,7 +85,7 @@ pub struct Feeder {
     refusing: Lasting<Swing, 3>,
     /// Towards each limit.
     newcomers: [Option<Newcomers>; 2],
-    /// The headroom of which readings, votes or hellos show that it answers an order, and all that may.
+    /// The headroom of which readings, votes or hellos show that it answers an order, and all that may and is not outsized.
     pub obeying: Swing,
     pub may_obey: Swing,
     pub is_doubtful: bool,
@@ -264,7 +265,7 @@ impl Feeder {
         let may_obey = counted - self.refusing.note(now, refusing, JOINING.max(showing) / 2, Swing::min);
         self.is_made_up_for =
             (counted - may_obey).min(self.load(now).idle.into()).size() > FEW * counted.size();
-        self.may_obey = may_obey + self.lingering;
+        self.may_obey = may_obey + self.lingering - self.turnout.claims.outsized.into();
         self.set_bounds(now);
     }
 
@@ -291,6 +292,20 @@ impl Feeder {
             true => [low, high.max(low)],
             false => [low.min(high), high],
         };
+        if self.turnout.has_outsized() {
+            self.bounds = [self.relief_beside_outsized(); 2];
+        }
+    }
+
+    /// An outsized device may be next to nothing in truth. So its feeder gives only relief, and no more than the line
+    /// would then bear.
+    fn relief_beside_outsized(&self) -> i16 {
+        let Claims { baseline_w, outsized_baseline_w, outsized, .. } = self.turnout.claims;
+        let sign = self.rest().signum();
+        let room_w = LIMIT_TARGET * self.line_w + sign * (baseline_w - outsized_baseline_w) as f32;
+        let most =
+            (FULL * share(room_w.max(0.0), (self.turnout.most - outsized.into()).towards(sign))) as i16;
+        self.bounded(0).clamp(-most, most)
     }
 
     /// It is sized for the devices that are seen to obey, and stays within the other limit if all obey that may.

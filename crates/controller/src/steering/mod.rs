@@ -21,7 +21,7 @@ use nordlicht_core::message::census::Return;
 use nordlicht_core::message::control::{Load, Standing};
 use nordlicht_core::message::power::{Headroom, Learned, Told};
 use nordlicht_core::products::Energy;
-use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings, belief};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
 
 use self::allotment::Allotment;
@@ -86,7 +86,7 @@ pub struct Steering {
     census: Census,
     /// No feeder's bounds are narrower, so most orders need no look at any.
     narrowest: [i16; 2],
-    /// The headroom that is counted, and that which may obey.
+    /// The headroom that is counted, and that which may obey. Neither has that of outsized devices.
     all_counted: Swing,
     may_obey: Swing,
     may_spare: bool,
@@ -116,6 +116,7 @@ impl Steering {
             let mut feeder =
                 known.next_if(|feeder| feeder.id == id).unwrap_or_else(|| Feeder::new(id, is_watched));
             feeder.configure(roll.open(), |devices| settings.feeder_limit_w(id, devices) as f32);
+            feeder.line_w = belief::line_w(settings, id, roll.open()) as f32;
             self.feeders.push(feeder);
         }
         (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());
@@ -306,7 +307,8 @@ impl Steering {
             .iter()
             .filter(|it| it.rest() != 0.0)
             .map(|it| it.relief_w(now, self.aim(now, it, 0)));
-        (self.all_counted.into(), relief_w.sum::<f32>() as i64)
+        let counted: Swing = self.feeders.iter().map(|it| it.turnout.counted()).sum();
+        (counted.into(), relief_w.sum::<f32>() as i64)
     }
 
     fn note(&mut self, at: Mono, told: &Told) {
@@ -326,7 +328,8 @@ impl Steering {
         }
         self.is_ignored = holding < NONE_OBEYING * heard;
         let is_excused = self.is_ignored || now < self.excused_until;
-        self.all_counted = self.feeders.iter().map(|feeder| feeder.turnout.counted()).sum();
+        self.all_counted =
+            self.feeders.iter().map(|it| it.turnout.counted() - it.turnout.claims.outsized.into()).sum();
         let usual = self.all_counted.each(self.feeders.iter().map(|it| it.turnout.claims.seats).sum());
         self.feeders.iter_mut().for_each(|feeder| feeder.take_stock(now, is_excused, usual));
         self.may_obey = self.feeders.iter().map(|feeder| feeder.may_obey).sum();
@@ -337,7 +340,7 @@ impl Steering {
     fn delivery(&self, now: Mono) -> Delivery {
         let lead = (FULL * self.dispatcher.state.lead) as i16;
         let mut delivery = Delivery::default();
-        for feeder in &self.feeders {
+        for feeder in self.feeders.iter().filter(|it| !it.turnout.has_outsized()) {
             delivery.add(feeder, feeder.load(now), self.aim(now, feeder, lead));
         }
         delivery

@@ -2,16 +2,11 @@
 //!
 //! Loads count them for ten minutes. Where the census has to stand in for a load, it lacks them, so they are added to it.
 
-use std::time::Duration;
-
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
 
 use super::SIGNS;
-
-/// As long as a load has a silent device.
-const KEPT: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Uncounted {
@@ -19,7 +14,7 @@ pub struct Uncounted {
     pub silent: u32,
     /// Towards each limit. It is never negative, since they may be off.
     demand_w: [f32; 2],
-    /// What new tickets have taken off that since the last load. They may be of other devices.
+    /// What new tickets have taken off that since the last load. It lacks those of which relays know that they are back.
     perhaps_back_w: [f32; 2],
     until: Mono,
 }
@@ -52,7 +47,7 @@ impl Uncounted {
             };
             (SIGNS[side] * unexplained_w).min(most_w).max(least_w)
         });
-        (self.perhaps_back_w, self.until) = ([0.0; 2], at + KEPT);
+        (self.perhaps_back_w, self.until) = ([0.0; 2], at + Claims::ABSENCE);
     }
 
     /// The demand that leaves the census with a ticket comes here, and goes back with a new one.
@@ -65,8 +60,11 @@ impl Uncounted {
         // A controller's first census brings the devices that its load has heard.
         if before.seats > 0 {
             let back_w = self.perhaps_back_w(now);
-            self.perhaps_back_w =
-                [0, 1].map(|side| (back_w[side] + known_w[side] - self.demand_w[side]).max(0.0));
+            let returned_w = (after.returned_w - before.returned_w) as f32;
+            self.perhaps_back_w = [0, 1].map(|side| {
+                let taken_w = known_w[side] - self.demand_w[side];
+                (back_w[side] + taken_w - (SIGNS[side] * returned_w).min(taken_w).max(0.0)).max(0.0)
+            });
         }
         self.silent = self.silent.saturating_sub(after.seats.saturating_sub(before.seats));
         if after.seats == enrolled {
@@ -75,7 +73,7 @@ impl Uncounted {
             // Those that leave are no longer on this feeder.
             self.demand_w = known_w;
         } else if after.seats < before.seats {
-            self.until = now + KEPT;
+            self.until = now + Claims::ABSENCE;
         }
     }
 }

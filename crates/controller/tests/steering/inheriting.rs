@@ -90,11 +90,9 @@ fn a_device_that_starts_while_no_load_comes_gives_no_offline_ones_room_to_a_push
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_returning_device_counts_twice() {
+fn one_that_returns_meanwhile_does() {
     let mishaps = [(0, Mishap::Offline, 10.0..70.0), (1, Mishap::Off, 0.0..999.0)];
     let feeder = Feeder { demand_w: vec![(0.0, 0.75 * LIMIT_W)], ..feeder(&[300, 300, 400], &mishaps) };
     let region = Region { cut: [30.0..999.0, 30.0..999.0], ..pushed(feeder) };
-    let least = assert_held(&region, 71.0..90.0, 0.73, 0.99).span(71.0..90.0, |it| it.loads[0]).0;
-    assert!(least >= 0.95, "known issue: once offline devices are back, the feeder is held at {least:.2}");
+    assert_held(&region, 71.0..90.0, 0.95, 0.99);
 }

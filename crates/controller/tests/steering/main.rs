@@ -8,6 +8,7 @@ mod meters;
 mod mishaps;
 mod model;
 mod outages;
+mod outsized;
 mod seeded;
 mod silence;
 mod slowness;

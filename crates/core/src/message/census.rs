@@ -2,6 +2,8 @@
 //!
 //! [`crate::census`] says what the parts mean together.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use nordlicht_wire::{Claim, DeviceId, FeederId, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
@@ -168,6 +170,11 @@ pub struct Claims {
     pub stored: Headroom,
     pub energy_up_wh: i64,
     pub energy_down_wh: i64,
+    /// A running total of the last baselines of devices that are back within [`Self::ABSENCE`] of their tickets' end.
+    pub returned_w: i64,
+    /// The part of the baseline and the headroom from devices that are [outsized](crate::belief::is_outsized).
+    pub outsized_baseline_w: i64,
+    pub outsized: Headroom,
 }
 
 /// Devices that wait about equally long.
@@ -186,7 +193,7 @@ impl Kept {
 
 impl Return {
     /// With so many covers it still fits a datagram.
-    pub const MOST_COVERS: usize = 64;
+    pub const MOST_COVERS: usize = 61;
 
     /// How far it covers a roll.
     pub fn up_to(&self, roll: u32) -> Option<u32> {
@@ -195,6 +202,9 @@ impl Return {
 }
 
 impl Claims {
+    /// For so long, the demand of a device without a ticket is allowed for.
+    pub const ABSENCE: Duration = Duration::from_secs(600);
+
     pub fn total(&self) -> Headroom {
         self.headroom.into_iter().sum()
     }
@@ -235,6 +245,9 @@ impl std::ops::AddAssign for Claims {
         self.joined += other.joined;
         self.energy_up_wh += other.energy_up_wh;
         self.energy_down_wh += other.energy_down_wh;
+        self.returned_w += other.returned_w;
+        self.outsized_baseline_w += other.outsized_baseline_w;
+        self.outsized += other.outsized;
     }
 }
 
@@ -258,6 +271,15 @@ mod tests {
     use crate::Message;
 
     #[test]
+    fn the_claims_of_release_0_5_0_are_read_without_the_later_fields() {
+        let claims = Claims { seats: 3, energy_down_wh: 900, ..Claims::default() };
+        let bytes = postcard::to_stdvec(&claims).unwrap();
+        let released = &bytes[..=bytes.iter().rposition(|it| *it != 0).unwrap()];
+        let encoded: Encoded<Claims> = postcard::from_bytes(&postcard::to_stdvec(released).unwrap()).unwrap();
+        assert_eq!(encoded.decode(), Some(claims));
+    }
+
+    #[test]
     fn the_largest_return_fits_a_datagram() {
         let (most, headroom) = (i64::MIN, Headroom { up_w: i64::MAX, down_w: i64::MAX });
         let claims = Claims {
@@ -278,6 +300,9 @@ mod tests {
             joined: headroom,
             energy_up_wh: most,
             energy_down_wh: most,
+            returned_w: most,
+            outsized_baseline_w: most,
+            outsized: headroom,
         };
         let cover = Cover { roll: u32::MAX, feeders: u16::MAX, up_to: u32::MAX, life_ms: 300_000 };
         let one = Return {

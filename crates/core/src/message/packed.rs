@@ -94,8 +94,11 @@ impl<T: Serialize + Default> Default for Encoded<T> {
 }
 
 impl<T: DeserializeOwned> Encoded<T> {
+    /// Up to eight numbers at its end, which an earlier release doesn't send, are read as 0.
     pub fn decode(&self) -> Option<T> {
-        postcard::from_bytes(&self.0).ok()
+        let mut bytes = self.0.clone();
+        bytes.extend([0; 8]);
+        postcard::from_bytes(&bytes).ok()
     }
 }
 

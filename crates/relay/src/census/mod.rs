@@ -50,8 +50,6 @@ struct Feeder {
     /// Its region has a dispatch or a schedule, though that may have run out.
     has_watts: bool,
     enrolled: u32,
-    /// No figure of a claim is believed beyond this.
-    most_w: u32,
     table: Option<Arc<SeatTable>>,
 }
 
@@ -106,7 +104,7 @@ pub struct Census {
     /// Those of all relays.
     feeders_in_all: usize,
     rolls: BTreeMap<RegionId, Rolls>,
-    /// The devices that have a claim on a seat which has ended. Each pushes by that until it greets.
+    /// The devices that have a claim on a seat which has ended. Each pushes by that until it is welcomed.
     leaving: FxHashMap<DeviceId, Seat>,
     newcomers: Vec<(DeviceId, Seat)>,
     partners: BTreeMap<u16, Partner>,
@@ -173,6 +171,7 @@ impl Census {
             register.rank = rank;
             let partner = placed.relays.into_iter().find(|relay| *relay != self.me.index);
             let (enrolled, settings) = (roll.open(), &map.settings);
+            register.set_most_w(belief::most_w(settings, id, enrolled));
             let default_limit_w =
                 (!settings.feeder_limits_w.contains_key(&id)).then(|| settings.feeder_limit_w(id, enrolled));
             let has_watts = settings.schedules.from(roll.region, ClusterTime(0)).next().is_some()
@@ -185,7 +184,6 @@ impl Census {
                 default_limit_w,
                 has_watts,
                 enrolled,
-                most_w: belief::most_w(settings, id, enrolled),
                 table,
             });
             regions.entry(roll.region).or_default().push(id);
@@ -223,19 +221,20 @@ impl Census {
     /// claim that is beyond belief, so that device doesn't push. One that `may_rest` gets a long one, unless room is short.
     pub fn on_hello(&mut self, now: Mono, seat: Seat, hello: &Hello, may_rest: bool) -> Option<Ticket> {
         let Hello { device, boot, counter, claim, missed, lacks_acks, is_steady, is_joining, .. } = *hello;
-        let entry = Entry { device, hello: (boot, counter), ..Entry::default() };
+        let entry = Entry { device, hello: (boot, counter), missed, ..Entry::default() };
         if let Some(former) = self.leaving.remove(&device).filter(|former| *former != seat)
             && let Some(feeder) = self.feeders.get_mut(former.feeder)
         {
+            self.leaving.extend(feeder.register.has_ticket(former.index).then_some((device, former)));
             feeder.register.enter(now, Entry { seat: former.index, ..entry });
         }
         let feeder =
             self.feeders.get_mut(seat.feeder).filter(|it| !it.register.has_left(seat.index, device))?;
-        if !belief::allows(feeder.most_w, claim.baseline_w, [claim.up_w, claim.down_w]) {
+        let (id, most_w) = (feeder.id, feeder.register.most_w());
+        if !belief::allows(most_w, claim.baseline_w, [claim.up_w, claim.down_w]) {
             self.disbelieved += 1;
             if now >= self.next_warning {
                 self.next_warning = now + WARNING_EVERY;
-                let Feeder { id, most_w, .. } = feeder;
                 tracing::warn!(
                     "device {device} gets no orders, since it claims over {most_w} W. Check its units, or raise the limit of feeder {id}"
                 );
@@ -251,7 +250,7 @@ impl Census {
         let (seat, claim, life_ms) = (seat.index, Some(claim), 1000 * life_s + DRIFT_MS);
         feeder
             .register
-            .enter(now, Entry { seat, claim, missed, lacks_acks, is_steady, is_joining, life_ms, ..entry });
+            .enter(now, Entry { seat, claim, lacks_acks, is_steady, is_joining, life_ms, ..entry });
         let rolls = self.rolls.get_mut(&feeder.region).expect("each of its feeders is in a roll");
         let (roll, number) = rolls.give(feeder.id, now + Duration::from_millis(life_ms.into()));
         Some(Ticket { roll, number, life_s: life_s as u8 })

@@ -2,7 +2,7 @@
 //!
 //! **Invariant:** for each ticket that `covers` names, and that is still good, the seat has a claim from that ticket's
 //! hello or a later one. That is enough, since a device lowers all its tickets to each claim that it sends.
-//! A device that has moved loads this feeder no more, so it needs no claim here. A relay with an old roster goes on
+//! A device that knows that it has moved has no ticket here, so it needs no claim. A relay with an old roster goes on
 //! hearing it as of that seat, so no later claim undoes its leaving.
 
 use std::cmp::Reverse;
@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_core::belief::Stores;
+use nordlicht_core::belief::{self, Stores};
 use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Covers, Entry, Place, Return};
 use nordlicht_core::message::packed::Encoded;
 use nordlicht_core::message::power::Headroom;
@@ -39,8 +39,20 @@ struct Seat {
     missing: Option<(u32, u32)>,
     /// A device joins again only after a hold has run out. Until this second, a hello that says so is a repeat.
     joined_until_s: u32,
-    /// Either relay has welcomed its device to another seat.
+    /// Either relay has welcomed its device to another seat. `entry` keeps its last claim here.
     is_left: bool,
+    /// Its ticket has run out, and controllers allow for its demand until this second.
+    absent_until_s: u32,
+}
+
+impl Seat {
+    /// One that has left counts while its hellos say that no relay answers, since it then knows of no other seat.
+    fn claim(&self) -> Option<&Claim> {
+        self.entry
+            .claim
+            .as_ref()
+            .filter(|_| self.until.is_some() && (!self.is_left || self.entry.missed == [true; 2]))
+    }
 }
 
 pub struct Register {
@@ -52,6 +64,8 @@ pub struct Register {
     rounds: u32,
     seats: Vec<Seat>,
     sums: Claims,
+    /// No figure of a claim is believed beyond this.
+    most_w: u32,
     /// Up and down.
     pub stores: Box<[Stores; 2]>,
     /// `None` once they have changed.
@@ -89,9 +103,13 @@ fn headroom(claim: &Claim, sign: i32) -> Headroom {
 }
 
 /// Adds a claim to the sums, or with a `sign` of -1 takes it out.
-fn count(sums: &mut Claims, stores: &mut [Stores; 2], entry: &Entry, sign: i32) {
-    let Entry { claim: Some(claim), lacks_acks, is_steady, .. } = entry else { return };
+fn count(sums: &mut Claims, stores: &mut [Stores; 2], most_w: u32, seat: &Seat, sign: i32) {
+    let (Some(claim), Entry { lacks_acks, is_steady, .. }) = (seat.claim(), &seat.entry) else { return };
     let headroom = headroom(claim, sign);
+    if belief::is_outsized(most_w, claim.baseline_w) {
+        sums.outsized_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
+        sums.outsized += headroom;
+    }
     sums.seats = sums.seats.strict_add_signed(sign);
     sums.baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
     if *lacks_acks {
@@ -133,6 +151,7 @@ impl Register {
             rounds: 0,
             seats,
             sums,
+            most_w: u32::MAX,
             stores,
             covers,
             log,
@@ -148,6 +167,25 @@ impl Register {
 
     pub fn sums(&self) -> &Claims {
         &self.sums
+    }
+
+    pub fn most_w(&self) -> u32 {
+        self.most_w
+    }
+
+    pub fn set_most_w(&mut self, most_w: u32) {
+        let before_w = std::mem::replace(&mut self.most_w, most_w);
+        if before_w != most_w {
+            for seat in &self.seats {
+                count(&mut self.sums, &mut self.stores, before_w, seat, -1);
+                count(&mut self.sums, &mut self.stores, most_w, seat, 1);
+            }
+            self.encoded = None;
+        }
+    }
+
+    pub fn has_ticket(&self, seat: SeatId) -> bool {
+        self.seats.get(seat as usize).is_some_and(|it| it.until.is_some())
     }
 
     /// The seats that have a claim, with their devices.
@@ -167,8 +205,9 @@ impl Register {
 
     /// For a new table. A restore can undo a move.
     pub fn reopen(&mut self, is_held: impl Fn(SeatId, DeviceId) -> bool) {
-        for seat in self.seats.iter_mut().filter(|it| it.is_left) {
-            seat.is_left = !is_held(seat.entry.seat, seat.entry.device);
+        for seat in self.seats.iter_mut().filter(|it| it.is_left && is_held(it.entry.seat, it.entry.device)) {
+            count(&mut self.sums, &mut self.stores, self.most_w, seat, -1);
+            (seat.is_left, seat.entry.claim, self.encoded) = (false, None, None);
         }
     }
 
@@ -190,22 +229,24 @@ impl Register {
         let is_news =
             seat.until.is_none() || seat.entry.device != entry.device || seat.entry.hello < entry.hello;
         let is_news = is_news || entry.claim.is_none() && !seat.is_left;
+        let until = seat.until.unwrap_or(now).max(now + Duration::from_millis(entry.life_ms.into()));
         if is_news {
-            seat.is_left = entry.claim.is_none();
-            if seat.until.is_some() {
-                count(&mut self.sums, &mut self.stores, &seat.entry, -1);
-            }
-            count(&mut self.sums, &mut self.stores, &entry, 1);
+            count(&mut self.sums, &mut self.stores, self.most_w, seat, -1);
             self.encoded = None;
             let now_s = (now.0 / 1_000_000) as u32;
+            let last = seat.entry.claim.filter(|_| seat.entry.device == entry.device);
+            if now_s < std::mem::take(&mut seat.absent_until_s) {
+                self.sums.returned_w += entry.claim.and(last).map_or(0, |it| i64::from(it.baseline_w));
+            }
             seat.missing = entry.missed[self.rank].then(|| (seat.missing.map_or(now_s, |it| it.0), now_s));
             if let Some(claim) = entry.claim.filter(|_| entry.is_joining && now_s >= seat.joined_until_s) {
                 self.sums.joined += headroom(&claim, 1);
                 seat.joined_until_s = now_s + u32::from(MAX_HOLD_MS) / 1000;
             }
-            seat.entry = entry;
+            (seat.is_left, seat.until) = (entry.claim.is_none(), Some(until));
+            seat.entry = Entry { claim: entry.claim.or(last), ..entry };
+            count(&mut self.sums, &mut self.stores, self.most_w, seat, 1);
         }
-        let until = seat.until.unwrap_or(now).max(now + Duration::from_millis(entry.life_ms.into()));
         seat.until = Some(until);
         self.next_sweep = self.next_sweep.min(until);
         self.missing += u32::from(seat.missing.is_some_and(has_lasted));
@@ -260,7 +301,8 @@ impl Register {
         while next < end && *room > 0 {
             let seat = &self.seats[self.log[(next - self.log_start) as usize] as usize];
             if let Some(until) = seat.until.filter(|_| seat.logged == next as u32 && seat.source != asker) {
-                entries.push(Entry { life_ms: life_ms(now, until), ..seat.entry });
+                let claim = seat.entry.claim.filter(|_| !seat.is_left);
+                entries.push(Entry { claim, life_ms: life_ms(now, until), ..seat.entry });
                 *room -= 1;
             }
             next += 1;
@@ -307,9 +349,10 @@ impl Register {
         self.next_sweep = Mono(u64::MAX);
         let (now_s, mut missing) = ((now.0 / 1_000_000) as u32, 0);
         for seat in &mut self.seats {
-            if seat.until.take_if(|until| now >= *until).is_some() {
-                count(&mut self.sums, &mut self.stores, &seat.entry, -1);
-                (seat.missing, self.encoded) = (None, None);
+            if seat.until.is_some_and(|until| now >= until) {
+                count(&mut self.sums, &mut self.stores, self.most_w, seat, -1);
+                (seat.until, seat.missing, self.encoded) = (None, None, None);
+                seat.absent_until_s = now_s + Claims::ABSENCE.as_secs() as u32;
             }
             let lasts = |span: (u32, u32)| has_lasted(span) && now_s <= span.1 + MISSING_S;
             missing += u32::from(seat.missing.is_some_and(lasts));

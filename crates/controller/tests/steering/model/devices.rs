@@ -65,6 +65,9 @@ pub struct Group {
     /// What the relay has, and the gateway.
     claim: Option<Word>,
     newest: Option<Reading>,
+    /// The baseline of a claim that has run out, and the sum of those that were followed by another.
+    absent_w: f64,
+    returned_w: f64,
 }
 
 impl Group {
@@ -98,6 +101,8 @@ impl Group {
                 past: Vec::new(),
                 claim: None,
                 newest: None,
+                absent_w: 0.0,
+                returned_w: 0.0,
             })
         };
         feeder.makes.iter().enumerate().flat_map(of_make).collect()
@@ -209,8 +214,11 @@ impl Group {
             *issued += 1;
             self.tickets.push((*issued, word));
             self.claim = Some(word);
+            self.returned_w += std::mem::take(&mut self.absent_w);
         }
-        self.claim.take_if(|claim| second >= claim.second + ticket_s);
+        if let Some(claim) = self.claim.take_if(|claim| second >= claim.second + ticket_s) {
+            self.absent_w = claim.baseline_w;
+        }
 
         let (holds, overrules) = (second < self.command.0, feeder.overrules.contains(&second));
         let order = self.command.1[usize::from(overrules)] * i16::from(holds);
@@ -287,6 +295,7 @@ impl Group {
             }
         }
         claims.joined += self.joined;
+        claims.returned_w += self.returned_w as i64;
     }
 
     /// They keep the command that they hold, and greet the new relays at this second.

@@ -1,0 +1,65 @@
+//! An inverter of 800 W states all its figures in mW, beside 19 homes. A second feeder has 20 homes.
+
+use nordlicht_controller::steering::{Asked, Steering};
+use nordlicht_core::message::census::{Claims, Return};
+use nordlicht_core::message::power::Headroom;
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
+use nordlicht_wire::Class;
+
+const DEFAULT_LIMIT_W: u64 = 80_000;
+
+/// What the homes of each feeder truly draw. Each would draw 2 kW, and has 3 kW of headroom.
+fn homes_w(limit_w: u64, response: i16, dispatch_w: Option<i64>) -> [i64; 2] {
+    let (mut steering, mut settings) = (Steering::default(), Settings::new(1, Droop::default()));
+    settings.feeder_limits_w.insert(0, limit_w);
+    let now = Mono(1_000_000);
+    steering.configure(now, 0, &Roster::numbered(&[20; 2], 1), &settings);
+    let mut all = [19, 20].map(|homes| {
+        let mut claims = Claims { seats: 20, baseline_w: 2000 * homes, ..Claims::default() };
+        claims.headroom[Class::Battery as usize] = Headroom { up_w: 3000 * homes, down_w: 3000 * homes };
+        claims
+    });
+    (all[0].outsized_baseline_w, all[0].outsized.down_w) = (-800_000, 800_000);
+    all[0].baseline_w += all[0].outsized_baseline_w;
+    all[0].headroom[Class::Solar as usize] = all[0].outsized;
+    let return_of =
+        |(feeder, it): (_, Claims)| Return { feeder, round: 99, claims: it.into(), ..Return::default() };
+    steering.on_returns(now, 0, (0..).zip(all).map(return_of));
+    steering.follow(now, None, |_| [0.0; 2]);
+    let asked = Asked { response, offset: steering.offset(dispatch_w), share: response };
+    let told = steering.order(now, ClusterTime(now.0), Some(asked));
+    [(0, 19), (1, 20)].map(|(feeder, homes)| {
+        let limit = told.limits.iter().find(|it| it.feeder == feeder);
+        homes
+            * (2000 - 3 * i64::from(limit.map_or(told.wanted[0], |it| told.wanted[0].clamp(it.low, it.high))))
+    })
+}
+
+#[test]
+fn it_takes_no_homes_past_what_their_line_carries() {
+    for response in [0, -1000, 1000] {
+        assert!(homes_w(DEFAULT_LIMIT_W, response, None)[0] < DEFAULT_LIMIT_W as i64, "{response}");
+    }
+}
+
+#[test]
+fn it_neither_takes_a_part_of_a_dispatch_nor_adds_to_the_droop() {
+    let at_rest_w: i64 = homes_w(DEFAULT_LIMIT_W, 0, None).iter().sum();
+    for (response, dispatch_w, asked_w) in [(0, Some(-30_000), -30_000), (-100, None, -11_700)] {
+        let given_w = at_rest_w - homes_w(DEFAULT_LIMIT_W, response, dispatch_w).iter().sum::<i64>();
+        assert!(given_w.abs_diff(asked_w) < 200, "{given_w} W for {asked_w}");
+    }
+}
+
+/// A park of 800 kW says the same, and its feeder needs that order.
+#[test]
+#[ignore = "known issue"]
+fn known_wrong_unit_curtails_feeder() {
+    let drawn_w = homes_w(50_000, 0, None)[0];
+    assert!(drawn_w < DEFAULT_LIMIT_W as i64, "it has got worse: {drawn_w} W");
+    assert!(
+        drawn_w == 38_000,
+        "known issue: homes that would draw 38 kW draw {drawn_w} W, under a limit of 50 kW"
+    );
+}
