@@ -29,12 +29,14 @@ pub fn is_outsized(most_w: u32, baseline_w: i32) -> bool {
 
 /// Whether a baseline and its headroom, up and down, are believed. They may exceed [`most_w`] if the headroom only takes
 /// the baseline back within it, since a limit may be set in order to curtail that very device. But no reading
-/// could bear out a baseline beyond [`Values::MAX_POWER_W`].
+/// could bear out such a baseline beyond [`Values::MAX_POWER_W`].
 #[inline(always)]
 pub fn allows(most_w: u32, baseline_w: i32, [up_w, down_w]: [u32; 2]) -> bool {
     let (size_w, [back_w, onward_w]) =
         (baseline_w.unsigned_abs(), if baseline_w < 0 { [down_w, up_w] } else { [up_w, down_w] });
-    (size_w.abs_diff(back_w) <= most_w) & (onward_w <= most_w) & (size_w <= Values::MAX_POWER_W as u32)
+    (size_w.abs_diff(back_w) <= most_w)
+        & (onward_w <= most_w)
+        & (size_w <= most_w.max(Values::MAX_POWER_W as u32))
 }
 
 /// Stores of energy, by how long each lasts at its own power.

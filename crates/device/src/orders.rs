@@ -41,8 +41,6 @@ pub struct Order {
     /// The device's own meter contradicts the frequency that the command answers, so it drops `response`.
     pub is_overruled: bool,
     held: Held,
-    /// As [`Command::unheld_for`].
-    unheld: [i16; 2],
 }
 
 /// Whether the response is kept up as the frequency recovers.
@@ -68,11 +66,7 @@ impl Order {
     /// Call it after each change of what the activation follows from.
     #[inline(always)]
     fn update_activation(&mut self) {
-        let asked = match (self.is_overruled, self.held, self.unheld) {
-            (false, ..) => self.activations[0],
-            (true, Held::Refuted, [part, order]) if !self.contradicts(part, self.estimate_mhz) => order,
-            (true, ..) => self.activations[1],
-        };
+        let asked = if self.is_overruled { self.activations[1] } else { self.activations[0] };
         let share = if asked < 0 { self.shares[1] } else { self.shares[0] };
         let activation = i32::from(asked) * i32::from(share) / i32::from(FULL_ACTIVATION);
         self.activation = if self.acts { activation as i16 } else { 0 };
@@ -140,6 +134,8 @@ pub(crate) struct Orders {
     /// Whether a newer ticket than `ticket` may be counted next, or its worth has changed.
     must_count: bool,
     class: Class,
+    /// Of a held response: its unheld part, and the order with that part alone and without it.
+    unheld: (i16, [i16; 2]),
     /// It knows of no fence from before, so it takes only commands that were signed later.
     fenced_since: DeviceTime,
     /// The one in use.
@@ -270,8 +266,17 @@ impl Orders {
         }
         let before = (self.order.is_overruled, self.order.activation);
         self.order.is_overruled = self.order.is_contradicted();
+        self.keep_unheld();
         self.order.update_activation();
         before != (self.order.is_overruled, self.order.activation) && self.in_force(now).is_some()
+    }
+
+    /// A device that has refuted a hold still gives what answers the present frequency, unless it contradicts that too.
+    fn keep_unheld(&mut self) {
+        let (order, (part, activations)) = (&mut self.order, self.unheld);
+        if order.held == Held::Refuted {
+            order.activations[1] = activations[usize::from(order.contradicts(part, order.estimate_mhz))];
+        }
     }
 
     /// The cheap checks, which come before the signature's.
@@ -325,15 +330,17 @@ impl Orders {
         };
         (order.fence, order.hold_until, order.is_counted) = (head.fence, hold_until, is_counted);
         order.response = head.response;
-        if order.held != Held::No {
-            order.unheld = command.unheld_for(feeder);
-        }
         (order.activations, order.quota) = (asked.activations, head.quota);
         order.estimate_mhz = head.estimate_mhz;
         order.acts = head.switch == Switch::Armed && !self.is_held && head.classes & self.class.bit() != 0;
         // The last sample may be older than the event, so it can only keep up a verdict on an earlier command.
         order.is_overruled = order.is_overruled && order.is_contradicted();
-        order.update_activation();
+        if order.held != Held::No {
+            let [part, with_part] = command.unheld_for(feeder);
+            self.unheld = (part, [with_part, asked.activations[1]]);
+            self.keep_unheld();
+        }
+        self.order.update_activation();
         if self.is_uncounted() { Err(Ignored::Uncounted) } else { Ok(()) }
     }
 }
