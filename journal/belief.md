@@ -16,7 +16,7 @@ A device is believed up to twice the higher of its feeder's limit and the defaul
 The default counts too, since an operator may set a limit far below a real device's power in order to curtail it.
 
 That alone [hid an honest solar park](bugs/lowered-limit-hides-large-device.md) whose limit was lowered. So a device is also believed if its headroom only takes its baseline back within the bound.
-An inverter with both figures in mW says just what that park does, and is believed too. Honest devices come first.
+An inverter with both figures in mW says just what that park does, so such a device is [believed only for its own relief](bugs/wrong-unit-curtails-feeder.md).
 
 Relays give no ticket beyond that, count the claim in `relay_refused_claims`, and log the device. Gateways leave such figures out of loads and of delivered megawatts.
 

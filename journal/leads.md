@@ -201,15 +201,10 @@ From reading:
 
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.
 
-## From the documents
-
-- `docs/internals/census.md` says that a moved device whose welcome is lost pushes uncounted until its next try. That would break the page's invariant, and no test shows it.
-
 ## From the tests of the second fixes
 
 Each was seen once or only read, and has no test.
 
-- During a false FFR hold, devices that have refuted it give no FCR-N between 49.95 and 50 Hz.
 - Short of CPU, two controllers pass a region to and fro about twice a second.
 - Of 32 orders at a time on one subject, some get 503.
 - With deaf devices, a dispatch was at 65% for 2.8 s after a resume.

@@ -11,6 +11,8 @@ Cause: under `Held::Refuted` in `device/src/orders.rs`, a device holds its sampl
 
 **Fix:** a sample below 49.95 Hz [ends the refusal](averaging-meters-refute-true-ffr.md). The device then gives the whole response, the false FFR included.
 
-**Left:** between 49.95 and 50 Hz such a device still gives none of its FCR-N, which is at most half of it, until the false hold ends. It can't give one part of a response alone.
+That left FCR-N out between 49.95 and 50.05 Hz, as another tester found. So a held command now also carries the part of its response that answers the present frequency, and such a device gives that, under its own check.
+It travels as a count of roll 0, which no ticket has, so the format is the same and firmware of 0.5.0 ignores it. Putting it into `offset` would have taken it from the device's check.
 
-**Tests:** `a_held_response_is_not_given_once_the_meter_has_refuted_its_event`, and `audit/cases/power/refuted_hold_drops_fcr.py`.
+**Tests:** `a_device_that_has_refuted_a_hold_still_gives_what_answers_the_present_frequency`, which was seen to fail without the second fix, `a_held_command_says_what_the_other_products_ask`,
+`a_held_response_is_not_given_once_the_meter_has_refuted_its_event`, and `audit/cases/power/refuted_hold_drops_fcr.py`.
