@@ -8,4 +8,6 @@
 
 **Cause:** stopped devices claim no headroom, and greet one by one after a resume. `is_telling` in `aggregator/src/http/dispatch.rs` doubts only a reserve of exactly 0, so it believes a command that has counted the first few.
 
+**Fix:** a resume or an arming outdates the reserve as a new limit does. The reply then has no `power_w`, for about a second.
+
 **Test:** the case `early-reserve-calls-setpoint-clamped`. It is a race, which showed in two runs of two.

@@ -53,7 +53,7 @@ struct Fleet {
     started: Window,
     /// The window for which every region has made room.
     reached: Window,
-    limits_since: Window,
+    reserve_since: Window,
     current: Window,
 }
 
@@ -299,7 +299,7 @@ impl Aggregator {
             layout: fleet.layout.clone(),
             regions: self.regions.iter().map(|(id, region)| (*id, Arc::new(view(region)))).collect(),
             started: fleet.started,
-            limits_since: fleet.limits_since,
+            reserve_since: fleet.reserve_since,
             current: fleet.current,
             cluster: self.cluster.clone(),
             copies,
@@ -384,7 +384,7 @@ impl Aggregator {
             layout: Arc::new(Layout::new(roster)),
             started: window,
             reached: window,
-            limits_since: window,
+            reserve_since: window,
             current: Window(0),
         });
         if fleet.roster.version != roster.version {
@@ -395,10 +395,13 @@ impl Aggregator {
             self.regions.values_mut().for_each(|region| region.make_room(window));
         }
         if is_new || fleet.map.version != map.version {
-            let [old, new] =
-                [&fleet.map, map].map(|it| (it.settings.limit_w_per_device, &it.settings.feeder_limits_w));
+            let [old, new] = [&fleet.map, map].map(|it| &it.settings).map(|it| {
+                let armed =
+                    Vec::from_iter(it.regions.iter().map(|region| region.armed && !it.emergency_stop));
+                (armed, it.limit_w_per_device, &it.feeder_limits_w)
+            });
             if old != new {
-                fleet.limits_since = window;
+                fleet.reserve_since = window;
             }
             fleet.map = map.clone();
             let owned = Vec::from_iter(map.regions_of(self.me.index));

@@ -24,7 +24,7 @@ use super::present::Present;
 use super::{Failure, Routes};
 use crate::View;
 
-/// The controller has signed by a new limit, and so told its reserve under it, within so many windows.
+/// The controller has signed by a new limit or a resume, and so told its reserve under it, within so many windows.
 const SIGNED_WITHIN: u64 = 2;
 const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -77,8 +77,9 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
     let mut checked = check(&view).await?;
     // A refusal is remembered, so it must not rest on a window from before an arming or a resume that has just
     // succeeded. Nor may an acceptance rest on one from before a new limit.
-    if checked.as_ref().is_ok_and(|it| it.is_err() || view.current <= view.limits_since.plus(SIGNED_WITHIN)) {
-        let (mut views, asked) = (caller.api.views.clone(), arrived.window().max(view.limits_since));
+    if checked.as_ref().is_ok_and(|it| it.is_err() || view.current <= view.reserve_since.plus(SIGNED_WITHIN))
+    {
+        let (mut views, asked) = (caller.api.views.clone(), arrived.window().max(view.reserve_since));
         let later =
             views.wait_for(|view| view.as_ref().is_some_and(|view| view.current > asked.plus(SIGNED_WITHIN)));
         let later = timeout(WINDOW_PATIENCE, later).await.ok().and_then(|view| view.ok()?.clone());
@@ -125,7 +126,7 @@ async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result
     // A reserve from before a resume, a controller's return or a new limit says nothing of what is given now.
     let view = api.view()?;
     let is_telling = |it: &Capacity| {
-        it.reserve != Default::default() && view.current > view.limits_since.plus(SIGNED_WITHIN)
+        it.reserve != Default::default() && view.current > view.reserve_since.plus(SIGNED_WITHIN)
             || asked_w == 0
     };
     let capacity = present.ok().and_then(|present| capacity(&present, region)).filter(is_telling);

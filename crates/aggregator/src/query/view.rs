@@ -27,8 +27,8 @@ pub struct View {
     /// Those that it owns or is joining.
     pub(crate) regions: BTreeMap<RegionId, Arc<RegionView>>,
     pub(crate) started: Window,
-    /// Earlier windows may have had other feeder limits.
-    pub(crate) limits_since: Window,
+    /// Earlier windows may have had another reserve, for other feeder limits, a stop or a disarming.
+    pub(crate) reserve_since: Window,
     /// The newest window that has settled in its regions.
     pub current: Window,
     pub(crate) cluster: Cluster,
