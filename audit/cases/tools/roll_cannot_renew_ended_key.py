@@ -3,30 +3,16 @@
 That roll, or one of just that controller, must give it its new key. The control rolls both controllers after step 2.
 """
 
-import os
-
 from harness import Deployment, Fleet
-from harness.procedures import edit
-from harness.tools import run
 
-from ..case import ROOT, Stage, Wrong, case, need, verdict
+from ..case import Stage, Wrong, case, need, verdict
+from .machines import installed
 
 
 @case
 def roll_cannot_renew_ended_key(stage: Stage) -> Wrong | None:
     cluster = Deployment.init(stage.binary, stage.folder, [4, 4])
-    edit(cluster, lambda text: 'data_root = "/var/lib/nordlicht"\n' + text)
-    # It spares each machine a copy, and cuts the script's wait from 10 minutes to 40 s.
-    wrapper = f'#!/bin/bash\n[ "${{*: -1}}" != --wait ] || set -- "$@" 40\nexec {stage.binary} "$@"\n'
-    (stage.folder / "nordlicht").write_text(wrapper)
-    (stage.folder / "nordlicht").chmod(0o755)
-    path = f"{stage.folder}:{ROOT}/audit/cases/machines:{os.environ['PATH']}"
-    env = os.environ | {"PATH": path, "MACHINES": str(stage.folder / "machines")}
-
-    def machines(action: str, *nodes: str) -> bool:
-        return run(ROOT / "deploy/machines", action, cluster.dir, *nodes, env=env).code == 0
-
-    need(machines("install"), "the install failed")
+    machines = installed(stage, cluster, wait_s=40)
     fleet = Fleet(cluster)
     fleet.switch_on(range(8))
     fleet.wait_until_steady()
