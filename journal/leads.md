@@ -171,7 +171,6 @@ Not tried: variants of enrolment files and point lists, and TLS on the API and t
 
 Each was seen once.
 
-- `cannot_spare` is empty while a gateway or relay has missed `rotate devices`.
 - A drained relay or aggregator doesn't stand in when all others die.
 - A rehearsed restore keeps the gateways' write key, and uploads into the real archive.
 - `init` takes a mistyped archive `url` for a running cluster. Once that is mended, the files of the meantime are named as lost.

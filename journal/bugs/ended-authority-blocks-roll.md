@@ -10,4 +10,6 @@ By the code, the same happens without a second run if the roll comes over a day 
 
 **Cause:** the script needs the API before each restart, and `rotate_api` drops the former authority without asking whether any aggregator has the new one.
 
+**Fix:** if `status` fails, the roll first gives an aggregator its files and reloads it, which interrupts nothing. Refusing the second step would keep a stolen key trusted, and not help after a day.
+
 **Test:** the case `ended-authority-blocks-roll`.

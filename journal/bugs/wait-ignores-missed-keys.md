@@ -10,4 +10,6 @@ The wait also passes for a gateway that has missed step 1, while its feeders get
 
 **Cause:** `lack_of_node` in `aggregator/src/query/spare.rs` doesn't look at a report's `device_keys`. A gateway or relay whose `newest` is under a generation that a relay has announced serves no device that has changed.
 
+**Fix:** `cannot_spare` names such a node, and `deploy/machines` restarts it without waiting.
+
 **Test:** the case `wait-ignores-missed-keys`.

@@ -7,6 +7,13 @@ use nordlicht_core::{NodeId, Role};
 use crate::query::view::View;
 
 impl View {
+    /// Such a gateway or relay serves no device that has changed its keys.
+    pub(super) fn lacks_announced_keys(&self, node: NodeId) -> bool {
+        let held = |node| self.report(node)?.device_keys;
+        let mut announced = self.map.with_role(Role::Relay).filter_map(|(relay, _)| held(relay)?.announced);
+        held(node).is_some_and(|keys| announced.any(|it| it > keys.newest))
+    }
+
     pub(super) fn key_change(&self) -> Option<KeyChange> {
         let nodes =
             || self.map.nodes.keys().copied().filter(|it| matches!(it.role, Role::Gateway | Role::Relay));

@@ -101,6 +101,8 @@ impl View {
             Some("signs with a key that devices refuse")
         } else if report.gauges.get(LIST_IS_HELD_BACK) == Some(&1.0) {
             Some("waits for a controller that has the new command key")
+        } else if self.lacks_announced_keys(node) {
+            Some("lacks the keys that devices are told to use")
         } else if node.role == Role::Gateway && self.gateway_report(node).is_none_or(|it| it.is_behind) {
             Some("has a backlog")
         } else {
