@@ -1,4 +1,4 @@
-"""One relay gets SIGHUP in place of its restarts during `rotate devices`, so it lacks the keys that the devices change to.
+"""One relay gets SIGHUP in place of its restarts during `rotate devices`, so it lacks the new keys.
 
 `status --wait` must not pass, or the fleet must stay under control without the other relay. The control restarts both.
 """
