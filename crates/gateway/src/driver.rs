@@ -24,6 +24,7 @@ use crate::disk::sealed::{Task, Worker, upload};
 use crate::disk::{Done, Read, Write, Writer};
 use crate::intake::pool::MOST_WORKERS;
 use crate::live::{PowerFiles, PowerJob};
+use crate::pulse::Pulse;
 use crate::turns::{Host, Received, Rest, Step, Turns};
 use crate::{Feeders, Gateway, Replies};
 
@@ -125,6 +126,7 @@ fn serve(
     let fds = Vec::from_iter(socket.fds());
     let (mut turns, mut map_version, mut leave_by) = (Turns::default(), 0, None);
     let io = &mut Io {
+        pulse: Pulse::start(node.handle())?,
         node,
         socket,
         disk,
@@ -164,6 +166,7 @@ fn serve(
 
 struct Io<'a> {
     node: &'a mut Node,
+    pulse: Pulse,
     socket: &'a DeviceSocket,
     disk: &'a DiskThreads,
     /// The bytes that one socket holds.
@@ -217,6 +220,7 @@ impl Host for Io<'_> {
             report.counters.insert("gateway_reads_dropped".to_owned(), self.dropped_reads);
         };
         gateway.tick(now, add_counters, &mut self.out);
+        self.pulse.on_sent(&self.out);
         self.node.flush(&mut self.out);
     }
 

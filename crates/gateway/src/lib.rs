@@ -18,6 +18,7 @@ mod feeder;
 mod gateway;
 mod intake;
 mod live;
+mod pulse;
 mod replication;
 pub mod turns;
 
