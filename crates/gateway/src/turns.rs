@@ -82,6 +82,8 @@ pub struct Turns {
     /// When the nap ends. A turn before that leaves the socket alone.
     reads_at: Mono,
     resting_since: Option<Mono>,
+    /// After a long tick, other work gets as long. Beats that outlast their period would otherwise leave it no time.
+    ticks_at: Mono,
 }
 
 impl Turns {
@@ -102,7 +104,11 @@ impl Turns {
                     break is_full;
                 }
             };
-        host.tick(gateway, now);
+        if now >= self.ticks_at {
+            host.tick(gateway, now);
+            let took = host.now().since(now);
+            self.ticks_at = if took > LONGEST_SLICE { now + 2 * took } else { now };
+        }
 
         // What has been taken comes before what has not, or an overload would save ever later and ack ever less.
         let least = if gateway.has_overdue_commits() { LONGEST_SLICE } else { SLICE };
@@ -115,6 +121,7 @@ impl Turns {
         }
         let now = *self.resting_since.insert(host.now());
         let due = gateway.due(now);
+        self.ticks_at = now;
         if start >= self.reads_at {
             if self.arrived == 0.0 {
                 return Rest::Wait(due.since(now));

@@ -306,6 +306,7 @@ impl Intake {
             }
             rest = others;
         }
+        self.headrooms.dormant.wake(cells.iter().rev().take(count).map(|cell| cell.seat()));
         self.cells = cells;
         self.headrooms.add((window, interval), time.window(), paired, count);
         frames.len() - rest.len()

@@ -3,15 +3,14 @@
 //!
 //! None of it is saved. A new owner [inherits](crate::feeder::Heritage) the reports, and the silent devices.
 
-use std::ops::Range;
-
 use nordlicht_core::ClusterTime;
-use nordlicht_core::message::control::{Load, Silent};
+use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower, SilentSeat};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{FeederId, HeadroomReport, Interval, LiveBatch, SeatId, Window};
 
+use super::dormant::Dormant;
 use super::latest::{self, Latest, Paired};
 
 /// A window is first sent this long after its end, when nearly all its readings are in,
@@ -36,13 +35,6 @@ struct Open {
     classes: [ClassPower; 4],
 }
 
-/// The last sum of a feeder that has fallen silent, and the seats and times for which it holds.
-struct Steady {
-    silent: Silent,
-    taken: Vec<Range<SeatId>>,
-    during_ms: Range<u64>,
-}
-
 #[derive(Default)]
 pub struct Headrooms {
     seats: Vec<Latest>,
@@ -57,9 +49,7 @@ pub struct Headrooms {
     opened: usize,
     /// The most that one device is believed, as of the last load.
     most_w: Option<u32>,
-    /// Some seat may have changed since then.
-    has_news: bool,
-    steady: Option<Steady>,
+    pub dormant: Dormant,
     /// Those of the last load.
     pub silent_devices: u32,
 }
@@ -83,7 +73,7 @@ impl Headrooms {
         self.make_room(seats);
         let is_news = self.ages[seat].1 == 0 || self.ages[seat].0 < report.number;
         if is_news {
-            self.has_news = true;
+            self.dormant.wake([report.seat.index].into_iter());
             self.seats[seat].on_report(report);
             self.ages[seat] = (report.number, SWEEPS_KEPT);
             self.untold.extend((self.untold.len() < 2 * seats).then_some(report.seat.index));
@@ -107,18 +97,9 @@ impl Headrooms {
         table: &SeatTable,
         most_w: u32,
     ) -> Option<Load> {
-        let has_news = std::mem::take(&mut self.has_news) | (self.most_w.replace(most_w) != Some(most_w));
+        self.most_w = Some(most_w);
         let taken = table.terms().filter_map(|(seats, term)| term.covers(time.window()).then_some(seats));
-        let taken = Vec::from_iter(taken);
-        self.steady.take_if(|it| has_news || it.taken != taken || !it.during_ms.contains(&time.ms()));
-        let load = match &self.steady {
-            Some(steady) => Load { time, silent: steady.silent, ..Load::default() },
-            None => latest::load(&self.seats, time, most_w, &taken),
-        };
-        if self.steady.is_none() && !has_news && load.devices == 0 {
-            let during_ms = time.ms()..time.ms() + latest::steady_ms(&self.seats, time);
-            self.steady = Some(Steady { silent: load.silent, taken, during_ms });
-        }
+        let load = self.dormant.load(&self.seats, time, most_w, taken.collect());
         self.silent_devices = load.silent.devices;
         (load.devices + load.silent.devices > 0).then_some(Load { feeder, ..load })
     }
@@ -140,9 +121,10 @@ impl Headrooms {
 
     /// See [`Latest::inherit`]. The feeder has so many `seats`.
     pub fn inherit(&mut self, others: impl Iterator<Item = (SeatId, Latest)>, seats: usize) {
-        let seats = self.seats(seats);
+        self.make_room(seats);
         for (seat, other) in others {
-            seats.get_mut(seat as usize).into_iter().for_each(|it| it.inherit(other));
+            self.dormant.wake([seat].into_iter());
+            self.seats.get_mut(seat as usize).into_iter().for_each(|it| it.inherit(other));
         }
     }
 
@@ -167,10 +149,10 @@ impl Headrooms {
     }
 
     /// Each new reading goes to its seat's [`Latest::on_reading`], and what that returns to [`Self::add`].
+    /// [`Dormant::wake`] must hear of the seat.
     #[inline(always)]
     pub fn seats(&mut self, seats: usize) -> &mut [Latest] {
         self.make_room(seats);
-        self.has_news = true;
         &mut self.seats[..seats]
     }
 
@@ -279,6 +261,7 @@ mod tests {
                 (Seat { feeder: 0, index: row.seat }, row.window.start_ms() + u64::from(row.offset_ms));
             let head = ReadingHead { seat, time_ms, interval: row.interval, boot: 1, report: 1 };
             let paired = headrooms.seats(11)[row.seat as usize].on_reading(&head, &row.values, now.end_ms());
+            headrooms.dormant.wake([row.seat].into_iter());
             headrooms.add((row.window, row.interval), now, &one(paired), 1);
         }
         headrooms.send(0, ClusterTime((now.end_ms() + SEND_AFTER_MS) * 1000), &mut due);
@@ -445,10 +428,31 @@ mod tests {
             let (seats, later) = (std::mem::take(&mut headrooms.seats), ClusterTime(time.0 + 100_000));
             match headrooms.load(0, later, &table, most_w) {
                 Some(_) => sums_left_out += 1,
-                None => headrooms.steady = None,
+                None => headrooms.dormant.wake(0..11),
             }
             headrooms.seats = seats;
         }
         assert!(sums_left_out > 3100, "{sums_left_out} loads needed no look at the seats");
+    }
+
+    #[test]
+    fn a_few_devices_that_are_heard_do_not_have_the_silent_ones_summed_again() {
+        let (mut headrooms, until) = (Headrooms::default(), Window::NEVER);
+        let run = Run { first_seat: 0, first_device: 0, count: 11, from: Window(0), until, moved: false };
+        let table = SeatTable::from_iter([run]);
+        let table = table.changed(table.ids_with(&[]), &[(1, false)], Window(1));
+        for step in 0..400 {
+            let (now, taken) = (NOW.plus(step), [0..1, 2..11]);
+            let speaks = |seat: &SeatId| step == 0 || *seat == 7 || step == 100 && [1, 4].contains(seat);
+            let rows = (0..11).filter(speaks).map(|seat| row(now, seat, Mode::Scheduled, 7));
+            sums(&mut headrooms, &Vec::from_iter(rows), now);
+            let time = ClusterTime(now.start_ms() * 1000);
+            let (expected, silent) = (latest::load(&headrooms.seats, time, 900, &taken), headrooms.seats[9]);
+            if step > 300 && step % 5 != 0 {
+                headrooms.seats[9] = Latest::default();
+            }
+            assert_eq!(headrooms.load(0, time, &table, 900), Some(expected), "{step}");
+            headrooms.seats[9] = silent;
+        }
     }
 }

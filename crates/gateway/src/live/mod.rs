@@ -1,5 +1,6 @@
 //! What a gateway sends without waiting for a disk: its feeders' loads, and their windows of power.
 
+mod dormant;
 pub mod headroom;
 mod latest;
 mod legacy;
