@@ -29,7 +29,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Looks for a gateway or a relay, when one has gone silent or a greeting may be due.
     #[cold]
     pub(super) fn seek(&mut self, now: DeviceTime, window: Window, host: &mut impl Host) {
-        if self.schedule.synced && self.lacks_acks(now) && window.0.is_multiple_of(2) {
+        let is_owner_silent = || now.ms_since(self.contacts().moved) >= ACK_SILENCE_MS;
+        if self.schedule.synced && self.lacks_acks(now) && is_owner_silent() && window.0.is_multiple_of(2) {
             self.join(self.contacts().fallback, Servers::Gateways, host);
         }
         let situation = self.situation(now);
@@ -287,7 +288,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         self.contacts_mut().take_version(version);
         if servers == Servers::Gateways {
-            return self.use_gateways(addresses);
+            return self.use_gateways(now, addresses);
         }
         let known = core::mem::replace(&mut self.contacts_mut().relays, addresses);
         for relay in (0..2).filter(|&relay| known[relay] != addresses[relay]) {

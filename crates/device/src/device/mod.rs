@@ -51,6 +51,8 @@ pub struct Provision {
 pub struct Contacts {
     owner: SocketAddr,
     fallback: SocketAddr,
+    /// When it last learnt of another owner.
+    moved: DeviceTime,
     route_version: u64,
     /// What that was before it last leapt, and how often relays have yet to be told.
     former_version: u64,
@@ -138,6 +140,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let contacts = Contacts {
             owner: nowhere,
             fallback: nowhere,
+            moved: now,
             route_version: 0,
             former_version: 0,
             reminders: 0,

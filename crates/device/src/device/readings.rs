@@ -110,8 +110,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    pub(super) fn use_gateways(&mut self, gateways: [SocketAddr; 2]) {
+    pub(super) fn use_gateways(&mut self, now: DeviceTime, gateways: [SocketAddr; 2]) {
         if gateways[0] != self.contacts().owner {
+            self.contacts_mut().moved = now;
             self.report_soon();
         }
         let contacts = self.contacts_mut();

@@ -72,10 +72,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// The place of the oldest lost reading before `end`, unless its stretch has several readings in a window.
     ///
     /// No summary shows which of those the gateway lacks, and none fits until it has them all. So they take turns, or the
-    /// saved ones would be sent again and again, and the missing one never.
+    /// saved ones would be sent again and again, and the missing one never. While no ack comes, that goes for all readings.
     fn next_to_resend(&self, end: usize, is_lost: impl Fn(&Held) -> bool, now: DeviceTime) -> usize {
         let at = |index: &usize| self.backlog.at(*index);
         let Some(oldest) = (0..end).find(|it| is_lost(at(it))) else { return end };
+        if now.ms_since(self.last_ack) >= ACK_SILENCE_MS {
+            let has_waited_longer = |it: &usize| at(it).ms_since_sent(now) > at(&0).ms_since_sent(now);
+            return (oldest..end).find(|it| is_lost(at(it)) && has_waited_longer(it)).unwrap_or(oldest);
+        }
         let until_ms = Stretch::of(at(&oldest).window()).windows().end.start_ms();
         let lost = (oldest..first_from(&self.backlog, until_ms).min(end)).filter(|it| is_lost(at(it)));
         if lost.clone().all(|it| at(&it).interval() == Interval::Ms200) {

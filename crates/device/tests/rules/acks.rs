@@ -126,6 +126,33 @@ fn a_lost_slot_does_not_wait_behind_the_saved_ones_of_its_stretch() {
     }
 }
 
+/// Its gateway's disk is so slow that no ack comes meanwhile.
+#[test]
+fn a_device_that_has_stopped_sampling_comes_to_its_lost_reading_without_an_ack() {
+    let (mut bench, mut gateway) = (Bench::attached(), Gateway::default());
+    gateway.serve(&mut bench, 10, [true; 2]);
+    gateway.serve(&mut bench, 40, [true, false]);
+    gateway.serve(&mut bench, 1, [false; 2]);
+    bench.wires.has_no_meter = true;
+    gateway.serve(&mut bench, 50, [true, false]);
+    assert_eq!(gateway.saved.len(), bench.sampled().len());
+}
+
+#[test]
+fn a_new_owner_has_a_second_for_its_first_ack_before_the_device_joins_again() {
+    let mut bench = Bench::attached();
+    bench.run_ms(1000);
+    let addresses = [address(11), address(12)];
+    bench.receive(
+        &Route { seat: SEAT, version: 2, servers: Servers::Gateways, addresses }.seal(&TELEMETRY, 0),
+    );
+    let joins = [990, 410].map(|ms| {
+        bench.run_ms(ms);
+        bench.wires.sent.iter().filter(|sent| sent.0 == address(12)).count()
+    });
+    assert_eq!(joins, [0, 1]);
+}
+
 /// Valid values whose hash is 0 at this time, as one reading's in 2^32 is. It runs the hash backwards.
 fn hashing_to_zero(time_ms: u64, interval: Interval) -> Values {
     const ODD: u64 = 0x9E37_79B9_7F4A_7C15;

@@ -41,6 +41,7 @@ pub struct Wires {
     pub meter_mhz: i16,
     /// What it shows next, in place of that.
     pub next_values: Option<Values>,
+    pub has_no_meter: bool,
     /// How long the check of a signature takes.
     pub verifying_ms: u64,
     /// The relays that it was flashed with, beyond three.
@@ -57,7 +58,7 @@ impl Host for Wires {
     fn measure(&mut self) -> Option<Values> {
         let frequency_mhz = 50_000u16.wrapping_add_signed(self.meter_mhz);
         let usual = Values::new(100, frequency_mhz, State::new(Class::Battery, true, 0));
-        Some(self.next_values.take().unwrap_or(usual))
+        (!self.has_no_meter).then(|| self.next_values.take().unwrap_or(usual))
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
