@@ -43,7 +43,7 @@ const SHORT_OF_CORES: f64 = 0.1;
 
 /// Kinds of work, the most urgent first. Acks and commits come before all, since they finish what was taken.
 ///
-/// Fetching what a copy lacks pays from the bucket, but never waits for it. No duplicate is acked until both gateways have
+/// [`Repairs`] pay from the bucket, but wait only for a share of their own. No duplicate is acked until both gateways have
 /// it, so devices would go on resending, and keep the bucket empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
@@ -70,6 +70,7 @@ pub struct Work {
 impl Work {
     /// An old reading mostly shares its frame and its ack with others.
     const OLD: f64 = 0.75;
+    const FETCHED: f64 = 1.0 / 16.0;
 
     /// `count` gives one of the gateway's counters.
     pub fn of(count: impl Fn(fn(&Counters) -> u64) -> u64) -> Self {
@@ -77,7 +78,7 @@ impl Work {
         let (old, duplicates) = (count(|it| it.backlog_accepted), count(|it| it.duplicates_accepted));
         let (unwanted, put_off) =
             (count(|it| it.shed_duplicates + it.shed_joins + it.shed_strays), count(|it| it.shed_backlog));
-        let upkeep = count(|it| it.routes_sent) + count(|it| it.readings_fetched) / 16.0;
+        let upkeep = count(|it| it.routes_sent) + Self::FETCHED * count(|it| it.readings_fetched);
         Self {
             bound: count(|it| it.frames_opened) - old - duplicates + unwanted / 10.0 + put_off / 32.0,
             chosen: Self::OLD * old + duplicates / 2.0 + upkeep,
@@ -109,14 +110,54 @@ pub struct Budget {
     /// What flows into the bucket in a second, and what it holds. Work that nobody may be denied can overdraw it.
     spare: f64,
     bucket: f64,
+    /// The part of that flow which repairs may take.
+    for_repairs: f64,
     /// The old readings that a device may send for each live one.
     credit: f64,
+    pub repairs: Repairs,
+}
+
+/// Paces the fetching of what a copy lacks. A page can cost more than the bucket holds, so this keeps its debts.
+#[derive(Default)]
+pub struct Repairs {
+    /// In readings: what it may fetch now, and what the last pages had.
+    allowance: f64,
+    page: f64,
+}
+
+impl Repairs {
+    fn earn(&mut self, work_per_s: f64, elapsed: Duration) {
+        let per_s = work_per_s / Work::FETCHED;
+        self.allowance = (self.allowance + per_s * elapsed.as_secs_f64()).min(per_s * DEPTH_S);
+    }
+
+    pub fn on_page(&mut self, readings: u64) {
+        self.allowance -= readings as f64;
+        self.page = (0.75 * self.page).max(readings as f64);
+    }
+
+    /// How many may be in flight.
+    pub fn pages(&self) -> usize {
+        if self.page == 0.0 { 1 } else { (self.allowance / self.page).ceil() as usize }
+    }
 }
 
 impl Budget {
     pub fn new() -> Self {
         let (account, past, queued_for, busy, load, running, spare, bucket) = Default::default();
-        Self { account, past, queued_for, busy, load, running, spare, bucket, credit: 1.0 }
+        Self {
+            account,
+            past,
+            queued_for,
+            busy,
+            load,
+            running,
+            spare,
+            bucket,
+            credit: 1.0,
+            for_repairs: 0.0,
+            repairs: Repairs::default(),
+        }
     }
 
     /// Fills the bucket for the time that has passed, and pays for the work that was done.
@@ -125,6 +166,7 @@ impl Budget {
         let earned = self.spare * account.at.since(before.at).as_secs_f64();
         let (paid, depth) = (account.work.chosen - before.work.chosen, self.spare * DEPTH_S);
         self.bucket = (self.bucket + earned - paid).clamp(-depth, depth);
+        self.repairs.earn(self.for_repairs, account.at.since(before.at));
         self.queued_for = queued_for;
     }
 
@@ -149,14 +191,16 @@ impl Budget {
             self.spare /= 2.0;
         }
         let live = (seats as f64 * 1000.0 / WINDOW_MS as f64).max(bound);
-        self.steer_credit(rate(|it| it.work.backlog), live, now.at.since(last));
+        let backlog = rate(|it| it.work.backlog);
+        self.for_repairs = (self.spare - backlog).max(self.spare / 2.0).max(Work::FETCHED * live);
+        self.steer_credit(backlog, live, now.at.since(last));
     }
 
     /// Aims at an offer a little over the spare capacity. It can't know how many devices have a backlog, but it never
     /// needs to go below the credit that it could afford for all of them.
     fn steer_credit(&mut self, offered: f64, live: f64, elapsed: Duration) {
         let for_all = (self.spare / (Work::OLD * live)).max(1.0 / f64::from(LIVE_FOR_EACH_OLD));
-        let error = (1.05 * for_all * Work::OLD * live / offered).clamp(1.0 / 32.0, 8.0);
+        let error = (1.05 * for_all * Work::OLD * live / offered).clamp(0.5, 8.0);
         self.credit *= error.powf(GAIN * elapsed.as_secs_f64().min(0.1));
         // A thread that has had hardly any work underrates its capacity.
         let most = OVERBOOKING * for_all.max(1.0 / self.busy - 1.0);

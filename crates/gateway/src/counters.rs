@@ -29,6 +29,8 @@ counters! {
     duplicates_accepted,
     /// Read from the log, by a new owner or for a device that can't match its acks.
     readings_recalled,
+    /// Decoded as they came from another gateway, so that the log need not be read for them.
+    readings_summed,
     headroom_reports,
     routes_sent,
     refused_too_old,

@@ -50,7 +50,24 @@ pub enum QueryMessage {
         contact: Contact,
     },
     Recount(Recount),
+    /// A gateway sends this just before the [`Self::Blocks`] with that id, to name the blocks that it has, in order.
+    /// A peer of 0.5.0 drops it, and answers with a whole page.
+    Held {
+        id: u64,
+        blocks: Vec<BlockId>,
+    },
+    /// A [`Self::Page`] without those.
+    Lacking {
+        id: u64,
+        blocks: Vec<Bytes>,
+        /// The feeder and the number of readings of each.
+        left_out: Vec<(FeederId, u32)>,
+        next: Option<u64>,
+    },
 }
+
+/// A block's feeder and fingerprint.
+pub type BlockId = (FeederId, u64);
 
 /// Where a block is stored.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

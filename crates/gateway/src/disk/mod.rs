@@ -1,6 +1,7 @@
 //! What a gateway asks of its disk, and how that is done. These calls block, so a driver gives them threads.
 
 pub(crate) mod health;
+pub mod lacking;
 pub(crate) mod late;
 pub(crate) mod log;
 pub mod recall;
@@ -20,6 +21,7 @@ use nordlicht_core::{Message, Mono, NodeId, Role};
 use nordlicht_store::{Block, Gain, RawPage, Reader, Sealed, Span, Store};
 use nordlicht_wire::{FeederId, SeatId, Window};
 
+use crate::disk::lacking::Lacking;
 use crate::disk::recall::{Recall, recall};
 use crate::disk::recount::recount;
 use crate::disk::sealed::Outcome;
@@ -74,6 +76,7 @@ pub enum Read {
         /// As in the stamp of the moment.
         damaged: u64,
     },
+    Lacking(NodeId, Lacking),
     Piece {
         to: NodeId,
         file: FileId,
@@ -294,6 +297,7 @@ impl Read {
                 };
                 Ok(Done::Send(to, Message::Query(answer)))
             }
+            Self::Lacking(to, query) => query.read(stored).map(|page| Done::Send(to, Message::Query(page))),
             Self::Piece { to, file, offset, len } => {
                 let bytes = stored
                     .sealed

@@ -3,6 +3,8 @@
 //! A clear bit shows that a reading is new. A set bit doesn't show that it is known, since a slot can have two. Only
 //! the log can tell that, and where it finds a new one, the ledger counts that window again.
 
+use std::collections::BTreeMap;
+
 use nordlicht_core::message::copy::Mark;
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Encoder, Gain, Row, Span};
@@ -28,6 +30,8 @@ pub struct Ledger {
     spans: Vec<(Span, Box<[Entry; Span::WINDOWS as usize]>)>,
     /// The sums of all earlier spans are packed.
     plain_from: Span,
+    /// The fingerprints of the blocks that it has counted.
+    blocks: BTreeMap<Span, Vec<u64>>,
 }
 
 impl Ledger {
@@ -114,6 +118,7 @@ impl Ledger {
     /// It also packs what it keeps.
     pub(super) fn forget_before(&mut self, floor: Window) {
         self.spans.retain(|(span, _)| span.windows().start >= floor);
+        self.blocks.retain(|span, _| span.windows().start >= floor);
         for (_, entries) in
             self.spans.iter_mut().rev().skip(PLAIN_SPANS).take_while(|(span, _)| *span >= self.plain_from)
         {
@@ -129,6 +134,11 @@ impl Ledger {
     pub fn mark(&self, window: Window) -> Mark {
         let (readings, fingerprint) = self.get(window).map_or((0, 0), |it| (it.readings, it.fingerprint));
         Mark { window, readings, fingerprint }
+    }
+
+    /// The fingerprints of blocks whose readings it has.
+    pub fn blocks(&self, span: Span) -> &[u64] {
+        self.blocks.get(&span).map_or(&[], Vec::as_slice)
     }
 
     /// How many readings each window of a stretch has.
@@ -170,6 +180,7 @@ impl Ledger {
         for plane in block.planes() {
             self.entry(plane.window).add_sums(&plane);
         }
+        self.note(block);
     }
 
     /// Adds a block that shares no reading with the ledger.
@@ -180,6 +191,11 @@ impl Ledger {
             entry.set_bits(&plane, &mut intervals);
             entry.add_sums(&plane);
         }
+        self.note(block);
+    }
+
+    fn note(&mut self, block: &Block) {
+        self.blocks.entry(block.span()).or_default().push(block.fingerprint());
     }
 
     /// Adds those readings of a block from a disk or a peer whose slots are free.

@@ -11,6 +11,7 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
 use crate::disk::Read;
+use crate::disk::lacking::Lacking;
 use crate::feeder::{Feeder, Merged};
 use crate::replication::offers::Scope;
 
@@ -146,6 +147,9 @@ impl Gateway {
             if let Some((owned, new)) = role.as_owner().zip(new.as_ref()).filter(|_| !fetched) {
                 owned.forward(sender, new);
             }
+            if let Some((owned, new)) = role.taking_mut().zip(new.as_ref()) {
+                self.counters.readings_summed += owned.intake.summaries.add_block(new, ledger);
+            }
             new.into_iter().for_each(|new| self.log.append(new));
             if overlaps {
                 self.commit_intake(feeder, time);
@@ -173,20 +177,19 @@ impl Gateway {
 
     pub(super) fn on_query(&mut self, now: Mono, from: NodeId, message: QueryMessage, out: &mut Outbox) {
         match message {
+            QueryMessage::Held { id, blocks } => drop(self.held.insert(from, (id, blocks))),
             QueryMessage::Blocks { id, feeders, windows, cursor, seat } => {
                 let damaged = self.files.stamp.damaged;
-                self.reads.push(Read::Page { to: from, id, feeders, windows, cursor, seat, damaged });
+                self.reads.push(match self.held.remove(&from).filter(|it| it.0 == id) {
+                    Some((_, held)) => Read::Lacking(from, Lacking { id, feeders, windows, cursor, held }),
+                    None => Read::Page { to: from, id, feeders, windows, cursor, seat, damaged },
+                });
             }
             QueryMessage::Page { id, blocks, next, .. } if from.role == Role::Gateway => {
-                if let Some(saved) = self.save_blocks(now, from.index, blocks, true) {
-                    self.counters.blocks_fetched += saved.len() as u64;
-                    self.counters.readings_fetched += saved.iter().map(|it| u64::from(it.1)).sum::<u64>();
-                    self.fetcher.on_page((from.index, id), &saved, next);
-                    if !self.fetcher.awaits(from.index) {
-                        self.files.sealing.on_fetched(now, from.index);
-                    }
-                    self.fetch(now, out);
-                }
+                self.on_page(now, (from.index, id), (blocks, Vec::new()), next, out);
+            }
+            QueryMessage::Lacking { id, blocks, left_out, next } if from.role == Role::Gateway => {
+                self.on_page(now, (from.index, id), (blocks, left_out), next, out);
             }
             QueryMessage::Recount(question) if self.files.is_checked() => {
                 self.reads.push(Read::Recount { to: from, question });
@@ -211,6 +214,26 @@ impl Gateway {
             }
             _ => {}
         }
+    }
+
+    fn on_page(
+        &mut self,
+        now: Mono,
+        (source, id): (u16, u64),
+        (blocks, left_out): (Vec<Bytes>, Vec<(FeederId, u32)>),
+        next: Option<u64>,
+        out: &mut Outbox,
+    ) {
+        let Some(saved) = self.save_blocks(now, source, blocks, true) else { return };
+        let readings = saved.iter().map(|it| u64::from(it.1)).sum();
+        self.counters.blocks_fetched += saved.len() as u64;
+        self.counters.readings_fetched += readings;
+        self.budget.repairs.on_page(readings);
+        self.fetcher.on_page((source, id), &[saved, left_out].concat(), next);
+        if !self.fetcher.awaits(source) {
+            self.files.sealing.on_fetched(now, source);
+        }
+        self.fetch(now, out);
     }
 
     pub(super) fn on_compared(
@@ -246,7 +269,10 @@ impl Gateway {
 
     pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
         if self.log.has_room_for_repairs() {
-            self.fetcher.ask(now, out);
+            // After damage, a ledger may list readings that the log has lost.
+            let sound = |feeder| self.feeders.get(feeder).filter(|_| self.log.state.damaged == 0);
+            let held = |feeder, span| sound(feeder).map_or(&[][..], |it| it.ledger.blocks(span));
+            self.fetcher.ask(now, self.budget.repairs.pages(), held, out);
         }
     }
 }

@@ -12,6 +12,7 @@ mod reseating;
 mod rhythm;
 mod sealed;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::settled_before;
@@ -19,6 +20,7 @@ use nordlicht_core::member::Member;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
+use nordlicht_core::message::query::BlockId;
 use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::MasterKeys;
@@ -71,6 +73,8 @@ pub struct Gateway {
     backlogs: Backlogs,
     publisher: Publisher,
     fetcher: Fetcher,
+    /// The blocks that each gateway has named for its next query, with the id of that.
+    held: BTreeMap<NodeId, (u64, Vec<BlockId>)>,
     offers: Offers,
     /// The last offers that were taken whole, of at most two boots of each gateway.
     gathered: Vec<Gathered>,
@@ -115,6 +119,7 @@ impl Gateway {
             backlogs: Backlogs::default(),
             publisher: Publisher::new(me, boot),
             fetcher: Fetcher::new(boot),
+            held: BTreeMap::new(),
             gathered: Vec::new(),
             formers: Formers::default(),
             files: Files::new(boot),

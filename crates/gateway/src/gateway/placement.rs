@@ -114,6 +114,9 @@ impl Gateway {
         } else if placement.owner == self.me.index {
             self.recalls.want(id);
         }
+        if ![placement.owner, placement.copy].contains(&self.me.index) {
+            self.fetcher.give_up(id);
+        }
         self.offer_to_owner(id);
     }
 

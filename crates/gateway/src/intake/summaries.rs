@@ -11,9 +11,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use itertools::Itertools;
 use multiversion::multiversion;
 use nordlicht_runtime::prefetch_all;
-use nordlicht_store::{Cell, Row};
+use nordlicht_store::{Block, Cell, Row};
 use nordlicht_wire::{SeatId, Stretch, Summary, Window};
 
 use crate::disk::recall::{Dispute, Recall, Resum};
@@ -120,7 +121,8 @@ impl Summaries {
     /// Its first acks will repeat what a former owner has saved.
     pub fn new(now: Window) -> Self {
         let live = [Stretch::of(now).previous(), Stretch::of(now)];
-        Self { resumming: live.map(|stretch| (stretch, Resumming::Wanted)).into(), ..Self::default() }
+        let resumming = live.map(|stretch| (stretch, Resumming::Wanted)).into();
+        Self { resumming, live: live[0], ..Self::default() }
     }
 
     /// The duplicates that await an answer.
@@ -142,6 +144,26 @@ impl Summaries {
             (sums.readings, cells) = (sums.readings + count as u64, &cells[count..]);
         }
         added
+    }
+
+    /// Takes a block from another gateway, which `ledger` has just counted. Sums that were whole stay so, or each commit of
+    /// a handover would have the log read again. Returns how many readings it has decoded.
+    pub fn add_block(&mut self, block: &Block, ledger: &Ledger) -> u64 {
+        let mut rows = Vec::new();
+        for (stretch, planes) in &block.planes().chunk_by(|it| Stretch::of(it.window)) {
+            let new: u64 = planes.map(|it| u64::from(it.totals.readings)).sum();
+            let summed = self.columns.get(&stretch).map_or(0, |it| it.sums.readings);
+            let is_running = self.resumming.get(&stretch) == Some(&Resumming::Running);
+            let is_of_use = summed > 0 || stretch >= self.live;
+            if (is_running || is_of_use && summed + new == total(ledger.counts(stretch)))
+                && (!rows.is_empty() || block.rows(&mut rows).is_ok())
+            {
+                let [start, end] = [stretch, stretch.next()]
+                    .map(|it| rows.partition_point(|row| row.window < it.windows().start));
+                self.columns.entry(stretch).or_default().sums.add(&rows[start..end]);
+            }
+        }
+        rows.len() as u64
     }
 
     /// Takes an authentic reading whose slot is taken.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_core::message::copy::SpanMark;
-use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::message::query::{BlockId, QueryMessage};
 use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, Window};
@@ -17,6 +17,12 @@ const MOST_ABSORBED: usize = 200_000;
 /// Pages awaited from one source at a time. Commits share their stream, so few may queue ahead of one.
 const PAGES_IN_FLIGHT: usize = 4;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A query that names so many blocks takes no more feeders.
+const MOST_HELD: usize = 2048;
+
+/// Tells the fingerprints of the blocks that this gateway has.
+pub trait Held<'a>: Fn(FeederId, Span) -> &'a [u64] + Copy {}
+impl<'a, F: Fn(FeederId, Span) -> &'a [u64] + Copy> Held<'a> for F {}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
@@ -39,6 +45,8 @@ struct Fetch {
     windows: Range<Window>,
     /// In the order of feeders, each with the readings that have come of it.
     offered: Vec<(SpanMark, u64)>,
+    /// The blocks of their span that it had at the start, in order.
+    held: Vec<BlockId>,
     asked: Mono,
     /// The cursor of the next page, until that is asked for.
     next: Option<u64>,
@@ -50,11 +58,18 @@ pub struct Fetcher {
     fetches: BTreeMap<u64, Fetch>,
     /// Offered spans that were fetched whole, with their sources. They may still differ from ours, which can hold more.
     absorbed: BTreeSet<(u16, SpanMark)>,
+    given_up: BTreeSet<FeederId>,
 }
 
 impl Fetcher {
     pub fn new(boot: u64) -> Self {
-        Self { next_id: boot, wants: BTreeMap::new(), fetches: BTreeMap::new(), absorbed: BTreeSet::new() }
+        Self {
+            next_id: boot,
+            wants: BTreeMap::new(),
+            fetches: BTreeMap::new(),
+            absorbed: BTreeSet::new(),
+            given_up: BTreeSet::new(),
+        }
     }
 
     pub fn want_window(&mut self, source: u16, feeder: FeederId, window: Window) {
@@ -110,39 +125,72 @@ impl Fetcher {
             || self.wants.range(Key::first(source)..).next().is_some_and(|(key, _)| key.source == source)
     }
 
-    /// Asks for as much as may be in flight. A source that doesn't answer loses its wants.
-    pub fn ask(&mut self, now: Mono, out: &mut Outbox) {
-        for (_, fetch) in Vec::from_iter(self.fetches.extract_if(.., |_, fetch| fetch.next.is_some())) {
-            self.request(Fetch { asked: now, ..fetch }, out);
+    /// It is no longer a holder of this feeder, so only offers of it are still fetched.
+    pub fn give_up(&mut self, feeder: FeederId) {
+        self.given_up.insert(feeder);
+    }
+
+    /// Asks until so many `pages` are in flight, for the newest readings first. A source that doesn't answer loses its wants.
+    pub fn ask<'a>(&mut self, now: Mono, pages: usize, held: impl Held<'a>, out: &mut Outbox) {
+        let given_up = std::mem::take(&mut self.given_up);
+        if !given_up.is_empty() {
+            self.wants.retain(|key, want| want.offered.is_some() || !given_up.contains(&key.feeder));
+            self.fetches.retain(|_, Fetch { feeders, offered, .. }| {
+                feeders.retain(|it| {
+                    !given_up.contains(it) || offered.iter().any(|(mark, _)| mark.feeder == *it)
+                });
+                !feeders.is_empty()
+            });
         }
-        for (_, fetch) in self.fetches.extract_if(.., |_, fetch| now.since(fetch.asked) > PAGE_TIMEOUT) {
+        let is_lost =
+            |_: &u64, fetch: &mut Fetch| fetch.next.is_none() && now.since(fetch.asked) > PAGE_TIMEOUT;
+        for (_, fetch) in self.fetches.extract_if(.., is_lost) {
             self.wants.retain(|key, _| key.source != fetch.source);
         }
-        let mut from = Some(0);
-        while let Some((&key, _)) = from.and_then(|source| self.wants.range(Key::first(source)..).next()) {
-            if self.fetches.values().filter(|fetch| fetch.source == key.source).count() >= PAGES_IN_FLIGHT {
-                from = key.source.checked_add(1);
-            } else {
-                let fetch = self.take_wants(key, now);
-                self.request(fetch, out);
-            }
+        let is_coming = |fetch: &&Fetch| fetch.next.is_none() && now.since(fetch.asked) < PAGE_TIMEOUT / 4;
+        for _ in self.fetches.values().filter(is_coming).count()..pages {
+            let begun = self.fetches.iter().filter(|(_, it)| it.next.is_some() && self.may_ask(it.source));
+            let begun = begun.map(|(id, it)| (Reverse(Span::of(it.windows.start)), *id)).min();
+            let wanted = self.newest_want().filter(|key| begun.is_none_or(|(span, _)| key.span < span));
+            let fetch = match wanted {
+                Some(key) => Some(self.take_wants(key, now, held)),
+                None => begun.and_then(|(_, id)| self.fetches.remove(&id)),
+            };
+            let Some(fetch) = fetch else { break };
+            self.request(Fetch { asked: now, ..fetch }, out);
         }
     }
 
+    fn may_ask(&self, source: u16) -> bool {
+        self.fetches.values().filter(|it| it.source == source && it.next.is_none()).count() < PAGES_IN_FLIGHT
+    }
+
+    /// Of the sources that may be asked for more.
+    fn newest_want(&self) -> Option<Key> {
+        let first = |source| self.wants.range(Key::first(source)..).next().map(|(key, _)| *key);
+        std::iter::successors(first(0), |key| first(key.source.checked_add(1)?))
+            .filter(|key| self.may_ask(key.source))
+            .min_by_key(|key| key.span)
+    }
+
     /// The want of `first`, and all others of its span that add no more than they need.
-    fn take_wants(&mut self, first: Key, now: Mono) -> Fetch {
+    fn take_wants<'a>(&mut self, first: Key, now: Mono, held_of: impl Held<'a>) -> Fetch {
+        let mut held = Vec::new();
         let length = |windows: &Range<Window>| windows.end.0 - windows.start.0;
         let (mut windows, mut shortest) = (self.wants[&first].windows.clone(), u64::MAX);
-        let alike = self.wants.extract_if(first..=Key { feeder: FeederId::MAX, ..first }, |_, want| {
+        let alike = self.wants.extract_if(first..=Key { feeder: FeederId::MAX, ..first }, |key, want| {
             let both = windows.start.min(want.windows.start)..windows.end.max(want.windows.end);
-            let fits = length(&both) <= 2 * shortest.min(length(&want.windows)) + 2;
+            let fits = length(&both) <= 2 * shortest.min(length(&want.windows)) + 2 && held.len() < MOST_HELD;
             if fits {
+                held.extend(held_of(key.feeder, key.span.0).iter().map(|block| (key.feeder, *block)));
                 (windows, shortest) = (both, shortest.min(length(&want.windows)));
             }
             fits
         });
         let (feeders, offered): (_, Vec<_>) = alike.map(|(key, want)| (key.feeder, want.offered)).unzip();
+        held.sort_unstable();
         Fetch {
+            held,
             source: first.source,
             feeders,
             windows,
@@ -181,7 +229,10 @@ impl Fetcher {
         self.next_id = self.next_id.wrapping_add(1);
         let (id, feeders, windows) = (self.next_id, fetch.feeders.clone(), fetch.windows.clone());
         let query = QueryMessage::Blocks { id, feeders, windows, cursor, seat: None };
-        out.send(Role::Gateway.node(fetch.source), Message::Query(query));
+        let held = (!fetch.held.is_empty()).then(|| QueryMessage::Held { id, blocks: fetch.held.clone() });
+        for message in held.into_iter().chain([query]) {
+            out.send(Role::Gateway.node(fetch.source), Message::Query(message));
+        }
         self.fetches.insert(id, fetch);
     }
 }
@@ -202,7 +253,7 @@ mod tests {
         let mark = SpanMark { feeder: 4, span: 9, readings: 30, fingerprint: 1 };
         for (id, readings) in [(1, 20), (2, 30)] {
             assert!(fetcher.want_span(3, mark));
-            fetcher.ask(Mono(0), &mut out);
+            fetcher.ask(Mono(0), usize::MAX, |_, _| &[], &mut out);
             fetcher.on_page((3, id), &[(4, readings), (5, 99)], None);
         }
         assert!(!fetcher.want_span(3, mark) && fetcher.want_span(2, mark));
@@ -214,10 +265,10 @@ mod tests {
     fn the_next_page_waits_until_there_is_room_for_it_and_does_not_time_out_meanwhile() {
         let (mut fetcher, mut out) = (Fetcher::new(0), Outbox::default());
         fetcher.want_window(3, 4, Window(9));
-        fetcher.ask(Mono(0), &mut out);
+        fetcher.ask(Mono(0), usize::MAX, |_, _| &[], &mut out);
         fetcher.on_page((3, 1), &[(4, 1)], Some(77));
         assert_eq!(fetcher.feeders(Window(0)), [(4, 3)].into());
-        fetcher.ask(Mono(0) + 2 * PAGE_TIMEOUT, &mut out);
+        fetcher.ask(Mono(0) + 2 * PAGE_TIMEOUT, usize::MAX, |_, _| &[], &mut out);
         assert!(matches!(
             out.0[..],
             [_, (_, Message::Query(QueryMessage::Blocks { id: 2, cursor: 77, .. }))]
@@ -231,11 +282,47 @@ mod tests {
             fetcher.want_window(3, feeder, Window(window));
         }
         fetcher.want_window(3, 1000, Window(7));
-        fetcher.ask(Mono(0), &mut out);
+        fetcher.ask(Mono(0), usize::MAX, |_, _| &[], &mut out);
         let asked = out.0.iter().map(|(_, message)| match message {
             Message::Query(QueryMessage::Blocks { feeders, windows, .. }) => (feeders.len(), windows.clone()),
             other => panic!("{other:?}"),
         });
         assert_eq!(Vec::from_iter(asked), [(1000, Window(0)..Window(50)), (1, Window(7)..Window(8))]);
+    }
+
+    /// The source, the feeders and the first window of each query, which it takes out.
+    fn asked(out: &mut Outbox) -> Vec<(u16, Vec<FeederId>, u64)> {
+        let asked = out.0.drain(..).filter_map(|(to, message)| match message {
+            Message::Query(QueryMessage::Blocks { feeders, windows, .. }) => {
+                Some((to.index, feeders, windows.start.0))
+            }
+            _ => None,
+        });
+        asked.collect()
+    }
+
+    #[test]
+    fn with_room_for_one_page_the_newest_readings_come_first_and_a_silent_source_holds_up_no_other() {
+        let (mut fetcher, out) = (Fetcher::new(0), &mut Outbox::default());
+        fetcher.want_window(1, 4, Window(0));
+        fetcher.want_window(2, 5, Window(50));
+        for (ms, expected) in [(0, Some((2, vec![5], 50))), (100, None), (500, Some((1, vec![4], 0)))] {
+            fetcher.ask(Mono(1000 * ms), 1, |_, _| &[], out);
+            assert_eq!(asked(out), Vec::from_iter(expected));
+        }
+    }
+
+    #[test]
+    fn of_a_feeder_that_has_left_it_fetches_only_what_was_offered() {
+        let (mut fetcher, out) = (Fetcher::new(0), &mut Outbox::default());
+        for (feeder, window) in itertools::iproduct!([4, 5], [50, 100]) {
+            fetcher.want_window(3, feeder, Window(window));
+        }
+        fetcher.want_span(3, SpanMark { feeder: 4, span: 0, readings: 30, fingerprint: 1 });
+        fetcher.ask(Mono(0), 1, |_, _| &[], out);
+        fetcher.on_page((3, 1), &[], Some(77));
+        fetcher.give_up(4);
+        fetcher.ask(Mono(0), usize::MAX, |_, _| &[], out);
+        assert_eq!(asked(out), [(3, vec![4, 5], 100), (3, vec![5], 100), (3, vec![5], 50), (3, vec![4], 0)]);
     }
 }

@@ -153,6 +153,7 @@ impl Io {
             costs::OPEN * it.frames_opened
                 + costs::COMMIT * it.readings_accepted
                 + costs::ROUTE * it.routes_sent
+                + costs::RECALL * it.readings_summed
         });
         let before = std::mem::replace(&mut self.counted, total);
         self.spend(total - before);
@@ -230,7 +231,9 @@ fn readings_in(message: &Message) -> u64 {
         Message::Copy(CopyMessage::Copy { batches, .. }) => {
             batches.iter().flat_map(|it| &it.blocks).collect()
         }
-        Message::Query(QueryMessage::Page { blocks, .. }) => blocks.iter().collect(),
+        Message::Query(QueryMessage::Page { blocks, .. } | QueryMessage::Lacking { blocks, .. }) => {
+            blocks.iter().collect()
+        }
         _ => Vec::new(),
     };
     blocks.into_iter().flat_map(|bytes| Block::parse(bytes.clone())).map(|it| u64::from(it.readings())).sum()

@@ -1,0 +1,46 @@
+//! Reads a page for another gateway, without the blocks that it has.
+
+use std::io;
+use std::ops::Range;
+
+use nordlicht_core::message::query::{BlockId, QueryMessage};
+use nordlicht_store::Block;
+use nordlicht_wire::{FeederId, Window};
+
+use super::{REPAIR_PAGE_BYTES, Stored};
+
+/// A page ends after so many scans, even if it is still empty.
+const MOST_SCANS: usize = 16;
+
+/// A [`QueryMessage::Blocks`], with the [`QueryMessage::Held`] that came before it.
+pub struct Lacking {
+    pub id: u64,
+    pub feeders: Vec<FeederId>,
+    pub windows: Range<Window>,
+    pub cursor: u64,
+    pub held: Vec<BlockId>,
+}
+
+impl Lacking {
+    pub fn read(self, stored: &Stored) -> io::Result<QueryMessage> {
+        let Self { id, feeders, windows, cursor, held } = self;
+        let (mut blocks, mut left_out, mut room, mut next) =
+            (Vec::new(), Vec::new(), REPAIR_PAGE_BYTES, Some(cursor));
+        for _ in 0..MOST_SCANS {
+            let Some(cursor) = next.filter(|_| room > REPAIR_PAGE_BYTES / 2) else { break };
+            let page = stored.sealed.scan(&stored.log, &feeders, windows.clone(), cursor, room)?;
+            for bytes in page.blocks {
+                let is_held = |it: &Block| held.binary_search(&(it.feeder(), it.fingerprint())).is_ok();
+                match Block::parse(bytes.clone()).ok().filter(is_held) {
+                    Some(block) => left_out.push((block.feeder(), block.readings())),
+                    None => {
+                        room = room.saturating_sub(bytes.len());
+                        blocks.push(bytes);
+                    }
+                }
+            }
+            next = page.next;
+        }
+        Ok(QueryMessage::Lacking { id, blocks, left_out, next })
+    }
+}
