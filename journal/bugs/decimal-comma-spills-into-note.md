@@ -1,0 +1,11 @@
+# decimal-comma-spills-into-note
+
+**Found by** a tester of the clients and connectors. 0.5.0 has it too.
+
+**Shown.** Under the header `region,product,from,until,mw,note`, a row ends in `0,05,`. It is booked as 0 MW, which also turns the region's droop off. `schedule load` says "The present reserve covers every commitment".
+
+**Promise.** `docs/operate/products.md` gives `2,5` as a form of `mw`, and a bad row is named.
+
+**Cause.** `Header::row` in `crates/sheet` allows more fields than the header has, if the last are empty. So the decimals pass for the note. A row without the last comma has no field too many, and only its digits in the note show the slip.
+
+**Test.** The case of this name.
