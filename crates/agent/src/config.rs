@@ -92,6 +92,8 @@ pub struct Appliance {
     pub delay_ms: Within<200, 60_000, 2000>,
     #[serde(default)]
     pub reserve_percent: Within<4, 95, 10>,
+    #[serde(default)]
+    pub ceiling_percent: Within<5, 100, 100>,
     pub sunspec: Option<sunspec::Config>,
     pub mqtt: Option<Box<mqtt::Config>>,
 }

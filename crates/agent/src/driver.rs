@@ -114,7 +114,10 @@ impl Agent {
             command_keys: keys.command_keys(&flash.saved().key_list).context("the state is damaged")?,
             keys,
             saved: flash.saved().clone(),
-            follower: Follower::new(appliance.delay_ms.0, appliance.reserve_percent.0),
+            follower: Follower::new(
+                appliance.delay_ms.0,
+                [appliance.reserve_percent.0, appliance.ceiling_percent.0],
+            ),
             verdict: None,
         };
         Ok(Self { tenancy: Tenancy::new(Record::load(flash.beside("inverter"))?), flash, firmware })
@@ -181,11 +184,11 @@ impl Agent {
 }
 
 async fn run_link(link: &Link, id: u32, mut tenancy: Tenancy, mut port: Port) {
-    let mut warned = (String::new(), now());
+    let (mut warned, mut gathered) = ((String::new(), now()), mqtt::Gathered::default());
     while !port.is_closed() {
         let outcome = match link {
             Link::Sunspec(config) => sunspec::serve(config, &mut tenancy, &mut port).await,
-            Link::Mqtt(config) => mqtt::serve(config, id, &mut port).await,
+            Link::Mqtt(config) => mqtt::serve(config, id, &mut gathered, &mut port).await,
         };
         let Err(cause) = outcome.map_err(|error| format!("{error:#}")) else { return };
         if cause != warned.0 || ms_between(warned.1, now()) >= REPEAT_WARNING_MS {

@@ -19,6 +19,7 @@ const FULL_PERCENT: f64 = 14.5 / 0.15;
 pub struct Follower {
     delay_ms: u16,
     reserve_percent: f64,
+    ceiling_percent: f64,
     last: Option<Refresh>,
     /// When the refresh before `last` came.
     previous: Option<DeviceTime>,
@@ -33,10 +34,11 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(delay_ms: u16, reserve_percent: u16) -> Self {
+    pub fn new(delay_ms: u16, [reserve_percent, ceiling_percent]: [u16; 2]) -> Self {
         Self {
             delay_ms,
             reserve_percent: reserve_percent.into(),
+            ceiling_percent: FULL_PERCENT.min(ceiling_percent.into()),
             last: None,
             previous: None,
             values: None,
@@ -92,7 +94,10 @@ impl Follower {
     /// How many percent a battery may still discharge and charge.
     fn percent_left(&self, sample: &Sample, ratings: &Ratings) -> Option<[f64; 2]> {
         let percent = sample.charge_percent.filter(|_| sample.class == Class::Battery)?;
-        Some([percent - self.reserve_percent.max(ratings.reserve_percent), FULL_PERCENT - percent])
+        Some([
+            percent - self.reserve_percent.max(ratings.reserve_percent),
+            self.ceiling_percent.min(ratings.ceiling_percent) - percent,
+        ])
     }
 
     /// The least and the most that a setpoint may have it draw.
@@ -105,7 +110,9 @@ impl Follower {
     pub fn ratings(&self, now: DeviceTime) -> Result<Ratings, &str> {
         let last = self.last.as_ref().filter(|it| ms_between(it.at, now) <= LONGEST_GAP_MS);
         let Refresh { sample, at, .. } = last.ok_or("it gives no new, valid values")?;
-        let ratings = *sample.ratings.as_ref().map_err(String::as_str)?;
+        let mut ratings = *sample.ratings.as_ref().map_err(String::as_str)?;
+        // Solar power may be held or cut, but nothing says that there is more of it.
+        ratings.feed_w = ratings.feed_w.max(ratings.own_feed_w.min(-self.baseline.watts.unwrap_or(0.0)));
         let is_beyond = |[least_w, most_w]: [f64; 2]| {
             self.baseline.watts.is_some_and(|it| (it - it.clamp(least_w, most_w)).abs() > ratings.room_w())
         };
@@ -120,7 +127,7 @@ impl Follower {
         } else if is_beyond([-ratings.feed_w, ratings.draw_w]) {
             Err("its own power is beyond its ratings")
         } else if is_beyond(self.span_w(sample, &ratings)) {
-            Err("its own schedule takes it below its reserve, or above 96.7%")
+            Err("its own schedule takes it below its reserve, or above its ceiling")
         } else {
             Ok(ratings)
         }
@@ -186,19 +193,14 @@ mod tests {
             frequency_hz: 50.0,
             charge_percent: Some(percent),
             has_fault: false,
-            ratings: Ok(Ratings {
-                draw_w: 3000.0,
-                feed_w: 4000.0,
-                capacity_wh: Some(10_000.0),
-                reserve_percent: 0.0,
-            }),
+            ratings: Ok(Ratings::new(3000.0, 4000.0, Some(10_000.0))),
         };
         Refresh { sample, at: at(ms), released: released_ms.map(at) }
     }
 
     /// It draws 500 W at 4 s.
     fn settled() -> Follower {
-        let mut follower = Follower::new(1000, 10);
+        let mut follower = Follower::new(1000, [10, 100]);
         (0..=4).for_each(|second| follower.on_refresh(refresh(second * 1000, 500.0, 60.0, Some(0))));
         follower
     }
@@ -208,7 +210,7 @@ mod tests {
         for gaps_ms in
             [&[400][..], &[1000], &[800, 1200, 1000], &[1000, 1000, 1000, 2000], &[5000], &[60_000]]
         {
-            let (mut follower, mut ms) = (Follower::new(1000, 10), 0);
+            let (mut follower, mut ms) = (Follower::new(1000, [10, 100]), 0);
             for (number, gap_ms) in gaps_ms.iter().cycle().take(24).enumerate() {
                 follower.on_refresh(refresh(ms, number as f64, 60.0, Some(0)));
                 for age_ms in (0..*gap_ms).step_by(200) {
@@ -307,6 +309,14 @@ mod tests {
         follower.on_refresh(refresh(5000, -4000.0, 10.0, None));
         assert_eq!([1000, -1000].map(|it| follower.steer(at(5000), it)), [None, Some(3000.0)]);
         assert_eq!(follower.steer(at(7600), -1000), None);
+    }
+
+    #[test]
+    fn a_hybrid_offers_to_cut_solar_power_beyond_its_batterys_rating_and_none_on_top() {
+        let (mut follower, mut sunny) = (settled(), refresh(5000, -6000.0, 60.0, Some(0)));
+        sunny.sample.ratings.as_mut().unwrap().own_feed_w = 8000.0;
+        follower.on_refresh(sunny);
+        assert_eq!([1000, -100].map(|it| follower.steer(at(5000), it)), [None, Some(-5100.0)]);
     }
 
     #[test]

@@ -20,12 +20,19 @@ pub struct Sample {
 pub struct Ratings {
     pub draw_w: f64,
     pub feed_w: f64,
+    /// What it may feed in by itself. That is more if it has solar strings beside its battery.
+    pub own_feed_w: f64,
     pub capacity_wh: Option<f64>,
-    /// The charge that a battery itself keeps back.
+    /// The least and the most charge that a battery itself allows.
     pub reserve_percent: f64,
+    pub ceiling_percent: f64,
 }
 
 impl Ratings {
+    pub fn new(draw_w: f64, feed_w: f64, capacity_wh: Option<f64>) -> Self {
+        Self { draw_w, feed_w, own_feed_w: feed_w, capacity_wh, reserve_percent: 0.0, ceiling_percent: 100.0 }
+    }
+
     /// For the meter's error, and for what the appliance itself uses.
     pub fn room_w(&self) -> f64 {
         0.05 * self.draw_w.max(self.feed_w)

@@ -32,6 +32,8 @@ pub struct Form<T, const N: usize> {
 pub struct Fields<'a, const N: usize> {
     places: &'a [Option<usize>; N],
     record: &'a ByteRecord,
+    /// The header's.
+    width: usize,
     pub delimiter: u8,
 }
 
@@ -45,6 +47,18 @@ impl<const N: usize> Fields<'_, N> {
 
     pub fn has_column(&self, column: usize) -> bool {
         self.places[column].is_some()
+    }
+
+    /// A column's whole number with the digits in the next field, if a decimal comma may have parted them.
+    /// That field is in none of the form's columns. Where the row is as wide as the header, over three digits are a note.
+    pub fn parted_number(&self, column: usize) -> Option<[&str; 2]> {
+        let place = self.places[column]
+            .filter(|it| self.delimiter == b',' && !self.places.contains(&Some(it + 1)))?;
+        let [whole, decimals] = [place, place + 1].map(|it| str::from_utf8(self.record.get(it)?).ok());
+        let parts = [whole?.trim_start(), decimals?.trim_end()];
+        let are_digits =
+            parts.iter().all(|it| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit()));
+        (are_digits && (parts[1].len() <= 3 || self.record.len() > self.width)).then_some(parts)
     }
 
     /// Those of the file's own columns too.
@@ -255,7 +269,12 @@ impl<'a, T, const N: usize> Header<'a, T, N> {
         if let Some(cause) = self.swallowed_row(record) {
             return Err(cause);
         }
-        (self.form.row)(&Fields { places: &self.places, record, delimiter: self.delimiter })
+        (self.form.row)(&Fields {
+            places: &self.places,
+            record,
+            width: self.width,
+            delimiter: self.delimiter,
+        })
     }
 }
 

@@ -140,8 +140,9 @@ impl Output {
     }
 }
 
+/// It outlives each connection, since a charge may come seldom.
 #[derive(Default)]
-struct Gathered {
+pub struct Gathered {
     /// The newest of each of [`NAMES`]. A power or a frequency goes into one sample only.
     values: [Option<(DeviceTime, f64)>; 3],
     /// What has been logged, by its place in [`NAMES`].
@@ -170,11 +171,8 @@ impl Gathered {
         }
         let [Some((_, power_w)), Some((_, frequency_hz)), charge] = self.values else { return None };
         self.values = [None, None, charge];
-        let ratings = config.output().map_err(String::from).map(|it| Ratings {
-            draw_w: it.max_draw_w.into(),
-            feed_w: it.max_feed_w.into(),
-            capacity_wh: config.capacity_wh.map(f64::from),
-            reserve_percent: 0.0,
+        let ratings = config.output().map_err(String::from).map(|it| {
+            Ratings::new(it.max_draw_w.into(), it.max_feed_w.into(), config.capacity_wh.map(f64::from))
         });
         let charge_percent = charge.map(|(_, percent)| percent);
         Some(Sample { class: config.class, power_w, frequency_hz, charge_percent, has_fault: false, ratings })
@@ -202,9 +200,9 @@ impl Gathered {
 }
 
 /// Serves one connection, until it fails or the device has gone.
-pub async fn serve(config: &Config, id: DeviceId, port: &mut Port) -> Result<()> {
+pub async fn serve(config: &Config, id: DeviceId, gathered: &mut Gathered, port: &mut Port) -> Result<()> {
     const PULSE: Duration = Duration::from_millis(250);
-    let (output, mut gathered) = (config.output().ok(), Gathered::default());
+    let output = config.output().ok();
     let (client, mut events) = config.client(format!("nordlicht-{id}"), output)?;
     // No write may queue while it connects, and the first release must find the appliance there.
     tokio::select! {

@@ -6,8 +6,8 @@ use super::layout::{CAP, Kind, Layout, SETPOINT, STORAGE};
 use super::map::Map;
 use super::points::Point::{self, U16};
 use super::points::{
-    CAPACITY_WH, CHARGING_W, DISCHARGING_W, MOST_W, RESERVE_PERCENT, SET_CHARGING_W, SET_DISCHARGING_W,
-    STORAGE_W, Sources,
+    CAPACITY_WH, CEILING_PERCENT, CHARGING_W, DISCHARGING_W, FEED_LIMITS, MOST_W, RESERVE_PERCENT,
+    SET_CHARGING_W, SET_DISCHARGING_W, STORAGE_W, Sources,
 };
 use super::refusal::Refused;
 use super::tenancy::Tenancy;
@@ -16,6 +16,7 @@ use crate::sample::Ratings;
 /// Model 124's `ChaGriSet`. At 0 the battery may not charge from the grid.
 const GRID_CHARGING: Point = U16(15);
 const SOLAR_STRINGS: u16 = 160;
+const ANOTHERS: &str = "holds a limit or setpoint that the agent didn't set";
 
 pub struct Control {
     pub layout: &'static Layout,
@@ -31,7 +32,10 @@ impl Control {
         // Nothing says which of two models prevails, so neither is used.
         if let Some(taken) = [best, other].into_iter().find(|it| tenancy.is_anothers(it, map.last(it.model)))
         {
-            return Err(taken.refuse("holds a limit or setpoint that the agent didn't set"));
+            return Err(taken.refuse(ANOTHERS));
+        }
+        if class == Class::Solar && feed_limit(map, &[CAP.model]).is_some() {
+            return Err(SETPOINT.refuse(ANOTHERS));
         }
         Self::examine(map, class, best).or_else(|first| {
             Self::examine(map, class, other).map_err(|second| Refused(format!("{first}, and {second}")))
@@ -57,14 +61,18 @@ impl Control {
         };
         let full_w = rating(if is_rates { STORAGE_W } else { MOST_W })?;
         let allowed_w = |setting| map.figure(setting).map_or(full_w, |watts| watts.min(full_w));
-        let mut ratings = Ratings {
-            draw_w: 0.0,
-            feed_w: full_w,
-            capacity_wh: map.figure(CAPACITY_WH),
-            reserve_percent: map.figure(RESERVE_PERCENT).unwrap_or(0.0),
-        };
+        let mut ratings = Ratings::new(0.0, full_w, map.figure(CAPACITY_WH));
         if class == Class::Battery {
-            ratings.feed_w = rating(DISCHARGING_W)?.min(allowed_w(SET_DISCHARGING_W));
+            let limit_w = feed_limit(map, &[]).map_or(full_w, |it| it * rating(MOST_W).unwrap_or(full_w));
+            let (rated_w, set_w) = (rating(DISCHARGING_W)?, allowed_w(SET_DISCHARGING_W));
+            ratings.feed_w = rated_w.min(set_w).min(limit_w);
+            // More than the owner allows may also be from before that setting.
+            let may_be_solar = !is_rates && (set_w >= rated_w || map.has(SOLAR_STRINGS));
+            ratings.own_feed_w = if may_be_solar { full_w.min(limit_w) } else { ratings.feed_w };
+            ratings.reserve_percent = map.figures(RESERVE_PERCENT).fold(0.0, f64::max);
+            // Makers leave a point at 0 that they don't use.
+            ratings.ceiling_percent =
+                map.figures(CEILING_PERCENT).filter(|it| *it > 0.0).fold(100.0, f64::min);
             if !is_rates || GRID_CHARGING.read(model) != Some(0.0) {
                 ratings.draw_w = rating(CHARGING_W)?.min(allowed_w(SET_CHARGING_W));
             }
@@ -75,10 +83,19 @@ impl Control {
     /// The values that make it draw so many watts, or as many as its ratings allow. A cap has no sign to invert.
     pub fn values(&self, map: &Map<'_>, watts: f64, is_inverted: bool) -> Result<Vec<u16>, Refused> {
         let Self { layout, full_w, ratings } = self;
-        let drawn_w = watts.clamp(-ratings.feed_w, ratings.draw_w);
+        let drawn_w = watts.clamp(-ratings.own_feed_w, ratings.draw_w);
         let generated_w = if is_inverted && layout.kind != Kind::Cap { drawn_w } else { -drawn_w };
         let figure = if layout.kind == Kind::Watts { generated_w } else { 100.0 * generated_w / full_w };
         let values = layout.encode(map.last(layout.model), [figure, -figure]);
         values.ok_or_else(|| layout.refuse("has a scale factor at which the setpoint doesn't fit"))
     }
+}
+
+/// The share of its rating that it may feed in, if a model other than those `ignored` limits that.
+fn feed_limit(map: &Map<'_>, ignored: &[u16]) -> Option<f64> {
+    let shares = FEED_LIMITS.iter().filter_map(|&((id, percent), switch)| {
+        let is_on = !ignored.contains(&id) && switch.read(map.last(id))? != 0.0;
+        is_on.then(|| percent.read(map.last(id)).unwrap_or(0.0) / 100.0)
+    });
+    shares.filter(|share| *share < 1.0).reduce(f64::min)
 }

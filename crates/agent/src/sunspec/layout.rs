@@ -94,6 +94,15 @@ impl Layout {
         self.is_on(model) && model.get(self.values()) != self.neutral(model).as_deref()
     }
 
+    /// Whether it restricts the inverter in a way in which the agent does.
+    pub fn may_be_ours(&self, model: &[u16]) -> bool {
+        let has_one_rate =
+            matches!(model.get(self.values()), Some(&[out, back]) if out == back.wrapping_neg());
+        self.restricts(model)
+            && model.get(usize::from(self.enable.0)) == Some(&self.enable.1)
+            && (self.kind != Kind::Rates || has_one_rate)
+    }
+
     pub fn has_our_timer(&self, model: &[u16]) -> bool {
         self.timer.read(model) == Some(TIMER_S)
     }

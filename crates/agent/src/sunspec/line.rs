@@ -1,7 +1,9 @@
-//! A unit's Modbus TCP connection. It has its own, so that no neighbour holds it up, unless its address takes only one.
+//! A unit's Modbus TCP connection. It has its own, so that no neighbour holds it up, unless its address takes only one,
+//! or has no room just now.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -22,6 +24,7 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 const SHORT_LIFE: Duration = Duration::from_secs(10);
 
 type Answer = Result<Response, ExceptionCode>;
+type Link = Mutex<Option<Connection>>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot connect")]
@@ -33,11 +36,16 @@ pub struct Host {
     last_answer: Cell<Option<(Instant, u8)>>,
     /// The units that it has served beside another connection.
     had_room: RefCell<BTreeSet<u8>>,
+    /// Those of them that it has since turned away. Their next line joins the connection that answered last.
+    crowded_out: RefCell<BTreeSet<u8>>,
+    last_link: RefCell<Weak<Link>>,
+    /// Those that have left their last request unanswered. They would hold a neighbour up.
+    silent: RefCell<BTreeSet<u8>>,
     /// When it last refused any other unit a connection, or ended a young one.
     turned_away: Cell<Option<Instant>>,
     /// Another connection has outlived that. From then on the units take turns on `shared`.
     pub takes_one: Cell<bool>,
-    shared: Mutex<Option<Connection>>,
+    shared: Link,
     /// How often that has broken. Afterwards, another appliance may answer there.
     breaks: Cell<u32>,
 }
@@ -50,24 +58,31 @@ struct Connection {
 pub struct Line<'a> {
     address: &'a Address,
     host: &'a Host,
-    own: Option<Connection>,
+    own: Option<Rc<Link>>,
+    /// Its last request has left that open.
+    is_open: bool,
     /// Those of the host when the line began.
     breaks: u32,
 }
 
 impl<'a> Line<'a> {
     pub fn new(address: &'a Address, host: &'a Host) -> Self {
-        Self { address, host, own: None, breaks: host.breaks.get() }
+        Self { address, host, own: None, is_open: false, breaks: host.breaks.get() }
     }
 
     pub async fn ask(&mut self, unit: u8, request: Request<'_>, patience: Duration) -> Result<Answer> {
-        let (host, mut own) = (self.host, self.own.take());
+        let host = self.host;
+        let joined =
+            || host.last_link.borrow().upgrade().filter(|_| host.crowded_out.borrow_mut().remove(&unit));
+        let link = self.own.get_or_insert_with(|| joined().unwrap_or_default()).clone();
+        let mut own = link.lock().await;
         if host.takes_one.get() {
             let mut shared = host.shared.lock().await;
             ensure!(host.breaks.get() == self.breaks, "the connection has broken");
-            *shared = shared.take().or(own);
+            *shared = shared.take().or(own.take());
             return self.ask_on(&mut shared, unit, request, patience).await;
         }
+        ensure!(!std::mem::take(&mut self.is_open) || own.is_some(), "the connection has broken");
         let (turned_away, before) = (host.turned_away.get(), host.last_answer.get());
         let answer = self.ask_on(&mut own, unit, request, patience).await?;
         if own.as_ref().is_some_and(|it| Some(it.opened) < turned_away) && !host.takes_one.replace(true) {
@@ -79,7 +94,9 @@ impl<'a> Line<'a> {
             host.had_room.borrow_mut().extend([unit, other]);
         }
         host.last_answer.set(Some((Instant::now(), unit)));
-        self.own = own;
+        host.silent.borrow_mut().remove(&unit);
+        host.last_link.replace(Rc::downgrade(&link));
+        self.is_open = true;
         Ok(answer)
     }
 
@@ -110,6 +127,7 @@ impl<'a> Line<'a> {
             }
         }
         // A late answer would be taken for the next, so the connection goes.
+        self.host.silent.borrow_mut().insert(unit);
         Err(silence(patience))
     }
 
@@ -118,6 +136,8 @@ impl<'a> Line<'a> {
             self.host.breaks.update(|it| it.wrapping_add(1));
         } else if opened.elapsed() < SHORT_LIFE && !self.host.had_room.borrow().contains(&unit) {
             self.host.turned_away.set(Some(Instant::now()));
+        } else if opened.elapsed() < SHORT_LIFE && !self.host.silent.borrow().contains(&unit) {
+            self.host.crowded_out.borrow_mut().insert(unit);
         }
     }
 }

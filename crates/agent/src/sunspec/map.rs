@@ -8,7 +8,7 @@ use tokio_modbus::{Request, Response};
 use super::Config;
 use super::line::{Line, NoConnection, PATIENCE};
 use super::points::Sources;
-use super::refusal::{Passing, Refused, refusal, refused};
+use super::refusal::{Passing, Refused, is_passing, refusal, refused};
 
 /// Most makers use the first. SMA uses the second.
 const USUAL_UNITS: [u8; 6] = [1, 126, 2, 3, 100, 247];
@@ -18,12 +18,15 @@ const MARKER: [u16; 2] = [0x5375, 0x6E53];
 /// A server may refuse a read that ends inside a point. Only model 701 is longer, and its last point begins here.
 const LONGEST_READ: u16 = 121;
 const MOST_MODELS: usize = 200;
+/// While the appliance is too busy to give a model, its last words do for steering, and for readings, for so long.
+const GOOD_FOR: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(120)];
 
 struct Model {
     id: u16,
     start: u16,
     length: u16,
     words: Vec<u16>,
+    busy_since: Option<Instant>,
 }
 
 pub struct Map<'a> {
@@ -31,13 +34,15 @@ pub struct Map<'a> {
     pub unit: u8,
     pub base: u16,
     models: Vec<Model>,
+    /// How long the last write took.
+    pub write_ms: f64,
 }
 
 impl<'a> Map<'a> {
     pub async fn find(config: &'a Config, unit: Option<u8>) -> Result<Self> {
         let units = if unit.is_some() { unit.as_slice() } else { &USUAL_UNITS };
         let line = Line::new(&config.address, &config.host);
-        let mut map = Self { line, unit: 0, base: 0, models: Vec::new() };
+        let mut map = Self { line, unit: 0, base: 0, models: Vec::new(), write_ms: 0.0 };
         for (base, &unit) in BASES.into_iter().flat_map(|base| units.iter().map(move |unit| (base, unit))) {
             (map.unit, map.base) = (unit, base);
             // A unit that is away holds up a shared line only briefly, and for a tenth of the time.
@@ -62,7 +67,7 @@ impl<'a> Map<'a> {
                 answer => refusal(answer)?,
             };
             let Ok(&[id @ 1..=0xFFFE, length]) = header.as_deref() else { break };
-            self.models.push(Model { id, start, length, words: Vec::new() });
+            self.models.push(Model { id, start, length, words: Vec::new(), busy_since: None });
             next = start.checked_add(length).and_then(|end| end.checked_add(2));
         }
         Ok(())
@@ -87,16 +92,28 @@ impl<'a> Map<'a> {
         };
         let Model { start, length, .. } = self.models[place];
         self.models[place].words = self.registers(start, length.min(LONGEST_READ), PATIENCE).await?;
+        self.models[place].busy_since = None;
         Ok(&self.models[place].words)
     }
 
     /// Reads a model whose refusal is no failure. It then counts as missing, unless the appliance is only busy.
     pub async fn refresh(&mut self, id: u16) -> Result<()> {
         let outcome = self.read(id).await.map(drop);
-        if !outcome.as_ref().is_err_and(|it| it.is::<Passing>()) && refusal(outcome)?.is_err() {
-            self.models.iter_mut().filter(|it| it.id == id).for_each(|it| it.words.clear());
+        let is_busy = is_passing(&outcome);
+        if refusal(outcome)?.is_err()
+            && let Some(model) = self.models.iter_mut().find(|it| it.id == id && it.length > 0)
+        {
+            model.busy_since = is_busy.then(|| model.busy_since.unwrap_or_else(Instant::now));
+            if model.busy_since.is_none_or(|it| it.elapsed() >= GOOD_FOR[1]) {
+                model.words.clear();
+            }
         }
         Ok(())
+    }
+
+    /// The models whose last refresh met a busy appliance, each with whether it is too old to steer by.
+    pub fn busy(&self) -> impl Iterator<Item = (u16, bool)> {
+        self.models.iter().filter_map(|it| Some((it.id, it.busy_since?.elapsed() >= GOOD_FOR[0])))
     }
 
     /// As last read.
@@ -106,7 +123,11 @@ impl<'a> Map<'a> {
 
     /// From the first of the sources that had it when last read.
     pub fn figure(&self, sources: Sources) -> Option<f64> {
-        sources.iter().find_map(|&(id, point)| point.read(self.last(id)))
+        self.figures(sources).next()
+    }
+
+    pub fn figures(&self, sources: Sources) -> impl Iterator<Item = f64> {
+        sources.iter().filter_map(|&(id, point)| point.read(self.last(id)))
     }
 
     /// The model that [`Self::figure`] goes by.
@@ -118,8 +139,10 @@ impl<'a> Map<'a> {
         let model = self.model(id).filter(|it| usize::from(offset) + words.len() <= it.length.into());
         let at = model.and_then(|it| it.start.checked_add(offset));
         let at = at.ok_or_else(|| Refused(format!("model {id} is too short")))?;
-        let request = Request::WriteMultipleRegisters(at, words.into());
-        self.ask(request, PATIENCE, || format!("a write to model {id}, at {at}")).await.map(drop)
+        let (request, asked) = (Request::WriteMultipleRegisters(at, words.into()), Instant::now());
+        self.ask(request, PATIENCE, || format!("a write to model {id}, at {at}")).await?;
+        self.write_ms = 1000.0 * asked.elapsed().as_secs_f64();
+        Ok(())
     }
 
     async fn registers(&mut self, at: u16, count: u16, patience: Duration) -> Result<Vec<u16>> {

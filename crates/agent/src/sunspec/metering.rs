@@ -2,15 +2,16 @@
 
 use nordlicht_device::DeviceTime;
 
+use super::layout::TIMER_S;
 use super::points::Meter;
 use crate::ms_between;
 use crate::port::LONGEST_GAP_MS;
 
 /// If an answer is this late, as after a pause, nothing says when it was true.
 const LATE_MS: u64 = 1000;
-/// Up to seven requests lie between two renewals, and between two polls. If answers take longer than the first of these,
-/// they don't fit into the revert timer or the meter's longest gap. They must then get back below the second.
-const SLOW_MS: [f64; 2] = [300.0, 250.0];
+/// The requests from one renewal to the next must fit into the first of these, after which the revert timer may end.
+/// If they don't, they must get back below the second.
+const ROUND_MS: [f64; 2] = [1000.0 * (TIMER_S - 1.0), 1700.0];
 
 pub struct Metering {
     pub model: u16,
@@ -20,6 +21,8 @@ pub struct Metering {
     /// When those were asked for.
     pub asked: DeviceTime,
     usual_answer_ms: f64,
+    /// Beside two writes, a round has a poll and reads of a watched model and the steered one. A cap's reads its rating too.
+    pub reads_in_a_round: u8,
     pub is_slow: bool,
     /// Whether it has been seen to change the scale factor apart from the power.
     tears: bool,
@@ -33,7 +36,16 @@ impl Metering {
         [asked, answered]: [DeviceTime; 2],
     ) -> Self {
         let usual_answer_ms = ms_between(asked, answered) as f64;
-        Self { model, meter, words, asked, usual_answer_ms, is_slow: false, tears: false }
+        Self {
+            model,
+            meter,
+            words,
+            asked,
+            usual_answer_ms,
+            reads_in_a_round: 3,
+            is_slow: false,
+            tears: false,
+        }
     }
 
     /// Whether the meter has refreshed. Registers carry no time, so the only proof is that some have changed: the model
@@ -41,11 +53,17 @@ impl Metering {
     pub fn on_poll(&mut self, words: Vec<u16>, [asked, answered]: [DeviceTime; 2]) -> bool {
         let took_ms = ms_between(asked, answered);
         self.usual_answer_ms += (took_ms.min(LATE_MS) as f64 - self.usual_answer_ms) / 16.0;
-        self.is_slow = self.usual_answer_ms > SLOW_MS[usize::from(self.is_slow)];
+        self.is_slow = !self.keeps_up(self.usual_answer_ms);
         let unchanged_at = std::mem::replace(&mut self.asked, asked);
         let is_timely = took_ms <= LATE_MS && ms_between(unchanged_at, answered) <= LONGEST_GAP_MS;
         let before = std::mem::replace(&mut self.words, words);
         !self.is_torn(&before) && before != self.words && is_timely
+    }
+
+    /// Whether a setpoint can be kept renewed, if each write takes so long.
+    pub fn keeps_up(&self, write_ms: f64) -> bool {
+        f64::from(self.reads_in_a_round) * self.usual_answer_ms + 2.0 * write_ms
+            <= ROUND_MS[usize::from(self.is_slow)]
     }
 
     /// Whether the power has moved by one digit, in an inverter whose scale factor may yet follow.
@@ -86,9 +104,24 @@ mod tests {
         assert!(!metering.on_poll(words(2, 0), times(1600, 1500)));
         assert!(!metering.on_poll(words(3, 0), times(9000, 200)));
         assert!(!metering.is_slow);
-        for (took_ms, is_slow) in [(450, true), (280, true), (100, false)] {
+        for (took_ms, is_slow) in [(450, true), (380, true), (100, false)] {
             (0..50).for_each(|_| _ = metering.on_poll(words(0, 0), times(9000, took_ms)));
             assert_eq!(metering.is_slow, is_slow);
         }
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    fn known_slow_inverter_only_reports() {
+        let is_steered = |took_ms| {
+            let mut metering = Metering::new(103, &METERS[2], words(0, 0), times(0, took_ms));
+            metering.on_poll(words(0, 0), times(1000, took_ms));
+            !metering.is_slow
+        };
+        assert!(is_steered(400));
+        assert!(
+            is_steered(450),
+            "known issue: an inverter that takes 450 ms for each request is not steered"
+        );
     }
 }

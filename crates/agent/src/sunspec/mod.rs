@@ -6,8 +6,10 @@ mod line;
 mod map;
 mod metering;
 mod points;
+mod polling;
 mod record;
 mod refusal;
+mod setbacks;
 mod tenancy;
 
 use std::ops::Range;
@@ -26,23 +28,22 @@ use self::layout::{Kind, LAYOUTS, TIMER_S};
 use self::line::Host;
 use self::map::Map;
 use self::metering::Metering;
-use self::points::{
-    CAPACITY_WH, CHARGE_PERCENT, CHARGING_W, HALTS, METERS, MOST_W, Meter, NAMEPLATE_W, STARTING, WATCHED,
-};
+use self::points::{CAPACITY_WH, CHARGE_PERCENT, CHARGING_W, HALTS, METERS, MOST_W, STARTING, WATCHED};
+use self::polling::{meanwhile, metered, poll};
 pub use self::record::Record;
-use self::refusal::{Passing, Refused, refusal, unless_refused_for_good};
+use self::refusal::{Refused, is_passing, refusal, unless_refused_for_good};
+use self::setbacks::Setbacks;
 pub use self::tenancy::Tenancy;
 use crate::config::{Address, Within};
 use crate::port::{Port, Setpoint, Write};
 use crate::sample::Sample;
 use crate::{ms_between, now};
 
-/// An appliance that has refused a write offers nothing for so long.
-const REFUSED_MS: u64 = 60_000;
 /// One of the [`WATCHED`] models is read this often.
 const WATCH_MS: u64 = 2000;
 const COMMON: u16 = 1;
 const UNRELEASED: &str = "it does not take the release of its setpoint";
+const TOO_SLOW: &str = "its answers take too long to keep a setpoint renewed";
 const PROBE_MS: u64 = 3000;
 
 #[derive(Deserialize)]
@@ -98,7 +99,11 @@ struct Inverter<'a> {
     tenancy: &'a mut Tenancy,
     /// When a watched model was last read, and how many have been.
     watched: (DeviceTime, usize),
-    refused: Option<(DeviceTime, String)>,
+    /// The last watch has left the charge out.
+    owes_charge: bool,
+    setbacks: Setbacks,
+    /// When a release was first sent that has yet to read back. It is sent again after each poll.
+    releasing: Option<DeviceTime>,
 }
 
 impl<'a> Inverter<'a> {
@@ -117,7 +122,9 @@ impl<'a> Inverter<'a> {
                     metering: Metering::new(id, meter, measured, [asked, now()]),
                     tenancy,
                     watched: (asked, 0),
-                    refused: None,
+                    owes_charge: false,
+                    setbacks: Setbacks::default(),
+                    releasing: None,
                 });
             }
         }
@@ -129,28 +136,29 @@ impl<'a> Inverter<'a> {
         )
     }
 
-    /// Whether the meter has refreshed.
-    async fn poll(&mut self) -> Result<bool> {
-        let (asked, words) = (now(), self.map.read(self.metering.model).await?.to_vec());
-        Ok(self.metering.on_poll(words, [asked, now()]))
-    }
-
-    /// Reads the charge, and now and then one of the other models.
+    /// Reads the charge, and now and then one of the other models. Between two renewals there is time for only one read.
     async fn watch(&mut self) -> Result<()> {
         let charge = self.map.source(CHARGE_PERCENT);
         let others = Vec::from_iter(WATCHED.into_iter().filter(|&id| self.map.has(id) && Some(id) != charge));
         let (at, count) = self.watched;
-        let due = count.checked_rem(others.len()).filter(|_| ms_between(at, now()) >= WATCH_MS);
+        // One that was busy gets its second chance before it is too old.
+        let again = self.map.busy().find(|&(id, is_old)| !is_old && Some(id) != charge).map(|it| it.0);
+        let next = again.or_else(|| Some(others[count.checked_rem(others.len())?]));
+        let due = next.filter(|_| ms_between(at, now()) >= WATCH_MS && !self.owes_charge);
         if due.is_some() {
-            self.watched = (now(), count + 1);
+            self.watched = (now(), count + usize::from(again.is_none()));
         }
-        for id in charge.into_iter().chain(due.map(|place| others[place])) {
+        self.owes_charge = charge.and(due).is_some() && self.tenancy.is_borrowing();
+        for id in charge.filter(|_| !self.owes_charge).into_iter().chain(due) {
             self.map.refresh(id).await?;
         }
-        if LAYOUTS.iter().any(|it| self.tenancy.is_anothers(it, self.map.last(it.model))) {
-            self.tenancy.disown().await?;
+        let is_taken = LAYOUTS.iter().any(|it| self.tenancy.is_anothers(it, self.map.last(it.model)));
+        if is_taken || !self.tenancy.has_left_traces(&self.map) {
+            self.tenancy.disown().await;
         }
+        self.tenancy.record.try_again().await;
         self.has_stored |= stores(&self.map);
+        self.metering.reads_in_a_round = if self.has_stored { 3 } else { 4 };
         Ok(())
     }
 
@@ -172,9 +180,10 @@ impl<'a> Inverter<'a> {
             let id = models.iter().find(|&&id| counts(id))?;
             states.contains(&point.read(self.map.last(*id))?).then(|| format!("model {id} {why}"))
         });
-        said.or_else(|| {
-            self.metering.is_slow.then(|| "its answers take too long to keep a setpoint renewed".into())
-        })
+        let unread = self.map.busy().find(|(_, is_old)| *is_old);
+        said.or(unread.map(|(id, _)| format!("it has long been too busy to give model {id}")))
+            .or(self.metering.is_slow.then(|| TOO_SLOW.into()))
+            .or(self.tenancy.record.failure.clone())
     }
 
     fn control(&self) -> Result<Control, Refused> {
@@ -182,29 +191,33 @@ impl<'a> Inverter<'a> {
         self.halt().map_or(Ok(control), |why| Err(Refused(why)))
     }
 
-    fn sample(&self) -> Result<Sample, &'static str> {
-        let Metering { meter: Meter { power, frequency, fault, .. }, words, .. } = &self.metering;
-        let measured = power.read(words).zip(frequency.read(words));
-        let (power_w, frequency_hz) = measured.ok_or("its power or frequency has gone missing")?;
-        // Its scale factor is wrong. A rating of under 100 W is in the wrong unit itself.
-        if self.map.figure(NAMEPLATE_W).is_some_and(|it| it >= 100.0 && power_w.abs() > 2.0 * it) {
-            return Err("its power is over twice its rating");
-        }
-        let ratings = match &self.refused {
-            Some((at, why)) if ms_between(*at, now()) < REFUSED_MS => Err(why.clone()),
-            _ => self.control().map(|control| control.ratings).map_err(|Refused(why)| why),
-        };
-        Ok(Sample {
-            class: self.class(),
-            power_w: if self.config.invert_power { power_w } else { -power_w },
-            frequency_hz,
-            charge_percent: self.map.figure(CHARGE_PERCENT).filter(|_| self.has_stored),
-            has_fault: fault.0.read(words) == Some(fault.1),
-            ratings,
-        })
+    /// By now its own timer has done what a release can.
+    fn is_stuck(&self) -> bool {
+        self.releasing.is_some_and(|at| ms_between(at, now()) as f64 > 1000.0 * TIMER_S)
     }
 
-    async fn set(&mut self, setpoint: Setpoint) -> Result<()> {
+    /// All of a sample that is not from its meter.
+    fn unmetered(&self) -> Sample {
+        let ratings = self.control().map(|control| control.ratings).map_err(|Refused(why)| why);
+        Sample {
+            class: self.class(),
+            power_w: f64::NAN,
+            frequency_hz: f64::NAN,
+            charge_percent: self.map.figure(CHARGE_PERCENT).filter(|_| self.has_stored),
+            has_fault: false,
+            ratings: self
+                .is_stuck()
+                .then_some(UNRELEASED)
+                .or(self.setbacks.bar())
+                .map_or(ratings, |why| Err(why.into())),
+        }
+    }
+
+    fn sample(&self) -> Result<Sample, &'static str> {
+        metered(self.config, &self.map, &self.metering, self.unmetered())
+    }
+
+    async fn set(&mut self, setpoint: Setpoint, port: &mut Port) -> Result<()> {
         // The scale factor, and what a percentage is taken of, may have changed since the last write.
         let layout = self.control().map(|it| it.layout).ok();
         let rating = self.map.source(MOST_W).filter(|_| layout.is_some_and(|it| it.kind == Kind::Cap));
@@ -218,54 +231,82 @@ impl<'a> Inverter<'a> {
             return Ok(());
         };
         let values = control.values(&self.map, setpoint.watts, self.config.invert_setpoint)?;
-        self.tenancy.set(&mut self.map, control.layout, values, setpoint.until).await
+        let meanwhile = meanwhile(self.config, self.unmetered(), &mut self.metering, port);
+        self.tenancy.set(&mut self.map, control.layout, values, setpoint.until, meanwhile).await
     }
 
     /// Only a failure of the connection is an error. A setpoint is sent again with its renewal.
-    async fn write(&mut self, write: Write) -> Result<()> {
-        let outcome = match write {
-            Write::Set(setpoint) => self.set(setpoint).await,
-            Write::Release => self.tenancy.release(&mut self.map).await,
+    async fn write(&mut self, write: Write, port: &mut Port) -> Result<()> {
+        if let Write::Set(setpoint) = write {
+            let outcome = self.set(setpoint, port).await;
+            // A write that was on its way when it was barred is no trial.
+            return if outcome.is_ok() && self.setbacks.bar().is_some() {
+                Ok(())
+            } else {
+                self.judge(outcome)
+            };
+        }
+        let meanwhile = meanwhile(self.config, self.unmetered(), &mut self.metering, port);
+        let outcome = self.tenancy.release(&mut self.map, meanwhile).await;
+        if outcome.is_ok() || is_passing(&outcome) { Ok(()) } else { self.judge(outcome) }
+    }
+
+    /// Writes its switch as it stands, which changes nothing, to see whether it takes writes again.
+    async fn try_a_write(&mut self) -> Result<()> {
+        let Ok(Control { layout, .. }) = self.control() else { return Ok(()) };
+        let outcome = async {
+            let model = self.map.read(layout.model).await?;
+            ensure!(!self.tenancy.is_anothers(layout, model), layout.refuse("is somebody else's"));
+            let switch = model.get(usize::from(layout.enable.0)).copied().filter(|_| layout.is_on(model));
+            self.map.write(layout.model, layout.enable.0, &[switch.unwrap_or(0)]).await
         };
-        if !outcome.as_ref().is_err_and(|it| it.is::<Passing>())
-            && let Err(why) = refusal(outcome)?
-        {
-            self.refused = Some((now(), why));
+        let outcome = outcome.await;
+        self.judge(outcome)
+    }
+
+    fn judge(&mut self, outcome: Result<()>) -> Result<()> {
+        match (is_passing(&outcome), refusal(outcome)?) {
+            (true, Err(why)) => self.setbacks.on_missed(now(), why),
+            (false, Err(why)) => self.setbacks.on_refused(now(), why),
+            _ if self.metering.keeps_up(self.map.write_ms) => self.setbacks.on_taken(),
+            _ => self.setbacks.on_missed(now(), TOO_SLOW.into()),
         }
         Ok(())
     }
 
     async fn serve(mut self, port: &mut Port) -> Result<()> {
         let mut polls = self.config.polls();
-        // When a release was first sent that has yet to read back. It is sent again after each poll.
-        let (mut releasing, mut must_poll, mut logged) = (None, false, None);
+        let (mut must_poll, mut logged) = (false, None);
         loop {
             tokio::select! {
                 biased;
                 write = port.due(), if !must_poll => {
-                    let Some(write) = write else { return self.tenancy.disown().await };
+                    let Some(write) = write else {
+                        self.tenancy.disown().await;
+                        return Ok(());
+                    };
                     let began = now();
-                    self.write(write).await?;
+                    self.write(write, port).await?;
                     let is_pending = write == Write::Release && self.tenancy.is_borrowing();
-                    releasing = is_pending.then(|| releasing.unwrap_or_else(now));
+                    self.releasing = is_pending.then(|| self.releasing.unwrap_or_else(now));
                     if is_pending { port.on_unknown() } else { port.on_written(began, write) }
                     // Writes and polls take turns once both are due.
                     must_poll = is_pending || ms_between(self.metering.asked, now()) >= self.config.poll_ms.0.into();
                 }
                 _ = polls.tick() => {
                     must_poll = false;
-                    // By then its own timer has done what a release can.
-                    let is_stuck = releasing.is_some_and(|at| ms_between(at, now()) as f64 > 1000.0 * TIMER_S);
-                    ensure!(!(is_stuck && port.is_closed()), UNRELEASED);
-                    if self.poll().await? {
+                    ensure!(!(self.is_stuck() && port.is_closed()), UNRELEASED);
+                    if poll(&mut self.map, &mut self.metering).await? {
                         match self.sample() {
-                            Ok(sample) if is_stuck => port.report(Sample { ratings: Err(UNRELEASED.into()), ..sample }),
                             Ok(sample) => port.report(sample),
                             Err(why) if logged.replace(why) != Some(why) => warn!("a measurement is left out: {why}"),
                             Err(_) => {}
                         }
                         // These are read afterwards, so that the sample doesn't age meanwhile.
                         self.watch().await?;
+                        if self.setbacks.is_trial_due(now()) {
+                            self.try_a_write().await?;
+                        }
                     }
                 }
             }
@@ -278,7 +319,7 @@ impl<'a> Inverter<'a> {
         let (mut polls, began, mut refreshes) = (self.config.polls(), now(), 0);
         while ms_between(began, now()) < PROBE_MS {
             polls.tick().await;
-            refreshes += u32::from(self.poll().await?);
+            refreshes += u32::from(poll(&mut self.map, &mut self.metering).await?);
         }
         let sample = self.sample().map_err(anyhow::Error::msg)?;
         let by = self.control().map(|it| format!(", by model {}", it.layout.model)).unwrap_or_default();

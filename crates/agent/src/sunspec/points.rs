@@ -140,8 +140,12 @@ pub const DISCHARGING_W: Sources = &[at(702, 9, 43), at(802, 3, 52), STORAGE_W[0
 pub const SET_CHARGING_W: Sources = &[at(702, 32, 43)];
 /// The owner's `WDisChaRteMax`.
 pub const SET_DISCHARGING_W: Sources = &[at(702, 33, 43)];
-/// `SoCRsvMin`, `MinRsvPct`.
-pub const RESERVE_PERCENT: Sources = &[at(802, 8, 54), at(124, 5, 19)];
+/// `SoCRsvMin`, `SoCMin`, `MinRsvPct`. All hold.
+pub const RESERVE_PERCENT: Sources = &[at(802, 8, 54), at(802, 6, 54), at(124, 5, 19)];
+/// `SocRsvMax`, `SoCMax`. Both hold.
+pub const CEILING_PERCENT: Sources = &[at(802, 7, 54), at(802, 5, 54)];
+/// Each `WMaxLimPct`, with its switch.
+pub const FEED_LIMITS: [((u16, Scaled), Point); 2] = [(at(704, 13, 52), U16(12)), (at(123, 3, 21), U16(7))];
 
 #[cfg(test)]
 mod tests {

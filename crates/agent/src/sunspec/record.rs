@@ -20,6 +20,8 @@ struct Facts {
 pub struct Record {
     path: PathBuf,
     facts: Option<Facts>,
+    /// Why the file lacks them.
+    pub failure: Option<String>,
 }
 
 impl Record {
@@ -29,7 +31,7 @@ impl Record {
                 .parse()
                 .context("the state is damaged; see \"State\" in docs/integrate/agent.md")
         };
-        Ok(Self { facts: path.try_exists()?.then(read).transpose()?, path })
+        Ok(Self { facts: path.try_exists()?.then(read).transpose()?, path, failure: None })
     }
 
     pub fn unit(&self) -> Option<u8> {
@@ -45,24 +47,31 @@ impl Record {
             known.serial,
             self.path.display()
         );
-        self.keep(Facts { unit, serial, ..known }).await
+        self.keep(Facts { unit, serial, ..known }).await;
+        Ok(())
     }
 
     pub fn found(&self, model: u16) -> &[u16] {
         self.facts.as_ref().filter(|it| it.found.0 == model).map_or(&[], |it| &it.found.1)
     }
 
-    pub async fn keep_found(&mut self, model: u16, words: Vec<u16>) -> Result<()> {
+    pub async fn keep_found(&mut self, model: u16, words: Vec<u16>) {
         self.keep(Facts { found: (model, words), ..self.facts.clone().unwrap_or_default() }).await
     }
 
-    async fn keep(&mut self, facts: Facts) -> Result<()> {
-        if self.facts.as_ref() != Some(&facts) {
-            let (path, copy) = (self.path.clone(), facts.clone());
-            let heading = "The agent's own. Delete it only when the inverter has been replaced.";
-            tokio::task::spawn_blocking(move || write_toml(&path, heading, &copy, OWNER_ONLY)).await??;
-            self.facts = Some(facts);
+    /// Does nothing unless the last write has failed.
+    pub async fn try_again(&mut self) {
+        self.keep(self.facts.clone().unwrap_or_default()).await
+    }
+
+    async fn keep(&mut self, facts: Facts) {
+        if self.facts.replace(facts.clone()).as_ref() != Some(&facts) || self.failure.is_some() {
+            let (path, heading) =
+                (self.path.clone(), "The agent's own. Delete it only when the inverter has been replaced.");
+            let written =
+                tokio::task::spawn_blocking(move || write_toml(&path, heading, &facts, OWNER_ONLY)).await;
+            let error = written.map_err(anyhow::Error::from).and_then(|it| it).err();
+            self.failure = error.map(|it| format!("the agent can't save its state: {it:#}"));
         }
-        Ok(())
     }
 }

@@ -24,6 +24,10 @@ pub fn refused(what: &str, code: ExceptionCode) -> anyhow::Error {
     }
 }
 
+pub fn is_passing<T>(outcome: &Result<T>) -> bool {
+    outcome.as_ref().is_err_and(|it| it.is::<Passing>())
+}
+
 /// Sets a refusal apart from a failure of the connection.
 pub fn refusal<T>(outcome: Result<T>) -> Result<Result<T, String>> {
     outcome.map(Ok).or_else(|error| error.downcast().map(|Refused(why)| Err(why)))

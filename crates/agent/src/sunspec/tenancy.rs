@@ -10,11 +10,14 @@ use super::layout::{Kind, LAYOUTS, Layout, TIMER_S};
 use super::map::Map;
 use super::points::Point;
 use super::record::Record;
-use super::refusal::{refusal, unless_refused_for_good};
+use super::refusal::{Refused, refusal, unless_refused_for_good};
 use crate::{ms_between, now};
 
 /// Some inverters show a write only after a while. One that doesn't show it after so long has not taken it.
 const READ_BACK_MS: u64 = 2500;
+
+pub trait Meanwhile: AsyncFnMut(&mut Map<'_>) -> Result<()> {}
+impl<T: AsyncFnMut(&mut Map<'_>) -> Result<()>> Meanwhile for T {}
 
 /// It outlives each connection.
 #[derive(Default)]
@@ -39,7 +42,7 @@ impl Tenancy {
         if !std::mem::replace(&mut self.has_looked, true) {
             self.borrowed = LAYOUTS.into_iter().find(|it| {
                 let model = map.last(it.model);
-                it.has_our_timer(model) || it.restricts(model) && !self.record.found(it.model).is_empty()
+                it.has_our_timer(model) || it.may_be_ours(model) && !self.record.found(it.model).is_empty()
             });
             let left = self.borrowed.and_then(|it| map.last(it.model).get(it.values()));
             self.written = left.unwrap_or_default().to_vec();
@@ -47,8 +50,18 @@ impl Tenancy {
     }
 
     /// Notes, if it is so, that no setpoint which the next agent finds is this one's.
-    pub async fn disown(&mut self) -> Result<()> {
-        if self.is_borrowing() { Ok(()) } else { self.record.keep_found(0, Vec::new()).await }
+    pub async fn disown(&mut self) {
+        if !self.is_borrowing() {
+            self.record.keep_found(0, Vec::new()).await;
+        }
+    }
+
+    /// Whether a model that it has given back has yet to show that.
+    pub fn has_left_traces(&self, map: &Map<'_>) -> bool {
+        self.unconfirmed.is_some()
+            || LAYOUTS
+                .iter()
+                .any(|it| it.has_our_timer(map.last(it.model)) && !self.record.found(it.model).is_empty())
     }
 
     pub fn is_borrowing(&self) -> bool {
@@ -69,17 +82,18 @@ impl Tenancy {
         layout.restricts(model) && !(self.has_borrowed(layout) && is_as_left)
     }
 
-    /// The model must just have been read, and be nobody else's.
+    /// The model must just have been read, and be nobody else's. `meanwhile` keeps the meter heard between writes.
     pub async fn set(
         &mut self,
         map: &mut Map<'_>,
         layout: &'static Layout,
         values: Vec<u16>,
         until: DeviceTime,
+        mut meanwhile: impl Meanwhile,
     ) -> Result<()> {
         let &Layout { model: id, enable: (switch, on), .. } = layout;
         if !self.has_borrowed(layout) {
-            self.release(map).await?;
+            self.release(map, &mut meanwhile).await?;
             ensure!(
                 self.borrowed.is_none(),
                 layout.refuse("must wait until the other model has dropped its setpoint")
@@ -89,14 +103,17 @@ impl Tenancy {
             if is_behind {
                 write(map, id, (layout.timer, TIMER_S)).await?;
             } else {
-                self.record.keep_found(id, layout.touched(map.last(id))).await?;
+                self.record.keep_found(id, layout.touched(map.last(id))).await;
+                self.record.failure.clone().map_or(Ok(()), |why| Err(Refused(why)))?;
             }
             (self.borrowed, self.unconfirmed) = (Some(layout), None);
+            meanwhile(map).await?;
         }
         // The appliance may have restarted since the last write.
         if let unset @ [_, ..] = &layout.unset(map.last(id))[..] {
             for &setting in unset {
                 write(map, id, setting).await?;
+                meanwhile(map).await?;
             }
             if !layout.unset(map.read(id).await?).is_empty() {
                 let waited_ms = ms_between(*self.unconfirmed.get_or_insert_with(now), now());
@@ -118,7 +135,7 @@ impl Tenancy {
     }
 
     /// Ends the setpoint. The model stays borrowed until that reads back, and all else is as it was found.
-    pub async fn release(&mut self, map: &mut Map<'_>) -> Result<()> {
+    pub async fn release(&mut self, map: &mut Map<'_>, mut meanwhile: impl Meanwhile) -> Result<()> {
         let Some(layout @ &Layout { model: id, value, enable: (switch, _), .. }) = self.borrowed else {
             return Ok(());
         };
@@ -132,6 +149,7 @@ impl Tenancy {
             _ = refusal(map.write(id, value.0.offset(), &neutral).await)?;
         }
         map.write(id, switch, &[if layout.is_on(found) { found[usize::from(switch)] } else { 0 }]).await?;
+        meanwhile(map).await?;
         let model = map.read(id).await?.to_vec();
         if layout.restricts(&model) {
             return Ok(());
@@ -145,6 +163,7 @@ impl Tenancy {
             if !is_shown || self.unconfirmed.is_some() {
                 // It need not take back the words that it left the factory with.
                 map.write(id, offset, &words).await.or_else(unless_refused_for_good)?;
+                meanwhile(map).await?;
             }
         }
         self.borrowed = None;

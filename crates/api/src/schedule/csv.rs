@@ -74,6 +74,11 @@ pub fn from_csv(bytes: &[u8], zone: Option<&str>) -> Result<Sheet<Commitment>, B
 fn row(fields: &Fields<13>) -> Result<(Commitment, Period, Option<Mark>), String> {
     let [region, product, mw, from, start, until, end, to, date, trigger_hz, hold_s, deadband_mhz, full_mhz] =
         fields.named();
+    if let Some([whole, decimals]) = [2, 9].into_iter().find_map(|column| fields.parted_number(column)) {
+        return Err(format!(
+            "{whole},{decimals} may be one number; write {whole}.{decimals}, or {whole}.0 if {decimals} is a note"
+        ));
+    }
     let commitment = Commitment {
         region: number("region", &region, u16::MAX)?.ok_or("it has no region")?,
         product: product.parse().map_err(|cause| format!("the product {:?} {cause}", clipped(&product)))?,

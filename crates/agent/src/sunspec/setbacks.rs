@@ -1,0 +1,67 @@
+//! Whether an inverter takes setpoints, by what became of the last ones. It owns no socket or clock.
+
+use nordlicht_device::DeviceTime;
+
+use super::layout::TIMER_S;
+use crate::ms_between;
+
+/// One that takes none gets a trial this often.
+const TRIAL_MS: u64 = 60_000;
+/// Fewer in a row may be chance, however far apart they are.
+const MISSES: u8 = 3;
+
+#[derive(Default)]
+pub struct Setbacks {
+    /// Since when, and how often running, a setpoint has met a busy or slow inverter.
+    missed: Option<(DeviceTime, u8)>,
+    /// When it last failed to take a write, and how.
+    barred: Option<(DeviceTime, String)>,
+}
+
+impl Setbacks {
+    pub fn on_taken(&mut self) {
+        *self = Self::default();
+    }
+
+    /// That may pass, and does no harm until the last setpoint has run out.
+    pub fn on_missed(&mut self, now: DeviceTime, why: String) {
+        let (since, count) = self.missed.get_or_insert((now, 0));
+        *count = count.saturating_add(1);
+        if *count >= MISSES && ms_between(*since, now) as f64 >= 1000.0 * TIMER_S || self.barred.is_some() {
+            self.on_refused(now, why);
+        }
+    }
+
+    pub fn on_refused(&mut self, now: DeviceTime, why: String) {
+        self.barred = Some((now, why));
+    }
+
+    /// Why it offers nothing.
+    pub fn bar(&self) -> Option<&str> {
+        self.barred.as_ref().map(|(_, why)| why.as_str())
+    }
+
+    pub fn is_trial_due(&self, now: DeviceTime) -> bool {
+        self.barred.as_ref().is_some_and(|(at, _)| ms_between(*at, now) >= TRIAL_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_lasting_trouble_bars_it_and_only_a_write_that_is_taken_ends_that() {
+        let (mut setbacks, at) = (Setbacks::default(), |ms: u64| DeviceTime(ms * 1000));
+        for (times_ms, is_barred) in
+            [(&[0, 100, 200, 300][..], false), (&[0, 9000], false), (&[0, 2000, 3000], true)]
+        {
+            setbacks.on_taken();
+            times_ms.iter().for_each(|ms| setbacks.on_missed(at(*ms), "busy".into()));
+            assert_eq!(setbacks.bar().is_some(), is_barred);
+        }
+        assert!(setbacks.is_trial_due(at(63_000)) && setbacks.bar().is_some());
+        setbacks.on_missed(at(63_000), "busy".into());
+        assert!(!setbacks.is_trial_due(at(122_000)));
+    }
+}
