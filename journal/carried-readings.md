@@ -23,13 +23,18 @@ Blocks have it in a spare bit of the timing column. 0.5.0 takes such a block for
 We looked for a mark that 0.5.0 keeps without knowing, such as a reserved offset in the window. All that it keeps, its firmware may also send.
 So the log records when every gateway and aggregator has reported a later release, and gateways refuse carried readings until they are told. Kept only in memory, that would have been lost in a blackout with one gateway dead.
 
+## The median
+
+At first a carried frequency counted in the median too. A tester saw that with most meters at 30 s, the control room would then get an old frequency as good.
+So a window's spread leaves them out, and its median is what it was before. A spread with too few readings also marks a window of 0.2, so a spare bit says which it is.
+
 ## For how long the agent carries
 
-The meter's class in the claim ends at 2.6 s, and MQTT meters of 5 or 10 s are common. So the agent goes by the second longest of the last 16 gaps, and a quarter more. With the longest, one outage would have set the rhythm.
+The meter's class in the claim ends at 2.6 s, and MQTT meters of 5 or 10 s are common. So the agent goes by the second longest of the last 16 gaps, and a quarter more. With the longest, one outage would have set the rhythm. A tester saw that two still did, so gaps of over three times the median are left out, and a failed link ends the carrying.
 
 ## Costs
 
 - A meter of 1 s sends and stores five times as many readings, which is what every other device does.
 - An ordinary reading costs a gateway one more predictable branch, and no more bytes.
-- A carried reading has its frequency too, since totals have no count of readings without one. A window's median then counts each meter once, and lags if most are slow.
+- A window's mean frequency has the carried ones, since it must equal its readings. So it lags if many meters are slow.
 - `export readings` of 0.5.0 fails for a feeder that has carried readings.

@@ -1,6 +1,6 @@
 # full-disk-agent-offers-reserve
 
-**Found by** a tester of the clients and connectors. 0.5.0 passes the case.
+**Fixed. Found by** a tester of the clients and connectors. 0.5.0 passes the case.
 
 **Shown.** The agent's disk is full when its first order comes. It never writes the setpoint, and goes on offering 4,000 W and saying `following` for most of the time. The reserve was 2,764 W on average, and the battery gave nothing.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `Tenancy::set` first saves the model's words, with `Record::keep_found`. `Inverter::write` takes that failure for one of the connection, so the link connects again and offers anew, for good.
 
-**Test.** The case of this name.
+**Fix.** While its record can't be saved, the inverter only reports, and the log says why. The agent tries again at each refresh. The first order still finds that out, since nothing is written before.
+
+**Test.** The case of this name, which is wrong on the build before.

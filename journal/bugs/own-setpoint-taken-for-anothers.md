@@ -16,4 +16,4 @@ The inverter is a mock. It is not known which real ones forget only the timer.
 
 **Fix.** The saved words of a model now also say that the agent may have left a setpoint there. It forgets them when it ends in order, or sees somebody else's setting.
 
-**Cost.** After a crash, a battery's setpoint that another controller wrote in the meantime is ended once. Saving a flag at every release would avoid that, and wear a memory card out.
+**Cost.** After a crash, a battery's setpoint that another controller wrote in the meantime was ended once: [restarted-agent-ends-owners-setpoint](restarted-agent-ends-owners-setpoint.md).

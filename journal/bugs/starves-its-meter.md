@@ -10,7 +10,7 @@ Cause: `Inverter::poll` drops a change that it sees over 1.2 s after the poll be
 
 **Fix:** a change counts if its own answer came within 1 s, and the poll before it within 2.5 s. Writes and polls take turns, and a renewal is timed from the start of the last.
 
-Up to seven requests lie between two renewals, and a timer of 3 s may end after 2. So at over 300 ms for an answer no order of requests holds a setpoint safely. Such an inverter now reports every refresh, offers nothing, and the log says why.
+Up to seven requests lie between two renewals, and a timer of 3 s may end after 2. So at over 300 ms for an answer no order of requests held a setpoint safely, and [now at over 400](slow-inverter-only-reports.md). Such an inverter now reports every refresh, offers nothing, and the log says why.
 The case still failed then, since "its readings are saved" came after that line. The manual promises the last line, so the state is now repeated.
 
 **Not taken:** renewing with the switch alone saves two requests, but some inverters restart their timer only when the value is written.

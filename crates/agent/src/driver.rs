@@ -195,7 +195,7 @@ async fn run_link(link: &Link, id: u32, mut tenancy: Tenancy, mut port: Port) {
             warn!("{cause}");
             warned = (cause, now());
         }
-        port.on_unknown();
+        port.on_failure();
         sleep(RECONNECT).await;
     }
 }

@@ -232,8 +232,9 @@ mod tests {
     }
 
     #[test]
-    fn one_outage_is_no_rhythm() {
+    fn outages_are_no_rhythm() {
         let mut follower = settled();
+        follower.on_refresh(refresh(19_000, 500.0, 60.0, Some(0)));
         follower.on_refresh(refresh(34_000, 500.0, 60.0, Some(0)));
         assert_eq!([35_200, 35_400].map(|ms| follower.take_reading(at(ms)).is_some()), [true, false]);
     }

@@ -121,6 +121,12 @@ impl Port {
         (self.last, self.released) = (None, None);
     }
 
+    /// The link has failed, so its last sample no longer stands.
+    pub fn on_failure(&mut self) {
+        self.on_unknown();
+        self.refreshes.send_modify(|last| last.iter_mut().for_each(|it| it.sample.power_w = f64::NAN));
+    }
+
     pub async fn closed(&self) {
         self.refreshes.closed().await;
     }

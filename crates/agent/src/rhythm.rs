@@ -15,10 +15,11 @@ impl Rhythm {
         self.gaps_ms[0] = gap_ms;
     }
 
-    /// The longest gap may have been an outage, so it goes by the second longest.
+    /// The longest gap may have been an outage, so it goes by the second longest. So may any of over three times the median.
     pub fn overdue_ms(&self) -> u64 {
         let mut gaps_ms = self.gaps_ms;
         gaps_ms.sort_unstable_by(|a, b| b.cmp(a));
-        gaps_ms[1].min(LONGEST_MS) * 5 / 4
+        let median_ms = gaps_ms[gaps_ms.partition_point(|it| *it > 0) / 2];
+        gaps_ms.into_iter().filter(|it| *it <= 3 * median_ms).nth(1).unwrap_or(0).min(LONGEST_MS) * 5 / 4
     }
 }

@@ -14,17 +14,47 @@ pub const AGREE_MHZ: u16 = 100;
 
 /// Readings in three groups: far below their median, within [`AGREE_MHZ`] of it, and far above it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Sent", into = "Sent")]
 pub struct Spread {
     pub counts: [u32; 3],
     /// The median of each group, or 0 if it is empty. That of an outer group is odd if some lie far beyond it.
     pub mhz: [u16; 3],
     /// It is from the history of release 0.3, whose final medians must not change. So it is merged as it was then:
     /// an outer group lies wholly at its exact median. No message carries such a one.
-    #[serde(skip)]
     pub is_old: bool,
+    /// Carried readings have been left out, since their frequency is old.
+    pub omits_carried: bool,
+}
+
+/// A [`Spread`] as nodes send and store it. Under half lie below a median, which frees a bit of that count.
+#[derive(Serialize, Deserialize)]
+struct Sent {
+    counts: [u32; 3],
+    mhz: [u16; 3],
+}
+
+const OMITS_CARRIED: u32 = 1 << 31;
+
+impl From<Spread> for Sent {
+    fn from(Spread { mut counts, mhz, omits_carried, .. }: Spread) -> Self {
+        counts[0] |= if omits_carried { OMITS_CARRIED } else { 0 };
+        Self { counts, mhz }
+    }
+}
+
+impl From<Sent> for Spread {
+    fn from(Sent { counts: [below, near, above], mhz }: Sent) -> Self {
+        let counts = [below & !OMITS_CARRIED, near, above];
+        Self { counts, mhz, is_old: false, omits_carried: below & OMITS_CARRIED != 0 }
+    }
 }
 
 impl Spread {
+    /// Takes the frequencies of those of so many `readings` that are not carried.
+    pub fn of_new(mhz: &[u16], readings: u32) -> Self {
+        Self { omits_carried: mhz.len() < readings as usize, ..Self::of(mhz) }
+    }
+
     pub fn of(mhz: &[u16]) -> Self {
         if mhz.is_empty() {
             return Self::default();
@@ -46,15 +76,19 @@ impl Spread {
 
     /// The same for the readings of several spreads, each taken to lie at its group's median or beyond all.
     pub fn merged(parts: impl IntoIterator<Item = Self>) -> Self {
-        let mut is_old = true;
-        let groups = Groups::of(parts.into_iter().inspect(|it| is_old &= it.is_old || it.readings() == 0));
+        let (mut is_old, mut omits_carried) = (true, false);
+        let groups = Groups::of(parts.into_iter().inspect(|it| {
+            is_old &= it.is_old || it.readings() == 0;
+            omits_carried |= it.omits_carried;
+        }));
         let (Some(&(least, _)), Some(&(most, all))) = (groups.0.first(), groups.0.last()) else {
-            return Self::default();
+            return Self { omits_carried, ..Self::default() };
         };
         let narrow = |count: u64| u32::try_from(count).unwrap_or(u32::MAX);
         let up_to =
             |bound| narrow(groups.0.iter().take_while(|it| it.0 <= bound).last().map_or(0, |it| it.1));
-        Self::split(narrow(all), (least, most), |rank| groups.ranked(rank.into()), up_to, is_old)
+        let ranked = |rank: u32| groups.ranked(rank.into());
+        Self { omits_carried, ..Self::split(narrow(all), (least, most), ranked, up_to, is_old) }
     }
 
     pub fn readings(&self) -> u64 {
@@ -101,6 +135,7 @@ impl Spread {
             counts: [below, near, above],
             mhz: [outer(0, below, least), median, outer(all - above, above, most)],
             is_old,
+            omits_carried: false,
         }
     }
 
@@ -172,7 +207,7 @@ mod tests {
     #[test]
     fn one_part_is_exact() {
         let spread = Spread::of(&[50_002, 45_000, 50_000, 60_000, 49_900, 45_010, 50_100, 45_020, 50_001]);
-        assert_eq!(spread, Spread { counts: [3, 5, 1], mhz: [45_010, 50_001, 60_000], is_old: false });
+        assert_eq!(spread, Spread { counts: [3, 5, 1], mhz: [45_010, 50_001, 60_000], ..Spread::default() });
         assert_eq!(Spread::merged([spread, Spread::default()]), spread);
         assert_eq!(Spread::of(&[0, u16::MAX, u16::MAX]).counts, [1, 2, 0]);
         assert_eq!(Spread::of(&vec![50_000; 70_000]).counts, [0, 70_000, 0]);

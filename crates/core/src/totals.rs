@@ -33,14 +33,14 @@ pub struct Breakdown {
     pub watt_eighths: [i64; 3],
     /// The eighths of a window covered by readings that say following, fault and overruling.
     pub mode_eighths: [u32; 3],
-    /// Its counts add up to the readings. In a whole window they are in proportion to the devices.
+    /// Its counts add up to the readings that are not carried. In a whole window they are in proportion to the devices.
     pub spread: Spread,
 }
 
 impl Totals {
     /// Whether the breakdown covers every reading.
     pub fn has_breakdown(&self) -> bool {
-        self.breakdown.spread.readings() == u64::from(self.readings)
+        self.breakdown.spread.omits_carried || self.breakdown.spread.readings() == u64::from(self.readings)
     }
 
     /// In the order of [`nordlicht_wire::Class::ALL`].
@@ -89,6 +89,7 @@ impl std::ops::AddAssign for Totals {
         self.add_sums(&other);
         let (mine, theirs) = (self.breakdown.spread, other.breakdown.spread);
         self.breakdown.spread = if mine.readings() == 0 { theirs } else { Spread::merged([mine, theirs]) };
+        self.breakdown.spread.omits_carried |= mine.omits_carried;
     }
 }
 
@@ -119,6 +120,7 @@ impl Planes {
         let mut totals = Totals { devices, ..self.sums };
         if self.first_slot.readings() > 0 {
             totals.breakdown.spread = self.first_slot.scaled_to(totals.breakdown.spread.readings());
+            totals.breakdown.spread.omits_carried = self.sums.breakdown.spread.omits_carried;
         }
         totals
     }
@@ -162,7 +164,11 @@ impl Counter {
     pub fn one(interval: Interval, values: &Values) -> Totals {
         let mut counter = Self::default();
         counter.count(interval, values);
-        counter.totals(&[values.frequency_mhz])
+        let mut totals = counter.totals(&[values.frequency_mhz]);
+        if values.is_carried {
+            totals.breakdown.spread = Spread::of_new(&[], 1);
+        }
+        totals
     }
 }
 

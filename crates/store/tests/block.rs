@@ -111,8 +111,8 @@ proptest! {
                 sum = sum.wrapping_add(encoder.encode(FEEDER, &[*row]).fingerprint());
                 *words.entry(row.seat as usize / 64).or_default() |= 1u64 << (row.seat % 64);
             }
-            let mhz: Vec<_> = rows.iter().map(|row| row.values.frequency_mhz).collect();
-            totals.breakdown.spread = Spread::of(&mhz);
+            let mhz: Vec<_> = rows.iter().filter(|row| !row.values.is_carried).map(|row| row.values.frequency_mhz).collect();
+            totals.breakdown.spread = Spread::of_new(&mhz, totals.readings);
             prop_assert_eq!((plane.window, plane.slot), (rows[0].window, rows[0].slot()));
             prop_assert_eq!((plane.totals, plane.fingerprint), (totals, sum));
             prop_assert!(plane.words().eq(words));

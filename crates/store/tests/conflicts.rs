@@ -189,11 +189,28 @@ fn the_totals_that_a_sealed_block_states_are_those_of_its_readings() {
     }
 }
 
+#[test]
+fn carried_readings_count_in_all_totals_but_the_median() {
+    let row = |(window, seat)| {
+        let [new, old] = [49_800, 50_000].map(|mhz| Values::new(100, mhz, State(0)));
+        let values = if (window, seat) == (0, 0) { new } else { old.carried() };
+        Row { window: Window(window), seat, values, ..Row::default() }
+    };
+    let rows = Vec::from_iter((0..4).flat_map(|window| (0..600).map(move |seat| row((window, seat)))));
+    for all in [count(blocks(&rows, 700)), count(sealed_page(blocks(&rows, 700)).blocks)].map(Result::unwrap)
+    {
+        let sum = Totals::sum(all.iter().map(|it| it.totals));
+        let shown = [all[0].totals, all[1].totals, sum]
+            .map(|it| (it.devices, it.has_breakdown(), it.breakdown.spread.median_mhz()));
+        assert_eq!(shown, [(600, true, Some(49_800)), (600, true, None), (2400, true, Some(49_800))]);
+    }
+}
+
 /// They are stored as postcard, so a change of `Totals` is a change of the format.
 #[test]
 fn stored_totals_keep_their_form() {
     let totals: Totals = postcard::from_bytes(&Vec::from_iter(1..=18)).unwrap();
-    let spread = Spread { counts: [13, 14, 15], mhz: [16, 17, 18], is_old: false };
+    let spread = Spread { counts: [13, 14, 15], mhz: [16, 17, 18], ..Spread::default() };
     let breakdown = Breakdown { watt_eighths: [-4, 4, -5], mode_eighths: [10, 11, 12], spread };
     let (readings, devices, conflicts, eighths, watt_eighths, frequency_sum_mhz) = (1, 2, 3, 4, -3, 6);
     assert_eq!(

@@ -19,8 +19,9 @@ use crate::window::places::Places;
 const MAGIC: &[u8; 6] = b"NLHIST";
 const VERSION: u8 = 7;
 pub const HEADER: usize = 48;
-/// A bit above those of the low median.
+/// Bits above those of the low median.
 const OLD_SPREAD: i64 = 1 << 16;
+const OMITS_CARRIED: i64 = 1 << 17;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
@@ -45,6 +46,7 @@ fn words(cell: Totals) -> [i64; 14] {
     let ([below, near, above], [low, median, high]) =
         (spread.counts.map(i64::from), spread.mhz.map(i64::from));
     let (following, near, eighths) = (following - 8 * all, near - all, i64::from(cell.eighths) - 8 * all);
+    let low = if spread.omits_carried { low | OMITS_CARRIED } else { low };
     let (low, conflicts) = (if spread.is_old { low | OLD_SPREAD } else { low }, cell.conflicts.into());
     [
         heat_pump, charger, solar, following, median, fault, overruling, below, near, above, low, high,
@@ -97,6 +99,7 @@ pub(super) fn restore(
                 counts: [below, near.wrapping_add(all), above].map(|count| count as u32),
                 mhz: [low, median, high].map(|mhz| mhz as u16),
                 is_old: low & OLD_SPREAD != 0,
+                omits_carried: low & OMITS_CARRIED != 0,
             },
         },
     }
@@ -218,11 +221,11 @@ mod tests {
     use super::*;
 
     fn chunks() -> impl Strategy<Value = Chunk> {
-        let breakdown = any::<([i64; 3], [u32; 3], [u32; 3], [u16; 3], bool)>().prop_map(
-            |(watt_eighths, mode_eighths, counts, mhz, is_old)| Breakdown {
+        let breakdown = any::<([i64; 3], [u32; 3], [u32; 3], [u16; 3], bool, bool)>().prop_map(
+            |(watt_eighths, mode_eighths, counts, mhz, is_old, omits_carried)| Breakdown {
                 watt_eighths,
                 mode_eighths,
-                spread: Spread { counts, mhz, is_old },
+                spread: Spread { counts, mhz, is_old, omits_carried },
             },
         );
         let cell =

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use multiversion::multiversion;
+use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Counter;
 use nordlicht_wire::{FeederId, Interval, Seat, Window, phase_ms};
 
@@ -167,8 +168,16 @@ impl Draft {
         let (cells, mhz, all) = (&self.cells[..count], &mut self.mhz[..count], self.filled.0);
         let [timing, frequency] =
             [&mut self.columns.timing, &mut self.columns.frequency].map(|it| &mut it[all..][..count]);
-        let counter = count_and_time(cells, (self.feeder, place as u8 % 8), timing, frequency, mhz);
-        let totals = counter.totals(mhz);
+        let (counter, has_carried) =
+            count_and_time(cells, (self.feeder, place as u8 % 8), timing, frequency, mhz);
+        let mut totals = counter.totals(mhz);
+        if has_carried {
+            let new = cells.iter().fold(0, |new, cell| {
+                mhz[new] = cell.values().frequency_mhz;
+                new + usize::from(!cell.values().is_carried)
+            });
+            totals.breakdown.spread = Spread::of_new(&mhz[..new], totals.readings);
+        }
         let fingerprint = self.add_powers_and_states(place as u16, count);
         plane::write(place, &totals, fingerprint, &self.words, &mut self.out);
     }
@@ -217,7 +226,7 @@ impl Draft {
     }
 }
 
-/// Fills in the timings and frequencies of one feeder's slot, and adds its cells up.
+/// Fills in the timings and frequencies of one feeder's slot, and adds its cells up. Also says whether any is carried.
 #[multiversion(targets = "simd")]
 fn count_and_time(
     cells: &[Cell],
@@ -225,7 +234,7 @@ fn count_and_time(
     timing: &mut [i32],
     frequency: &mut [i32],
     mhz: &mut [u16],
-) -> Counter {
+) -> (Counter, bool) {
     let ((feeder, slot), mut counter, mut unusual) = (of, Counter::default(), 0);
     for ((cell, frequency), mhz) in cells.iter().zip(frequency).zip(mhz) {
         counter.count(cell.interval(), &cell.values());
@@ -244,5 +253,5 @@ fn count_and_time(
             *timing |= if cell.values().is_carried { CARRIED.into() } else { 0 };
         }
     }
-    counter
+    (counter, unusual != 0 && cells.iter().any(|cell| cell.values().is_carried))
 }

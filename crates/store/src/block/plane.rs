@@ -89,7 +89,12 @@ pub fn read_breakdown(input: &mut Input<'_>, readings: u32) -> Result<Breakdown,
     let watt_eighths = [input.signed()?, input.signed()?, input.signed()?];
     let mode_eighths = [input.varint()?, input.varint()?, input.varint()?];
     let mhz = [0, u16::from_le_bytes(input.array()?), 0];
-    let mut spread = Spread { counts: [0, readings, 0], mhz, is_old: false };
+    let mut spread = Spread { counts: [0, readings, 0], mhz, ..Spread::default() };
+    let mut ahead = *input;
+    if let Some(carried @ 1..) = ahead.varint::<u32>()?.checked_sub(readings) {
+        spread.counts[1] = readings.checked_sub(carried).ok_or(Damage::Malformed)?;
+        (spread.omits_carried, *input) = (true, ahead);
+    }
     for side in [0, 2] {
         spread.counts[side] = input.varint()?;
         spread.counts[1] = spread.counts[1].checked_sub(spread.counts[side]).ok_or(Damage::Malformed)?;
@@ -100,10 +105,18 @@ pub fn read_breakdown(input: &mut Input<'_>, readings: u32) -> Result<Breakdown,
     Ok(Breakdown { watt_eighths, mode_eighths, spread })
 }
 
-fn write_breakdown(Breakdown { watt_eighths, mode_eighths, spread }: &Breakdown, out: &mut Vec<u8>) {
+fn write_breakdown(
+    Breakdown { watt_eighths, mode_eighths, spread }: &Breakdown,
+    readings: u32,
+    out: &mut Vec<u8>,
+) {
     watt_eighths.iter().for_each(|sum| varint::put_signed(out, *sum));
     mode_eighths.iter().for_each(|sum| varint::put(out, (*sum).into()));
     out.extend(spread.mhz[1].to_le_bytes());
+    // No group is that large.
+    if spread.omits_carried {
+        varint::put(out, 2 * u64::from(readings) - spread.readings());
+    }
     for side in [0, 2] {
         varint::put(out, spread.counts[side].into());
         if spread.counts[side] > 0 {
@@ -119,7 +132,7 @@ pub fn write(place: usize, totals: &Totals, fingerprint: u64, words: &[(usize, u
     varint::put_signed(out, totals.watt_eighths);
     varint::put(out, totals.frequency_sum_mhz);
     varint::put(out, totals.eighths.into());
-    write_breakdown(&totals.breakdown, out);
+    write_breakdown(&totals.breakdown, totals.readings, out);
     out.extend_from_slice(&fingerprint.to_le_bytes());
 
     let (first, (last, last_bits)) = (words[0].0, words[words.len() - 1]);

@@ -116,7 +116,8 @@ mod tests {
     use crate::history::format::{self, difference};
 
     fn cell(counts: [u32; 3], mhz: [u16; 3], devices: u32) -> Totals {
-        let breakdown = Breakdown { spread: Spread { counts, mhz, is_old: false }, ..Breakdown::default() };
+        let breakdown =
+            Breakdown { spread: Spread { counts, mhz, ..Spread::default() }, ..Breakdown::default() };
         Totals { readings: counts.iter().sum(), devices, breakdown, ..Totals::default() }
     }
 

@@ -127,7 +127,7 @@ fn totals(packer: &Packer) -> WindowTotals {
         let mut planes = Planes::default();
         for &(place, mut totals) in window {
             packer.table.frequencies(position, &mut mhz);
-            totals.breakdown.spread = Spread::of(&mhz);
+            totals.breakdown.spread = Spread::of_new(&mhz, totals.readings);
             planes.add(place as u8 % 8, totals);
             position += 1;
         }

@@ -188,7 +188,7 @@ impl Table {
         }
     }
 
-    /// Replaces `mhz` with those of the plane at this position.
+    /// Replaces `mhz` with those of the plane at this position that are not carried.
     #[inline(always)]
     pub fn frequencies(&self, position: usize, mhz: &mut Vec<u16>) {
         mhz.clear();
@@ -197,6 +197,9 @@ impl Table {
             mhz.extend(self.cells[row].map(|cell| (cell >> MHZ) as u16));
             // Their order doesn't matter, and few seats are empty.
             let mut empty = !self.seats[row];
+            for seat in seats_of(0, self.timed[row / self.planes.len()]) {
+                empty |= u64::from(self.timings[row][seat as usize] & decode::CARRIED != 0) << seat;
+            }
             while let Some(seat) = empty.checked_ilog2() {
                 mhz.swap_remove(start + seat as usize);
                 empty ^= 1 << seat;
