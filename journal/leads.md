@@ -196,7 +196,6 @@ From reading:
 - A node over 32 maps behind gets the whole map, with no backing off. Under streams on a slow link it may never catch up.
 - A revoked token can order after an early `resume --dir`, until a gateway brings its revocation back.
 - A damaged, unlisted file with other bounds gets no named loss. See `missing::was_needed`.
-- A hybrid inverter whose solar power exceeds its battery's rating is not steered meanwhile.
 
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.
 
@@ -209,7 +208,6 @@ Each was seen once or only read, and has no test.
 - With deaf devices, a dispatch was at 65% for 2.8 s after a resume.
 - A query doesn't wait for a gateway that is marked as down and still acks.
 - Restored relays silence themselves for 40 s if their old addresses are forwarded to them.
-- Batteries that take 0.6 s for a write give less than the agent offers.
 - The console's dialogs leave out a schedule beside a dispatch or setpoint, and name a clamped stream's whole power.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.

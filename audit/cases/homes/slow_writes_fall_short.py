@@ -16,7 +16,11 @@ from .sunspec import Inverter, modbus
 
 @timed_case
 def slow_writes_fall_short(stage: Stage) -> Wrong | None:
-    plants = [Plant(0, -4000, 4000, 60), Plant(0, -4000, 4000, 60), Plant(0 if stage.control else -6000, -8000, 4000, 60)]
+    plants = [
+        Plant(0, -4000, 4000, 60),
+        Plant(0, -4000, 4000, 60),
+        Plant(0 if stage.control else -6000, -8000, 4000, 60),
+    ]
     writer, talker, hybrid = (Inverter(it, [701, 702, 704, 713], 4000) for it in plants)
     writer.put(704, WSetMod=0, WSetEnaRvrt=1)
     writer.refuse = lambda point, count, written: time.sleep(0.6 if written and not stage.control else 0)

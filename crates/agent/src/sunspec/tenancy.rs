@@ -28,6 +28,8 @@ pub struct Tenancy {
     written: Vec<u16>,
     /// When it first wrote settings that have yet to read back.
     unconfirmed: Option<DeviceTime>,
+    /// When it first turned a switch on that has yet to read back so.
+    switched: Option<DeviceTime>,
     has_looked: bool,
 }
 
@@ -106,7 +108,7 @@ impl Tenancy {
                 self.record.keep_found(id, layout.touched(map.last(id))).await;
                 self.record.failure.clone().map_or(Ok(()), |why| Err(Refused(why)))?;
             }
-            (self.borrowed, self.unconfirmed) = (Some(layout), None);
+            (self.borrowed, self.unconfirmed, self.switched) = (Some(layout), None, None);
             meanwhile(map).await?;
         }
         // The appliance may have restarted since the last write.
@@ -122,6 +124,9 @@ impl Tenancy {
             }
         }
         self.unconfirmed = None;
+        self.switched.take_if(|_| map.last(id).get(usize::from(switch)) != Some(&0));
+        let is_dropped = self.switched.is_some_and(|at| ms_between(at, now()) >= READ_BACK_MS);
+        ensure!(!is_dropped, layout.refuse("does not keep its switch on"));
         // Each answer may have taken longer than the hold had left. The release then comes next.
         if now() < until {
             self.written = values;
@@ -130,6 +135,7 @@ impl Tenancy {
         // Some inverters take a value only when they are enabled anew.
         if now() < until {
             map.write(id, switch, &[on]).await?;
+            self.switched.get_or_insert_with(now);
         }
         Ok(())
     }
