@@ -484,6 +484,8 @@ class Device:
 
     def on_welcome(self, now: int, header: bytes, body: bytes) -> None:
         boot_count, counter, relay_boot, relay_clock, cluster_time = struct.unpack_from("<IIQQQ", body)
+        region, moved, version = struct.unpack_from("<HHQ", body, 37)
+        self.must_greet |= counter == 0 and now - self.greeted >= 3 * SECOND
         if boot_count != self.boot_count or counter not in self.hellos:
             return
         hello = self.hellos.pop(counter)
@@ -493,11 +495,14 @@ class Device:
         if header[0] == WELCOME:
             self.report("not_enrolled")
             self.turned_away_by.add(relay)
-            if self.turned_away_by >= set(self.relays) or self.is_refused or now - self.acked > SECOND:
+            if is_current := version >= max(self.map_version, 1):
+                self.take_version(version)
+            if is_current or self.turned_away_by >= set(self.relays) or self.is_refused or now - self.acked > SECOND:
                 self.drop_tickets()
             return
+        if self.turned_away_by and version < self.map_version:
+            return
         self.turned_away_by, self.welcomed, self.rank = set(), True, header[15]
-        region, moved, version = struct.unpack_from("<HHQ", body, 37)
         seat = Seat(number(body[32:34]), number(body[34:37]))
         feeder = seat.feeder ^ moved
         if version >= self.map_version:

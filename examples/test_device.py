@@ -167,6 +167,16 @@ class Vectors(unittest.TestCase):
             self.device.on_welcome(SECOND, bytes([WELCOME]), struct.pack("<II", 3, counter) + bytes(122))
         self.assertEqual(self.device.tickets, [])
 
+    def test_so_does_one_relay_with_a_current_map_after_a_prompt(self) -> None:
+        self.device.must_greet = False
+        self.device.on_welcome(5 * SECOND, bytes([WELCOME]), bytes(130))
+        self.assertTrue(self.device.must_greet and self.device.tickets)
+        self.device.acked = 5 * SECOND
+        self.device.greet(5 * SECOND)
+        refusal = struct.pack("<II33xQ81x", 3, self.device.hello_counter, 13)
+        self.device.on_welcome(5 * SECOND, bytes([WELCOME]), refusal)
+        self.assertEqual(self.device.tickets, [])
+
     def test_reading_vote_headroom_and_ack(self) -> None:
         self.device.command, self.device.hold_until = Command.parse(self.vectors["command"]), 2 * SECOND
         self.device.ticket, self.device.is_counted = self.device.tickets[0], True

@@ -3,20 +3,27 @@
 The control cuts nothing.
 """
 
+from signal import SIGKILL
+
 from harness import wait_for, within
 from harness.network import cut
 
 from ..case import Stage, Wrong, case, need, verdict
 
 
-@case
-def revoked_device_follows_on(stage: Stage) -> Wrong | None:
+def revoke_unknown_to_gateways(stage: Stage, devices: int, dead_relays: int, allowed_s: int) -> Wrong | None:
     cluster, fleet = stage.started([20])
     cluster.order("setpoint", "all", "--activation", "0.5", "--for-s", "600")
     wait_for("the devices to follow", lambda: all(fleet.orders()))
     if not stage.control:
         cut(cluster, gateways := cluster.named("gateway"), set(cluster.nodes) - set(gateways))
-    cluster.enrol_rows(["0,,,revoke"])
-    has_stopped = within(30, lambda: fleet.orders()[0] is None)
-    need(all(fleet.orders()[1:]), "the other devices have stopped too")
-    return verdict(has_stopped, f"30 s after its revocation, the device's order is {fleet.orders()[0]}")
+        cluster.end_nodes(SIGKILL, *cluster.named("relay")[:dead_relays])
+    cluster.enrol_rows([f"{id},,,revoke" for id in range(devices)])
+    has_stopped = within(allowed_s, lambda: fleet.orders()[:devices] == [None] * devices)
+    need(all(fleet.orders()[devices:]), "the other devices have stopped too")
+    return verdict(has_stopped, f"{allowed_s} s after the revocation, the orders are {fleet.orders()[:devices]}")
+
+
+@case
+def revoked_device_follows_on(stage: Stage) -> Wrong | None:
+    return revoke_unknown_to_gateways(stage, devices=1, dead_relays=0, allowed_s=30)

@@ -188,6 +188,7 @@ impl Shared {
                 for found in found {
                     reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
                 }
+                reception.dismiss(now, |to, frame| replies.bundle(to, frame));
                 self.socket.send(&mut replies);
                 let census = std::mem::take(&mut *lock(&self.census));
                 for (from, message) in census {

@@ -8,6 +8,7 @@ mod detours;
 mod device_clocks;
 pub mod digester;
 mod directory;
+mod dismissals;
 mod dispatch;
 mod driver;
 mod handover;

@@ -22,6 +22,7 @@ use crate::census::Census;
 use crate::detours::Detours;
 use crate::digester::Digester;
 use crate::directory::Directory;
+use crate::dismissals::Dismissals;
 use crate::dispatch::Group;
 use crate::held::HeldDevices;
 use crate::hello_limiter::HelloLimiter;
@@ -114,6 +115,7 @@ pub struct Reception {
     directory: Directory,
     census: Census,
     detours: Detours,
+    dismissals: Dismissals,
     lookups: Lookups<(Hello, SocketAddr, (Key, u32))>,
     feeders: FxHashMap<FeederId, Feeder>,
     guest_seats: u32,
@@ -142,6 +144,7 @@ impl Reception {
             roster: Arc::default(),
             map: None,
             detours: Detours::default(),
+            dismissals: Dismissals::default(),
             directory: Directory::default(),
             census: Census::new(me, boot),
             lookups: Lookups::new(me),
@@ -169,6 +172,7 @@ impl Reception {
         if !Arc::ptr_eq(&self.roster, roster) {
             self.directory.on_new_roster();
             self.voters.on_new_roster();
+            self.dismissals.on_roster(&self.roster, roster);
         }
         (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
         self.census.configure(map, roster);
@@ -288,6 +292,18 @@ impl Reception {
             let time = ClusterTime(time.0.saturating_sub(now.since(arrived).as_micros() as u64 / 2));
             seat.into_iter().for_each(|seat| self.directory.note(device, seat, &self.roster));
             self.welcome(now, time, (hello, from), key_and_lot, seat, &mut |frame| reply(from, frame));
+        }
+    }
+
+    /// Prompts revoked devices to greet. `send` gets each frame, and where it goes. Call it in each round.
+    pub fn dismiss(&mut self, now: Mono, mut send: impl FnMut(SocketAddr, &[u8])) {
+        for (device, seat) in self.dismissals.take_due(now) {
+            let Some(feeder) = self.feeders.get(&seat.feeder) else { continue };
+            for master in self.key.next.iter().chain([&self.key.current]) {
+                self.unique += 1;
+                let prompt = Welcome { device, ..Welcome::default() }.seal(&master.device_key(device), self.unique);
+                feeder.subscriptions.ways_to(now, seat).for_each(|to| send(to, &prompt));
+            }
         }
     }
 
@@ -545,7 +561,6 @@ impl Reception {
                 feeder: seat.feeder,
                 region: roll.region,
                 rank,
-                version: map.version,
                 gateways,
                 relays,
                 ticket: self.census.on_hello(now, seat, &hello, may_rest && rank >= Vote::NOMINAL_QUOTA),
@@ -565,6 +580,7 @@ impl Reception {
             relay_boot: self.boot,
             relay_clock: now,
             cluster_time: time,
+            version: self.map.as_ref().map_or(0, |map| map.version),
             place: self.map.as_ref().and_then(|map| self.detours.apply(now, device, place, map)),
         };
         self.unique += 1;

@@ -184,6 +184,13 @@ impl Subscriptions {
         live.map(move |it| self.stranger(it.address, feeder, it.half))
     }
 
+    /// Where its last hello came from. A device that has greeted only the other relay may be behind any concentrator.
+    pub fn ways_to(&self, now: Mono, seat: nordlicht_wire::Seat) -> impl Iterator<Item = SocketAddr> {
+        let own = self.listener(seat.index).map(|it| it.address);
+        let shared = own.is_none().then(|| self.concentrators(now, seat.feeder));
+        shared.into_iter().flatten().map(|it| it.address).chain(own)
+    }
+
     fn listener(&self, index: SeatId) -> Option<&Subscriber> {
         Some(&self.listeners[self.seats.get(index as usize)?.listener.checked_sub(1)? as usize])
     }

@@ -222,8 +222,6 @@ pub struct Place {
     pub region: RegionId,
     /// The device votes while this is below its region's quota.
     pub rank: u8,
-    /// The version of the cluster map that the addresses come from.
-    pub version: u64,
     /// The owner, then the gateway that takes over from it.
     pub gateways: [SocketAddr; 2],
     pub relays: [SocketAddr; 2],
@@ -231,8 +229,8 @@ pub struct Place {
     pub ticket: Option<Ticket>,
 }
 
-/// Relay to device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Relay to device. One with a `counter` of 0 answers no hello, and is only a prompt to greet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Welcome {
     pub device: DeviceId,
     /// Echoed from the hello.
@@ -245,6 +243,8 @@ pub struct Welcome {
     pub relay_clock: Mono,
     /// Microseconds of cluster time since 1970.
     pub cluster_time: ClusterTime,
+    /// That of the relay's map. Relays of 0.5.0 leave it at 0 if there is no place.
+    pub version: u64,
     /// `None` if the device is not enrolled.
     pub place: Option<Place>,
 }
@@ -259,9 +259,10 @@ impl Welcome {
             writer.uint::<1>(self.place.map_or(0, |place| place.rank));
             writer.uint::<4>(self.boot).uint::<4>(self.counter).uint::<8>(self.relay_boot);
             writer.uint::<8>(self.relay_clock.0).uint::<8>(self.cluster_time.0);
+            let (seat, region, feeder) =
+                self.place.map(|place| (place.seat, place.region, place.feeder)).unwrap_or_default();
+            writer.seat(seat).uint::<2>(region).uint::<2>(feeder ^ seat.feeder).uint::<8>(self.version);
             if let Some(place) = &self.place {
-                writer.seat(place.seat).uint::<2>(place.region).uint::<2>(place.feeder ^ place.seat.feeder);
-                writer.uint::<8>(place.version);
                 for address in place.gateways.iter().chain(&place.relays) {
                     writer.address(*address);
                 }
@@ -275,26 +276,26 @@ impl Welcome {
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
         let plain = open::<{ Self::LEN }>(key, Kind::Welcome, frame)?;
         let mut body = Reader(&plain[HEADER..]);
+        let (boot, counter) = (body.u32(), body.u32());
+        let [relay_boot, relay_clock, cluster_time] = [(); 3].map(|()| body.uint::<8>());
+        let (seat, region, moved) = (body.seat(), body.u16(), body.u16());
         Ok(Self {
             device: Reader(&frame[1..]).u32(),
-            boot: body.u32(),
-            counter: body.u32(),
-            relay_boot: body.uint::<8>(),
-            relay_clock: Mono(body.uint::<8>()),
-            cluster_time: ClusterTime(body.uint::<8>()),
-            place: (frame[0] & 1 != 0).then(|| {
-                let seat = body.seat();
-                Place {
-                    seat,
-                    region: body.u16(),
-                    feeder: body.u16() ^ seat.feeder,
-                    rank: frame[HEADER - 1],
-                    version: body.uint::<8>(),
-                    gateways: [body.address(), body.address()],
-                    relays: [body.address(), body.address()],
-                    ticket: Some(Ticket { roll: body.u32(), number: body.u32(), life_s: body.u8() })
-                        .filter(|ticket| ticket.roll != 0),
-                }
+            boot,
+            counter,
+            relay_boot,
+            relay_clock: Mono(relay_clock),
+            cluster_time: ClusterTime(cluster_time),
+            version: body.uint::<8>(),
+            place: (frame[0] & 1 != 0).then(|| Place {
+                seat,
+                region,
+                feeder: moved ^ seat.feeder,
+                rank: frame[HEADER - 1],
+                gateways: [body.address(), body.address()],
+                relays: [body.address(), body.address()],
+                ticket: Some(Ticket { roll: body.u32(), number: body.u32(), life_s: body.u8() })
+                    .filter(|ticket| ticket.roll != 0),
             }),
         })
     }

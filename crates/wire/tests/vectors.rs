@@ -110,12 +110,12 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         relay_boot: 99,
         relay_clock: Mono(5_000_000),
         cluster_time: ClusterTime(1_800_000_000_000_000),
+        version: 12,
         place: Some(Place {
             seat: SEAT,
             feeder: SEAT.feeder,
             region: 5,
             rank: 9,
-            version: 12,
             gateways,
             relays,
             ticket: Some(ticket),

@@ -264,6 +264,7 @@ impl Server {
                     for found in relay.found.drain(..) {
                         reception.on_found(now, time, found, |to, frame| replies.reply(to, frame));
                     }
+                    reception.dismiss(now, |to, frame| replies.reply(to, frame));
                     relay.census.drain(..).for_each(|(from, it)| reception.on_census(now, from, it, out));
                     std::mem::take(&mut relay.estimates)
                         .into_iter()

@@ -4,7 +4,7 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    Claim, ClusterTime, Hello, Join, KeyList, Meter, Place, Rejected, Seat, Servers, WINDOW_MS, Welcome,
+    Claim, ClusterTime, Hello, Join, KeyList, Meter, Rejected, Seat, Servers, WINDOW_MS, Welcome,
     Window, phase_ms,
 };
 
@@ -203,6 +203,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     pub(super) fn on_welcome(&mut self, now: DeviceTime, welcome: &Welcome, host: &mut impl Host) {
+        if welcome.counter == 0 {
+            return self.ask_again(now, LOST_MS);
+        }
         if welcome.boot != self.boot {
             return;
         }
@@ -212,14 +215,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let round_trip_ms = now.ms_since(attempt.at);
         self.contacts_mut().is_held_up = round_trip_ms > HELD_UP_MS;
         let Some(place) = &welcome.place else {
-            return self.on_turned_away(now, u8::from(!attempt.elsewhere) << relay);
+            return self.on_turned_away(now, u8::from(!attempt.elsewhere) << relay, welcome.version);
         };
         if !self.schedule.synced && round_trip_ms > FIRST_ROUND_TRIP_MS {
             return;
         }
-        let is_current = place.version >= self.contacts().route_version;
+        let is_current = welcome.version >= self.contacts().route_version;
         if is_current {
             self.orders.join(now, place.region, place.feeder, &mut self.contacts.borrow_mut().standing);
+        } else if self.contacts().is_turned_away {
+            return;
         }
         let usual_ms = u64::from(self.contacts().greeter.round_trip_ms);
         if self.schedule.synced {
@@ -258,17 +263,20 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         (self.rank, *is_turned_away, *turned_away_by) = (place.rank, false, 0);
         let has_failed = self.contacts().greeter.has_concentrator_failed() && self.lacks_acks(now);
         self.bundled = attempt.bundled || (self.bundled && !has_failed);
-        let Place { version, gateways, relays, .. } = *place;
-        self.follow(now, version, Servers::Gateways, gateways, host);
-        self.follow(now, version, Servers::Relays, relays, host);
+        self.follow(now, welcome.version, Servers::Gateways, place.gateways, host);
+        self.follow(now, welcome.version, Servers::Relays, place.relays, host);
         self.remind(relay, welcome.counter, host);
     }
 
-    /// One relay's roster may be out of date, so its word alone counts only while no gateway saves the device's readings.
-    fn on_turned_away(&mut self, now: DeviceTime, by: u8) {
+    /// A relay with an older map may have missed an enrolment. Its word alone counts only while no gateway saves the readings.
+    fn on_turned_away(&mut self, now: DeviceTime, by: u8, version: u64) {
         self.contacts_mut().is_turned_away = true;
         self.contacts_mut().turned_away_by |= by;
-        if self.contacts().turned_away_by == BOTH || self.unseated || self.lacks_acks(now) {
+        let is_current = version >= self.contacts().route_version.max(1);
+        if is_current {
+            self.contacts_mut().take_version(version);
+        }
+        if is_current || self.contacts().turned_away_by == BOTH || self.unseated || self.lacks_acks(now) {
             self.orders.drop_tickets(&mut self.contacts.borrow_mut().standing.tickets);
         }
     }

@@ -106,6 +106,8 @@ pub struct Bench {
     pub moved_to: Option<FeederId>,
     pub rank: u8,
     pub is_enrolled: bool,
+    /// The map's version in a refusal. Other welcomes name 1.
+    pub refusing_version: u64,
     /// Whether hellos are answered: direct, and through the concentrator.
     pub answers: [bool; 2],
     /// The ports of the relays that welcomes name, and of those that answer nothing. A relay's boot is its port.
@@ -161,6 +163,7 @@ impl Bench {
             moved_to: None,
             rank: u8::MAX,
             is_enrolled: true,
+            refusing_version: 0,
             answers: [true; 2],
             relays: [1, 2],
             dead: Vec::new(),
@@ -246,7 +249,6 @@ impl Bench {
             feeder: self.moved_to.unwrap_or(self.seat.feeder),
             region: self.region,
             rank: self.rank,
-            version: 1,
             gateways,
             relays,
         };
@@ -257,6 +259,7 @@ impl Bench {
             relay_boot: relay.port().into(),
             relay_clock: Mono(self.reading_us(relay.port().into())),
             cluster_time: ClusterTime((self.now.0 + CLUSTER_US).wrapping_add_signed(self.step_us)),
+            version: if self.is_enrolled { 1 } else { self.refusing_version },
             place: self.is_enrolled.then_some(place),
         };
         welcome.seal(&CONTROL, self.now.0.into())
