@@ -1,7 +1,8 @@
 //! Answers a node's fetch of the map with what has changed since its own, and its questions about the roster.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::member::MemberMessage;
@@ -9,41 +10,65 @@ use nordlicht_core::message::roster::{
     DEVICES_IN_A_QUESTION, RosterAnswer, RosterQuestion, SEATS_IN_AN_ANSWER,
 };
 use nordlicht_core::settings::Dispatch;
-use nordlicht_core::{ClusterMap, NodeId, Roster, Settings};
+use nordlicht_core::{ClusterMap, Mono, NodeId, Roster, Settings};
 
 use super::shown::LEAP;
-use crate::state::Cluster;
 
 /// A node that is further behind gets the whole map.
 const KEPT: usize = 32;
+/// A node repeats its fetch while the answer is on its way. So whole maps go to it at no more than 250 kbit/s in the mean.
+const PER_BYTE: Duration = Duration::from_micros(32);
 
-/// The latest maps, oldest first. Their rosters have no tables, which would keep old ones in memory.
 #[derive(Default)]
-pub struct Maps(VecDeque<Edition>);
+pub struct Maps {
+    /// Oldest first. Their rosters have no tables, which would keep old ones in memory.
+    latest: VecDeque<Edition>,
+    /// The last that each node was sent whole, and when it may have another. It may be none of the latest when it arrives.
+    sent_whole: BTreeMap<NodeId, (Edition, Mono)>,
+}
 
 impl Maps {
-    pub fn on_cluster(&mut self, Cluster { map, roster, .. }: &Cluster) {
-        if self.0.back().is_some_and(|last| Arc::ptr_eq(&last.map, map)) {
+    pub fn keep(&mut self, map: &Arc<ClusterMap>, roster: &Roster) {
+        if self.latest.back().is_some_and(|last| Arc::ptr_eq(&last.map, map)) {
             return;
         }
         // A log that was set aside starts again at an earlier version.
-        self.0.retain(|old| old.id.version < map.version);
-        let roster = match self.0.back().filter(|last| last.roster.version == roster.version) {
+        self.latest.retain(|old| old.id.version < map.version);
+        let roster = match self.latest.back().filter(|last| last.roster.version == roster.version) {
             Some(last) => last.roster.clone(),
             None => Arc::new(roster.counts(true)),
         };
         let checksum = crc32c::crc32c(&postcard::to_stdvec(map).expect("plain data always encodes"));
-        self.0.push_back(Edition { id: MapId { version: map.version, checksum }, map: map.clone(), roster });
-        self.0.drain(..self.0.len().saturating_sub(KEPT));
+        self.latest.push_back(Edition {
+            id: MapId { version: map.version, checksum },
+            map: map.clone(),
+            roster,
+        });
+        self.latest.drain(..self.latest.len().saturating_sub(KEPT));
     }
 
-    pub fn update(&self, node: NodeId, held: Option<MapId>, amends: bool) -> Option<MemberMessage> {
-        let base = self.0.iter().find(|old| Some(old.id) == held);
-        let mut update = Box::new(MapUpdate::between(base, self.0.back()?, node.role));
-        Some(match amends.then(|| update.take_amendments(base)).filter(|it| !it.is_empty()) {
+    pub fn update(
+        &mut self,
+        now: Mono,
+        node: NodeId,
+        held: Option<MapId>,
+        amends: bool,
+    ) -> Option<MemberMessage> {
+        let (sent, newest) = (self.sent_whole.get(&node), self.latest.back()?);
+        let base = self.latest.iter().chain(sent.map(|it| &it.0)).find(|old| Some(old.id) == held);
+        if base.is_none() && sent.is_some_and(|(_, next)| now < *next) {
+            return None;
+        }
+        let mut update = Box::new(MapUpdate::between(base, newest, node.role));
+        let answer = match amends.then(|| update.take_amendments(base)).filter(|it| !it.is_empty()) {
             Some(amendments) => MemberMessage::AmendedMap(update, amendments),
             None => MemberMessage::Map(update),
-        })
+        };
+        if base.is_none() {
+            let bytes = postcard::to_stdvec(&answer).expect("plain data always encodes").len();
+            self.sent_whole.insert(node, (newest.clone(), now + PER_BYTE * bytes as u32));
+        }
+        Some(answer)
     }
 }
 
@@ -89,5 +114,45 @@ pub fn of_roster(roster: &Roster, question: RosterQuestion) -> RosterAnswer {
             )
         }
         RosterQuestion::History(device) => RosterAnswer::History(roster.history(device).collect()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::member::Member;
+    use nordlicht_core::{Message, Outbox, Placement, Role};
+
+    use super::*;
+
+    /// There are 100 maps a second, and a whole one takes 0.4 s on the link of 1 Mbit/s.
+    #[test]
+    fn a_node_behind_a_slow_link_catches_up_with_a_stream_of_maps() {
+        let (node, roster) = (Role::Controller.node(0), Roster::numbered(&[1; 4000], 1));
+        let (nodes, owners, settings) = (BTreeMap::new(), Vec::new(), Settings::new(1, Default::default()));
+        let placements = vec![Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] }; 4000];
+        let map = ClusterMap { version: 0, nodes, placements, owners, roster_version: 1, settings };
+        let (mut member, mut out) = (Member::new(node, Vec::new(), 1), Outbox::default());
+        let mut coordinators: [Maps; 3] = Default::default();
+        let mut link = VecDeque::<(Mono, NodeId, MemberMessage)>::new();
+        for version in 1..=500 {
+            let (now, map) = (Mono(version * 10_000), Arc::new(ClusterMap { version, ..map.clone() }));
+            for (index, maps) in (0..).zip(&mut coordinators) {
+                maps.keep(&map, &roster);
+                let changed = MemberMessage::Changed { map_version: version };
+                member.on_message(now, Role::Coordinator.node(index), changed, &mut out);
+            }
+            while let Some((_, from, answer)) = link.pop_front_if(|it| it.0 <= now) {
+                member.on_message(now, from, answer, &mut out);
+            }
+            for (to, message) in out.0.drain(..) {
+                if let Message::Member(MemberMessage::FetchMap { held }) = message
+                    && let Some(answer) = coordinators[usize::from(to.index)].update(now, node, held, true)
+                {
+                    let bits = 8 * postcard::to_stdvec(&answer).unwrap().len() as u64;
+                    link.push_back((Mono(link.back().map_or(now, |it| it.0).0 + bits), to, answer));
+                }
+            }
+        }
+        assert_eq!(member.map().unwrap().version, 499);
     }
 }

@@ -84,9 +84,9 @@ impl Background for Worker {
     fn run(&mut self, now: Mono, job: Job, out: &mut Outbox, proposals: &mut Vec<Command>) {
         match job {
             Job::Plan(input) => self.planner.take(now, input, out, proposals),
-            Job::KeepMap(state) => state.cluster.iter().for_each(|cluster| self.maps.on_cluster(cluster)),
+            Job::KeepMap(state) => state.cluster.iter().for_each(|it| self.maps.keep(&it.map, &it.roster)),
             Job::SendMap { to, held, amends } => {
-                if let Some(update) = self.maps.update(to, held, amends) {
+                if let Some(update) = self.maps.update(now, to, held, amends) {
                     out.send(to, Message::Member(update));
                 }
             }
