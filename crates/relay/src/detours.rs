@@ -79,8 +79,7 @@ mod tests {
         let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
         let [former, newest] = [0, 1].map(|feeder| Seat { feeder, index: 0 });
         let (gateways, relays) = (map.gateway_addresses(1).unwrap(), map.relay_addresses(1).unwrap());
-        let own =
-            Place { seat: newest, feeder: 1, region: 1, rank: 3, gateways, relays, ticket: None };
+        let own = Place { seat: newest, feeder: 1, region: 1, rank: 3, gateways, relays, ticket: None };
         let told = |detours: &Detours, now, own| {
             detours.apply(now, 7, own, &map).map(|it| (it.seat, it.gateways[0].port(), it.region, it.rank))
         };

@@ -1,7 +1,7 @@
 //! Runs a relay: one thread for other nodes, one for what devices send, and its [`Senders`] for commands.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Builder};
 use std::time::Duration;
@@ -52,6 +52,8 @@ struct Shared {
     servers_key: Key,
     /// See [`Reception::is_replaced`].
     is_replaced: AtomicBool,
+    /// See [`Reception::on_own_restore`].
+    own_restore: AtomicU64,
 }
 
 pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
@@ -64,6 +66,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         socket,
         servers_key: key.current.servers_key(),
         is_replaced: AtomicBool::new(false),
+        own_restore: AtomicU64::new(0),
         membership: Mutex::default(),
         device_clocks: Mutex::new(DeviceClocks::new(node.id, config.secrets.control_key()?)),
         found: Mutex::default(),
@@ -111,6 +114,7 @@ impl Shared {
             relay.tick(now, &mut out);
             *lock(&self.key_list) = relay.key_list;
             if let Some((version, places)) = relay.former_relays.take() {
+                self.own_restore.store(version, Relaxed);
                 let mut words = SendBatch::default();
                 let word = Reminder { device: None, unique: version, version }.seal(&self.servers_key);
                 places.into_iter().for_each(|place| words.bundle(place, &word));
@@ -170,6 +174,7 @@ impl Shared {
                 membership
             {
                 reception.configure(&map, &roster);
+                reception.on_own_restore(self.own_restore.load(Relaxed));
                 let (now, detours) = (self.node.now(), std::mem::take(&mut *lock(&self.detours)));
                 detours.into_iter().for_each(|detour| reception.on_detour(now, detour));
                 for (region, mhz) in std::mem::take(&mut *lock(&self.estimates)) {

@@ -23,7 +23,10 @@ pub struct Histories {
     /// The highest versions that devices have had before a leap.
     reminders: BTreeMap<DeviceId, u64>,
     next_word: Mono,
-    replaced_until: Mono,
+    /// The version of the restore that has replaced it, and until when that counts.
+    replaced: (u64, Mono),
+    /// That with which its own cluster warns the former relays. Their addresses may be forwarded to the new ones.
+    pub own_restore: u64,
 }
 
 impl Histories {
@@ -49,7 +52,7 @@ impl Histories {
             masters.find_map(|it| Reminder::open(frame, &it.servers_key()).ok()).ok_or(Rejected::Forged)?;
         let mut relays = map.with_role(Role::Relay).filter_map(|(_, info)| info.public);
         // The roster's version leaps at a restore, and unlike the map's, at no restart.
-        if word.version > map.roster_version + Reminder::LEAP
+        if word.version > map.roster_version.max(self.own_restore) + Reminder::LEAP
             && relays.any(|it| it.ip() == from.ip().to_canonical())
         {
             if !self.is_replaced(now) {
@@ -57,14 +60,14 @@ impl Histories {
                     "the cluster has been restored on other machines, so this relay serves no more"
                 );
             }
-            self.replaced_until = now + REPLACED_FOR;
+            self.replaced = (word.version, now + REPLACED_FOR);
         }
         Ok(())
     }
 
     /// Its devices must then hear nothing from it, so that they look for the others.
     pub fn is_replaced(&self, now: Mono) -> bool {
-        now < self.replaced_until
+        now < self.replaced.1 && self.replaced.0 > self.own_restore + Reminder::LEAP
     }
 
     /// Only the coordinators know which versions their log has leapt over.
@@ -102,6 +105,18 @@ mod tests {
             histories.is_replaced(Mono(1))
         };
         assert!(replaces(kept, 1 << 50, master.servers_key()));
+        for is_told_first in [true, false] {
+            let mut histories =
+                Histories { own_restore: u64::from(is_told_first) << 50, ..Histories::default() };
+            let mut is_replaced_by = |version| {
+                let frame = Reminder { device: None, unique: 0, version }.seal(&master.servers_key());
+                histories.on_restored(Mono(0), (kept, &frame), &master.clone().into(), &map).unwrap();
+                histories.own_restore = 1 << 50;
+                histories.is_replaced(Mono(1))
+            };
+            let words = [1 << 50, 1 << 51, 1 << 50];
+            assert_eq!(words.map(&mut is_replaced_by), [false, true, true], "its own word has come back");
+        }
         assert!(!replaces(kept, 60, master.servers_key()), "it is of that history itself");
         assert!(!replaces(([10, 0, 0, 2], 1).into(), 1 << 50, master.servers_key()), "a rehearsal");
         assert!(!replaces(kept, 1 << 50, master.device_key(0)), "a stolen device");

@@ -274,6 +274,11 @@ impl Reception {
         }
     }
 
+    /// Takes the version with which its own cluster warns former relays.
+    pub fn on_own_restore(&mut self, version: u64) {
+        self.histories.own_restore = version;
+    }
+
     /// Whether its cluster has been restored elsewhere. No command may then be passed on.
     pub fn is_replaced(&self, now: Mono) -> bool {
         self.histories.is_replaced(now)
@@ -301,7 +306,8 @@ impl Reception {
             let Some(feeder) = self.feeders.get(&seat.feeder) else { continue };
             for master in self.key.next.iter().chain([&self.key.current]) {
                 self.unique += 1;
-                let prompt = Welcome { device, ..Welcome::default() }.seal(&master.device_key(device), self.unique);
+                let prompt =
+                    Welcome { device, ..Welcome::default() }.seal(&master.device_key(device), self.unique);
                 feeder.subscriptions.ways_to(now, seat).for_each(|to| send(to, &prompt));
             }
         }
