@@ -4,8 +4,8 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    Claim, ClusterTime, Hello, Join, KeyList, Meter, Rejected, Seat, Servers, WINDOW_MS, Welcome,
-    Window, phase_ms,
+    Claim, ClusterTime, Hello, Join, KeyList, Meter, Rejected, Seat, Servers, WINDOW_MS, Welcome, Window,
+    phase_ms,
 };
 
 use super::headroom::has_changed;
