@@ -10,6 +10,7 @@ use nordlicht_core::{Message, Mono, NodeId, NodeState, Outbox};
 use nordlicht_lease::{Contact, Holder, SETTINGS_GRACE};
 use nordlicht_wire::RegionId;
 
+use crate::flapping::Flapping;
 use crate::region::{Context, Region};
 
 const GOSSIP: Duration = Duration::from_millis(25);
@@ -34,8 +35,28 @@ fn points([one, other]: [Contact; 2]) -> u32 {
     }
 }
 
+/// How a controller's points for a region have gone.
+#[derive(Default)]
+struct Course {
+    points: u32,
+    has_fallen: bool,
+    dips: Flapping,
+}
+
+impl Course {
+    /// What it tells its rivals. One that is short of CPU is prompt now and then, and must not take a region with that.
+    fn offer(&mut self, now: Mono, points: u32, if_slow: u32) -> u32 {
+        if points > self.points && std::mem::take(&mut self.has_fallen) {
+            self.dips.on_recovery(now);
+        }
+        self.has_fallen |= points < std::mem::replace(&mut self.points, points);
+        if self.dips.flaps(now) { points.min(if_slow) } else { points }
+    }
+}
+
 #[derive(Default)]
 pub struct Fitness {
+    courses: BTreeMap<RegionId, Course>,
     /// For each of its regions: whether this controller should hold it.
     able: BTreeMap<RegionId, bool>,
     /// The contact with the coordinators at the last survey.
@@ -83,6 +104,7 @@ impl Fitness {
         self.rivals.insert(rival, (now, reach));
     }
 
+    /// Returns whether it wants a lease again that it was letting run out.
     pub fn survey(
         &mut self,
         me: NodeId,
@@ -91,10 +113,12 @@ impl Fitness {
         holder: &Holder,
         behind_for: Duration,
         out: &mut Outbox,
-    ) {
+    ) -> bool {
         let Context { now, time, relays, .. } = *context;
+        let mut has_recovered = false;
         self.rivals.retain(|_, (heard, _)| now.since(*heard) < NEWS_LIFE);
         self.able.retain(|id, _| regions.contains_key(id));
+        self.courses.retain(|id, _| regions.contains_key(id));
         self.leaving.retain(|id, _| holder.held(*id, now).is_some());
         self.coordinators = holder.contact(now);
         let mut mine = Reach { round_trip: holder.round_trip(), ..Reach::default() };
@@ -125,6 +149,7 @@ impl Fitness {
                 && region.pairs.keys().all(is_served);
             let able = sighted && reached && (!outdone || gives_way);
             if self.able.insert(id, able) != Some(able) && is_holder {
+                has_recovered |= able;
                 let change = if able { "renewing its lease" } else { "letting its lease run out" };
                 let coordinators = self.coordinators;
                 tracing::info!(region = id, sighted, reached, outdone, stale, ?coordinators, "{change}");
@@ -140,10 +165,13 @@ impl Fitness {
             } else {
                 self.leaving.remove(&id);
             }
-            mine.points.insert(id, reach);
+            let if_slow = region.pairs.values().sum::<u32>().saturating_mul(self::points([Contact::Slow; 2]));
+            mine.points
+                .insert(id, self.courses.entry(id).or_default().offer(now, reach, if_slow.saturating_sub(1)));
             mine.uninformed.extend((now >= region.informed_until).then_some(id));
         }
         self.gossip(me, context, regions, mine, out);
+        has_recovered
     }
 
     /// A change goes at once: if the fault is common to all, the holder must not wait to hear so.

@@ -6,6 +6,7 @@ mod concentrators;
 mod driver;
 pub mod estimator;
 mod fitness;
+mod flapping;
 mod line;
 mod loads;
 mod logbook;
@@ -215,6 +216,12 @@ impl Controller {
             (Role::Controller, Message::Control(ControlMessage::Reach(reach))) => {
                 self.fitness.on_reach(now, from, reach);
             }
+            (
+                Role::Controller,
+                Message::Control(ControlMessage::MostCounted { region, roster_version, devices }),
+            ) if self.configured.is_some_and(|[.., own]| own == roster_version) => {
+                self.regions.entry(region).and_modify(|region| region.on_counted(devices));
+            }
             _ => {}
         }
     }
@@ -250,6 +257,7 @@ impl Controller {
                 if self.surveys % KEPT_SURVEYS == u64::from(id) % KEPT_SURVEYS {
                     pass_on_census(now, id, region, lease.is_some(), out);
                     region.on_counted(counted_devices(region));
+                    pass_on_quorum(id, region, map.roster_version, out);
                 }
             }
             if let Some(lease) = lease {
@@ -273,7 +281,7 @@ impl Controller {
                 }
                 stays
             });
-            self.fitness.survey(
+            let has_recovered = self.fitness.survey(
                 self.me,
                 &context,
                 &self.regions,
@@ -281,6 +289,7 @@ impl Controller {
                 self.member.behind_for(now),
                 out,
             );
+            self.holder.renews_at_once |= has_recovered;
             self.holder.yields = self.fitness.yields(now);
             self.holder.heard = Some(self.fitness.rivals_heard());
         }
@@ -387,6 +396,14 @@ fn counted_devices(region: &Region) -> u32 {
         0
     } else {
         feeders().map(|it| census.once(it).seats).sum()
+    }
+}
+
+/// A rival that has started in an outage would take those that are left for the whole region.
+fn pass_on_quorum(id: RegionId, region: &Region, roster_version: u64, out: &mut Outbox) {
+    if let Some(devices) = region.estimator.counted() {
+        let word = Message::Control(ControlMessage::MostCounted { region: id, roster_version, devices });
+        region.line.rivals.iter().for_each(|rival| out.send(*rival, word.clone()));
     }
 }
 

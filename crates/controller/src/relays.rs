@@ -7,6 +7,8 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_lease::{Contact, RoundTrips};
 
+use crate::flapping::Flapping;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Three probes lost in a row. It adds to a lease's term in a takeover.
 const SILENCE: Duration = Duration::from_millis(70);
@@ -14,9 +16,6 @@ const SILENCE: Duration = Duration::from_millis(70);
 const USABLE_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// With a longer one the loop's deadline is at risk, and a controller with a quicker link should take over.
 const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(28);
-/// A link that loses two probes in a row, and again within this, is not prompt until it has lost none for as long.
-/// It would answer often enough to keep the lease, and could still lose every command.
-const FLAPPING: Duration = Duration::from_millis(1500);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const PROBES_REMEMBERED: usize = 64;
 
@@ -25,15 +24,9 @@ struct Answer {
     asked: Mono,
     heard: Mono,
     round_trips: RoundTrips,
-    /// When the last two runs of lost probes ended, the newer first.
-    outages: [Option<Mono>; 2],
-}
-
-impl Answer {
-    fn flaps(&self, now: Mono) -> bool {
-        let [Some(last), Some(before)] = self.outages else { return false };
-        last.since(before).max(now.since(last)) < FLAPPING
-    }
+    /// Runs of two lost probes or more. Such a link would answer often enough to keep the lease, and could still lose
+    /// every command.
+    outages: Flapping,
 }
 
 #[derive(Default)]
@@ -61,11 +54,13 @@ impl Relays {
         let mut round_trips =
             known.map_or(RoundTrips::new(PROBE_INTERVAL, PROMPT_ROUND_TRIP), |known| known.round_trips);
         if round_trips.on_answer(now, asked) {
-            let outages = known.map_or([None; 2], |known| {
-                let lost =
-                    self.probes.iter().take_while(|sent| **sent > known.asked).filter(|sent| **sent < asked);
-                if lost.count() >= 2 { [Some(now), known.outages[0]] } else { known.outages }
-            });
+            let (before, mut outages) =
+                known.map_or((asked, Flapping::default()), |it| (it.asked, it.outages));
+            if self.probes.iter().take_while(|sent| **sent > before).filter(|sent| **sent < asked).count()
+                >= 2
+            {
+                outages.on_recovery(now);
+            }
             self.answers.insert(relay, Answer { asked, heard: now, round_trips, outages });
         }
     }
@@ -78,7 +73,9 @@ impl Relays {
     pub fn contact(&self, now: Mono, relay: u16) -> Contact {
         let answer = self.answers.get(&relay).filter(|answer| now.since(answer.heard) < SILENCE);
         match answer {
-            Some(answer) if answer.round_trips.is_prompt(now) && !answer.flaps(now) => Contact::Prompt,
+            Some(answer) if answer.round_trips.is_prompt(now) && !answer.outages.flaps(now) => {
+                Contact::Prompt
+            }
             Some(answer) if answer.heard.since(answer.asked) < USABLE_ROUND_TRIP => Contact::Slow,
             _ => Contact::None,
         }

@@ -54,7 +54,7 @@ pub struct Holder {
     pub heard: Option<BTreeSet<NodeId>>,
     handover: Option<Handover>,
     /// A lease that it was letting run out can't wait for the next turn.
-    renews_at_once: bool,
+    pub renews_at_once: bool,
 }
 
 impl Holder {

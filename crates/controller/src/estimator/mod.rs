@@ -16,7 +16,7 @@ use std::time::Duration;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::panel::{ALL_RANKS, NOMINAL_QUOTA, Panel, RESTING_QUOTA};
-use nordlicht_wire::{FeederId, WINDOW_MS};
+use nordlicht_wire::{FeederId, MAX_HOLD_MS, WINDOW_MS};
 
 use self::members::{Member, Members};
 use self::record::Suspects;
@@ -79,6 +79,8 @@ struct Census {
     /// Many are heard and few are suspects, so that votes which are calm need no poll.
     is_clear: bool,
     lets_rest: bool,
+    /// All members have had time to vote since the last silence.
+    is_back: bool,
 }
 
 #[derive(Default)]
@@ -103,6 +105,8 @@ pub struct Estimator {
     /// Since when only votes that it did not ask for have come.
     unasked_us: Option<u64>,
     returned_us: u64,
+    /// The last estimate that enough votes stood behind, and their newest sample time. It outlasts a silence.
+    last_known: Option<(u16, u64)>,
     /// The least share of the members that have had a relay of late, and until when that counts.
     served: (f32, u64),
     /// Votes that were not calm have come since the last poll of the latest, the last poll of all, and the last census.
@@ -230,7 +234,7 @@ impl Estimator {
     /// How many meters are alive, members or not, while there is an estimate.
     pub fn meters(&self, now: ClusterTime) -> Option<f32> {
         let knows_all = !self.members.rest || now.0 >= self.returned_us + ROUND_US + HEARD_US;
-        self.frequency_mhz(now).filter(|_| knows_all).map(|_| self.census.running)
+        self.frequency_mhz(now).filter(|_| self.census.is_back && knows_all).map(|_| self.census.running)
     }
 
     /// The least and the most of those that are on one feeder. They differ where only a sample votes.
@@ -374,12 +378,14 @@ impl Estimator {
             self.members.estimate_mhz == NOMINAL_MHZ
                 && self.members.heard().filter(is_calm).count() as u32 >= quorum
         };
-        let is_enough = is_back && heard >= quorum && (heard - abstained >= quorum / 4 || is_harmless());
+        let is_enough = heard >= quorum
+            && (is_back || self.is_unchanged(now_us, heard))
+            && (heard - abstained >= quorum / 4 || is_harmless());
         let quota = if is_back { self.panel.ranks(ranks, callable, nominal) } else { self.ranks() };
         let meters = if is_back { alive.max(by_sample) } else { asked } as f32
             / self.panel.share(self.ranks().min(quota));
         let known_us = is_enough.then_some(newest_us.min(now_us));
-        let is_clear = is_enough && heard as usize >= MANY_MEMBERS && 4 * suspected < heard;
+        let is_clear = is_back && is_enough && heard as usize >= MANY_MEMBERS && 4 * suspected < heard;
         let is_troubled = !is_clear || watching < FEWEST_WATCHING || suspects.len() > 1 || served < 1.0;
         let lets_rest = self.panel.is_sample()
             && now_us >= self.returned_us + ROUND_US
@@ -398,6 +404,7 @@ impl Estimator {
             is_doubted: false,
             is_clear,
             lets_rest,
+            is_back,
         };
         if is_back && polls {
             self.count_all(now_us);
@@ -408,6 +415,9 @@ impl Estimator {
                 self.retreat(now_us);
             }
         }
+        if let Some(known_us) = known_us {
+            self.last_known = (!self.census.is_doubted).then_some((self.members.estimate_mhz, known_us));
+        }
         self.ranks = Some(quota);
         let (scheduled_us, listed) = self.scheduled;
         if now_us.abs_diff(scheduled_us) > if lets_rest { ROUND_US } else { RESCHEDULE_US }
@@ -417,6 +427,16 @@ impl Estimator {
             self.members.prune(now_us, self.ranks());
             self.schedule.rebuild(&self.members, now_us);
         }
+    }
+
+    /// Whether the first to return after a silence bear out what the devices still hold. A command then starts nothing,
+    /// so it needn't wait for the rest, and for the next stall.
+    fn is_unchanged(&self, now_us: u64, heard: u32) -> bool {
+        let estimate_mhz = self.members.estimate_mhz;
+        let agreeing = self.members.heard().filter(|row| row.mhz.abs_diff(estimate_mhz) <= NEAR_MHZ);
+        self.last_known.is_some_and(|(mhz, known_us)| {
+            mhz.abs_diff(estimate_mhz) <= NEAR_MHZ / 2 && now_us < known_us + u64::from(MAX_HOLD_MS) * 1000
+        }) && 4 * agreeing.count() > 3 * heard as usize
     }
 
     /// The safety net. Silent members count against a move, so that liars who are left alone don't make one. But

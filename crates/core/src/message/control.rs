@@ -52,6 +52,9 @@ pub enum ControlMessage {
     LacksLoads,
     /// The answer, for a while: [`Self::Loads`] once more, by the stream.
     StreamedLoads { region: RegionId, loads: Packed<Load> },
+    /// Controller to the others in a region's line: the most devices that have held tickets, as of this roster. The quorum
+    /// goes by those.
+    MostCounted { region: RegionId, roster_version: u64, devices: u32 },
 }
 
 impl ControlMessage {
