@@ -93,8 +93,11 @@ def play_apart(binary: Path, control: bool, case: Case) -> Outcome:
 def play_all(binary: Path, control: bool, cases: list[Case], jobs: int) -> dict[Case, Outcome]:
     """A case whose set-up has failed beside the others gets one more try, alone. Nothing else is replayed."""
     together = sorted((case for case in cases if not case.cores), key=lambda case: not case.is_long)
-    with ThreadPoolExecutor(jobs) as pool:
-        outcomes = dict(zip(together, pool.map(partial(play_apart, binary, control), together), strict=True))
+    outcomes: dict[Case, Outcome] = {}
+    for is_heavy, at_once in (False, jobs), (True, max(jobs // 2, 1)):
+        some = [case for case in together if case.is_heavy == is_heavy]
+        with ThreadPoolExecutor(at_once) as pool:
+            outcomes |= zip(some, pool.map(partial(play_apart, binary, control), some), strict=True)
     again = [case for case in together if outcomes[case] == Outcome.NO_VERDICT]
     return outcomes | {case: play_apart(binary, control, case) for case in again + [it for it in cases if it.cores]}
 

@@ -110,6 +110,8 @@ class Case:
     """It judges speed on so many idle cores, or needs an older release. It runs alone, and only if asked for."""
     is_long: bool = False
     """It takes many minutes, so it starts before the others."""
+    is_heavy: bool = False
+    """It takes two cores at times, and its devices must keep up. So it runs after the others, with that many."""
 
 
 CASES: list[Case] = []

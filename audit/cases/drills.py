@@ -38,7 +38,7 @@ def drill(issue: str, scenario: str, sign: Sign, cores: int | None = None) -> Ca
             return Wrong(f"the drill is not safe: {report['violations']}", math.inf)
         return sign(report, out)
 
-    return Case(issue, Path(scenario).stem, play, cores=cores)
+    return Case(issue, Path(scenario).stem, play, cores=cores, is_heavy=sign is reverted)
 
 
 def breaks(promise: str) -> Sign:
@@ -90,9 +90,8 @@ def unacked(report: Json, _out: Path) -> Wrong | None:
 def reverted(report: Json, _out: Path) -> Wrong | None:
     if not (count := report["needless_reversions"]):
         return None
-    if report["simulator_lag_p99_ms"] > 100:
-        raise NoVerdict(f"the simulator ran {report['simulator_lag_p99_ms']} ms late")
-    return Wrong(f"{count:,} devices fell to their default while a controller could have served them", count)
+    lag = f"the simulator ran {report['simulator_lag_p99_ms']} ms late"
+    return Wrong(f"{count:,} devices fell to their default while a controller could have served them; {lag}", count)
 
 
 def overloaded(report: Json, _out: Path) -> Wrong | None:

@@ -12,6 +12,7 @@ mod loads;
 mod logbook;
 pub mod pace;
 mod products;
+mod quorums;
 mod ranges;
 mod region;
 mod relays;
@@ -40,10 +41,11 @@ use self::concentrators::Concentrators;
 use self::fitness::Fitness;
 use self::line::Line;
 pub use self::logbook::{Logbook, LogbookFiles, LogbookJob};
+pub use self::quorums::Quorums;
 use self::region::{Context, Region};
 use self::relays::Relays;
 use self::signer::Signer;
-use crate::estimator::Estimator;
+use crate::estimator::{Estimator, QUORUM};
 
 /// How often limits and reach are brought up to date.
 const SURVEY: Duration = Duration::from_millis(10);
@@ -77,6 +79,8 @@ pub struct Controller {
     clocks: Clocks,
     concentrators: Concentrators,
     logbook: Logbook,
+    /// What it had saved before this start.
+    pub saved_quorums: Quorums,
 
     /// When it first had the time and a roster.
     learning_since: Option<Mono>,
@@ -102,6 +106,7 @@ impl Controller {
             clocks: Clocks::default(),
             concentrators: Concentrators::default(),
             logbook: Logbook::default(),
+            saved_quorums: Quorums::default(),
 
             learning_since: None,
             survey_due: Mono(0),
@@ -119,6 +124,13 @@ impl Controller {
 
     pub fn logbook(&mut self) -> &mut Logbook {
         &mut self.logbook
+    }
+
+    /// To be saved whenever it changes.
+    pub fn quorums(&self) -> Option<Quorums> {
+        let devices =
+            self.regions.iter().filter_map(|(id, it)| Some((*id, it.estimator.counted()?.min(2 * QUORUM))));
+        self.configured.map(|[.., roster_version]| Quorums { roster_version, devices: devices.collect() })
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
@@ -160,7 +172,10 @@ impl Controller {
             (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {
                 self.concentrators.lend(now, from, &feeders, out);
             }
-            (Role::Relay, Message::Census(CensusMessage::Returns { region, feeders })) => {
+            (Role::Relay, Message::Census(CensusMessage::Returns { region, feeders }))
+                // One that hears nobody gives tickets which no other relay can copy, so it counts as silent.
+                if !self.relays.is_deaf(from.index) =>
+            {
                 if let Some(region) = self.regions.get_mut(&region) {
                     region.steering.on_returns(now, from.index, feeders.iter());
                 }
@@ -383,6 +398,11 @@ impl Controller {
                 let region = self.regions.entry(id).or_insert_with(|| Region::new(id));
                 region.line = line;
                 region.configure(now, roster, map);
+                if let Some(devices) = self.saved_quorums.devices.remove(&id)
+                    && self.saved_quorums.roster_version == roster.version
+                {
+                    region.on_counted(devices);
+                }
             }
         }
     }

@@ -10,8 +10,8 @@ use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
 use nordlicht_lease::{Contact, Lease, TERM};
 use nordlicht_wire::{
-    Class, Command, CommandHead, Counted, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM, MAX_HOLD_MS,
-    RegionId, SigningKey, drift,
+    Class, Command, CommandHead, Counted, Epoch, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM,
+    MAX_HOLD_MS, RegionId, SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
@@ -89,6 +89,8 @@ pub struct Region {
     pub is_handing_over: bool,
     /// When a change last began to wait for a handover to be put off.
     pub needs_lease: Mono,
+    /// That of its last lease.
+    epoch: Epoch,
     /// It outlasts any lease, so it rises within an epoch.
     seq: u64,
     binds: bool,
@@ -117,6 +119,7 @@ impl Region {
             line: Line::default(),
             is_handing_over: false,
             needs_lease: Mono(0),
+            epoch: Epoch(0),
             seq,
             binds,
             changes,
@@ -191,7 +194,11 @@ impl Region {
     /// Issues a command if one is due. Without fresh readings none is, so the devices fall to their defaults.
     pub fn command(&mut self, context: &Context<'_>, lease: Lease, logbook: &mut Logbook, out: &mut Outbox) {
         let Context { now, time, map, .. } = *context;
-        if now < std::mem::take(&mut self.at_ease_until) {
+        let is_new = std::mem::replace(&mut self.epoch, lease.epoch) != lease.epoch;
+        if is_new {
+            self.steering.on_takeover();
+        }
+        if now < std::mem::take(&mut self.at_ease_until) || is_new {
             self.follow(context);
         }
         let Some(frequency_mhz) = self.estimator.frequency_mhz(time) else { return };

@@ -18,6 +18,8 @@ const USABLE_ROUND_TRIP: Duration = Duration::from_millis(150);
 const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(28);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const PROBES_REMEMBERED: usize = 64;
+/// They take less time than a census gives relays to copy each other's tickets.
+const UNANSWERED_PROBES: usize = 15;
 
 #[derive(Clone, Copy)]
 struct Answer {
@@ -68,6 +70,11 @@ impl Relays {
     /// Whether it has answered of late. A hiccup on the link doesn't count.
     pub fn is_reached(&self, now: Mono, relay: u16) -> bool {
         self.answers.get(&relay).is_some_and(|answer| now.since(answer.heard) < CUT_OFF_AFTER)
+    }
+
+    /// Whether it has answered none of many probes. A stall of this process doesn't make it so.
+    pub fn is_deaf(&self, relay: u16) -> bool {
+        self.probes.get(UNANSWERED_PROBES).copied() > self.answers.get(&relay).map(|answer| answer.heard)
     }
 
     pub fn contact(&self, now: Mono, relay: u16) -> Contact {

@@ -140,3 +140,33 @@ fn they_neither_start_an_activation_nor_reverse_or_raise_one() {
         assert_all(&beside_dark_island((60, gone_mhz), left_mhz), None);
     }
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_survivors_wait_a_minute() {
+    let mut region = Region::of(100, 100);
+    region.run(1000, &[(100, 50_000)]);
+    region.run(3000, &[(40, 49_800), (60, 50_000)]);
+    let waited_ms = region.run(63_000, &[(40, 49_800)]).iter().position(|it| *it == Some(49_800));
+    let waited_ms = waited_ms.expect("it has got worse");
+    assert!(
+        waited_ms < 2000,
+        "known issue: the meters beside a dark island are followed after {waited_ms} ms"
+    );
+}
+
+#[test]
+fn after_a_silence_the_first_votes_renew_only_what_devices_still_hold() {
+    let first_estimate = |before_mhz, silent_ms, mhz| {
+        let mut region = Region::of(1000, 1000);
+        region.run(1500, &[(1000, before_mhz)]);
+        region.run(silent_ms, &[]);
+        let estimates = region.run(190, &[(1000, mhz)]);
+        estimates.into_iter().flatten().next()
+    };
+    assert_eq!([50_000, 49_800].map(|mhz| first_estimate(mhz, 500, mhz)), [Some(50_000), Some(49_800)]);
+    for (before_mhz, silent_ms, mhz) in [(50_000, 500, 49_800), (49_800, 500, 50_000), (49_800, 2000, 49_800)]
+    {
+        assert_eq!(first_estimate(before_mhz, silent_ms, mhz), None);
+    }
+}

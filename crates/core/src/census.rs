@@ -92,6 +92,16 @@ fn marked(mark: &Mark, roll: u32) -> u32 {
     mark.iter().find(|it| it.0 == roll).map_or(0, |it| it.1)
 }
 
+/// Takes each feeder's covers. Gives the rolls that all their feeders cover, each as far as the least does.
+fn covered_by_all<'a>(covers: impl Iterator<Item = &'a Cover>) -> Vec<Cover> {
+    let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
+    for &cover in covers {
+        let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
+        (least.up_to, *feeders) = (least.up_to.min(cover.up_to), *feeders + 1);
+    }
+    rolls.into_values().filter(|(it, feeders)| *feeders == it.feeders).map(|(it, _)| it).collect()
+}
+
 impl Census {
     /// At least what the feeder's counted devices can push with.
     pub fn of(&self, feeder: FeederId) -> Claims {
@@ -112,6 +122,14 @@ impl Census {
     /// Call it for each command that names what is [counted](Self::counted).
     pub fn on_command(&mut self) {
         self.on_named(Vec::from_iter(self.counted.iter().map(|it| (it.roll, it.up_to))));
+    }
+
+    /// For the first command of a lease. The last holder may have heard a relay that is lost with it, and so have named
+    /// what still waits for that relay here.
+    pub fn on_takeover(&mut self) {
+        let newest = self.feeders.iter().filter_map(|it| it.returns.iter().max_by_key(|it| it.came));
+        let covered = covered_by_all(newest.flat_map(|it| &it.last.covers));
+        self.on_named(covered.into_iter().map(|it| (it.roll, it.up_to)));
     }
 
     /// For the standbys. What they count themselves may be in no command, as in a site that is cut off.
@@ -223,22 +241,15 @@ impl Census {
         if now >= self.next_mark {
             self.mark(now);
         }
-        // For each roll: the least that a feeder covers of it, and how many do.
-        let mut rolls = BTreeMap::<u32, (Cover, u16)>::new();
         for feeder in &mut self.feeders {
             feeder.covers = feeder.unite(now, &self.rolls);
-            for &cover in &feeder.covers {
-                let (least, feeders) = rolls.entry(cover.roll).or_insert((cover, 0));
-                (least.up_to, *feeders) = (least.up_to.min(cover.up_to), *feeders + 1);
-            }
         }
-        let mut whole = Vec::from_iter(rolls.into_values().filter(|(it, feeders)| *feeders == it.feeders));
-        whole.sort_by_key(|(cover, _)| Reverse(cover.life_ms));
+        let mut whole = covered_by_all(self.feeders.iter().flat_map(|it| &it.covers));
+        whole.sort_by_key(|cover| Reverse(cover.life_ms));
         if let Some(older) = whole.get_mut(NEWEST_ROLLS..) {
-            older.sort_by_key(|(cover, _)| Reverse(cover.up_to));
+            older.sort_by_key(|cover| Reverse(cover.up_to));
         }
-        self.counted =
-            whole.into_iter().map(|(Cover { roll, up_to, .. }, _)| Counted { roll, up_to }).collect();
+        self.counted = whole.into_iter().map(|Cover { roll, up_to, .. }| Counted { roll, up_to }).collect();
     }
 
     fn feeder(&self, id: FeederId) -> Option<&Feeder> {

@@ -3,7 +3,7 @@
 use nordlicht_wire::{Hello, Meter, Seat, WINDOW_MS, Window, phase_ms};
 
 use crate::DeviceTime;
-use crate::tickets::{Watts, least};
+use crate::tickets::{Stub, Watts, least};
 
 /// The windows between two greetings, until a ticket sets another pace.
 const ROUTINE: u16 = 100;
@@ -54,8 +54,8 @@ pub(crate) struct Situation {
     pub lacks_acks: bool,
     pub is_unheard: bool,
     pub has_order: bool,
-    /// When the ticket in use runs out.
-    pub counted_until: DeviceTime,
+    /// It holds an order by a ticket that is [overdue](Greeter::overdue_from).
+    pub lacks_new_ticket: bool,
     pub headroom: Watts,
     pub meter: Meter,
     pub held_by: u64,
@@ -135,6 +135,11 @@ impl Greeter {
         self.routine = (u16::from(life_s) * (1000 / WINDOW_MS) as u16 / 3).max(1);
     }
 
+    /// When half of a ticket's life is over. If it is still in use then, the last turn has brought none that counts.
+    pub fn overdue_from(&self, ticket: Stub) -> DeviceTime {
+        DeviceTime(ticket.until.0.saturating_sub(u64::from(self.routine) * WINDOW_MS * 1500))
+    }
+
     /// The first window after `now` in which a seat greets for no other cause than time.
     pub fn next_routine(&self, seat: Seat, now: Window) -> Window {
         let period = u64::from(self.routine);
@@ -180,10 +185,8 @@ impl Greeter {
             || lacks_acks && (has_order || is_active)
             || !has_order && self.misses % detour == detour - 1;
         let bundled = has_concentrator && !(self.misses > 0 && self.sent[0].bundled && doubts_concentrator);
-        // Half of the ticket's life is over, so the last turn brought none that counts. No other turn would come in time.
-        let is_last_turn =
-            has_order && situation.counted_until < now.plus_ms(u64::from(self.routine) * WINDOW_MS * 3 / 2);
-        let asked = if is_active || !bundled || is_last_turn { BOTH } else { 1 << self.next_relay };
+        let asked =
+            if is_active || !bundled || situation.lacks_new_ticket { BOTH } else { 1 << self.next_relay };
         // Until the first welcome, the counter keeps up with the uptime.
         let uptime = seat.map_or(Hello::counter_after(now.ms_since(self.booted)) >> 1, |_| 0);
         let attempt = Attempt {

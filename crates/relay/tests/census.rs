@@ -46,6 +46,8 @@ struct World {
     forwards: bool,
     /// What each relay last said of the energy up.
     stores: [Stores; 3],
+    /// No stream gets to it or from it.
+    without_streams: Option<NodeId>,
     /// Its welcomes reach nobody.
     mute: Option<u16>,
     /// What it sends to the controller, and to other relays, takes so many milliseconds longer.
@@ -98,6 +100,7 @@ impl World {
             relays_are_apart: false,
             forwards: false,
             stores: Default::default(),
+            without_streams: None,
             mute: None,
             slow: (0, [0; 2]),
             rests: |_| false,
@@ -147,6 +150,9 @@ impl World {
                 message.lane() == Lane::Bulk
                     || postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES
             );
+            if message.lane() == Lane::Bulk && self.without_streams.is_some_and(|it| it == from || it == to) {
+                continue;
+            }
             let Message::Census(message) = message else { panic!("{message:?}") };
             if let CensusMessage::Stores { stores, .. } = &message {
                 self.stores[usize::from(from.index)] = stores[0];
@@ -404,6 +410,35 @@ fn they_count_every_device_once_if_both_reach_the_controller() {
     world.holds(70_000);
     world.start(0);
     world.holds(10_000);
+}
+
+#[test]
+fn so_they_do_if_only_datagrams_get_through() {
+    for size in [12, 1500] {
+        let mut world = World { forwards: true, ..World::new(3, &[size; 3]) };
+        world.map.settings.feeder_limits_w.insert(0, 5000);
+        world.configure();
+        world.devices.iter_mut().for_each(|it| it.next_hello = Mono(u64::from(it.seat.index) * 2000));
+        world.run(4000);
+        world.without_streams = Some(Role::Relay.node(0));
+        let all_w = 1000 * i64::from(size);
+        assert!((0..1500).all(|_| world.step() == [(all_w, all_w); 3]), "at {:?}", world.now);
+    }
+}
+
+/// The last holder was lost with relay 0, after it had had another return of that.
+#[test]
+fn a_successor_names_all_that_the_last_holder_can_have_named() {
+    let (mut successor, now) = (census::Census::default(), Mono(1_250_000));
+    for (came, relay, up_to) in [(Mono(1_000_000), 0, 5), (now, 1, 9)] {
+        let covers = [Cover { roll: 1, feeders: 1, up_to, life_ms: 60_000 }][..].into();
+        successor.on_returns(came, relay, [Return { register: relay.into(), covers, ..Return::default() }]);
+    }
+    successor.settle(now);
+    assert_eq!(successor.counted(), [Counted { roll: 1, up_to: 5 }]);
+    successor.on_takeover();
+    successor.settle(now);
+    assert_eq!(successor.counted(), [Counted { roll: 1, up_to: 9 }]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ const STALL_US: u64 = 42_000;
 /// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
 const ALIVE_US: u64 = 700_000;
 /// The fewest meters that speak for a region, unless fewer than twice as many have run, or it has lost a relay.
-const QUORUM: u32 = 16;
+pub(crate) const QUORUM: u32 = 16;
 /// A feeder's meters are within so many standard errors of what its members show.
 const SURE_ERRORS: f32 = 3.0;
 /// Devices take this long to find the relay that replaces a dead one.

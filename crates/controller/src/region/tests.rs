@@ -9,7 +9,7 @@ use nordlicht_core::message::power::Headroom;
 use nordlicht_core::products::{Booking, Product, Quarter};
 use nordlicht_core::settings::{Droop, Manual};
 use nordlicht_core::{Lane, Placement, Roster, Settings};
-use nordlicht_wire::{Epoch, Seat, phase_ms};
+use nordlicht_wire::{Seat, phase_ms};
 
 use super::*;
 

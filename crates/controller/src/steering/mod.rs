@@ -102,6 +102,7 @@ pub struct Steering {
     dispatcher: Dispatcher,
     pub(crate) endurance: Endurance,
     stocktaken: Mono,
+    has_taken_over: bool,
     returned: Mono,
     shared: Mono,
 }
@@ -193,7 +194,7 @@ impl Steering {
     pub fn follow(&mut self, now: Mono, running: Option<f32>, running_on: impl Fn(FeederId) -> [f32; 2]) {
         let elapsed = now.since(self.stocktaken);
         let has_returns = self.returned.since(self.stocktaken) >= STOCKTAKING - LEEWAY / 2;
-        if !has_returns && elapsed < STOCKTAKING + LEEWAY {
+        if !std::mem::take(&mut self.has_taken_over) && !has_returns && elapsed < STOCKTAKING + LEEWAY {
             return;
         }
         self.stocktaken = now;
@@ -224,6 +225,12 @@ impl Steering {
         if !self.dispatcher.is_idle() {
             self.dispatcher.follow(elapsed, &self.delivery(now), self.is_ignored);
         }
+    }
+
+    /// Call [`Self::follow`] next, so that the first command counts no fewer tickets than the last holder's did.
+    pub fn on_takeover(&mut self) {
+        self.census.on_takeover();
+        self.has_taken_over = true;
     }
 
     /// The offset for a dispatch of these watts.

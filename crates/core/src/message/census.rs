@@ -45,16 +45,18 @@ pub enum CensusMessage {
         region: RegionId,
         stores: Box<[Stores; 2]>,
     },
+    /// [`Self::Ask`] and [`Self::Answer`] in datagrams, for when no stream gets through.
+    BriefAsk(Packed<Ask>),
+    BriefAnswer(Packed<Changes>),
 }
 
 impl CensusMessage {
     /// Without returns no device pushes for long, so they need no more of the network than commands do.
     pub fn lane(&self) -> Lane {
-        if matches!(self, Self::Returns { .. } | Self::Kept { .. } | Self::Named { .. } | Self::Stores { .. })
-        {
-            Lane::Urgent
-        } else {
+        if matches!(self, Self::Ask(_) | Self::Answer(_) | Self::Via { .. }) {
             Lane::Bulk
+        } else {
+            Lane::Urgent
         }
     }
 
@@ -98,6 +100,13 @@ pub struct Changes {
     pub until: Place,
     /// The tickets whose claims the asker has with these. `None` if more entries must follow first.
     pub covers: Option<Covers>,
+}
+
+impl Changes {
+    /// So many fit a datagram beside this number of covers.
+    pub fn most_entries(covers: usize) -> usize {
+        (super::packed::ROOM - 32).saturating_sub(18 * covers) / 62
+    }
 }
 
 /// A seat's last hello.
@@ -277,6 +286,40 @@ mod tests {
         let released = &bytes[..=bytes.iter().rposition(|it| *it != 0).unwrap()];
         let encoded: Encoded<Claims> = postcard::from_bytes(&postcard::to_stdvec(released).unwrap()).unwrap();
         assert_eq!(encoded.decode(), Some(claims));
+    }
+
+    #[test]
+    fn the_largest_brief_answer_fits_a_datagram() {
+        let most = u32::MAX;
+        let [up_w, down_w, up_wh, down_wh] = [most; 4];
+        let claim = Claim {
+            baseline_w: i32::MIN,
+            up_w,
+            down_w,
+            up_wh,
+            down_wh,
+            delay_ms: u16::MAX,
+            ..Claim::default()
+        };
+        let entry = Entry {
+            seat: most,
+            device: most,
+            hello: (most, most),
+            claim: Some(claim),
+            life_ms: most,
+            ..Entry::default()
+        };
+        let cover = Cover { roll: most, feeders: u16::MAX, up_to: most, life_ms: most };
+        for covers in 0..=Return::MOST_COVERS {
+            let (entries, covers) =
+                (vec![entry; Changes::most_entries(covers)], Some(vec![cover; covers].into()));
+            let until = Place { register: most, position: u64::MAX };
+            assert!(!entries.is_empty());
+            assert_eq!(
+                Packed::lists([Changes { feeder: u16::MAX, asker: most, entries, until, covers }]).len(),
+                1
+            );
+        }
     }
 
     #[test]

@@ -36,7 +36,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let situation = self.situation(now);
         let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
         let has_just_fallen_silent = (silent_from..silent_from.plus_ms(2 * WINDOW_MS)).contains(&now);
-        let Contacts { greeter, next_routine, standing, claim, .. } = self.contacts_mut();
+        let Contacts { greeter, next_routine, standing, claim, .. } = self.contacts.borrow_mut();
         let is_back = standing.tickets.asked_after >= Some(greeter.last().at);
         if has_just_fallen_silent {
             // However long its hellos have been shed, it must try the direct way before its order lapses.
@@ -48,7 +48,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             // One that abstains must notice when it is heard again.
             let may_rest =
                 situation.need == Need::Routine && !(claim.meter != Meter::Quick && situation.is_unheard);
-            self.greet_at = if may_rest { *next_routine } else { now };
+            let overdue = greeter.overdue_from(self.orders.ticket);
+            self.greet_at = if may_rest { overdue.min(*next_routine) } else { now };
         }
     }
 
@@ -75,6 +76,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             && (is_active || self.lacks_acks(now) || self.hears_expired(now));
         let unheard_for = |ms| self.schedule.synced && self.is_unheard(self.schedule.time_ms(now), ms);
         let is_unheard = unheard_for(ACK_SILENCE_MS);
+        let has_order = self.order(now).is_some();
+        let lacks_new_ticket = has_order && now >= greeter.overdue_from(self.orders.ticket);
         let need = if *is_turned_away {
             Need::Unhurried
         } else if greeter.pending != 0 || lacks_commands || direct_answers == 1 {
@@ -87,6 +90,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             || unheard_for(LOST_MS)
             || is_active && self.orders.unnamed_relays != 0
             || direct_answers > 0
+            || lacks_new_ticket
             || self.has_news()
         {
             Need::Unhurried
@@ -100,8 +104,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             has_concentrator: *has_concentrator,
             lacks_acks: self.lacks_acks(now),
             is_unheard,
-            counted_until: self.orders.ticket.until,
-            has_order: self.order(now).is_some(),
+            lacks_new_ticket,
+            has_order,
             headroom: [claim.up_w, claim.down_w],
             meter: claim.meter,
             held_by: self.orders.held_by(),

@@ -30,14 +30,26 @@ fn without_a_count_it_waits_900_ms_and_then_seeks_a_relay_as_eagerly_as_a_voter(
 }
 
 #[test]
-fn after_a_turn_whose_ticket_stays_uncounted_it_greets_both_relays() {
-    let mut bench = Bench::served(SEAT, u8::MAX);
-    bench.counted = bench.next_hello().counter;
-    let turns =
-        |bench: &mut Bench| Vec::from_iter(bench.hellos(210, [true; 2]).into_iter().filter(|it| *it > 0));
-    assert_eq!(turns(&mut bench), [1, 2]);
-    bench.counted = u32::MAX;
-    assert_eq!(turns(&mut bench), [1, 1]);
+fn after_a_turn_whose_ticket_stays_uncounted_it_greets_both_relays_until_one_counts() {
+    for life_s in [60, 120] {
+        let mut bench = Bench { life_s, ..Bench::served(SEAT, u8::MAX) };
+        bench.hellos(300, [true; 2]);
+        bench.counted = bench.next_hello().counter;
+        let turn = usize::from(life_s) * 5 / 3;
+        let greetings = |bench: &mut Bench, windows| {
+            Vec::from_iter(bench.hellos(windows, [true; 2]).into_iter().filter(|it| *it > 0))
+        };
+        let first = greetings(&mut bench, 2 * turn + 10);
+        assert!(
+            first[0] == 1 && first[1..].iter().all(|it| *it == 2) && first.len() <= 3 + turn / 25,
+            "{first:?}"
+        );
+        // No ticket of either turn is ever counted.
+        bench.counted = bench.next_hello().counter;
+        assert!(!bench.wires.events.contains(&Event::Ignored(Ignored::Uncounted)), "it has reverted");
+        bench.counted = u32::MAX;
+        assert_eq!(greetings(&mut bench, 2 * turn), [1, 1]);
+    }
 }
 
 #[test]

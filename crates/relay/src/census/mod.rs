@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::census::{CensusMessage, Entry};
 use nordlicht_core::message::member::Reached;
+use nordlicht_core::message::packed::Packed;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster, belief};
@@ -35,7 +36,7 @@ const SHORTEST_LIFE_S: u32 = 9;
 const SHORT_HELLOS_PER_S: u32 = 2000;
 /// For the drift between two relays' clocks in a ticket's life.
 const DRIFT_MS: u32 = 250;
-/// After so many asks without an answer, it also asks through a controller. That is before its returns would be added to the other's.
+/// After so many asks without an answer, it also asks in datagrams, and through a controller. That is before its returns would be added to the other's.
 const UNANSWERED_ASKS: u32 = 3;
 const WARNING_EVERY: Duration = Duration::from_secs(10);
 
@@ -124,6 +125,10 @@ fn draw_id(me: NodeId, ids: &mut (u64, u64)) -> u32 {
     ids.1 += 1;
     (me.index, *ids).hash(&mut hasher);
     (hasher.finish() as u32).max(1)
+}
+
+fn send_each<T>(to: NodeId, lists: Vec<T>, message: fn(T) -> CensusMessage, out: &mut Outbox) {
+    lists.into_iter().for_each(|list| out.send(to, Message::Census(message(list))));
 }
 
 impl Census {
@@ -261,6 +266,22 @@ impl Census {
             (Role::Controller, CensusMessage::Via { relay, message }) => CensusMessage::decode(&message)
                 .and_then(|message| self.answer(now, relay, message))
                 .map(|answer| answer.via(relay)),
+            (Role::Relay, CensusMessage::BriefAsk(asked)) => {
+                let changes =
+                    asked.iter().filter_map(|ask| self.covered(ask.feeder)?.brief_changes(now, ask));
+                return send_each(from, Packed::lists(changes), CensusMessage::BriefAnswer, out);
+            }
+            (Role::Relay, CensusMessage::BriefAnswer(all)) => {
+                let asks = all.iter().filter_map(|changes| {
+                    let register = &mut self.feeders.get_mut(changes.feeder)?.register;
+                    // A repeated answer must not start a second series.
+                    let has_more =
+                        changes.covers.is_none() && changes.until.position > register.ask().copied.position;
+                    register.on_changes(now, changes, &mut self.newcomers);
+                    has_more.then(|| register.ask())
+                });
+                return send_each(from, Packed::lists(asks), CensusMessage::BriefAsk, out);
+            }
             (Role::Relay, message) => {
                 if matches!(message, CensusMessage::Answer(_)) {
                     self.partners.entry(from.index).and_modify(|it| it.unanswered = 0);
@@ -272,15 +293,20 @@ impl Census {
         answer.into_iter().for_each(|answer| out.send(from, Message::Census(answer)));
     }
 
+    /// A feeder's register, which then covers all tickets that this relay has given.
+    fn covered(&mut self, id: FeederId) -> Option<&Register> {
+        let feeder = self.feeders.get_mut(id)?;
+        self.rolls[&feeder.region].cover(&mut feeder.register);
+        Some(&feeder.register)
+    }
+
     fn answer(&mut self, now: Mono, relay: u16, message: CensusMessage) -> Option<CensusMessage> {
         match message {
             CensusMessage::Ask(asked) => {
                 let mut room = ENTRIES_PER_ANSWER;
-                let changes = asked.into_iter().filter_map(|ask| {
-                    let feeder = self.feeders.get_mut(ask.feeder)?;
-                    self.rolls[&feeder.region].cover(&mut feeder.register);
-                    Some(feeder.register.changes(now, ask, &mut room))
-                });
+                let changes = asked
+                    .into_iter()
+                    .filter_map(|ask| Some(self.covered(ask.feeder)?.changes(now, ask, &mut room)));
                 return Some(CensusMessage::Answer(changes.collect()));
             }
             CensusMessage::Answer(all) => {
@@ -297,6 +323,8 @@ impl Census {
             | CensusMessage::Kept { .. }
             | CensusMessage::Via { .. }
             | CensusMessage::Named { .. }
+            | CensusMessage::BriefAsk(_)
+            | CensusMessage::BriefAnswer(_)
             | CensusMessage::Stores { .. } => {}
         }
         None
@@ -306,6 +334,10 @@ impl Census {
         for (&relay, partner) in self.partners.iter_mut().filter(|(_, it)| now >= it.next_ask) {
             let mut shared = self.feeders.all.iter().filter(|it| it.partner == Some(relay));
             let ask = CensusMessage::Ask(shared.clone().map(|it| it.register.ask()).collect());
+            if partner.unanswered >= UNANSWERED_ASKS {
+                let asks = shared.clone().filter(|it| it.register.is_copied).map(|it| it.register.ask());
+                send_each(Role::Relay.node(relay), Packed::lists(asks), CensusMessage::BriefAsk, out);
+            }
             if let Some(turn) = partner.unanswered.checked_sub(UNANSWERED_ASKS)
                 && let Some(controllers) = shared.next().map(|it| &self.rolls[&it.region].controllers)
                 && let Some(place) = (turn as usize).checked_rem(controllers.len())

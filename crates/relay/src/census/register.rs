@@ -312,6 +312,12 @@ impl Register {
         Changes { feeder: self.feeder, asker, entries, until, covers }
     }
 
+    /// As much of that as fits a datagram. A whole register is too much to be copied so.
+    pub fn brief_changes(&self, now: Mono, ask: Ask) -> Option<Changes> {
+        let mut room = Changes::most_entries(self.covers.len());
+        (ask.copied.register == self.id).then(|| self.changes(now, ask, &mut room))
+    }
+
     pub fn on_changes(
         &mut self,
         now: Mono,
