@@ -32,7 +32,8 @@ fn without_a_count_it_waits_900_ms_and_then_seeks_a_relay_as_eagerly_as_a_voter(
 #[test]
 fn after_a_turn_whose_ticket_stays_uncounted_it_greets_both_relays_until_one_counts() {
     for life_s in [60, 120] {
-        let mut bench = Bench { life_s, ..Bench::served(SEAT, u8::MAX) };
+        let mut bench = Bench::served(SEAT, u8::MAX);
+        bench.life_s = life_s;
         bench.hellos(300, [true; 2]);
         bench.counted = bench.next_hello().counter;
         let turn = usize::from(life_s) * 5 / 3;
