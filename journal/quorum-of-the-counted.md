@@ -13,7 +13,7 @@ The quorum and the panel both went by the enrolled devices. Devices that had nev
 | Half of the devices that hold tickets now | Not built. Tickets can live for 9 s, so a short outage would lower the quorum |
 | **Half of the most that this controller has seen hold tickets** | Kept |
 
-Only a device with a counted ticket pushes. So even a controller that has just started, and has no memory, asks for half of all who could obey it, or 16.
+That number is [saved and passed on](bugs/new-controller-lowers-quorum.md). Only a device with a counted ticket pushes. So even a controller that lacks it asks for half of all who could obey it, or 16.
 When more devices start, their hellos raise the quorum. Until a census is whole, the enrolled count as before.
 
 The memory falls with the number enrolled. It doesn't know who was revoked, so replacing most of a region's devices in one step leaves the quorum where it was.
