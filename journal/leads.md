@@ -193,7 +193,6 @@ Seen once or twice, and not traced:
 From reading:
 
 - A constant `Idempotency-Key` still makes a second stop a retry. A stop that is dated in the future, after the time was set back, may refuse later orders.
-- A node over 32 maps behind gets the whole map, with no backing off. Under streams on a slow link it may never catch up.
 - A revoked token can order after an early `resume --dir`, until a gateway brings its revocation back.
 - A damaged, unlisted file with other bounds gets no named loss. See `missing::was_needed`.
 
@@ -203,14 +202,11 @@ No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual a
 
 Each was seen once or only read, and has no test.
 
-- Short of CPU, two controllers pass a region to and fro about twice a second.
 - Of 32 orders at a time on one subject, some get 503.
 - With deaf devices, a dispatch was at 65% for 2.8 s after a resume.
 - A query doesn't wait for a gateway that is marked as down and still acks.
-- Restored relays silence themselves for 40 s if their old addresses are forwarded to them.
 - The console's dialogs leave out a schedule beside a dispatch or setpoint, and name a clamped stream's whole power.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
 - A drill with a bypassed concentrator and a dead gateway passed with windows that were 73 s old at p99.
 - A device that loses its link just as others join a pushed feeder keeps its room for up to 2 s, on top of theirs.
-- In one void drill, 270 devices reverted for 0.1 s at a takeover.
