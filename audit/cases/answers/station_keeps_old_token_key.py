@@ -1,0 +1,34 @@
+"""A station runs with `--dir` while the token key is rotated by the manual. Its control room must still be served.
+
+The control only restarts the nodes.
+"""
+
+import time
+from signal import SIGTERM
+
+from harness.station import Station
+
+from ..case import Stage, Wrong, case, verdict
+from ..market import trading
+
+CONFIRMATION, FREQUENCY, INVALID = 7, 101, 0x80
+
+
+@case
+def station_keeps_old_token_key(stage: Stage) -> Wrong | None:
+    cluster, _ = trading(stage, [20])
+    station = Station(cluster, 2404, "--direct-setpoints")
+    if not stage.control:
+        cluster.cli("rotate", "tokens")
+    for name in cluster.named("coordinator") + cluster.named("aggregator"):
+        cluster.end_nodes(SIGTERM, name)
+        cluster.start_nodes(name)
+        cluster.wait_until_healthy()
+        station.read(FREQUENCY)
+    time.sleep(8)
+    is_valid = not station.read(FREQUENCY)[4] & INVALID
+    station.send_setpoint(0.01)
+    is_confirmed = station.answer(CONFIRMATION, 150)[0]
+    return verdict(
+        is_valid and is_confirmed, f"the frequency is valid: {is_valid}; a setpoint is taken: {is_confirmed}"
+    )
