@@ -1,6 +1,6 @@
 // What needs an operator's attention, the gravest first.
 
-import { dispatchOf, setpointOf } from "./consequences.js";
+import { dispatchOf, ofRestore, setpointOf } from "./consequences.js";
 import { byId, count, date, fill, make, some } from "./dom.js";
 import { load } from "./heat.js";
 import { PROMISED_MS } from "./timeline.js";
@@ -62,6 +62,7 @@ export class Alarms {
         "grave",
         `EMERGENCY STOP: devices keep their own schedules.${stoppedBy && ` By ${stoppedBy} UTC.`}`,
       );
+    if (status.restored_to) this.#raise("grave", ofRestore(status));
     this.#regions(status, "grave", "DEVICES HOLD A STOP THAT WAS LOST", (it) => it.held_devices > 0, 0);
     /** @param {string} role */
     const running = (role) =>
@@ -116,6 +117,7 @@ export class Alarms {
     this.#regions(status, "grave", "NO AGGREGATOR", (it) => it.unreachable);
     this.#regions(status, "grave", "STALE DATA", (it) => it.stale && !it.unreachable);
     this.#regions(status, "warning", "UNDER 90% HEARD", (it) => it.partial && !it.stale && it.enrolled > 0);
+    this.#regions(status, "warning", "TIME UNSURE", (it) => it.time_unsure, 0);
     const away = status.no_copy.filter((feeder) => this.#lasts(`away ${feeder}`, true));
     if (away.length) this.#raise("grave", `NO COPY IN REACH: ${some("feeder", away)}.`);
     for (const { at, feeders, possible, contested } of status.losses) {

@@ -156,7 +156,8 @@ export class Charts {
       });
       const known = id === "response" && window ? [mark(megawattDoubt(window)), knownFor(window)] : [];
       const lacks = id === "activation" && point.someCommanded && !values.length;
-      fill(byId(`${id}-values`), ...values, ...known, lacks ? "a region has no commands; choose one" : "");
+      const why = point.withheld ? "withheld from viewers" : "a region has no commands; choose one";
+      fill(byId(`${id}-values`), ...values, ...known, lacks ? why : "");
     }
   }
 

@@ -1,23 +1,31 @@
 // What an order will do, by the picture that the operator sees.
 
-import { clock, count, exactMegawatts, exactShare, some } from "./dom.js";
+import { clock, count, date, exactMegawatts, exactShare, some } from "./dom.js";
 
 /** @param {Region} region */
 export const setpointOf = ({ setpoint }) =>
   setpoint && `${exactShare(setpoint.activation)} until ${clock(setpoint.until).slice(0, 8)}`;
 
 /** @param {Region} region */
-export const dispatchOf = ({ dispatch }) =>
-  dispatch && `${dispatch.test ? "a test of " : ""}${exactMegawatts(dispatch.power_w)} MW`;
+export function dispatchOf({ dispatch, armed, setpoint }) {
+  if (!dispatch) return null;
+  const { test, streamed, power_w, clamped_to_w } = dispatch;
+  const power = `${test ? "a test of " : ""}${exactMegawatts(power_w)} MW`;
+  // While it is suspended, nothing says what it will be clamped to.
+  if (!armed || setpoint) return streamed ? `at most ${power}` : power;
+  return clamped_to_w === null ? power : `${power}, clamped to ${exactMegawatts(clamped_to_w)}`;
+}
+
+/** @param {Status | null} status */
+export const ofRestore = (status) =>
+  status?.restored_to
+    ? `RESTORED FROM A BACKUP that ends at ${date(status.restored_to)} UTC. Later orders, enrolments, revocations and changes of nodes are undone. Repeat them before you resume. `
+    : "";
 
 /** What a region does while it is armed, if that is not just to follow the frequency. @param {Region} region */
 function standing(region) {
-  if (region.setpoint) return `a setpoint of ${setpointOf(region)}`;
-  return region.dispatch
-    ? `a dispatch of ${dispatchOf(region)}`
-    : region.schedule?.in_force
-      ? "its schedule"
-      : "";
+  const others = underSetpoint(region).replace("its dispatch", "a dispatch");
+  return region.setpoint ? `a setpoint of ${setpointOf(region)}${others && `, then ${others}`}` : others;
 }
 
 /** @param {Region[]} regions */
@@ -35,9 +43,10 @@ export function ofSwitching(order, id, { status, settings }) {
     const jumping = regions.filter((it) => standing(it) && settings?.regions[it.id]?.armed !== false);
     const items = jumping.map((it) => `${it.id} (${standing(it)})`);
     const others = "regions will follow the grid's frequency again.";
-    return items.length
-      ? `Suspended orders will act at once in ${some("region", items, 12)}. Other armed ${others}`
-      : `Armed ${others}`;
+    const first = items.length
+      ? `Suspended orders will act at once in ${some("region", items, 12)}. Other armed`
+      : "Armed";
+    return `${ofRestore(status)}${first} ${others}`;
   }
   const region = regions[Number(id)];
   const given = region ? standing(region) : "";

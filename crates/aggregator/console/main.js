@@ -17,7 +17,7 @@ import { Audit } from "./audit.js";
 import { Charts } from "./charts.js";
 import { whileStreamed } from "./consequences.js";
 import { offerSearch } from "./device.js";
-import { byId, clock } from "./dom.js";
+import { byId, clock, some } from "./dom.js";
 import { Heat } from "./heat.js";
 import { offerOrders } from "./order-form.js";
 import { Orders, switching } from "./orders.js";
@@ -60,10 +60,16 @@ const state = {
   charted: null,
   /** The aggregator that the status is from. */
   statusFrom: "",
-  mayOrder: false,
+  isOperator: false,
+  /** If there are any, the token gives orders only for these. @type {number[]} */
+  regions: [],
   seesFeeders: false,
   signedIn: true,
 };
+
+/** @type {MayOrder} */
+const mayOrder = (region) =>
+  state.isOperator && (!state.regions.length || state.regions.includes(region ?? -1));
 
 function draw() {
   byId("dismiss").hidden = !orders.hasFailed();
@@ -74,7 +80,7 @@ function draw() {
     byId("banner").hidden = !unconfirmed.length;
     return alarms.draw({ ...picture, status: null }, unconfirmed);
   }
-  const [{ status }, { chosen, mayOrder }, now] = [picture, state, performance.now()];
+  const [{ status }, { chosen }, now] = [picture, state, performance.now()];
   const late = SOURCES.find((source) => now - (state.heard[source] ?? 0) > FRESH_MS);
   const isDoubted = status?.regions.some((region) => region.stale || region.commands_stale);
   if (!late && !isDoubted && !status?.settings_stale) state.trusted = now;
@@ -83,9 +89,10 @@ function draw() {
   const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];
   picture.stoppedBy = status ? audit.author(status, "stop") : "";
   alarms.draw(picture, [...orders.unconfirmed(), ...frozen], orders.unseen(status));
-  byId("stop").hidden = byId("order-form").hidden = !mayOrder;
+  byId("order-form").hidden = !state.isOperator;
+  byId("stop").hidden = byId("default-limit-kind").hidden = !mayOrder();
   const isStopped = status?.emergency_stop || status?.regions.some((region) => region.held_devices);
-  byId("resume").hidden = !(mayOrder && isStopped);
+  byId("resume").hidden = !(mayOrder() && isStopped);
   if (!status) return;
   const { window_start, window_end } = status.regions[0];
   main.hidden = false;
@@ -184,11 +191,13 @@ async function drawSchedule() {
 function watch() {
   keep("caller", 60_000, async () => {
     const caller = await get("token");
-    state.mayOrder = ["operator", "admin"].includes(caller.role);
+    state.isOperator = ["operator", "admin"].includes(caller.role);
+    state.regions = caller.regions ?? [];
     state.seesFeeders = caller.role !== "viewer";
     for (const id of ["feeders", "worst-feeders", "devices"]) byId(id).hidden = !state.seesFeeders;
     const limits = state.seesFeeders ? "" : ": rounded to 0.1 MW, no feeders";
-    byId("caller").textContent = `${caller.name} (${caller.role}${limits})`;
+    const reach = state.regions.length ? ` of ${some("region", state.regions)}` : "";
+    byId("caller").textContent = `${caller.name} (${caller.role}${reach}${limits})`;
   });
   keep("stream", 0, async () => {
     await stream("regions/live", (event) => {

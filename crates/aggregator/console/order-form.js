@@ -104,7 +104,9 @@ export function offerOrders(give, picture) {
     /** @type {HTMLInputElement} */ (byId("force")),
   ];
   kind.append(
-    ...Object.entries(KINDS).map(([id, { name }]) => new Option(name, id)),
+    ...Object.entries(KINDS).map(([id, { name }]) =>
+      Object.assign(new Option(name, id), { id: `${id}-kind` }),
+    ),
     new Option("Load a schedule", "schedule"),
   );
   const showFields = () => byId("fields").replaceChildren(...fieldsOf(kind.value));

@@ -75,7 +75,8 @@ export function drawTiles(status, chosen) {
 
 /** An order is newer than the window, so it goes with the frequency that it answers. @param {Region[]} regions */
 function newestOrder(regions) {
-  const ordering = regions.filter((region) => region.armed && region.activation !== null);
+  const ordering = regions.filter((region) => region.armed && region.basis);
+  if (ordering.some((region) => region.activation === null)) return "order withheld";
   const byLaw = ordering.filter((region) => region.basis !== "manual");
   const usual = byLaw.length ? byLaw : ordering;
   const region = usual.sort((a, b) => (a.activation ?? 0) - (b.activation ?? 0))[usual.length >> 1];
@@ -105,7 +106,7 @@ function condition(region, armed) {
   );
 }
 
-/** The buttons carry `data-choose` or `data-order`. @param {Status} status @param {Settings | null} settings @param {number | null} chosen @param {boolean} mayOrder */
+/** The buttons carry `data-choose` or `data-order`. @param {Status} status @param {Settings | null} settings @param {number | null} chosen @param {MayOrder} mayOrder */
 export function drawRegions(status, settings, chosen, mayOrder) {
   const rows = status.regions.map((region) => {
     const choose = make("button", "", String(region.id));
@@ -126,7 +127,7 @@ export function drawRegions(status, settings, chosen, mayOrder) {
       ifHeard(region, percent(region.following)),
       coverage(region),
       condition(region, armed),
-      mayOrder ? order : "",
+      mayOrder(region.id) ? order : "",
     ];
     return { className: megawattDoubt(region), cells };
   });

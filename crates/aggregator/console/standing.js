@@ -6,7 +6,7 @@ import { byId, count, date, exactMegawatts, exactShare, fillTable, make } from "
 /** Each row's author. The audit log lags behind every new order, and a row that stays the same keeps its own. */
 let authors = new Map();
 
-/** A button's `data-end` names what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {boolean} mayOrder */
+/** A button's `data-end` names what `ending` takes. @param {Picture} picture @param {import("./audit.js").Audit} audit @param {MayOrder} mayOrder */
 export function drawStanding(picture, audit, mayOrder) {
   const [{ status, settings }, before] = [picture, authors];
   if (!status || !settings) return;
@@ -19,7 +19,8 @@ export function drawStanding(picture, audit, mayOrder) {
     const end = make("button", "", "End");
     end.dataset.end = `${kind}/${id}`;
     end.setAttribute("aria-label", `End the ${kind} of ${place}`);
-    const mayEnd = mayOrder && ["setpoint", "dispatch", "limit"].includes(kind);
+    const region = kind === "limit" ? picture.placements[Number(id)]?.region : Number(id);
+    const mayEnd = mayOrder(region) && ["setpoint", "dispatch", "limit"].includes(kind);
     const key = [name, place, ...(name === "Stream" ? [] : [value, until])].join();
     const author = audit.author(status, kind, id) || before.get(key) || "–";
     authors.set(key, author);

@@ -133,7 +133,8 @@ export class Timeline {
       for (const command of chosen(this.#commands.get(start) ?? [])) newest[command.region] = command;
       const held = newest.filter((command) => command.time > start - HOLD_MS);
       const parts = chosen(this.#windows.get(start) ?? []);
-      const ordered = held.reduce((sum, command) => sum + command.activation, 0);
+      const ordered = held.reduce((sum, command) => sum + (command.activation ?? 0), 0);
+      const withheld = held.some((command) => command.activation === null);
       const end = start + this.step;
       const wasOff = (/** @type {number} */ id) =>
         this.#off.some((gap) => gap.region === id && gap.from <= start && end <= gap.to);
@@ -145,8 +146,9 @@ export class Timeline {
         end,
         window: parts.length && !lacking ? total(parts) : null,
         lacking,
-        activation: held.length && ids.every(isCommanded) ? ordered / held.length : null,
+        activation: held.length && !withheld && ids.every(isCommanded) ? ordered / held.length : null,
         someCommanded: held.length > 0,
+        withheld,
         loop: this.#loops.findLast(([at]) => at <= end && at > start - 1000)?.[1] ?? null,
       });
     }

@@ -6,6 +6,7 @@ interface Aggregate {
   window_end: number;
   partial: boolean;
   stale: boolean;
+  time_unsure: boolean;
   revision: number;
   frequency_hz: number | null;
   power_w: number;
@@ -98,6 +99,7 @@ interface Status {
   regions: Region[];
   one_copy: number[];
   no_copy: number[];
+  restored_to: number | null;
   emergency_stop: boolean;
   settings_stale: boolean;
   losses: { at: number; feeders: number[]; possible: boolean; contested: boolean }[];
@@ -121,10 +123,14 @@ interface Placement {
 interface LoggedCommand {
   time: number;
   region: number;
-  activation: number;
+  /** Null where it is withheld from a viewer. */
+  activation: number | null;
 }
 
 /** All that the page knows of the present. */
+/** Whether the token may give orders for a region, or without one for the whole fleet. */
+type MayOrder = (region?: number) => boolean;
+
 interface Picture {
   status: Status | null;
   settings: Settings | null;
@@ -142,6 +148,7 @@ interface Point {
   lacking: boolean;
   activation: number | null;
   someCommanded: boolean;
+  withheld: boolean;
   loop: number | null;
 }
 

@@ -872,6 +872,9 @@ pub struct Caller {
     pub role: String,
     /// Null if it lasts until it is revoked.
     pub expires: Option<u64>,
+    /// If there are any, it gives orders only for these.
+    #[serde(default)]
+    pub regions: Vec<u16>,
 }
 
 /// The body of every reply with a status of 400 or more.

@@ -18,6 +18,8 @@ pub struct Omissions {
     pub gaps: Vec<Gap>,
     /// Windows that may lack readings.
     stale: u64,
+    /// Those that are whole, but may have the wrong date. They fail nothing.
+    time_unsure: u64,
 }
 
 pub fn span(Range { start, end }: Range<u64>) -> String {
@@ -59,7 +61,10 @@ pub fn require_whole<'a>(
 
 impl Omissions {
     pub fn add<'a>(&mut self, windows: impl Iterator<Item = &'a Aggregate>, gaps: &[Gap]) {
-        self.stale += windows.filter(|window| window.stale).count() as u64;
+        for window in windows {
+            self.stale += u64::from(window.stale);
+            self.time_unsure += u64::from(window.time_unsure);
+        }
         for gap in gaps {
             match self.gaps.iter_mut().rfind(|last| last.region == gap.region) {
                 Some(last) if (last.to, last.cause) == (gap.from, gap.cause) => last.to = gap.to,
@@ -70,6 +75,7 @@ impl Omissions {
 
     pub fn join(&mut self, other: Self) {
         self.stale += other.stale;
+        self.time_unsure += other.time_unsure;
         self.gaps.extend(other.gaps);
     }
 
@@ -82,12 +88,15 @@ impl Omissions {
             let (why, count, last) = (explain(cause), times.len(), span(from..to));
             Some(format!("{level}: windows are left out, since {why}. Gaps: {count}, the last {last}"))
         };
-        let what = "windows are `stale`: more may be saved than any aggregator has counted";
-        let stale = (self.stale > 0).then(|| format!("warning: {} {what}", HumanCount(self.stale)));
+        let marks = [
+            (self.stale, "`stale`: more may be saved than any aggregator has counted"),
+            (self.time_unsure, "`time_unsure`: they and their readings may have the wrong dates"),
+        ];
+        let marks = marks.into_iter().filter(|(count, _)| *count > 0);
         [GapCause::Off, GapCause::Deleted, GapCause::Unknown]
             .into_iter()
             .filter_map(of_cause)
-            .chain(stale)
+            .chain(marks.map(|(count, what)| format!("warning: {} windows are {what}", HumanCount(count))))
             .collect()
     }
 }

@@ -27,7 +27,7 @@ pub struct Sample {
     /// A flag is 0 or 1.
     pub value: f32,
     pub quality: Quality,
-    /// In cluster time. None until the cluster has been heard.
+    /// In cluster time. None until the cluster has been heard, and while it is unsure of its time.
     pub time_ms: Option<u64>,
 }
 
@@ -68,7 +68,7 @@ impl Picture {
             };
             self.regions.insert(id, Aged { reply, asked });
         }
-        self.time_ms = self.regions.values().map(|region| region.reply.window.window_end).max();
+        self.time_ms = self.regions.values().max_by_key(|it| it.reply.window.window_end).and_then(time_ms);
     }
 
     pub fn on_settings(&mut self, asked: Instant, reply: Settings) {
@@ -85,8 +85,8 @@ impl Picture {
             Signal::Control(_) => return None,
         };
         let (value, quality) = known.unwrap_or((0.0, Quality::Invalid));
-        let window = point.region.and_then(|id| self.regions.get(&id)).map(|it| it.reply.window.window_end);
-        Some(Sample { value: value as f32, quality, time_ms: window.or(self.time_ms) })
+        let region = point.region.and_then(|id| self.regions.get(&id));
+        Some(Sample { value: value as f32, quality, time_ms: region.map_or(self.time_ms, time_ms) })
     }
 
     /// In the API's units and signs, but for power, which a control room counts as infeed.
@@ -97,7 +97,9 @@ impl Picture {
             |watts: Option<f64>| Some((watts? / 1e6, !window.has_whole_megawatts() || window.partial));
         let (value, is_doubtful) = match measure {
             Measure::Frequency => (window.median_hz?, window.partial),
-            Measure::Power => (window.median_hz.map(|_| -window.power_w / 1e6)?, window.partial),
+            Measure::Power => {
+                (window.median_hz.or(window.frequency_hz).map(|_| -window.power_w / 1e6)?, window.partial)
+            }
             Measure::Coverage => (window.coverage * 100.0, false),
             Measure::ReserveUp => megawatts(window.reserve_up_w)?,
             Measure::ReserveDown => megawatts(window.reserve_down_w)?,
@@ -150,6 +152,10 @@ impl Picture {
         let aged = self.regions.get(&id).filter(|it| !it.reply.unreachable)?;
         Some((&aged.reply, doubted(aged.quality(now), aged.reply.window.stale)))
     }
+}
+
+fn time_ms(region: &Aged<Region>) -> Option<u64> {
+    (!region.reply.window.time_unsure).then_some(region.reply.window.window_end)
 }
 
 fn doubted(quality: Quality, is_doubtful: bool) -> Quality {

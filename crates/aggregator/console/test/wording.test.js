@@ -108,11 +108,29 @@ test("signing in gets past the page's own paused aggregator", async () => {
   );
 });
 
-// An open bug. The `todo` names its entry in journal/bugs.
-test("a token for one region is not offered the stop", { todo: "console-small" }, async () => {
+test("dialogs name a schedule beside other orders, and what a stream is clamped to", async () => {
+  const [page, json] = [await openAs("operator"), status()];
+  const until = json.regions[0].window_end + 60_000;
+  const dispatch = { power_w: 2e6, until, ramp_s: 0, streamed: true, test: null, clamped_to_w: 5e5 };
+  for (const id of [1, 2]) Object.assign(json.regions[id], { dispatch, schedule: { in_force: true } });
+  json.regions[2].setpoint = { activation: 0.5, until };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await row(page, /^Setpoint/).waitFor();
+  for (const [id, words] of [
+    [1, /2(\.0+)? MW, clamped to \+?0.50* and its schedule/],
+    [2, /50%.*, then a dispatch of at most .* and its schedule/],
+  ]) {
+    await click(page, `Disarm region ${id}`);
+    assert.match(await page.textContent("#consequence"), words);
+    await page.keyboard.press("Escape");
+  }
+});
+
+test("a token for one region is offered neither the stop nor another's buttons", async () => {
   const page = await open(`#token=${run("token", "--role", "operator", "--regions", "1")}`);
   await page.getByLabel("Disarm region 1", { exact: true }).waitFor();
   assert.equal(await page.locator("#stop").isVisible(), false);
+  assert.equal(await page.getByLabel(/^Disarm region/).count(), 1);
 });
 
 /** Opens a dialog over a stream, lets the stream's next setpoint come, and confirms. Returns the reply's status. */

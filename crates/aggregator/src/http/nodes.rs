@@ -96,7 +96,7 @@ async fn settings(caller: Viewer) -> Result<Json<Settings>, Failure> {
     }))
 }
 
-/// The id, name, role and expiry of the caller's token.
+/// The id, name, role, expiry and regions of the caller's token.
 #[utoipa::path(get, path = "/v1/token", responses((status = OK, body = Caller)))]
 async fn token(caller: Viewer) -> Json<Caller> {
     let token = caller.token;
@@ -105,5 +105,6 @@ async fn token(caller: Viewer) -> Json<Caller> {
         name: token.name,
         role: token.role.to_string(),
         expires: token.expires_ms,
+        regions: token.regions,
     })
 }

@@ -22,11 +22,12 @@ const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Whether a token is valid now, by the word of somebody who could give any order anyway. `None` if nobody says.
 type IsCurrent = dyn Fn(&str) -> Option<bool> + Send + Sync;
+type Keys = dyn Fn() -> Vec<SigningKey> + Send + Sync;
 
 pub enum Bearer {
     Given(String),
     Maker {
-        keys: Vec<SigningKey>,
+        keys: Box<Keys>,
         /// The same for all requests, so that a retry is known as one.
         id: u64,
         name: String,
@@ -50,7 +51,9 @@ impl Bearer {
                 regions: Vec::new(),
             },
         )?;
-        let (keys, dir) = (keys(dir).collect(), Arc::new(ClusterDir::open(&dir.path)?));
+        let dir = Arc::new(ClusterDir::open(&dir.path)?);
+        let first = dir.clone();
+        let keys = Box::new(move || keys(first.with_present_keys().as_ref().unwrap_or(&first)).collect());
         let is_current = Box::new(move |token: &str| is_taken_by_a_coordinator(&dir, token));
         Ok(Self::Maker { keys, id, name, ahead_ms: AtomicI64::new(0), is_current })
     }
@@ -77,7 +80,7 @@ impl Bearer {
                 errand: Some(Errand { from_ms: ms.saturating_sub(MARGIN_MS), path: path.to_owned() }),
                 regions: Vec::new(),
             };
-            token.mint_for_all(keys.iter().cloned()).expect("the name has been tried")
+            token.mint_for_all(keys()).expect("the name has been tried")
         };
         let response = present(&made_at(wall_ms().saturating_add_signed(ahead_ms.load(Relaxed))))?;
         let told = response.headers().get(TOKEN_TIME).and_then(|ms| ms.to_str().ok()?.parse::<u64>().ok());
@@ -186,7 +189,14 @@ mod tests {
             let token = Token::verify(token, &public, |_| false).unwrap();
             Some(token.valid_at(ClusterTime(cluster_ms * 1000)).is_ok())
         });
-        Bearer::Maker { keys: vec![key.clone()], id: 1, name: "a".into(), ahead_ms: 0.into(), is_current }
+        let key = key.clone();
+        Bearer::Maker {
+            keys: Box::new(move || vec![key.clone()]),
+            id: 1,
+            name: "a".into(),
+            ahead_ms: 0.into(),
+            is_current,
+        }
     }
 
     #[test]

@@ -1,11 +1,12 @@
 //! Operators' orders, checked against the state and carried out whole or not at all.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Precondition, Refusal, Reply};
+use nordlicht_core::message::admin::{AUDITED_BOOKINGS, MAX_MANUAL_S, Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::products::Quarter;
+use nordlicht_core::products::{Booking, Quarter};
 use nordlicht_core::settings::{Dispatch, Manual, RegionSettings};
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
@@ -82,7 +83,7 @@ pub fn obey(
             let map = Arc::make_mut(&mut cluster.map);
             change_settings(map, at, order, precondition.given, state.format)?;
             if let Order::Schedule { bookings } = order {
-                done.1 = format!("{} in all", bookings.len());
+                done.1 = note_on(bookings, state.format);
             }
             if state.format >= Format::V5 {
                 for region in end_tests(&mut map.settings, at) {
@@ -289,6 +290,20 @@ fn regions(
 
 fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(Refusal::Invalid(cause())) }
+}
+
+/// What the audit log says of a schedule beyond its first bookings.
+fn note_on(bookings: &[Booking], format: Format) -> String {
+    let regions = |count| BTreeSet::from_iter(bookings.iter().take(count).map(|it| it.region));
+    let all = regions(bookings.len());
+    if format < Format::V5 || all == regions(AUDITED_BOOKINGS) {
+        return format!("{} in all", bookings.len());
+    }
+    format!(
+        "{} in all, for regions {}",
+        bookings.len(),
+        Vec::from_iter(all.iter().map(u16::to_string)).join(", ")
+    )
 }
 
 fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo, format: Format) -> Result<(), Refusal> {

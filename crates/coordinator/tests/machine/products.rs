@@ -129,6 +129,15 @@ fn a_schedule_is_booked_whole_or_not_at_all_and_outlasts_a_restore() {
 }
 
 #[test]
+fn the_audit_log_names_every_region_of_a_schedule() {
+    let mut world = World::start(founding(2, 2, 4, 2));
+    let mut bookings = days(&world.state);
+    bookings[191].region = 0;
+    world.order(Order::Schedule { bookings }).unwrap();
+    assert_eq!(world.state.audit[0].note, "192 in all, for regions 0, 1; forced");
+}
+
+#[test]
 fn a_schedule_travels_once_and_only_to_the_roles_that_need_it() {
     let edition = |state: &State| {
         let cluster = state.cluster.clone().unwrap();

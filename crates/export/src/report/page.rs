@@ -105,6 +105,7 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
     let doubts = [
         (count(|it| it.partial), "are partial"),
         (count(|it| it.stale), "are stale"),
+        (count(|it| it.time_unsure), "have an unsure time"),
         (count(|it| it.delivered_w.is_none() && it.enrolled > 0), "have no record of megawatts"),
         (
             count(|it| it.delivered_w.is_some() && !it.has_whole_megawatts()),

@@ -87,6 +87,7 @@ fn sum(windows: &[&Aggregate]) -> Aggregate {
         window_start: windows[0].window_start,
         window_end: windows[0].window_end,
         stale: windows.iter().any(|window| window.stale),
+        time_unsure: windows.iter().any(|window| window.time_unsure),
         partial: enrolled == 0 || windows.iter().any(|window| window.partial && window.enrolled > 0),
         enrolled,
         coverage: share(|window| Some(window.coverage)).unwrap_or(0.0),

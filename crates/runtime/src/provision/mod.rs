@@ -334,6 +334,11 @@ impl ClusterDir {
         self.keys.former_tokens.iter().map(|key| key.signing_key())
     }
 
+    /// With the keys that its folder has now. Whoever runs for long may have seen them rotated.
+    pub fn with_present_keys(&self) -> Result<Self> {
+        Self::open_with(&self.path, |_| Ok(self.spec.clone()))
+    }
+
     pub(crate) fn link_secrets(&self, id: NodeId) -> Result<LinkSecrets> {
         self.keys.link_secrets(id)
     }
