@@ -1,0 +1,11 @@
+# carried-frequency-hides-event
+
+**Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
+
+**Shown.** A region has 20 quick meters, and 80 that publish every 10 s. From 1.5 to 3 s after a fall to 49.7 Hz, the IEC 104 station sends 50.00 Hz as good.
+
+**Promise.** `docs/integrate/iec104.md`: a good value is whole and current.
+
+**Cause.** `median_hz` counts carried frequencies.
+
+**Test.** The case of this name.
