@@ -1,6 +1,6 @@
 # carried-frequency-hides-event
 
-**Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
+**Fixed. Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
 
 **Shown.** A region has 20 quick meters, and 80 that publish every 10 s. From 1.5 to 3 s after a fall to 49.7 Hz, the IEC 104 station sends 50.00 Hz as good.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `median_hz` counts carried frequencies.
 
-**Test.** The case of this name.
+**Fix.** Medians [leave carried readings out](../carried-readings.md#the-median).
+
+**Test.** A tester's case showed it on real processes, and was right after the fix. CI has `carried_readings_count_in_all_totals_but_the_median`.

@@ -1,6 +1,6 @@
 # console-small
 
-**Open. Found by** a tester of the console.
+**Fixed. Found by** a tester of the console.
 
 **Shows:**
 
@@ -13,6 +13,7 @@
 **Fixed:** signing in goes to the aggregator in use, and takes failed orders along, which an older test showed to be needed. A dialog closes when its token ends, but for the stop's, whose operator must learn that it has failed. A row that stays the same keeps its author.
 The regions' table scrolls on a phone, and a tile's note has two lines.
 
-**Left:** the buttons of a token for one region, which needs its regions in `/v1/token`, and the schedule's audit entry.
+`/v1/token` names a token's regions, and the console offers only their buttons. A schedule's audit entry names all regions if its first eight bookings don't.
+Dialogs also name a schedule beside a dispatch or setpoint, and what a stream is clamped to.
 
-**Tests:** `crates/aggregator/console/test/wording.test.js`.
+**Tests:** `crates/aggregator/console/test/wording.test.js`, and `the_audit_log_names_every_region_of_a_schedule`.

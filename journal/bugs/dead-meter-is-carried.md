@@ -1,6 +1,6 @@
 # dead-meter-is-carried
 
-**Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
+**Fixed. Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
 
 **Shown.** A charger publishes every second, and its link fails twice for 15 s. Then it loses power. 12 s later it is `reporting`, and its feeder has its 11,000 W at full coverage.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `Rhythm::overdue_ms` goes by the second longest of 16 gaps, so two outages set it, up to 75 s.
 
-**Test.** The case of this name.
+**Fix.** Gaps of over three times the median are left out, and a failed link ends the carrying.
+
+**Test.** A tester's case showed it on real processes, and was right after the fix. CI has `outages_are_no_rhythm`.

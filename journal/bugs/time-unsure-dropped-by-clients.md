@@ -1,6 +1,6 @@
 # time-unsure-dropped-by-clients
 
-**Found by** a tester of the clients and connectors. 0.5.0 has it too.
+**Fixed. Found by** a tester of the clients and connectors. 0.5.0 has it too.
 
 **Shown.** The wall clocks are set back in a power cut, so `status` and the API mark the windows `time_unsure`. The console, `report` and `export readings` say nothing of it, and the IEC 104 station sends its time tags as valid. From reading, `export products` says nothing either.
 
@@ -8,4 +8,6 @@
 
 **Cause.** Of the clients, only `status` and `export windows` read the field.
 
-**Test.** The case of this name.
+**Fix.** The console raises an alarm, every export of windows, readings or products and the report warn, and the station marks its time tags as invalid.
+
+**Test.** The case of this name, which is wrong on the build before.

@@ -96,14 +96,15 @@ impl<'a> Map<'a> {
         Ok(&self.models[place].words)
     }
 
-    /// Reads a model whose refusal is no failure. It then counts as missing, unless the appliance is only busy.
+    /// Reads a model whose refusal is no failure. After two running it counts as missing, unless the appliance is only busy.
     pub async fn refresh(&mut self, id: u16) -> Result<()> {
         let outcome = self.read(id).await.map(drop);
         let is_busy = is_passing(&outcome);
         if refusal(outcome)?.is_err()
             && let Some(model) = self.models.iter_mut().find(|it| it.id == id && it.length > 0)
         {
-            model.busy_since = is_busy.then(|| model.busy_since.unwrap_or_else(Instant::now));
+            model.busy_since =
+                model.busy_since.map_or(Some(Instant::now()), |since| is_busy.then_some(since));
             if model.busy_since.is_none_or(|it| it.elapsed() >= GOOD_FOR[1]) {
                 model.words.clear();
             }

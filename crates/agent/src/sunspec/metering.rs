@@ -9,9 +9,10 @@ use crate::port::LONGEST_GAP_MS;
 
 /// If an answer is this late, as after a pause, nothing says when it was true.
 const LATE_MS: u64 = 1000;
-/// The requests from one renewal to the next must fit into the first of these, after which the revert timer may end.
-/// If they don't, they must get back below the second.
-const ROUND_MS: [f64; 2] = [1000.0 * (TIMER_S - 1.0), 1700.0];
+/// The requests from one renewal to the next must fit into this, after which the revert timer may end.
+const ROUND_MS: f64 = 1000.0 * (TIMER_S - 1.0);
+/// If they didn't, they must do so for this many polls running.
+const POLLS_TO_RECOVER: u8 = 25;
 
 pub struct Metering {
     pub model: u16,
@@ -23,7 +24,7 @@ pub struct Metering {
     usual_answer_ms: f64,
     /// Beside two writes, a round has a poll and reads of a watched model and the steered one. A cap's reads its rating too.
     pub reads_in_a_round: u8,
-    pub is_slow: bool,
+    polls_to_recover: u8,
     /// Whether it has been seen to change the scale factor apart from the power.
     tears: bool,
 }
@@ -43,7 +44,7 @@ impl Metering {
             asked,
             usual_answer_ms,
             reads_in_a_round: 3,
-            is_slow: false,
+            polls_to_recover: 0,
             tears: false,
         }
     }
@@ -53,17 +54,23 @@ impl Metering {
     pub fn on_poll(&mut self, words: Vec<u16>, [asked, answered]: [DeviceTime; 2]) -> bool {
         let took_ms = ms_between(asked, answered);
         self.usual_answer_ms += (took_ms.min(LATE_MS) as f64 - self.usual_answer_ms) / 16.0;
-        self.is_slow = !self.keeps_up(self.usual_answer_ms);
+        self.polls_to_recover = match self.keeps_up(self.usual_answer_ms) {
+            true => self.polls_to_recover.saturating_sub(1),
+            false => POLLS_TO_RECOVER,
+        };
         let unchanged_at = std::mem::replace(&mut self.asked, asked);
         let is_timely = took_ms <= LATE_MS && ms_between(unchanged_at, answered) <= LONGEST_GAP_MS;
         let before = std::mem::replace(&mut self.words, words);
         !self.is_torn(&before) && before != self.words && is_timely
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.polls_to_recover > 0
+    }
+
     /// Whether a setpoint can be kept renewed, if each write takes so long.
     pub fn keeps_up(&self, write_ms: f64) -> bool {
-        f64::from(self.reads_in_a_round) * self.usual_answer_ms + 2.0 * write_ms
-            <= ROUND_MS[usize::from(self.is_slow)]
+        f64::from(self.reads_in_a_round) * self.usual_answer_ms + 2.0 * write_ms <= ROUND_MS
     }
 
     /// Whether the power has moved by one digit, in an inverter whose scale factor may yet follow.
@@ -103,10 +110,10 @@ mod tests {
         assert!(metering.on_poll(words(1, 0), times(1400, 200)));
         assert!(!metering.on_poll(words(2, 0), times(1600, 1500)));
         assert!(!metering.on_poll(words(3, 0), times(9000, 200)));
-        assert!(!metering.is_slow);
-        for (took_ms, is_slow) in [(450, true), (380, true), (100, false)] {
-            (0..50).for_each(|_| _ = metering.on_poll(words(0, 0), times(9000, took_ms)));
-            assert_eq!(metering.is_slow, is_slow);
+        assert!(!metering.is_slow());
+        for (took_ms, polls, is_slow) in [(450, 50, true), (100, 20, true), (380, 10, false)] {
+            (0..polls).for_each(|_| _ = metering.on_poll(words(0, 0), times(9000, took_ms)));
+            assert_eq!(metering.is_slow(), is_slow);
         }
     }
 
@@ -116,7 +123,7 @@ mod tests {
         let is_steered = |took_ms| {
             let mut metering = Metering::new(103, &METERS[2], words(0, 0), times(0, took_ms));
             metering.on_poll(words(0, 0), times(1000, took_ms));
-            !metering.is_slow
+            !metering.is_slow()
         };
         assert!(is_steered(400));
         assert!(

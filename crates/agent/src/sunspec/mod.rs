@@ -182,7 +182,7 @@ impl<'a> Inverter<'a> {
         });
         let unread = self.map.busy().find(|(_, is_old)| *is_old);
         said.or(unread.map(|(id, _)| format!("it has long been too busy to give model {id}")))
-            .or(self.metering.is_slow.then(|| TOO_SLOW.into()))
+            .or(self.metering.is_slow().then(|| TOO_SLOW.into()))
             .or(self.tenancy.record.failure.clone())
     }
 
@@ -235,20 +235,23 @@ impl<'a> Inverter<'a> {
         self.tenancy.set(&mut self.map, control.layout, values, setpoint.until, meanwhile).await
     }
 
-    /// Only a failure of the connection is an error. A setpoint is sent again with its renewal.
-    async fn write(&mut self, write: Write, port: &mut Port) -> Result<()> {
+    /// Whether it must be sent again after the next poll. Only a failure of the connection is an error.
+    async fn write(&mut self, write: Write, port: &mut Port) -> Result<bool> {
         if let Write::Set(setpoint) = write {
             let outcome = self.set(setpoint, port).await;
+            let is_busy = is_passing(&outcome);
             // A write that was on its way when it was barred is no trial.
-            return if outcome.is_ok() && self.setbacks.bar().is_some() {
-                Ok(())
-            } else {
-                self.judge(outcome)
-            };
+            if outcome.is_err() || self.setbacks.bar().is_none() {
+                self.judge(outcome)?;
+            }
+            return Ok(is_busy);
         }
         let meanwhile = meanwhile(self.config, self.unmetered(), &mut self.metering, port);
         let outcome = self.tenancy.release(&mut self.map, meanwhile).await;
-        if outcome.is_ok() || is_passing(&outcome) { Ok(()) } else { self.judge(outcome) }
+        if outcome.is_err() && !is_passing(&outcome) {
+            self.judge(outcome)?;
+        }
+        Ok(self.tenancy.is_borrowing())
     }
 
     /// Writes its switch as it stands, which changes nothing, to see whether it takes writes again.
@@ -266,10 +269,10 @@ impl<'a> Inverter<'a> {
 
     fn judge(&mut self, outcome: Result<()>) -> Result<()> {
         match (is_passing(&outcome), refusal(outcome)?) {
-            (true, Err(why)) => self.setbacks.on_missed(now(), why),
+            (true, Err(why)) => self.setbacks.on_busy(now(), why),
             (false, Err(why)) => self.setbacks.on_refused(now(), why),
             _ if self.metering.keeps_up(self.map.write_ms) => self.setbacks.on_taken(),
-            _ => self.setbacks.on_missed(now(), TOO_SLOW.into()),
+            _ => self.setbacks.on_slow(now(), TOO_SLOW.into()),
         }
         Ok(())
     }
@@ -286,9 +289,8 @@ impl<'a> Inverter<'a> {
                         return Ok(());
                     };
                     let began = now();
-                    self.write(write, port).await?;
-                    let is_pending = write == Write::Release && self.tenancy.is_borrowing();
-                    self.releasing = is_pending.then(|| self.releasing.unwrap_or_else(now));
+                    let is_pending = self.write(write, port).await?;
+                    self.releasing = (is_pending && write == Write::Release).then(|| self.releasing.unwrap_or_else(now));
                     if is_pending { port.on_unknown() } else { port.on_written(began, write) }
                     // Writes and polls take turns once both are due.
                     must_poll = is_pending || ms_between(self.metering.asked, now()) >= self.config.poll_ms.0.into();

@@ -5,7 +5,7 @@ use nordlicht_device::DeviceTime;
 use super::layout::TIMER_S;
 use crate::ms_between;
 
-/// One that takes none gets a trial this often.
+/// One that takes none gets a trial this often, unless it is only busy.
 const TRIAL_MS: u64 = 60_000;
 /// Fewer in a row may be chance, however far apart they are.
 const MISSES: u8 = 3;
@@ -14,7 +14,7 @@ const MISSES: u8 = 3;
 pub struct Setbacks {
     /// Since when, and how often running, a setpoint has met a busy or slow inverter.
     missed: Option<(DeviceTime, u8)>,
-    /// When it last failed to take a write, and how.
+    /// When its next trial is due, and how it last failed to take a write.
     barred: Option<(DeviceTime, String)>,
 }
 
@@ -23,17 +23,25 @@ impl Setbacks {
         *self = Self::default();
     }
 
+    pub fn on_busy(&mut self, now: DeviceTime, why: String) {
+        self.on_missed(now, (now, why));
+    }
+
+    pub fn on_slow(&mut self, now: DeviceTime, why: String) {
+        self.on_missed(now, (next_trial(now), why));
+    }
+
     /// That may pass, and does no harm until the last setpoint has run out.
-    pub fn on_missed(&mut self, now: DeviceTime, why: String) {
+    fn on_missed(&mut self, now: DeviceTime, bar: (DeviceTime, String)) {
         let (since, count) = self.missed.get_or_insert((now, 0));
         *count = count.saturating_add(1);
         if *count >= MISSES && ms_between(*since, now) as f64 >= 1000.0 * TIMER_S || self.barred.is_some() {
-            self.on_refused(now, why);
+            self.barred = Some(bar);
         }
     }
 
     pub fn on_refused(&mut self, now: DeviceTime, why: String) {
-        self.barred = Some((now, why));
+        self.barred = Some((next_trial(now), why));
     }
 
     /// Why it offers nothing.
@@ -42,8 +50,12 @@ impl Setbacks {
     }
 
     pub fn is_trial_due(&self, now: DeviceTime) -> bool {
-        self.barred.as_ref().is_some_and(|(at, _)| ms_between(*at, now) >= TRIAL_MS)
+        self.barred.as_ref().is_some_and(|(at, _)| now >= *at)
     }
+}
+
+fn next_trial(now: DeviceTime) -> DeviceTime {
+    DeviceTime(now.0 + 1000 * TRIAL_MS)
 }
 
 #[cfg(test)]
@@ -57,11 +69,11 @@ mod tests {
             [(&[0, 100, 200, 300][..], false), (&[0, 9000], false), (&[0, 2000, 3000], true)]
         {
             setbacks.on_taken();
-            times_ms.iter().for_each(|ms| setbacks.on_missed(at(*ms), "busy".into()));
+            times_ms.iter().for_each(|ms| setbacks.on_busy(at(*ms), "busy".into()));
             assert_eq!(setbacks.bar().is_some(), is_barred);
         }
-        assert!(setbacks.is_trial_due(at(63_000)) && setbacks.bar().is_some());
-        setbacks.on_missed(at(63_000), "busy".into());
+        assert!(setbacks.is_trial_due(at(3000)) && setbacks.bar().is_some());
+        setbacks.on_slow(at(63_000), "slow".into());
         assert!(!setbacks.is_trial_due(at(122_000)));
     }
 }

@@ -28,9 +28,14 @@ impl Failure {
         Self { header: Some(Box::new((HeaderName::from_static(name), value))), ..self }
     }
 
-    /// Adds a sentence, if the request is sure to have had no effect.
+    /// Whether the request is sure to have had no effect.
+    pub fn is_refusal(&self) -> bool {
+        self.status.is_client_error()
+    }
+
+    /// Adds a sentence to a refusal.
     pub fn if_refused(mut self, sentence: &str) -> Self {
-        if self.status.is_client_error() {
+        if self.is_refusal() {
             self.problem.error = format!("{}. {sentence}", self.problem.error.trim_end_matches('.'));
         }
         self

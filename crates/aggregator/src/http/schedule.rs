@@ -9,7 +9,7 @@ use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Done, Schedule};
-use nordlicht_api::request::{ClearSchedule, Commitments};
+use nordlicht_api::request::{ClearSchedule, Commitment, Commitments};
 use nordlicht_api::schedule::{self, MAX_ROWS};
 use nordlicht_core::message::admin::{Order, Refusal, Request};
 use nordlicht_core::products::{Booking, Capacity, Quarter};
@@ -78,6 +78,18 @@ async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body
         .map_err(|cause| Failure::invalid(format!("a schedule of up to 32 MiB did not arrive: {cause}")))?;
     let view = caller.view.clone();
     let (bookings, unread) = Lane::Queries.run(move || read(&view, &body, zone.as_deref())).await?;
+    let order = Order::Schedule { bookings: bookings.clone() };
+    let id = caller.id_of(&Request::Order(order));
+    let unread = match unread {
+        Ok(unread) => unread,
+        // Time or an enrolment may mend it, so the refusal must be remembered.
+        Err(faults) => {
+            let refusal = Refusal::Invalid("this request was refused for its rows; give it a new key".into());
+            return settle(caller, id, Err(refusal))
+                .await
+                .map_err(|it| if it.is_refusal() { faults } else { it });
+        }
+    };
     let doubt = match caller.force {
         true => None,
         false => {
@@ -87,7 +99,6 @@ async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body
         }
     };
     let order = Order::Schedule { bookings };
-    let id = caller.id_of(&Request::Order(order.clone()));
     settle(caller, id, doubt.map_or(Ok(order), |doubt| Err(Refusal::NeedsForce(doubt)))).await
 }
 
@@ -101,21 +112,38 @@ async fn clear_schedule(caller: Operator, Path(id): Path<String>, body: Bytes) -
     give(caller, Order::ClearSchedule { region: region(&id)?, quarters }).await
 }
 
-/// JSON or CSV, whatever the media type, since `curl` sends another. Also returns the columns that were not read.
-fn read(view: &View, body: &[u8], zone: Option<&str>) -> Result<(Vec<Booking>, BTreeSet<String>), Failure> {
-    let book = |all: &[_]| schedule::bookings(all, Quarter::of(view.time), view.map.settings.regions.len());
+/// The bookings, with the columns that were not read, or else with why this cluster can't take them now.
+type Read = (Vec<Booking>, Result<BTreeSet<String>, Failure>);
+
+/// JSON or CSV, whatever the media type, since `curl` sends another.
+fn read(view: &View, body: &[u8], zone: Option<&str>) -> Result<Read, Failure> {
     if !matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) {
         let sheet = schedule::from_csv(body, zone)?;
-        return Ok((book(&sheet.rows).map_err(|faults| sheet.refuse(faults))?, sheet.unread));
+        return book(view, &sheet.rows, sheet.unread.clone(), |faults| sheet.refuse(faults).into());
     }
     let Commitments { commitments } = json(body)?;
     if commitments.len() > MAX_ROWS {
         return Err(Failure::invalid(format!("one request has at most {MAX_ROWS} commitments")));
     }
-    book(&commitments).map(|bookings| (bookings, BTreeSet::new())).map_err(|faults| {
+    book(view, &commitments, BTreeSet::new(), |faults| {
         let (index, fault) = &faults[0];
         Failure::invalid(format!("commitments[{index}] is bad, so nothing was changed: {fault}"))
     })
+}
+
+fn book(
+    view: &View,
+    all: &[Commitment],
+    unread: BTreeSet<String>,
+    explain: impl FnOnce(Vec<(usize, String)>) -> Failure,
+) -> Result<Read, Failure> {
+    match schedule::bookings(all, Quarter::of(view.time), view.map.settings.regions.len()).map_err(explain) {
+        Ok(bookings) => Ok((bookings, Ok(unread))),
+        Err(faults) => match schedule::unchecked_bookings(all) {
+            Some(bookings) => Ok((bookings, Err(faults))),
+            None => Err(faults),
+        },
+    }
 }
 
 /// Kilowatts in the place of megawatts would turn a product's slope into a switch.

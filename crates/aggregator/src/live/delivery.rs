@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use nordlicht_api::reply::activation;
 use nordlicht_core::message::power::{Headroom, Reach};
 use nordlicht_core::products::Product;
-use nordlicht_wire::Window;
+use nordlicht_wire::{Meter, WINDOW_MS, Window};
 
 use crate::live::balancer::HOLD_WINDOWS;
 use crate::live::region_view::RegionView;
@@ -19,6 +19,8 @@ pub const TOLERANCE: f64 = 0.05;
 const JUDGED: u64 = 25;
 /// Errors of the baselines look like delivery of up to this share of the reserve, up and down together.
 const BLUR: f64 = 0.01;
+/// For so long at most, the value of a device that takes orders is carried.
+const SLOW_WINDOWS: u64 = Meter::Slower.gap_ms() / WINDOW_MS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -80,7 +82,9 @@ impl RegionView {
     fn verdict_on(&self, window: Window, ordered_w: f64) -> Option<Verdict> {
         let balance = self.held(window)?.balance?;
         let all = balance.mean(balance.total())?;
-        let command = (0..=HOLD_WINDOWS).find_map(|back| self.held(window.minus(back))?.commands.last())?;
+        let in_force =
+            |at: Window| (0..=HOLD_WINDOWS).find_map(|back| self.held(at.minus(back))?.commands.last());
+        let command = in_force(window)?;
         let (reach, unheard) = (self.reach(window), self.unheard(window));
         let (asked_w, relief_w) = (all.asked_w?, reach.relief_w as f64);
 
@@ -91,10 +95,17 @@ impl RegionView {
         let their_part_w = watts * unheard.towards(watts) / reach.counted.towards(watts).max(1.0);
         let unseen =
             orders.map(|order| unheard.at(activation(order)) - unheard.at(share)).chain([their_part_w]);
-        let unseen_w = unseen.fold([0.0_f64; 2], |[least, most], it| [least.min(it), most.max(it)]);
+        let unseen_w = extremes(unseen);
+        // Slow meters may still show what their devices gave under any order since their last value.
+        let slow_w =
+            |at| in_force(at).map(|it| self.standing.abstaining.at(activation(it.activation + it.boost)));
+        let lag_w = extremes(
+            (1..=SLOW_WINDOWS).filter_map(|back| Some(slow_w(window)? - slow_w(window.minus(back))?)),
+        );
         // Relief is given beside what is asked. The controller has measured it a moment earlier.
         let (over_w, unsure_w) = (all.delivered_w - relief_w - asked_w, BLUR * relief_w.abs());
-        let (least_w, most_w) = (over_w + unseen_w[0] - unsure_w, over_w + unseen_w[1] + unsure_w);
+        let (least_w, most_w) =
+            (over_w + unseen_w[0] + lag_w[0] - unsure_w, over_w + unseen_w[1] + lag_w[1] + unsure_w);
 
         // FFR is sized for the quick devices alone, so the others add to it.
         let ffr_w =
@@ -124,4 +135,9 @@ impl RegionView {
         }
         self.reach(window).counted.beyond(self.turnouts.heard.get(&window).copied().unwrap_or_default())
     }
+}
+
+/// The least and the most of these watts and 0.
+fn extremes(watts: impl Iterator<Item = f64>) -> [f64; 2] {
+    watts.fold([0.0; 2], |[least, most], it| [it.min(least), it.max(most)])
 }

@@ -26,11 +26,23 @@ pub fn bookings(
     now: Quarter,
     regions: usize,
 ) -> Result<Vec<Booking>, Vec<(usize, String)>> {
+    checked(commitments, |booking| booking.check(now, regions))
+}
+
+/// The same for any cluster at any time.
+pub fn unchecked_bookings(commitments: &[Commitment]) -> Option<Vec<Booking>> {
+    checked(commitments, |_| Ok(())).ok()
+}
+
+fn checked(
+    commitments: &[Commitment],
+    check: impl Fn(&Booking) -> Result<(), String>,
+) -> Result<Vec<Booking>, Vec<(usize, String)>> {
     let (mut booked, mut faults) = (BTreeMap::<_, Booking>::new(), Vec::new());
     for (index, commitment) in commitments.iter().enumerate() {
         let mut book = || {
             let booking = commitment.booking()?;
-            booking.check(now, regions)?;
+            check(&booking)?;
             let key = |quarter| (booking.region, booking.product, quarter);
             let before = booked.range(key(Quarter(0))..key(booking.quarters.end)).next_back();
             if let Some((_, other)) = before.filter(|(_, it)| it.quarters.end > booking.quarters.start) {
