@@ -161,10 +161,6 @@ Not tried: a stale holder's too high limit, a deposed gateway that curtails, and
 
 ## Clients and connectors, at 3783b093
 
-- A stream's retry got another `power_w` and `clamped` than its first answer, after the schedule had changed. A schedule that was refused with 400 acted on a retry. Each was seen once.
-- From reading: the IEC 104 station confirms an old link's command on the new link, ignores the time of a `C_SE_TC_1`, and sends a viewer's rounded values as good.
-- From reading: Ctrl-C leaves a test of `prequalify` running, the agent holds a charging baseline beyond 96.7%, an added relay strands tunnelled devices, and `token --regions` takes a region that doesn't exist.
-
 Not tried: variants of enrolment files and point lists, and TLS on the API and the station.
 
 ## The operator's tools, at 3783b093
@@ -205,7 +201,6 @@ Each was seen once or only read, and has no test.
 - Of 32 orders at a time on one subject, some get 503.
 - With deaf devices, a dispatch was at 65% for 2.8 s after a resume.
 - A query doesn't wait for a gateway that is marked as down and still acks.
-- The console's dialogs leave out a schedule beside a dispatch or setpoint, and name a clamped stream's whole power.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
 - A drill with a bypassed concentrator and a dead gateway passed with windows that were 73 s old at p99.
