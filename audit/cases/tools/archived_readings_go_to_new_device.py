@@ -1,0 +1,38 @@
+"""The gateways' disks are lost with the coordinators'. After the restore, a new device is enrolled.
+
+That must need --force, or no export may give it the archived readings of an undone device. The control keeps the
+gateways' disks.
+"""
+
+import os
+
+from harness import wait_for
+from harness.object_store import ObjectStore
+from harness.procedures import back_up, first_minute, power_cut, restore
+from harness.readings import sealed
+
+from ..case import Stage, Wrong, case
+from .undone_seats import judge_export, run_first, takes_second
+
+
+@case
+def archived_readings_go_to_new_device(stage: Stage) -> Wrong | None:
+    store, minute = ObjectStore(), first_minute()
+    os.environ |= {"NORDLICHT_ARCHIVE_KEY_ID": "grid", "NORDLICHT_ARCHIVE_SECRET": "made-up"}
+    table = f'[archive]\nurl = "{store.url}"\nafter_s = 0\n'
+    cluster, fleet = stage.started([4], drill=True, tables=table, minute=minute)
+    log = back_up(cluster)
+    acked = run_first(cluster, fleet)
+    power_cut(cluster, fleet, minute + 22)
+    wait_for("the archive", lambda: store.named("readings-") and not sealed(cluster))
+    cluster.stop()
+    for name in [] if stage.control else cluster.named("gateway"):
+        cluster.wipe(name)
+    restore(cluster, log)
+    fleet.collect(25)
+    cluster.cli("status", "--wait", "30")
+    if not takes_second(cluster):
+        return None
+    cluster.order("resume")
+    fleet.collect(15)
+    return judge_export(cluster, acked)

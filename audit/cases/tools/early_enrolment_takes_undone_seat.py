@@ -1,0 +1,28 @@
+"""After a restore, the operator resumes and enrols a new device before the gateways are back.
+
+That must need --force, or no export may give it an undone device's readings. The control starts all nodes together.
+"""
+
+from harness import wait_for
+from harness.procedures import back_up, restore
+
+from ..case import Stage, Wrong, case
+from .undone_seats import judge_export, run_first, takes_second
+
+
+@case
+def early_enrolment_takes_undone_seat(stage: Stage) -> Wrong | None:
+    cluster, fleet = stage.started([4])
+    log = back_up(cluster)
+    acked = run_first(cluster, fleet)
+    late = [] if stage.control else cluster.named("gateway")
+    restore(cluster, log, late)
+    wait_for("a controller", lambda: cluster.status()["regions"][0]["controller"] is not None)
+    cluster.order("resume")
+    wait_for("commands", lambda: fleet.commanded() == 4)
+    if not takes_second(cluster):
+        return None
+    cluster.start_nodes(*late)
+    fleet.collect(25)
+    cluster.cli("status", "--wait", "30")
+    return judge_export(cluster, acked)
