@@ -207,7 +207,8 @@ impl Requests {
         }
         // The time has stepped, and the dates of the state have yet to follow.
         let is_redating = state.history.tentative_since.is_some() && !context.is_tentative;
-        let awaits_memos = cluster.map.settings.restored_to.is_some() && cluster.catalogue.awaits_memos();
+        let (is_restoring, awaits_memos) =
+            (cluster.map.settings.restored_to.is_some(), cluster.catalogue.awaits_memos());
         match request {
             Request::Audit { .. }
                 if !context.is_current
@@ -240,7 +241,7 @@ impl Requests {
             }
             _ if !context.has_leader || at > precondition.until => Err(Refusal::Unavailable),
             // An errand's token has just been made with the admin key.
-            _ if awaits_memos && token.errand.is_none() && !is_stop => Err(Refusal::Unheard(
+            _ if is_restoring && awaits_memos && token.errand.is_none() && !is_stop => Err(Refusal::Unheard(
                 "the gateways have yet to tell which tokens were revoked after the backup; start them, or \
                  give the order with --dir"
                     .into(),
@@ -249,6 +250,13 @@ impl Requests {
                 Err(Refusal::Unheard(
                     "the gateways have yet to tell which enrolments the restore has undone; start or \
                  remove them"
+                        .into(),
+                ))
+            }
+            Request::Order(Order::Enrol { .. }) if state.has_untold_seatings() && !precondition.force => {
+                Err(Refusal::NeedsForce(
+                    "no gateway is left to tell which enrolments the restore has undone, and new devices would \
+                     get their stored readings; repeat those first, in their order"
                         .into(),
                 ))
             }

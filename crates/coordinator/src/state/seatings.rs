@@ -11,7 +11,7 @@ use nordlicht_core::roster::{Roll, SeatTable};
 use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::push_bounded;
+use super::{State, push_bounded};
 
 /// About 250 kB of a memo.
 const KEPT: usize = 16_384;
@@ -77,6 +77,20 @@ impl Seatings {
              give to others; repeat the undone enrolments first, in their order",
             end - first
         ))
+    }
+}
+
+impl State {
+    /// Whether the memos of the last restore's time are gone with their disks, and nothing has been enrolled since.
+    pub fn has_untold_seatings(&self) -> bool {
+        self.cluster.as_ref().is_some_and(|cluster| {
+            let catalogue = &cluster.catalogue;
+            cluster.roster.version < self.additions.dates.restored()
+                && catalogue
+                    .undone()
+                    .last()
+                    .is_some_and(|it| !catalogue.recalled.tells_of(it) && catalogue.lacks_a_pair(it))
+        })
     }
 }
 
