@@ -9,4 +9,6 @@ Once they are back, `export readings --allow-missing` gives all 25 readings of d
 
 **Cause:** `awaits_memos` in `coordinator/src/coordinator/requests.rs` holds an enrolment up only while `restored_to` is set, and `resume` clears that.
 
+**Fix:** an enrolment waits for the memos, resumed or not.
+
 **Test:** the case `early-enrolment-takes-undone-seat`.

@@ -10,4 +10,6 @@ Found by a tester of the operator's tools. It remains of [old-key-holder-keeps-r
 **Cause:** a relay has no key list before the first rotation, so it sends no `CommandKeys`, and `Signer::has_ended_at` takes silence for consent. Its `command_public_key` would tell.
 Nor does `cannot_spare` ask whether an armed region's devices follow.
 
+**Fix:** a relay without a list announces the key that it started with. The first controller with the new key is then named, and leaves its regions to the other.
+
 **Test:** the case `unannounced-key-passes-wait`.

@@ -7,11 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::Roster;
+use nordlicht_core::ranges::overlap;
 use nordlicht_core::roster::{Roll, SeatTable};
 use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{State, push_bounded};
+use super::{Cluster, State, push_bounded};
 
 /// About 250 kB of a memo.
 const KEPT: usize = 16_384;
@@ -81,16 +82,14 @@ impl Seatings {
 }
 
 impl State {
-    /// Whether the memos of the last restore's time are gone with their disks, and nothing has been enrolled since.
+    /// Whether the last restore came with a loss of disks, no memo tells of its time, and nothing is enrolled since.
     pub fn has_untold_seatings(&self) -> bool {
-        self.cluster.as_ref().is_some_and(|cluster| {
-            let catalogue = &cluster.catalogue;
-            cluster.roster.version < self.additions.dates.restored()
-                && catalogue
-                    .undone()
-                    .last()
-                    .is_some_and(|it| !catalogue.recalled.tells_of(it) && catalogue.lacks_a_pair(it))
-        })
+        let Some(Cluster { catalogue, roster, .. }) = &self.cluster else { return false };
+        let is_untold = |undone| {
+            !catalogue.recalled.tells_of(undone)
+                && catalogue.losses.iter().any(|it| overlap(&it.windows, undone))
+        };
+        roster.version <= self.additions.dates.restored() && catalogue.undone().last().is_some_and(is_untold)
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use nordlicht_core::message::member::DeviceKeysHeld;
+use nordlicht_core::message::member::{CommandKeys, DeviceKeysHeld};
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{KeyList, MasterKey, MasterKeys, SigningKey, VerifyingKey};
 use rustls::ServerConfig;
@@ -170,6 +170,12 @@ impl Secrets {
         let list = self.key_list().ok().flatten().map_or(0, |list| KeyList::generation(list.number()));
         let newest = generation.saturating_add(next.is_some().into());
         Some(DeviceKeysHeld { oldest: generation, newest, announced: self.control_key.and(Some(list)) })
+    }
+
+    /// What devices were flashed with, as long as there is no list.
+    pub fn first_command_keys(&self) -> Option<CommandKeys> {
+        let key = self.command_public_key.filter(|_| self.key_list.is_none())?;
+        Some(CommandKeys { number: 1, keys: [key.0; 2] })
     }
 
     pub fn signing_key(&self) -> Result<SigningKey> {
