@@ -90,7 +90,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
             });
         if started.is_ok() {
-            shared.serve_nodes(&mut node, relay);
+            shared.serve_nodes(&mut node, relay, config.secrets.first_command_keys());
         }
         node.stop();
         shared.senders.dismiss();
@@ -100,7 +100,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
 }
 
 impl Shared {
-    fn serve_nodes(&self, node: &mut Node, mut relay: Relay) {
+    fn serve_nodes(&self, node: &mut Node, mut relay: Relay, first_keys: Option<CommandKeys>) {
         let mut out = Outbox::default();
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
@@ -149,7 +149,7 @@ impl Shared {
                 self.socket.add_counters(&mut report);
                 node.add_counters(&mut report);
                 member.report(now, report, &mut out);
-                let keys = relay.key_list.to_hand_out().as_ref().map(CommandKeys::of);
+                let keys = relay.key_list.to_hand_out().as_ref().map(CommandKeys::of).or(first_keys);
                 if let Some((map, keys)) = member.map().zip(keys) {
                     for (controller, _) in map.with_role(Role::Controller) {
                         out.send(controller, Message::Member(MemberMessage::CommandKeys(keys)));
