@@ -45,9 +45,17 @@ pub struct Evidence {
     pub has_joined: bool,
 }
 
+/// What a load shows by itself, in shares of the limit.
+#[derive(Clone, Copy)]
+pub struct Shown {
+    /// The least and the most, if devices are prompt.
+    pub demand: [f32; 2],
+    pub load: f32,
+}
+
 impl Evidence {
     /// The feeder's demand, if it was `before`. It includes relief that was ordered and fails to come.
-    pub fn demand_w(&self, before: Option<f32>) -> f32 {
+    pub fn demand_w(&self, before: Option<f32>) -> (f32, Shown) {
         let Self { limit_w, orders: Recent { prompt, patient, followed }, .. } = *self;
         let Obeying { current, unsure, unheard } = self.obeying;
         // Devices that obey unheard are taken to act like those that are heard, if enough are.
@@ -78,6 +86,9 @@ impl Evidence {
         let mut floor_w = power_w + self.relief_w(unsure, prompt)[0] + unheard_w;
         if load_w > limit_w {
             given_w = given_w.max(due_w.min(word_w + (word_w - least_w.min(0.0)).abs() / BEGUN));
+            // If none of it has come, as much again is unlikely to do.
+            let unbegun = (1.0 - word_w.abs() / (BEGUN * due_w).max(1.0)).max(0.0);
+            given_w += unbegun * (given_w - word_w).min(excess_w);
             let hidden_w =
                 if self.has_joined { 0.0 } else { self.hidden_w(excess_w, floor_w + given_w, current) };
             floor_w += self.stand_in() * excess_w + hidden_w.max(0.0);
@@ -87,7 +98,12 @@ impl Evidence {
         let most_given_w =
             word_w.max(if spare_w > 0.0 { lately_w - self.stand_in() * spare_w } else { most_w });
         let ceiling_w = power_w + most_given_w + self.relief_w(unsure, patient)[1] + unheard_w;
-        before.unwrap_or(power_w + word_w + unheard_w).min(ceiling_w).max(floor_w + given_w)
+        let (plain_w, share) = (power_w + word_w + unheard_w, |watts: f32| watts / limit_w.max(1.0));
+        let demand = self.relief_w(unsure, prompt).map(|it| share(plain_w + it));
+        (
+            before.unwrap_or(plain_w).min(ceiling_w).max(floor_w + given_w),
+            Shown { demand, load: share(load_w) },
+        )
     }
 
     /// The share of some relief that quick devices give on top, for the slow ones.

@@ -32,8 +32,6 @@ const LEAST_MEASURED: f32 = 0.03;
 /// Once less than this share of the order is new, a difference is more likely one of the baselines. The gain then
 /// only returns towards the devices' word.
 const NEW: f32 = 0.2;
-/// A feeder's devices with current baselines stand for at most so many times their headroom.
-const MOST_ALIKE: f32 = 50.0;
 /// A smaller offset is too coarse, so it goes back and forth between two steps,
 const COARSE: f32 = 50.0;
 /// and makes up for its rounding within about this time.
@@ -57,6 +55,8 @@ pub struct Delivery {
     all_quick: Swing,
     all_slow: Swing,
     obeying: Swing,
+    /// The feeders that have no current baseline, by their devices' word.
+    unmeasured: Tally,
     /// The longest that devices say they wait.
     wait: Duration,
 }
@@ -67,9 +67,15 @@ impl Delivery {
         self.all_slow = self.all_slow + feeder.turnout.slow();
         self.all_quick = self.all_quick + (feeder.turnout.counted() - feeder.turnout.slow());
         self.obeying = self.obeying + feeder.obeying;
-        self.wait = feeder.turnout.waits().into_iter().map(|it| it.0).fold(self.wait, Duration::max);
+        self.wait = self.wait.max(feeder.turnout.longest_wait());
         let [quick, slow] = [load.quick, load.slow].map(|it| Swing::from(it.headroom) - it.outdated.into());
-        let weight = (feeder.obeying.size() / (quick + slow).size().max(1.0)).min(MOST_ALIKE);
+        // However few are heard, they say more of their feeder than other feeders do.
+        let heard_w = (quick + slow).size();
+        let weight = if heard_w > 0.0 { feeder.obeying.size() / heard_w } else { 0.0 };
+        if heard_w == 0.0 {
+            self.unmeasured.swing = self.unmeasured.swing + feeder.obeying;
+            self.unmeasured.aim_w += feeder.obeying.at(aim) * (1.0 - feeder.relief_in(aim));
+        }
         for (tally, swing, holding) in
             [(&mut self.quick, quick, load.quick), (&mut self.slow, slow, load.slow)]
         {
@@ -98,6 +104,8 @@ pub struct Dispatcher {
     way: f32,
     /// The gain could not be measured since the order was last new.
     is_ungauged: bool,
+    /// It has never been measured on nearly all feeders, and takes the rest at their word.
+    is_partial: bool,
     /// The newest first.
     looks: [Look; LOOKS],
     /// The offset before and after rounding, and the rounding that is still to be made up for.
@@ -108,12 +116,13 @@ pub struct Dispatcher {
 
 impl Default for Dispatcher {
     fn default() -> Self {
-        let (order, way, is_ungauged, looks, exact, rounded, owed) = Default::default();
+        let (order, way, is_ungauged, is_partial, looks, exact, rounded, owed) = Default::default();
         Self {
             state: Dispatching { gain: 1.0, lead: 0.0, reach: [0.0; 2] },
             order,
             way,
             is_ungauged,
+            is_partial,
             looks,
             exact,
             rounded,
@@ -155,7 +164,13 @@ impl Dispatcher {
         let [risen, fallen] = self.state.reach.map(|it| order - it);
 
         self.is_ungauged |= risen.max(-fallen) >= NEW * order.abs();
-        if let Some(gain) = self.measured_gain(delivery) {
+        let unmeasured = delivery.unmeasured.swing.size() / delivery.obeying.size().max(1.0);
+        let is_partial =
+            (self.is_partial || self.state.gain == 1.0) && (1.0 - WHOLE..=0.5).contains(&unmeasured);
+        if let Some(gain) =
+            self.measured_gain(delivery, if is_partial { delivery.unmeasured } else { Tally::default() })
+        {
+            self.is_ungauged |= std::mem::replace(&mut self.is_partial, is_partial) && !is_partial;
             let (old, is_new) = (self.state.gain, std::mem::take(&mut self.is_ungauged));
             self.state.gain = if is_new { gain } else { gain.clamp(old.min(1.0), old.max(1.0)) };
         }
@@ -173,13 +188,19 @@ impl Dispatcher {
         self.state.lead = lead.clamp(MOST_LEAD * fallen / gain, MOST_LEAD * risen / gain);
     }
 
-    /// The nearest gain that explains what devices give by some order of late, if they have settled.
-    fn measured_gain(&mut self, Delivery { quick, slow, obeying, wait, .. }: &Delivery) -> Option<f32> {
-        let aim_w = quick.aim_w + slow.aim_w;
-        let heard_w = (quick.swing + slow.swing).towards(aim_w).max(1.0);
+    /// The nearest gain that explains what devices give by some order of late, if they have settled. Those of `trusted` give their aim.
+    fn measured_gain(
+        &mut self,
+        Delivery { quick, slow, obeying, wait, .. }: &Delivery,
+        trusted: Tally,
+    ) -> Option<f32> {
+        let aim_w = quick.aim_w + slow.aim_w + trusted.aim_w;
+        let heard_w = (quick.swing + slow.swing + trusted.swing).towards(aim_w).max(1.0);
         // Devices that seem to move against the order may have meters with a reversed sign, so they cause no shortfall.
-        let (net_w, against_w) =
-            (quick.delivered_w + slow.delivered_w, (quick.moved + slow.moved).towards(-aim_w));
+        let (net_w, against_w) = (
+            quick.delivered_w + slow.delivered_w + trusted.aim_w,
+            (quick.moved + slow.moved).towards(-aim_w),
+        );
         let short_w = (aim_w.signum() * (aim_w - net_w)).max(0.0);
         let delivered_w = net_w + short_w.min(2.0 * against_w).copysign(aim_w);
         let look = Look { aim: aim_w / heard_w, delivered: delivered_w / heard_w };

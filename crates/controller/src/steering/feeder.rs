@@ -7,11 +7,12 @@ use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::Learned;
 use nordlicht_core::settings::LIMIT_TARGET;
-use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId};
+use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, WINDOW_MS};
 
 use super::demand::Evidence;
 use super::lasting::Lasting;
 use super::orders::Recent;
+use super::rise::Rise;
 use super::swing::Swing;
 use super::turnout::{Obeying, Turnout, WHOLE};
 use super::{FULL, LEAST_OBEYING, SIGNS};
@@ -32,7 +33,7 @@ const DOUBTFUL: f32 = 0.8;
 /// Such a share of the headroom may return unannounced, and leaves a dispatch within its tolerance.
 const FEW: f32 = 0.04;
 /// From a command to the load that shows what quick devices make of it.
-const ROUND: Duration = Duration::from_millis(400);
+pub const ROUND: Duration = Duration::from_millis(400);
 
 /// The newest load, and what follows from it.
 #[derive(Clone, Copy)]
@@ -42,8 +43,11 @@ struct Heard {
     /// The headroom that holds a command, and when that last grew.
     holding_w: f32,
     joined: Mono,
+    /// When more than a few devices last fell silent. They may push for a round more, which no load shows.
+    thinned: Mono,
     /// Towards each limit.
     demand_w: [f32; 2],
+    rise: [Rise; 2],
 }
 
 impl Heard {
@@ -133,7 +137,9 @@ impl Feeder {
     pub fn on_claims(&mut self, now: Mono, claims: Claims, most: Swing) {
         // The first that a controller learns of are not new.
         let before = std::mem::replace(&mut self.turnout.claims, claims);
-        self.turnout.uncounted.on_claims(now, [&before, &claims], self.enrolled);
+        let load =
+            self.fresh(now).filter(|_| self.leaving == 0 && before.seats != claims.seats).map(|it| it.load);
+        self.turnout.uncounted.on_claims(now, [&before, &claims], self.enrolled, load);
         let last = self.heard.as_ref().filter(|heard| now < heard.at + GREETED);
         let present = claims.seats.max(last.map_or(0, |it| it.load.devices));
         self.leaving = self.leaving.min(present.saturating_sub(self.enrolled));
@@ -163,6 +169,11 @@ impl Feeder {
     pub fn on_load(&mut self, at: Mono, load: &Load, orders: Recent) {
         let rounds =
             self.heard.as_ref().map_or(1.0, |last| at.since(last.at).div_duration_f32(ROUND).min(1.0));
+        let thinned = self.heard.as_ref().map_or(Mono(0), |last| {
+            let more = load.silent.devices.saturating_sub(last.load.silent.devices);
+            if more as f32 > FEW * last.load.devices as f32 { at } else { last.thinned }
+        });
+        let rounds = if at < thinned + ROUND { 0.0 } else { rounds };
         self.newcomers = [0, 1].map(|side| {
             let Newcomers { headroom_w, push } = self.newcomers[side]?;
             let push = push + rounds * self.free_w(load, SIGNS[side]) / headroom_w;
@@ -176,13 +187,14 @@ impl Feeder {
         let (obeying, unheard_w) = (turnout.obeying(load), turnout.unheard_w(load));
         let holding_w = (obeying.current + obeying.unsure).size();
         let joined = last.filter(|last| last.holding_w >= WHOLE * holding_w).map_or(at, |last| last.joined);
+        let (mut rise, elapsed) = last.map(|last| (last.rise, at.since(last.at))).unwrap_or_default();
         let demand_w = [0, 1].map(|side| {
             let sign = SIGNS[side];
             let evidence = Evidence {
                 sign,
                 limit_w: self.limit_w,
                 power_w: sign * load.power_w as f32,
-                unheard_w: unheard_w[side],
+                unheard_w: unheard_w[side] + turnout.uncounted.unseen_w(at)[side],
                 claimed: turnout.claimed(load, Duration::from_millis(load.age_ms.into())),
                 delivered_w: sign * (load.quick.delivered_w + load.slow.delivered_w) as f32,
                 obeying,
@@ -190,9 +202,11 @@ impl Feeder {
                 slow: turnout.slow().towards(sign) / turnout.counted().towards(sign).max(1.0),
                 orders: orders.or_none(at.since(joined)),
             };
-            evidence.demand_w(last.map(|last| last.demand_w[side]))
+            let (demand_w, shown) = evidence.demand_w(last.map(|last| last.demand_w[side]));
+            rise[side] = rise[side].after(elapsed, shown);
+            demand_w
         });
-        self.heard = Some(Heard { at, load: *load, holding_w, joined, demand_w });
+        self.heard = Some(Heard { at, load: *load, holding_w, joined, thinned, demand_w, rise });
     }
 
     /// What a standby needs to keep its bounds, if a fresh load doesn't tell it all.
@@ -362,11 +376,12 @@ impl Feeder {
     }
 
     /// The highest that is safe as soon as `more_w` of headroom is counted. Earlier devices that say they act at once give
-    /// up their room as quickly as the new ones can take it.
+    /// up their room as quickly as the new ones can take it, unless old readings show that some may have lost their links.
     fn first_push(&self, load: &Load, sign: f32, earlier: &Claims, more_w: f32) -> f32 {
         let of = |class: Class| Swing::from(earlier.headroom[class as usize]).towards(-sign);
         let (quick_w, free_w) = (of(Class::Battery) + of(Class::Solar), self.free_w(load, sign));
-        let prompt = 1.0 - share(Swing::from(earlier.slow).towards(-sign), quick_w);
+        let linked = 1.0 - share(load.age_ms.saturating_sub(WINDOW_MS as u16).into(), WINDOW_MS as f32);
+        let prompt = linked * (1.0 - share(Swing::from(earlier.slow).towards(-sign), quick_w));
         let yielded_w = prompt * (-sign * load.quick.delivered_w as f32).max(0.0);
         share(free_w, more_w).max(share(free_w + yielded_w, more_w + prompt * quick_w))
     }
@@ -424,8 +439,14 @@ impl Feeder {
         match &self.heard {
             Some(heard) if now < heard.at + FRESH && self.turnout.is_known(&heard.load) => {
                 let claimed = self.turnout.claimed(&heard.load, heard.age(now));
-                claimed.map_or(heard.demand_w, |it| {
-                    [0, 1].map(|side| it.demand_w(SIGNS[side], heard.demand_w[side]))
+                // Devices that wait would give relief in advance long after the rise has ended.
+                let [(_, prompt), ..] = self.turnout.waits();
+                [0, 1].map(|side| {
+                    let shown_w = heard.demand_w[side]
+                        + prompt
+                            * self.limit_w
+                            * heard.rise[side].ahead(heard.age(now), self.turnout.longest_wait());
+                    claimed.map_or(shown_w, |it| it.demand_w(SIGNS[side], shown_w))
                 })
             }
             Some(heard) if now < heard.at + GREETED => {

@@ -10,6 +10,7 @@ mod endurance;
 mod feeder;
 mod lasting;
 mod orders;
+mod rise;
 mod swing;
 mod turnout;
 mod uncounted;

@@ -93,6 +93,10 @@ impl Turnout {
         [(Duration::ZERO, 1.0 - half.1 - one.1 - two.1), half, one, two]
     }
 
+    pub fn longest_wait(&self) -> Duration {
+        self.waits().into_iter().map(|it| it.0).max().unwrap_or_default()
+    }
+
     /// A new gateway has yet to hear of many devices. And a load keeps the last readings of those that have just gone
     /// unheard, which shows in their `age`.
     pub fn claimed(&self, load: &Load, age: Duration) -> Option<Claimed> {
@@ -187,7 +191,7 @@ impl Turnout {
         }
         let Claims { seats, baseline_w, unacked_seats, .. } = self.claims;
         let silent = load.silent.devices.saturating_sub(self.uncounted.silent);
-        let strangers = (unheard - (silent + unacked_seats) as f32).max(0.0);
+        let strangers = (unheard - silent.max(unacked_seats) as f32).max(0.0);
         let by_mean_w = strangers * baseline_w as f32 / seats.max(1) as f32;
         let heard_w = load.power_w + load.quick.delivered_w + load.slow.delivered_w;
         let lacking_w =
@@ -275,6 +279,22 @@ mod tests {
         let load = Load { devices: 93, power_w: 186_000, ..Load::default() };
         turnout.on_votes(&load, 0.0, [50.0; 2]);
         assert_eq!(turnout.unheard_w(&load), [14_000.0, 0.0]);
+    }
+
+    #[test]
+    fn silent_devices_that_say_so_do_not_pass_for_one_that_a_new_gateway_has_yet_to_hear() {
+        let claims = Claims {
+            seats: 12,
+            baseline_w: 36_000,
+            unacked_seats: 3,
+            unacked_baseline_w: 9000,
+            ..Claims::default()
+        };
+        let silent = Silent { devices: 3, draw_w: 9000, ..Silent::default() };
+        let load = Load { devices: 8, power_w: 24_000, silent, ..Load::default() };
+        assert_eq!(Turnout { claims, ..Turnout::default() }.unheard_w(&load)[0], 12_000.0);
+        let claims = Claims { steady_seats: 3, steady_baseline_w: 9000, ..claims };
+        assert_eq!(Turnout { claims, ..Turnout::default() }.unheard_w(&load)[0], 12_000.0);
     }
 
     #[test]

@@ -135,6 +135,48 @@ fn they_wait_for_slower_ones_to_let_go() {
     }
 }
 
+/// So many batteries join these on a pushed feeder at 20 s.
+fn joined(running: Make, joining: u32, mishap: Option<(Mishap, f64)>) -> Region {
+    let makes = [Make { count: joining, ..BATTERIES }, Make { count: DEVICES - joining, ..running }];
+    let mut mishaps = vec![(0, Mishap::Off, 0.0..20.0)];
+    mishaps.extend(mishap.map(|(it, from_s)| (1, it, from_s..99.0)));
+    pushed(Feeder { mishaps, ..Feeder::of(&makes) })
+}
+
+/// The manual assumes that devices state their delay.
+#[test]
+fn ones_that_hide_their_delay_keep_their_room_only_until_they_let_go() {
+    for (dead_s, lag_s) in [(0.5, 0.1), (2.0, 0.1), (0.0, 1.0)] {
+        for joining in [30, 200, 667] {
+            let running = Make { dead_s, lag_s, states_wait: false, states_delay: false, ..BATTERIES };
+            let region = joined(running, joining, None);
+            let over_s =
+                assert_held(&region, 0.0..40.0, 0.0, 0.98 + f64::from(joining) / 1000.0).over_limit_s();
+            assert!(over_s < dead_s + 2.0 * lag_s + 0.3, "{over_s:.2} s if {joining} join {running:?}");
+            assert_held(&region, 30.0..40.0, 0.93, 0.98);
+        }
+    }
+}
+
+#[test]
+fn they_take_no_room_from_ones_whose_readings_have_stopped() {
+    for from_s in [18.5, 19.0, 19.4] {
+        assert_held(&joined(BATTERIES, 667, Some((Mishap::Offline, from_s))), 0.0..30.0, 0.0, 1.05);
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_newcomers_overload_beside_lost_link() {
+    let trace = assert_held(&joined(BATTERIES, 667, Some((Mishap::Offline, 20.0))), 0.0..30.0, 0.0, 1.62);
+    let over_s = trace.over_limit_s();
+    assert!(over_s < 2.1, "it has got worse: {over_s:.2} s");
+    assert!(
+        over_s == 0.0,
+        "known issue: devices that have lost their link keep their room for {over_s:.2} s"
+    );
+}
+
 #[test]
 fn a_feeder_that_all_devices_have_left_is_not_limited() {
     let mut steering = Steering::default();

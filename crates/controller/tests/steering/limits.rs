@@ -1,6 +1,8 @@
 use nordlicht_wire::Class;
 
-use crate::model::{ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Region, Trace, USUAL, alike, make};
+use crate::model::{
+    ALWAYS, BATTERIES, DEVICES, Feeder, Make, Mishap, Region, TICK_S, Trace, USUAL, alike, make,
+};
 
 const LIMIT_W: f64 = 4e6;
 
@@ -151,6 +153,35 @@ fn the_rest_give_the_relief_of_devices_that_go_offline() {
     }
 }
 
+/// The first have sent only a hello.
+#[test]
+fn so_they_do_for_ones_that_have_only_just_started() {
+    for offline_s in [0.02, 0.1, 0.25, 0.5, 1.0, 2.0] {
+        let make = make(Class::Battery, 600, 6000.0, 6000.0);
+        let mut region = overloaded(&[make, Make { count: 400, offline_s, ..make }], 1.75);
+        region.feeders[0].demand_w.remove(0);
+        assert_held(&region, offline_s + 5.0..130.0, 0.9, 1.0);
+    }
+}
+
+#[test]
+fn ones_that_only_relays_had_heard_count_once_when_they_are_back() {
+    for (back, seconds) in
+        [(Mishap::Unheard, 0.0..20.0), (Mishap::Unheard, ALWAYS), (Mishap::Ticketless, 20.0..99.0)]
+    {
+        let make = make(Class::Battery, 600, 6000.0, 6000.0);
+        let mut region = Region { ticket_s: 9.0, ..overloaded(&[make, Make { count: 300, ..make }], 1.75) };
+        region.feeders[0].mishaps =
+            vec![(1, Mishap::Unheard, 0.0..20.0), (1, Mishap::Offline, 10.0..30.0), (1, back, seconds)];
+        let over_s = assert_held(&region, 31.0..50.0, 0.9, 1.0)
+            .within(15.0..50.0)
+            .filter(|it| it.loads[0] > 1.0)
+            .count() as f64
+            * TICK_S;
+        assert!(over_s < 0.5, "{over_s:.2} s if they are {back:?}");
+    }
+}
+
 #[test]
 fn and_do_not_ring_for_it_behind_a_dead_time() {
     for (dead_s, count) in
@@ -178,7 +209,7 @@ fn devices_that_may_be_off_never_take_the_others_past_a_limit() {
 
 #[test]
 fn empty_batteries_get_the_full_order_promptly() {
-    for says in [None, Some(1.0)] {
+    for says in [None, Some(1.0), Some(3000.0)] {
         let trace =
             Region { response: vec![(0.0, -1000)], ..overloaded(&batteries(1.0, says), 1.025) }.run(10.0);
         assert!(trace.over_limit_s() <= 1.5, "{}", trace.over_limit_s());
@@ -189,15 +220,10 @@ fn empty_batteries_get_the_full_order_promptly() {
 #[test]
 #[ignore = "known issue"]
 fn known_false_headroom_delays_full_order() {
-    let region = Region { response: vec![(0.0, -1000)], ..overloaded(&batteries(1.0, Some(3000.0)), 1.025) };
-    let trace = region.run(10.0);
-    let over_s = trace.over_limit_s();
+    let over_s = overloaded(&batteries(1.0, Some(3000.0)), 1.025).run(20.0).over_limit_s();
+    assert!(over_s < 3.7, "it has got worse: {over_s:.2} s");
     assert!(
-        over_s < 2.0 && trace.within(4.0..10.0).all(|moment| moment.orders[0] == 1000),
-        "it has got worse"
-    );
-    assert!(
-        over_s <= 1.5,
+        over_s <= 2.0,
         "known issue: empty batteries that claim 3 kW get the full order after {over_s:.2} s"
     );
 }
@@ -458,6 +484,23 @@ fn devices_that_wait_get_only_the_relief_that_the_demand_calls_for() {
             }
         }
     }
+}
+
+#[test]
+fn an_overload_ends_although_the_demand_goes_on_rising() {
+    for rise_s in [4.0, 6.0, 8.0, 12.0, 18.0] {
+        let trace = rising_against_a_push(&[BATTERIES], 2.0, rise_s);
+        let (over_s, least) = (trace.over_limit_s(), trace.span(10.0 + rise_s..30.0, |it| it.loads[0]).0);
+        assert!(over_s < 2.0 && least > 0.7, "in {rise_s} s: over for {over_s:.1} s, and down to {least:.2}");
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_overload_ends_late_rarely() {
+    let over_s = rising_against_a_push(&[Make { dead_s: 1.0, ..BATTERIES }], 2.0, 8.0).over_limit_s();
+    assert!(over_s < 6.0, "it has got worse: {over_s:.1} s");
+    assert!(over_s < 3.0, "known issue: devices that wait 1 s trail a rising demand for {over_s:.1} s");
 }
 
 #[test]

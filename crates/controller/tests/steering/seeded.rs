@@ -45,14 +45,17 @@ fn region(seed: u64, rng: &mut SmallRng) -> Region {
 fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
     let seeds = std::env::var("SEEDS").unwrap_or("1000".into());
     let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
+    for_these(&Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()), play);
+}
+
+fn for_these(seeds: &[u64], play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
     let failed =
         |seed| Some(format!("seed {seed}: {}", play(seed, &mut SmallRng::seed_from_u64(seed)).err()?));
-    let failures: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).filter_map(failed).collect();
+    let failures: Vec<_> = seeds.iter().copied().filter_map(failed).collect();
     assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
 }
 
-/// It gets `grace_s` more than is promised if its demand rises against a push, or as readings are lost.
-fn overload(seed: u64, rng: &mut SmallRng, grace_s: f64) -> Result<(), String> {
+fn overload(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     let (mut region, sign) = (region(seed, rng), if rng.random() { 1.0 } else { -1.0 });
     region.response = vec![(rng.random_range(0.0..20.0), rng.random_range(-1000..=0) * sign as i16)];
     let feeder = &mut region.feeders[0];
@@ -61,10 +64,7 @@ fn overload(seed: u64, rng: &mut SmallRng, grace_s: f64) -> Result<(), String> {
     feeder.rise_s = rng.random_range(0.1..4.0);
     feeder.unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..0.9));
     feeder.overrules = rng.random_range(0.0..2.0 * END_S)..END_S;
-    // Unheard devices tell their demand once they miss their acks. And ending a push takes a round of its own.
-    let is_unseen = feeder.unheard.0.start < 3.0 + feeder.rise_s + 5.0;
-    let is_pushed = region.response[0].0 < 3.0 + feeder.rise_s;
-    let most_s = region.late_s[0] + 2.0 + grace_s * f64::from(is_pushed || is_unseen);
+    let most_s = region.late_s[0] + 2.0;
     let trace = region.run(END_S);
     let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
     let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
@@ -76,7 +76,12 @@ fn overload(seed: u64, rng: &mut SmallRng, grace_s: f64) -> Result<(), String> {
 
 #[test]
 fn a_feeder_that_can_be_held_is_held_without_oscillating() {
-    for_seeds(|seed, rng| overload(seed, rng, 0.4));
+    for_seeds(overload);
+}
+
+#[test]
+fn so_it_is_while_its_demand_outruns_each_round_of_relief() {
+    for_these(&[2579, 3594, 3596, 4312, 4410, 5748, 7731, 9015, 9406, 9949], overload);
 }
 
 #[test]
@@ -136,43 +141,15 @@ fn a_dispatch_settles_within_five_percent() {
 
 #[test]
 fn it_does_so_beside_a_feeder_of_which_hardly_any_are_heard() {
-    dispatch(2452, &mut SmallRng::seed_from_u64(2452)).unwrap();
+    for_these(&[2452, 3217, 3995, 8813, 8973], dispatch);
 }
 
 #[test]
 fn and_does_not_leap_after_a_stop_in_which_devices_went_unheard() {
-    for seed in [1701, 2321, 4144, 9296] {
-        dispatch(seed, &mut SmallRng::seed_from_u64(seed)).unwrap();
-    }
+    for_these(&[1701, 2321, 4144, 9296], dispatch);
 }
 
 #[test]
 fn and_on_the_seeds_that_a_model_of_lags_once_missed() {
-    for seed in [1317, 3805, 4404, 4784] {
-        dispatch(seed, &mut SmallRng::seed_from_u64(seed)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    }
-}
-
-/// Which seeds fail changes with any change of timing, so it looks for the first.
-fn for_further_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
-    for seed in 1000..10_000 {
-        play(seed, &mut SmallRng::seed_from_u64(seed))
-            .unwrap_or_else(|why| panic!("known issue: seed {seed}: {why}"));
-    }
-}
-
-#[test]
-#[ignore = "known issue"]
-fn known_overload_ends_late_rarely() {
-    let is_late = |seed: &u64| overload(*seed, &mut SmallRng::seed_from_u64(*seed), 0.0).is_err();
-    let late = Vec::from_iter((0..1000).filter(is_late));
-    assert!(late.len() <= 2, "it has got worse: {late:?}");
-    assert!(late.is_empty(), "known issue: an overload lasts over 2 s with the seeds {late:?}");
-    for_further_seeds(|seed, rng| overload(seed, rng, 0.0));
-}
-
-#[test]
-#[ignore = "known issue"]
-fn known_loops_miss_rarely() {
-    for_further_seeds(dispatch);
+    for_these(&[1317, 3805, 4404, 4784], dispatch);
 }

@@ -287,7 +287,9 @@ impl Group {
             let wait = Wait::covering((1000.0 * self.make.dead_s) as u64);
             let delay_ms = (1000.0 * (self.make.dead_s + self.make.lag_s)) as u16;
             let ramp_s = 2.0 / 3.0 * self.make.up_w.max(self.make.down_w) / self.make.ramp_w;
-            if (Claim { delay_ms: delay_ms.max((1000.0 * ramp_s) as u16), ..Claim::default() }).is_slow() {
+            if self.make.states_delay
+                && (Claim { delay_ms: delay_ms.max((1000.0 * ramp_s) as u16), ..Claim::default() }).is_slow()
+            {
                 claims.slow += claim.headroom;
             }
             if self.make.states_wait {

@@ -28,6 +28,8 @@ pub struct Make {
     pub dead_s: f64,
     /// Its hellos say so.
     pub states_wait: bool,
+    /// Otherwise they say that it acts at once.
+    pub states_delay: bool,
     /// Otherwise its hellos say that it abstains.
     pub votes: bool,
     /// The time between its readings, and their phase.
@@ -56,6 +58,7 @@ pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
         ramp_w: 1e12,
         dead_s: 0.0,
         states_wait: true,
+        states_delay: true,
         votes: true,
         reads_s: (TICK_S, 0.0),
         late_s: 0.02,
