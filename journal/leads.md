@@ -204,4 +204,3 @@ Each was seen once or only read, and has no test.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
 - A drill with a bypassed concentrator and a dead gateway passed with windows that were 73 s old at p99.
-- A device that loses its link just as others join a pushed feeder keeps its room for up to 2 s, on top of theirs.
