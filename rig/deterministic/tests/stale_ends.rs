@@ -95,16 +95,8 @@ fn stale_after_a_pairs_return(seed: u64, batched: Vec<u16>) -> u64 {
 /// The feeders then go home: a new owner gets a new copy while the former owner still takes readings.
 #[test]
 fn after_a_pair_returns_and_gets_its_feeders_back() {
-    let cases = [(4, vec![0, 1]), (5, vec![]), (6, vec![0, 1]), (8, vec![0, 1])].into_par_iter();
+    let cases =
+        [(4, vec![0, 1]), (5, vec![]), (6, vec![0, 1]), (8, vec![0, 1]), (82, vec![0, 1])].into_par_iter();
     let longest = cases.map(|(seed, batched)| stale_after_a_pairs_return(seed, batched)).max().unwrap();
     assert!(longest < WITHIN, "stale for {} ms more", longest / MS);
-}
-
-/// The last step home replaces the copy so soon after the swap that the feeder's past is in doubt for a moment.
-#[test]
-#[ignore = "known issue"]
-fn known_stale_outlasts_a_return() {
-    let more = stale_after_a_pairs_return(82, vec![0, 1]);
-    assert!(more < 7500 * MS, "stale for {} ms more", more / MS);
-    assert!(more < WITHIN, "known issue: stale for {} ms more", more / MS);
 }

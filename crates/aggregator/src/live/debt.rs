@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_api::reply::StaleCause;
-use nordlicht_core::catalogue::{Catalogue, settled_before};
+use nordlicht_core::catalogue::{Catalogue, SPAN_WINDOWS, Tenure, settled_before};
 use nordlicht_core::ranges::hull;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
@@ -90,6 +90,9 @@ pub struct Debt {
     /// Former owners that may still publish, and their pairs. Each leaves a gap when it stops.
     parting: (BTreeSet<u16>, BTreeSet<Pair>),
     replaced: BTreeMap<Pair, Replaced>,
+    /// The former tenures of which owner and copy had all when the last gap ended. The catalogue keeps each for a
+    /// while longer, for readings that were never acked.
+    handed_on: Vec<Tenure>,
     /// Windows with acked readings that the owner can't publish yet.
     withheld: Option<Range<Window>>,
     /// The end of a gap or withheld time that was settled only when the gateways no longer had its first windows.
@@ -108,11 +111,12 @@ impl Debt {
     }
 
     pub fn is_paid(&self) -> bool {
-        let Self { gap: None, withheld: None, unfilled: None, restoring: None, parting, replaced } = self
+        let Self { gap: None, withheld: None, unfilled: None, restoring: None, parting, replaced, handed_on } =
+            self
         else {
             return false;
         };
-        parting.0.is_empty() && replaced.is_empty()
+        parting.0.is_empty() && replaced.is_empty() && handed_on.is_empty()
     }
 
     pub fn has_gap(&self) -> bool {
@@ -142,9 +146,21 @@ impl Debt {
         self.replaced.insert(pair, Replaced { epoch: is.epoch, idle_since: None });
     }
 
-    /// By the catalogue, readings from before `until` may be with neither owner nor copy.
-    pub fn on_tenures(&mut self, until: Option<Window>, window: Window) {
+    /// Takes the catalogue's `recent` tenures. One with no holder at hand may have readings that owner and copy lack.
+    pub fn on_tenures<'a>(
+        &mut self,
+        recent: impl Iterator<Item = &'a Tenure> + Clone,
+        is_at_hand: impl Fn(&u16) -> bool,
+        window: Window,
+    ) {
+        let covers =
+            |old: &Tenure, new: &Tenure| old.holders == new.holders && new.windows.end <= old.windows.end;
+        self.handed_on.retain(|old| recent.clone().any(|new| old.holders == new.holders));
         let Some(gap) = &mut self.gap else { return };
+        let is_elsewhere = |it: &&Tenure| {
+            !it.holders.iter().any(&is_at_hand) && !self.handed_on.iter().any(|old| covers(old, it))
+        };
+        let until = recent.filter(is_elsewhere).map(|it| it.windows.end).max();
         match (&mut gap.elsewhere, until) {
             (Some(known), _) => known.end = until.unwrap_or(known.end.min(gap.until)),
             (unknown, _) => *unknown = until.map(|until| settled_before(window)..until),
@@ -276,7 +292,12 @@ impl Debt {
                 self.unfilled = self.unfilled.max(Some(gap.until.min(kept_from)));
             }
             gap.until = gap.until.min(owner.whole_from);
-            self.gap.take_if(|_| is_refilled);
+            if self.gap.take_if(|_| is_refilled).is_some() {
+                self.handed_on = catalogue.tenures(feeder).iter().rev().skip(1).cloned().collect();
+                // One that is about to end gets no later end than this.
+                let open = self.handed_on.iter_mut().filter(|it| it.windows.end == Window::NEVER);
+                open.for_each(|it| it.windows.end = window.plus(SPAN_WINDOWS + PARTING_WINDOWS));
+            }
         }
         restored
     }

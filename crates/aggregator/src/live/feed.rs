@@ -163,6 +163,12 @@ impl Feed {
         if is_refilled { until } else { until.min(open_from(self.whole_at)) }
     }
 
+    /// Whether all that it has said has come, up to the window before this one.
+    pub fn is_whole_by(&self, window: Window) -> bool {
+        let has_spoken = self.watermark.as_ref().is_some_and(|word| word.time.window().plus(1) >= window);
+        has_spoken && self.refill.is_none()
+    }
+
     /// Something that the gateway published is missing. It may have revised any window within the horizon.
     pub fn lose(&mut self, window: Window) {
         self.whole_from = Window::NEVER;
@@ -186,10 +192,10 @@ impl Feed {
         Some(now.since(self.heard)).filter(|pause| *pause < SILENT_AFTER)
     }
 
-    /// For how long it may have acked readings that no window counts, and that no mark stands for. While its copy may
-    /// differ, that includes the time for which it withholds totals without a word.
+    /// For how long it may have acked readings that no window counts, and that no mark stands for. That includes
+    /// the time for which it may withhold totals without a word.
     pub fn unmarked_for(&self, now: Mono) -> Option<Duration> {
-        let may_withhold = self.watermark.as_ref().is_some_and(|it| !it.uncompared.is_empty());
+        let may_withhold = self.watermark.as_ref().is_some_and(Watermark::may_withhold);
         Some(self.unmarked_silence(now)? + Watermark::NAMED_AFTER * u32::from(may_withhold))
     }
 

@@ -114,14 +114,17 @@ impl Feeds {
         let old = std::mem::replace(&mut self.map, map.clone());
         let has_changed = (feeders.len(), map.epoch_of(&feeders)) != (self.feeders.len(), self.placed.epoch);
         if has_changed {
-            // An epoch is the version of the map that made it. In a map that was skipped, any of the region's gateways
-            // may have owned a feeder. If another one has, its copy names its commits, and the catalogue its tenure.
+            // An epoch is the version of the map that made it. In a map that was skipped, any gateway may have owned a
+            // feeder. Its copy has then named its commits, unless neither is heard. The catalogue will name its tenure.
             let mut others = Vec::from_iter(self.gateways(None, window));
             others.retain(|it| is_up(&old, *it) || is_up(map, *it));
+            let is_unheard = |it: &&u16| self.streams.get(it).is_none_or(|feed| !feed.is_whole_by(window));
+            let may_hide_a_pair = others.iter().filter(is_unheard).count() > 1;
             for &feeder in feeders.iter() {
                 let both = old.placement(feeder).zip(map.placement(feeder));
                 if let Some((was, is)) = both.filter(|(was, is)| was.epoch != is.epoch) {
-                    let unseen = if is.epoch > old.version + 1 { &others[..] } else { &[] };
+                    let unseen =
+                        if may_hide_a_pair && is.epoch > old.version + 1 { &others[..] } else { &[] };
                     self.debts.entry(feeder).or_default().on_move([was, is], unseen, window);
                 }
             }
@@ -155,14 +158,13 @@ impl Feeds {
             .chain(lost.map(|(feeder, windows)| (feeder, StaleCause::Lost, windows)))
             .filter(|(feeder, ..)| self.feeders.binary_search(feeder).is_ok())
             .collect();
-        for (&feeder, debt) in self.debts.iter_mut().filter(|(_, debt)| debt.has_gap()) {
+        for (&feeder, debt) in &mut self.debts {
             let recent =
                 catalogue.tenures(feeder).iter().filter(|it| it.windows.end > settled_before(window));
             let placed = self.map.placement(feeder).map(|it| [it.owner, it.copy]);
             let is_at_hand =
                 |holder: &u16| is_up(&self.map, *holder) && placed.is_none_or(|it| it.contains(holder));
-            let elsewhere = recent.filter(|it| !it.holders.iter().any(is_at_hand));
-            debt.on_tenures(elsewhere.map(|it| it.windows.end).max(), window);
+            debt.on_tenures(recent, is_at_hand, window);
         }
     }
 
@@ -267,10 +269,10 @@ impl Feeds {
         streams.filter_map(|feed| feed.pause(now)).max().unwrap_or_default()
     }
 
-    /// The longest [`Feed::unmarked_for`] of its gateways.
+    /// The longest [`Feed::unmarked_for`] of its gateways. One that the map has as down may still ack.
     pub fn unmarked_for(&self, now: Mono, window: Window) -> Duration {
-        let running = self.gateways(None, window).into_iter().filter(|it| is_up(&self.map, *it));
-        running.filter_map(|it| self.streams.get(&it)?.unmarked_for(now)).max().unwrap_or_default()
+        let gateways = self.gateways(None, window).into_iter();
+        gateways.filter_map(|it| self.streams.get(&it)?.unmarked_for(now)).max().unwrap_or_default()
     }
 
     /// Asks for the refills that are due.
@@ -330,6 +332,7 @@ impl Feeds {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_core::catalogue::Tenure;
     use nordlicht_core::settings::Droop;
     use nordlicht_core::{NodeInfo, NodeState, Placement, Settings};
     use nordlicht_wire::HORIZON_WINDOWS;
@@ -345,6 +348,7 @@ mod tests {
         heads: [Head; 3],
         said: [Watermark; 3],
         has_every_map: bool,
+        tenures: Vec<Tenure>,
     }
 
     fn map(version: u64, owner: u16) -> Arc<ClusterMap> {
@@ -364,7 +368,14 @@ mod tests {
         fn new() -> Self {
             let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
             let feeds = Feeds::new(1, [0].into(), map(1, 0), START.window());
-            Self { feeds, now: Mono(0), heads, said: Default::default(), has_every_map: false }
+            Self {
+                feeds,
+                now: Mono(0),
+                heads,
+                said: Default::default(),
+                has_every_map: false,
+                tenures: Vec::new(),
+            }
         }
 
         fn window(&self) -> Window {
@@ -385,7 +396,9 @@ mod tests {
                     let watermark = Watermark { time, epoch, ..self.said[usize::from(gateway)].clone() };
                     head.seq += 1;
                     self.feeds.on_publish((self.now, time), gateway, *head, watermark, true);
-                    let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };
+                    let (version, tenures) = (self.feeds.map.version, vec![self.tenures.clone()].into());
+                    let catalogue = Catalogue { version, tenures, ..Catalogue::default() };
+                    self.feeds.follow_catalogue(&catalogue, time.window());
                     self.feeds.settle(gateway, &catalogue, self.now, time.window());
                     let asked = self.feeds.streams.get_mut(&gateway).and_then(|it| it.refill_due(self.now));
                     if let Some((id, _)) = asked {
@@ -393,6 +406,12 @@ mod tests {
                     }
                 }
             }
+        }
+
+        fn place(&mut self, version: u64, [owner, copy]: [u16; 2]) {
+            let mut moved = map(version, owner);
+            Arc::make_mut(&mut moved).placements[0].copy = copy;
+            self.feeds.follow([0].into(), &moved, self.window());
         }
 
         fn is_stale(&self, window: Window) -> bool {
@@ -434,9 +453,7 @@ mod tests {
             let mut bench = Bench::new();
             (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
             let long_ago = START.window().plus(5);
-            let mut moved = map(2, 2);
-            Arc::make_mut(&mut moved).placements[0].copy = 1;
-            bench.feeds.follow([0].into(), &moved, bench.window());
+            bench.place(2, [2, 1]);
             bench.said[2].uncompared = vec![0];
             bench.run_for_a_second(&[0, 1, 2]);
             assert!(!bench.is_stale(long_ago));
@@ -480,9 +497,7 @@ mod tests {
             (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
             bench.has_every_map = true;
             let stale = [(2, 2, 1), (3, 1, 2)].map(|(version, owner, copy)| {
-                let mut moved = map(version, owner);
-                Arc::make_mut(&mut moved).placements[0].copy = copy;
-                bench.feeds.follow([0].into(), &moved, bench.window());
+                bench.place(version, [owner, copy]);
                 if !is_compared || version == 3 {
                     bench.said[usize::from(owner)].uncompared = vec![0];
                 }
@@ -560,9 +575,7 @@ mod tests {
         bench.heads[0].boot = 2;
         (bench.said[0].uncompared, bench.said[2].uncompared) = (vec![0], vec![0]);
         (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
-        let mut swapped = map(2, 2);
-        Arc::make_mut(&mut swapped).placements[0].copy = 0;
-        bench.feeds.follow([0].into(), &swapped, bench.window());
+        bench.place(2, [2, 0]);
         bench.run_for_a_second(&[0, 1, 2]);
         assert_eq!([START.window(), bench.window().minus(10)].map(|it| bench.is_stale(it)), [true, false]);
     }
@@ -574,9 +587,7 @@ mod tests {
         bench.said[2].uncompared = vec![0];
         for (version, owner, copy) in [(2, 2, 1), (3, 2, 1)] {
             (0..9).for_each(|_| bench.run_for_a_second(&[1, 2]));
-            let mut moved = map(version, owner);
-            Arc::make_mut(&mut moved).placements[0].copy = copy;
-            bench.feeds.follow([0].into(), &moved, bench.window());
+            bench.place(version, [owner, copy]);
         }
         assert_eq!([START.window(), bench.window().minus(10)].map(|it| bench.is_stale(it)), [true, false]);
     }
@@ -606,9 +617,7 @@ mod tests {
         let long_ago = START.window().plus(5);
         assert!(bench.is_stale(long_ago));
 
-        let mut moved = map(2, 2);
-        Arc::make_mut(&mut moved).placements[0].copy = 1;
-        bench.feeds.follow([0].into(), &moved, bench.window());
+        bench.place(2, [2, 1]);
         assert!(bench.is_stale(long_ago));
         bench.run_for_a_second(&[1, 2]);
         assert!(!bench.is_stale(long_ago));
@@ -621,9 +630,7 @@ mod tests {
         let backlog = bench.window().minus(HORIZON_WINDOWS - 20);
         assert!(!bench.is_stale(backlog));
         (0..9).for_each(|_| bench.run_for_a_second(&[1, 2]));
-        let mut moved = map(2, 2);
-        Arc::make_mut(&mut moved).placements[0].copy = 1;
-        bench.feeds.follow([0].into(), &moved, bench.window());
+        bench.place(2, [2, 1]);
         assert!(bench.is_stale(backlog));
         bench.run_for_a_second(&[1, 2]);
         assert!(!bench.is_stale(backlog));
@@ -645,5 +652,66 @@ mod tests {
                 (is_doubted, is_doubted)
             );
         }
+    }
+
+    #[test]
+    fn a_tenure_that_was_handed_on_casts_no_doubt_while_the_catalogue_still_has_it() {
+        let mut bench = Bench { has_every_map: true, ..Bench::new() };
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        bench.tenures = vec![Tenure::new(START.window()..bench.window().plus(50), vec![2])];
+        bench.place(2, [2, 0]);
+        bench.run_for_a_second(&[0, 1, 2]);
+        bench.place(3, [0, 1]);
+        bench.said[0].uncompared = vec![0];
+        bench.run(2, &[0, 1, 2]);
+        assert!(!bench.is_stale(START.window().plus(5)));
+
+        bench.tenures[0].windows.end = bench.window().plus(50);
+        bench.place(4, [0, 1]);
+        bench.run(2, &[0, 1, 2]);
+        assert!(bench.is_stale(START.window().plus(5)), "it has had the feeder again");
+    }
+
+    #[test]
+    fn a_move_in_good_order_is_not_doubted_for_one_silent_gateway_of_another_feeder() {
+        let with_a_neighbour = |version, [owner, copy]: [u16; 2]| {
+            let mut map = map(1, 1);
+            let ClusterMap { version: own, placements, .. } = Arc::make_mut(&mut map);
+            placements.insert(0, Placement { epoch: version, owner, copy, relays: [0; 2] });
+            *own = version;
+            map
+        };
+        let feeds = Feeds::new(1, [0, 1].into(), with_a_neighbour(1, [0, 2]), START.window());
+        let mut bench = Bench { feeds, has_every_map: true, ..Bench::new() };
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        bench.run(5, &[0, 2]);
+        bench.feeds.follow([0, 1].into(), &with_a_neighbour(5, [2, 0]), bench.window());
+        assert!(!bench.is_stale(bench.window().minus(3)));
+    }
+
+    #[test]
+    fn a_question_waits_for_a_gateway_whose_time_has_yet_to_step_forward() {
+        let mut bench = Bench::new();
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        bench.run(2, &[1, 2]);
+        let (time, head) = (ClusterTime(START.0 + bench.now.0), bench.heads[0]);
+        let word = Watermark { time: ClusterTime(time.0 - 3_000_000), epoch: 1, ..Watermark::default() };
+        bench.feeds.on_publish((bench.now, time), 0, Head { seq: head.seq + 1, ..head }, word, true);
+        assert_eq!(bench.feeds.unmarked_for(bench.now, bench.window()), Duration::from_millis(200));
+    }
+
+    #[test]
+    fn and_for_one_that_is_marked_as_down_while_it_hands_over() {
+        let mut bench = Bench { has_every_map: true, ..Bench::new() };
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let mut left = map(2, 1);
+        Arc::make_mut(&mut left)
+            .nodes
+            .entry(Role::Gateway.node(0))
+            .and_modify(|it| it.state = NodeState::Down);
+        bench.feeds.follow([0].into(), &left, bench.window());
+        bench.said[0].parting = vec![0];
+        bench.run(2, &[0, 1, 2]);
+        assert_eq!(bench.feeds.unmarked_for(bench.now, bench.window()), Watermark::NAMED_AFTER);
     }
 }

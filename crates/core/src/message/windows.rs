@@ -56,7 +56,7 @@ pub struct Watermark {
     /// In rising order, the feeders that it owns and whose copy may differ, and those of which it may have readings
     /// that their owner lacks. Of every other feeder that it owns, it has published all that the two hold.
     pub uncompared: Vec<FeederId>,
-    /// In rising order, the feeders that it has handed over, and still saves and publishes until their devices leave.
+    /// In rising order, the feeders that it has handed over, and still saves readings of, or has acked ones to publish.
     pub parting: Vec<FeederId>,
     /// The commits that it has just saved for others, or not yet passed on. A former owner publishes its own.
     pub copied: Vec<Copied>,
@@ -68,6 +68,11 @@ impl Watermark {
     /// A window is among the `withheld` this long after its first ack. Usually the next commit or the one after
     /// publishes it, as while two gateways own a feeder.
     pub const NAMED_AFTER: Duration = Duration::from_secs(1);
+
+    /// Whether the gateway may have acked readings that it has neither published nor named as `withheld` yet.
+    pub fn may_withhold(&self) -> bool {
+        !self.uncompared.is_empty() || !self.parting.is_empty()
+    }
 
     pub fn names_a_feeder(&self) -> bool {
         self.uncompared.len() + self.parting.len() + self.copied.len() + self.withheld.len() > 0

@@ -39,6 +39,10 @@ impl Withheld {
         self.0.contains_key(&window)
     }
 
+    pub fn has_unnamed(&self, now: Mono) -> bool {
+        self.0.values().any(|wait| !wait.is_overdue(now))
+    }
+
     /// The commit that is acked had so many `readings` of the window.
     pub fn on_acked(&mut self, now: Mono, window: Window, readings: u32) {
         let wait = self.0.entry(window).or_insert(Wait { first_ack: now, beats_left: LAST_BEATS, readings });

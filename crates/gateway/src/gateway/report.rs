@@ -34,7 +34,8 @@ impl Gateway {
                 matches!(feeder.role, feeder::Role::Copy(_)) && !feeder.unshared.windows.is_empty();
             let is_uncompared = copy_may_differ || usize::from(id) < placed && (is_on_offer || has_unshared);
             word.uncompared.extend(is_uncompared.then_some(id));
-            word.parting.extend(feeder.role.handing_over_since().and(Some(id)));
+            let owes_totals = taking.is_none() && feeder.withheld.has_unnamed(now);
+            word.parting.extend((feeder.role.handing_over_since().is_some() || owes_totals).then_some(id));
             word.withheld.extend(feeder.withheld.name(now, floor, taking.is_some()).map(|it| (id, it)));
             word.copied.extend(feeder.unshared.copied(now, id, is_uncompared));
         }

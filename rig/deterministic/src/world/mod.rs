@@ -62,6 +62,8 @@ pub struct World {
     pub told: Told,
     /// The feeders that some aggregator has found short of a copy at every look since the faults ended.
     pub short: BTreeSet<FeederId>,
+    /// How far time had been cut into periods at each look.
+    cuts: BTreeMap<Micros, Window>,
     command_key: VerifyingKey,
     verified: BTreeSet<Vec<u8>>,
 }
@@ -118,6 +120,7 @@ impl World {
             owed: VecDeque::new(),
             told: Told::default(),
             short: BTreeSet::new(),
+            cuts: BTreeMap::new(),
             plan,
         }
     }

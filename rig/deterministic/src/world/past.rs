@@ -28,6 +28,7 @@ const TO_SHOW: Micros = 1200 * SECOND / 1000;
 const TO_LOOK: Micros = SECOND / 2;
 const TO_SCRUB: Micros = SECOND / 2;
 const TO_RESTORE: Micros = 7 * SECOND;
+const TO_SEAL: Micros = SECOND;
 
 fn span_at(offset: i64) -> Window {
     Window(settled_before(START).0.wrapping_add_signed(offset * SPAN_WINDOWS as i64))
@@ -122,6 +123,7 @@ impl World {
         if self.plan.thresholds.is_none() {
             return;
         }
+        self.cuts.insert(now, self.log.cluster().catalogue.cut_until);
         // The archive is down for two seconds in every five, while anything else may be.
         self.network.archive.set_full(now < self.plan.healed && now % (5 * SECOND) >= 3 * SECOND);
         let copies = self.copies_of_the_past(|_| true);
@@ -168,10 +170,13 @@ impl World {
         let due = spans().filter(|window| *window < catalogue.sealed_until()).count() as u64;
         let sealed: u64 =
             catalogue.files_in(&(Window(0)..START.minus(HORIZON_WINDOWS))).map(|it| it.seal.readings).sum();
-        // Each pair seals by itself, so some feeders may be a period ahead.
+        // Each pair seals by itself, so a run can end between two files of one period. All that was cut before is done.
+        let cut_before =
+            |at: Micros| self.cuts.range(..at).next_back().map_or(Window(0), |(_, until)| *until);
+        let is_level = spans().filter(|window| *window < cut_before(now - TO_SEAL)).count() as u64 <= due;
         let of_feeder = |(feeder, size): (FeederId, u32)| {
-            spans().filter(|window| *window < catalogue.sealed_until_for(&[feeder])).count() as u64
-                * u64::from(size)
+            let own = spans().filter(|window| *window < catalogue.sealed_until_for(&[feeder])).count() as u64;
+            u64::from(size) * if is_level { own } else { due }
         };
         let is_sealed = due >= 9 && sealed == (0..).zip(FEEDER_SIZES).map(of_feeder).sum::<u64>();
         self.oracle.require(is_sealed, now, || format!("{sealed} readings of {due} spans are sealed"));

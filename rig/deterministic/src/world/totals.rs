@@ -142,13 +142,24 @@ impl World {
         for server in self.servers.iter().filter(|it| now.is_multiple_of(LOOK_EVERY) && it.is_running()) {
             let Some(Machine::Aggregator(aggregator)) = &server.machine else { continue };
             let Some(view) = aggregator.view(server.now(now)) else { continue };
-            for shown in
-                shown(&view, |current| current.minus(LOOK_BACK_WINDOWS - 1)).into_iter().flat_map(|it| it.1)
-            {
-                let least = self.told.least(server.id, &shown);
-                self.oracle.require(shown.stale || shown.revision >= least, now, || {
-                    format!("{least} readings were published, but {} shows {shown:?}", server.id)
-                });
+            for (region, all) in shown(&view, |current| current.minus(LOOK_BACK_WINDOWS - 1)) {
+                let region = view.served(region).expect("it is shown");
+                // This view answers the questions about time ranges that were asked by then.
+                let asked = now.saturating_sub(region.time.0 - region.acks_counted_to.0);
+                for shown in all {
+                    let least = self.told.least(server.id, &shown);
+                    self.oracle.require(shown.stale || shown.revision >= least, now, || {
+                        format!("{least} readings were published, but {} shows {shown:?}", server.id)
+                    });
+                    let acked = self.oracle.acked_by(asked, shown.id, shown.window());
+                    self.oracle.require(shown.stale || shown.revision >= acked, now, || {
+                        format!(
+                            "{acked} were acked by {} ms, but {} answers {shown:?}",
+                            asked / MS,
+                            server.id
+                        )
+                    });
+                }
             }
         }
     }
