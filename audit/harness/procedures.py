@@ -64,12 +64,12 @@ def restore(cluster: Deployment, backup: bytes, absent: Collection[str] = ()) ->
     start_restored(cluster, backup, absent)
 
 
-def restore_on_new_disks(cluster: Deployment, backup: bytes) -> None:
+def restore_on_new_disks(cluster: Deployment, backup: bytes, absent: Collection[str] = ()) -> None:
     """After an orderly stop. Only the coordinators' disks are new."""
     stop_all(cluster)
     for name in cluster.named("coordinator"):
         shutil.rmtree(cluster.home(name) / "data", ignore_errors=True)
-    start_restored(cluster, backup)
+    start_restored(cluster, backup, absent)
 
 
 def start_restored(cluster: Deployment, backup: bytes, absent: Collection[str] = ()) -> None:

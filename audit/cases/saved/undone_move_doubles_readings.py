@@ -6,8 +6,9 @@ The move is repeated, as backup.md says. No reading may then be counted twice. T
 import time
 from collections import Counter
 
-from harness import wait_for
+from harness import Deployment, wait_for
 from harness.procedures import back_up, restore_on_new_disks, stop_all
+from harness.readings import pair
 from harness.tools import export
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -15,20 +16,36 @@ from ..case import Stage, Wrong, case, need, verdict
 
 @case
 def undone_move_doubles_readings(stage: Stage) -> Wrong | None:
+    return play(stage, staggered=False)
+
+
+@case
+def late_pair_doubles_undone_move(stage: Stage) -> Wrong | None:
+    """The new feeder's gateways start only after they have counted as down."""
+    return play(stage, staggered=True)
+
+
+def play(stage: Stage, staggered: bool) -> Wrong | None:
     moved = [] if stage.control else list(range(10))
-    cluster, fleet = stage.started([20, 20])
+    sites = {"gateway": (0, 1, 2, 0, 1) if staggered else (0, 1, 2)}
+    cluster = Deployment.init(stage.binary, stage.folder, [20, 20], sites=sites)
+    fleet = stage.start(cluster, 40)
     time.sleep(1)
     backup, start = back_up(cluster), min(fleet.saved[0])
     if moved:
         cluster.enrol(moved, 1, 0, "move")
     time.sleep(6)
     fleet.collect(5)
+    late = list(pair(cluster, 1)) if staggered else []
     fleet.muted = cluster.gateway_ports()
     time.sleep(1)
     stop_all(cluster)
     fleet.muted = set()
-    restore_on_new_disks(cluster, backup)
+    restore_on_new_disks(cluster, backup, late)
     fleet.collect(10)
+    if late:
+        fleet.collect(25)
+        cluster.start_nodes(*late)
     if moved:
         wait_for("the move", lambda: cluster.enrol(moved, 1, 0, "move"))
     cluster.order("resume")

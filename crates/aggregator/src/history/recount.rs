@@ -53,6 +53,8 @@ pub struct Counted {
 /// One chunk on its way from the gateways.
 struct Count {
     chunk: Chunk,
+    /// All of the chunk's, unless a file is late for some of them. It then has a count for each part.
+    windows: Range<Window>,
     /// That of its worst feeder.
     grade: Grade,
     /// The places of the feeders that are counted in full, as far as their readings are in reach.
@@ -214,21 +216,19 @@ impl Recount {
     }
 
     pub fn on_recounted(&mut self, from: NodeId, answer: &Recounted) {
-        let Some(count) = self.counts.iter_mut().find(|it| it.chunk.key.number == answer.question.span)
-        else {
-            return;
-        };
+        let has_asked = |it: &&mut Count| it.awaited.get(&from.index) == Some(&answer.question);
+        let Some(count) = self.counts.iter_mut().find(has_asked) else { return };
         let report = self.copies.as_ref().and_then(|copies| copies.report(from.index));
         let is_sound =
             from.index == ARCHIVE || report.is_some_and(|report| report.stamp.damaged == answer.damaged);
-        if !is_sound || count.awaited.get(&from.index) != Some(&answer.question) {
+        if !is_sound {
             return;
         }
         let key = count.chunk.key;
         // This replica of the catalogue may be behind a trim or a move.
         let pause = if from.index == ARCHIVE { RETRY_AFTER } else { REVIEW_EVERY };
         count.retry_after = count.retry_after.max(answer.windows.is_none().then_some(pause));
-        for new in answer.windows.iter().flatten().filter(|new| key.windows().contains(&new.window)) {
+        for new in answer.windows.iter().flatten().filter(|new| count.windows.contains(&new.window)) {
             if let Ok(place) = self.feeders.binary_search(&new.feeder) {
                 let row = Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1);
                 row.widen(self.feeders.len());
@@ -265,7 +265,7 @@ impl Recount {
         if self.is_busy(now) {
             let mut readings = 0;
             for _ in 0..CHUNKS_PER_TICK {
-                if self.round.is_empty() || readings >= LIGHT_READINGS || self.counts.len() == CHUNKS_AT_ONCE
+                if self.round.is_empty() || readings >= LIGHT_READINGS || self.counts.len() >= CHUNKS_AT_ONCE
                 {
                     break;
                 }
@@ -318,7 +318,8 @@ impl Recount {
         self.next_review = now + REVIEW_EVERY;
         self.unsettled.retain(|(number, _)| key(*number).windows().end > catalogue.kept_from);
         let count = self.unsettled.len().min(REVIEWED_AT_ONCE);
-        let is_better = |&(number, had): &_| self.plan(key(number), copies, catalogue).grade > had;
+        let is_better =
+            |&(number, had): &_| self.plans(key(number), copies, catalogue).iter().all(|it| it.grade > had);
         if self.unsettled.iter().take(count).any(is_better) || self.retry.take_if(|due| now >= *due).is_some()
         {
             self.next_from = self.next_from.min(self.missed.unwrap_or(u64::MAX));
@@ -385,13 +386,21 @@ impl Recount {
     }
 
     fn begin(&mut self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) {
-        let (mut count, number) = (self.plan(key, copies, catalogue), key.number);
-        if count.grade < Grade::Final {
-            self.miss(number, count.grade);
-            self.unsettled.push_back((number, count.grade));
+        let counts = self.plans(key, copies, catalogue);
+        if let Some(grade) = counts.iter().map(|it| it.grade).min().filter(|it| *it < Grade::Final) {
+            self.miss(key.number, grade);
+            self.unsettled.push_back((key.number, grade));
             self.unsettled.truncate(MAX_UNSETTLED);
         }
-        for (window, (grade, row)) in key.row_starts().zip(&mut count.chunk.rows) {
+        for mut count in counts {
+            self.grade_rows(&mut count, copies, catalogue);
+            self.counts.push(count);
+        }
+    }
+
+    fn grade_rows(&self, count: &mut Count, copies: &Copies, catalogue: &Catalogue) {
+        let rows = count.chunk.key.row_starts().zip(&mut count.chunk.rows);
+        for (window, (grade, row)) in rows.filter(|(window, _)| count.windows.contains(window)) {
             *grade = count.grade;
             if count.grade == Grade::Stale {
                 let is_sound = |place: &usize| !copies.lacks(self.feeders[*place], &(window..window.plus(1)));
@@ -404,7 +413,6 @@ impl Recount {
                 }
             }
         }
-        self.counts.push(count);
     }
 
     /// Heavy counts earn the gateways a rest. That of a time without readings asks nobody, and so dates nothing.
@@ -421,6 +429,7 @@ impl Recount {
     /// Every count has its answers.
     fn close(&mut self, now: Mono, catalogue: &Catalogue, files: &RegionFiles, counted: &mut Counted) {
         self.rest(now);
+        self.counts.dedup_by(|part, whole| whole.absorb(part));
         for Count { chunk, grade, retry_after, .. } in std::mem::take(&mut self.counts) {
             if let Some(pause) = retry_after {
                 self.miss(chunk.key.number, Grade::Open);
@@ -452,8 +461,13 @@ impl Recount {
     }
 
     /// Who must count a chunk, and how far their word can be trusted.
-    fn plan(&self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Count {
-        let (windows, mut count) = (key.windows(), Count::new(key));
+    fn plans(&self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Vec<Count> {
+        let parts = catalogue.alike_parts(&key.windows()).into_iter();
+        parts.map(|windows| self.plan(Count { windows, ..Count::new(key) }, copies, catalogue)).collect()
+    }
+
+    fn plan(&self, mut count: Count, copies: &Copies, catalogue: &Catalogue) -> Count {
+        let windows = count.windows.clone();
         for (place, &feeder) in self.feeders.iter().enumerate() {
             let (is_sealed, may_differ) =
                 (catalogue.is_sealed(feeder, &windows), copies.may_differ(feeder, &windows));
@@ -481,7 +495,7 @@ impl Recount {
             }
             for gateway in gateways {
                 let question = count.awaited.entry(gateway).or_default();
-                question.span = key.number;
+                question.span = count.chunk.key.number;
                 question.feeders.push(feeder);
                 let has_log = catalogue.tenures_in(feeder, &windows).any(|it| it.holders.contains(&gateway));
                 question.logged.extend(has_log.then_some(feeder));
@@ -502,7 +516,27 @@ impl Recount {
 impl Count {
     fn new(key: ChunkKey) -> Self {
         let (covered, awaited, retry_after, asked, patience) = Default::default();
-        Self { chunk: Chunk::empty(key), grade: Grade::Final, covered, awaited, retry_after, asked, patience }
+        Self {
+            chunk: Chunk::empty(key),
+            windows: key.windows(),
+            grade: Grade::Final,
+            covered,
+            awaited,
+            retry_after,
+            asked,
+            patience,
+        }
+    }
+
+    /// False if that is of another chunk.
+    fn absorb(&mut self, part: &Self) -> bool {
+        let is_own = self.chunk.key == part.chunk.key;
+        if is_own {
+            self.chunk.merge(&part.chunk);
+            (self.grade, self.retry_after) =
+                (self.grade.min(part.grade), self.retry_after.max(part.retry_after));
+        }
+        is_own
     }
 
     /// Asks those who owe an answer, when that is due.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::response::Response;
@@ -11,9 +12,10 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{BlockPage, Reading, ReadingPage, StaleCause};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, SPAN_WINDOWS};
 use nordlicht_core::message::query::{Origin, QueryMessage};
+use nordlicht_core::ranges::{contains, overlap};
 use nordlicht_core::roster::Listing;
 use nordlicht_core::{Message, Role};
-use nordlicht_store::{Archive, Block, RawPage, Row, Span};
+use nordlicht_store::{Archive, Block, Encoder, RawPage, Row, Span};
 use nordlicht_wire::{DeviceId, FeederId, HORIZON_WINDOWS, Mode, SeatId, Window};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -315,20 +317,32 @@ async fn fetch_archived(
 
 /// Sets apart the blocks of late files, and those of final windows that are from a log that has yet to be trimmed.
 fn late_last(RawPage { blocks, origins, next }: RawPage, catalogue: Option<&Catalogue>) -> BlockPage {
-    let is_late = |&Origin { feeder, span, file }: &Origin| {
-        let windows = Span(span).windows();
-        catalogue.is_some_and(|catalogue| {
-            file.is_some_and(|id| catalogue.late.contains(&id))
-                || catalogue.is_final(feeder, &windows)
-                    && catalogue.counted_files(feeder, &windows).all(|it| Some(it.id) != file)
-        })
-    };
-    let (late, counted): (Vec<_>, Vec<_>) = blocks.into_iter().zip(origins).partition(|(_, it)| is_late(it));
-    BlockPage {
-        late: late.len(),
-        blocks: counted.into_iter().chain(late).map(|(block, _)| block).collect(),
-        next,
+    let Some(catalogue) = catalogue else { return BlockPage { late: 0, blocks, next } };
+    let mut sorted = [Vec::new(), Vec::new()];
+    for (block, Origin { feeder, span, file }) in blocks.into_iter().zip(origins) {
+        let (windows, parts) =
+            (Span(span).windows(), file.map(|id| catalogue.late_parts(id)).unwrap_or_default());
+        let is_late = contains(&parts, &windows)
+            || catalogue.is_final(feeder, &windows)
+                && catalogue.counted_files(feeder, &windows).all(|it| Some(it.id) != file);
+        let is_mixed = !is_late && parts.iter().any(|it| overlap(&(it.0..it.1), &windows));
+        // A block that can't be split is damaged, which its reader reports.
+        match is_mixed.then(|| split(block.clone(), &parts)).flatten() {
+            Some(halves) => sorted.iter_mut().zip(halves).for_each(|(all, half)| all.extend(half)),
+            None => sorted[usize::from(is_late)].push(block),
+        }
     }
+    BlockPage { late: sorted[1].len(), blocks: sorted.concat(), next }
+}
+
+/// Into its readings outside these `times`, and those within.
+fn split(block: Bytes, times: &[(Window, Window)]) -> Option<[Option<Bytes>; 2]> {
+    let (block, mut rows) = (Block::parse(block).ok()?, Vec::new());
+    block.rows(&mut rows).ok()?;
+    let halves: (Vec<_>, Vec<_>) =
+        rows.into_iter().partition(|row| !contains(times, &(row.window..row.window.plus(1))));
+    let encode = |rows: &[Row]| Encoder::default().encode(block.feeder(), rows).bytes().clone();
+    Some(<[_; 2]>::from(halves).map(|rows| (!rows.is_empty()).then(|| encode(&rows))))
 }
 
 /// Each with whether its block is among the late ones.
@@ -417,5 +431,20 @@ mod tests {
         assert!(deleted(3000, 0), "devices may have brought readings from before the founding");
         let inherited = Some(Inheritance { of: ClusterTime(0), until: Window(2000) });
         assert!(has_deleted(&Catalogue { inherited, kept_from: Window(2000), ..catalogue }, windows));
+    }
+
+    #[test]
+    fn a_block_that_is_late_in_part_is_split() {
+        let (file, rows) = (
+            FileId::new(Window(0)..Window(50), 1, 0),
+            [19, 20].map(|it| Row { window: Window(it), ..Row::default() }),
+        );
+        let catalogue =
+            Catalogue { late: [FileId { from: Window(20), ..file }].into(), ..Catalogue::default() };
+        let blocks = vec![Encoder::default().encode(0, &rows).bytes().clone()];
+        let page =
+            RawPage { blocks, origins: vec![Origin { feeder: 0, span: 0, file: Some(file) }], next: None };
+        let found = rows_of(late_last(page, Some(&catalogue)), 0).ok();
+        assert_eq!(found, Some(vec![(rows[0], false), (rows[1], true)]));
     }
 }

@@ -155,7 +155,7 @@ impl Debt {
     ) {
         let covers =
             |old: &Tenure, new: &Tenure| old.holders == new.holders && new.windows.end <= old.windows.end;
-        self.handed_on.retain(|old| recent.clone().any(|new| old.holders == new.holders));
+        self.handed_on.retain(|old| window < old.windows.end || recent.clone().any(|new| covers(old, new)));
         let Some(gap) = &mut self.gap else { return };
         let is_elsewhere = |it: &&Tenure| {
             !it.holders.iter().any(&is_at_hand) && !self.handed_on.iter().any(|old| covers(old, it))

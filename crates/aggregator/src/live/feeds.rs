@@ -658,7 +658,8 @@ mod tests {
     fn a_tenure_that_was_handed_on_casts_no_doubt_while_the_catalogue_still_has_it() {
         let mut bench = Bench { has_every_map: true, ..Bench::new() };
         (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
-        bench.tenures = vec![Tenure::new(START.window()..bench.window().plus(50), vec![2])];
+        let tenures = [(bench.window().plus(50), vec![2]), (Window::NEVER, vec![0, 2])];
+        bench.tenures = tenures.map(|(end, holders)| Tenure::new(START.window()..end, holders)).into();
         bench.place(2, [2, 0]);
         bench.run_for_a_second(&[0, 1, 2]);
         bench.place(3, [0, 1]);

@@ -7,7 +7,7 @@ use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, StaleCause, Step};
-use nordlicht_core::catalogue::{Change, File, FileId, Miscount, Unvouched};
+use nordlicht_core::catalogue::{Change, File, FileId, Loss, Miscount, Tenure, Unvouched};
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterTime, Roster, Totals};
@@ -81,6 +81,27 @@ fn what_turns_up_for_closed_time_changes_no_final_window_even_if_that_is_counted
     world.start(0);
     world.run_s(40.0);
     assert_eq!(read(&world), shown);
+}
+
+#[test]
+fn a_log_that_returns_counts_for_its_loss_and_not_for_the_final_windows_around_it() {
+    for (lost, counted) in [(World::span(41, 43), 11), (World::span(43, 45), 10)] {
+        let mut world = World::with_short_periods(60.0);
+        world.catalogue.upgrade_to_format_5();
+        let tenures = vec![(0, Tenure::new(lost.clone(), Vec::new()))];
+        world.catalogue.losses.push(Loss { tenures, ..Loss::new(Default::default(), [(0, lost)]) });
+        world.catalogue.version += 1;
+        world.run_s(645.0);
+        assert_eq!([40, 42, 45].map(|it| at(&world, it).is_final), [true, counted == 10, true]);
+        supplement(&mut world);
+        world.catalogue.losses.clear();
+        world.edit(Change::Close(World::span(0, 60)));
+        (0..2).for_each(|index| world.kill(index));
+        world.disks = Default::default();
+        world.start(0);
+        world.run_s(40.0);
+        assert_eq!((at(&world, 42).is_final, at(&world, 42).revision), (true, counted));
+    }
 }
 
 #[test]

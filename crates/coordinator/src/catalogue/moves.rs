@@ -46,7 +46,15 @@ impl UndoneMoves {
             return;
         }
         let mut send = |gateway, message| out.send(Role::Gateway.node(gateway), Message::Sealed(message));
-        if states.running().any(|(gateway, _)| !self.answers.contains_key(&gateway)) {
+        let is_asking = states.running().any(|(gateway, _)| !self.answers.contains_key(&gateway));
+        let lacks_a_log =
+            catalogue.strays(&(Window(0)..Window::NEVER)).any(|it| !self.answers.contains_key(&it));
+        // It ends a round after the last answer has been passed on.
+        let doubted = catalogue.undone().last().filter(|_| lacks_a_log || is_asking || self.told.is_none());
+        for (gateway, _) in states.running() {
+            send(gateway, SealedMessage::MayBeFilled(doubted.map_or(Window(0), |it| it.end.min(now))));
+        }
+        if is_asking {
             let firsts = BTreeMap::from_iter(self.moves.iter().rev().map(|[new, _]| *new));
             for (gateway, _) in states.running() {
                 let open = firsts.iter().filter(|_| !self.answers.contains_key(&gateway));
@@ -68,7 +76,9 @@ impl UndoneMoves {
     }
 
     fn elsewhere(&self) -> Filled {
-        let mut all = Filled::new();
+        let olds =
+            self.moves.iter().map(|&[_, (feeder, index)]| (Seat { feeder, index }, Default::default()));
+        let mut all = Filled::from_iter(olds);
         for (seat, windows) in self.answers.values().flatten() {
             let new = (seat.feeder, seat.index);
             let olds = self.moves.range([new, (0, 0)]..=[new, (FeederId::MAX, SeatId::MAX)]);

@@ -2,14 +2,16 @@
 //!
 //! A feeder's time is closed once it is sealed, no log or file is known that may add to it, and no loss of it may yet be withdrawn. A
 //! file that turns up for closed time all the same is kept, and is *late*: readers get its readings, and no total does.
+//! The time around a loss closes without it, so a file that makes up for the loss is late in part.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, File, Loss};
+use super::logs::common;
+use super::{Catalogue, File, FileId, Loss};
 use crate::ClusterTime;
 use crate::ranges::{contains, hull, merged, overlap, without};
 
@@ -38,10 +40,33 @@ impl Catalogue {
         contains(&self.closed.of(feeders), windows)
     }
 
-    /// Whether a new file of the feeder's `windows` is late. In format 4, time was closed in spite of a loss.
-    pub fn is_late(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        self.is_closed(&[feeder], windows)
-            && (self.additions.is_some() || !self.has_lost(feeder, &self.whole_periods(windows)))
+    /// The times for which a new file of the feeder's `windows` is late. In format 4, time was closed in spite of a loss.
+    pub fn late_times(&self, feeder: FeederId, windows: &Range<Window>) -> Times {
+        let all = [(windows.start, windows.end)];
+        let open = without(&all, &self.closed.of(&[feeder]));
+        let counts_whole = self.additions.is_none()
+            && (!open.is_empty() || self.has_lost(feeder, &self.whole_periods(windows)));
+        if counts_whole { Times::new() } else { without(&all, &open) }
+    }
+
+    /// The times for which a listed file is late.
+    pub fn late_parts(&self, file: FileId) -> Times {
+        let [first, end] = [file.from, file.until].map(|from| FileId { from, ..FileId::default() });
+        merged(self.late.range(first..end).filter(|it| it.tag == file.tag).map(|it| (it.from, it.until)))
+    }
+
+    pub(super) fn set_late_parts(&mut self, file: FileId, times: Times) {
+        let part = |(from, until)| FileId { from, until, ..file };
+        self.late_parts(file).into_iter().for_each(|old| _ = self.late.remove(&part(old)));
+        self.late.extend(times.into_iter().map(part));
+    }
+
+    /// Cuts `windows` so that each file counts for all of a part, or for none.
+    pub fn alike_parts(&self, windows: &Range<Window>) -> Vec<Range<Window>> {
+        let late = self.files_in(windows).flat_map(|file| self.late_parts(file.id));
+        let cuts = late.flat_map(<[Window; 2]>::from).filter(|cut| windows.contains(cut));
+        let cuts = Vec::from_iter(BTreeSet::from_iter(cuts.chain([windows.start, windows.end])));
+        cuts.windows(2).map(|pair| pair[0]..pair[1]).collect()
     }
 
     /// Whether the file has both closed and open time of its feeders.
@@ -53,17 +78,23 @@ impl Catalogue {
     }
 
     /// Whether its [counted files](Self::counted_files) give the feeder's lasting totals of `windows`: that time is
-    /// closed and not lost, and no file of its period has been lost since.
+    /// closed and not lost. In format 4, a log that returns counts for all of its periods, closed or not.
     pub fn is_final(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        let periods = self.whole_periods(windows);
-        let spoils = |it: &Loss| it.touches(feeder, if self.is_lasting(it) { windows } else { &periods });
-        self.is_closed(&[feeder], windows) && !self.losses.iter().any(spoils)
+        let (periods, closed) = (self.whole_periods(windows), self.closed.of(&[feeder]));
+        let may_add = |loss: &Loss| {
+            let mut around = closed.iter().map(|&(from, until)| common(&(from..until), &periods));
+            !loss.is_proven() && !self.is_lasting(loss) && around.any(|it| loss.touches(feeder, &it))
+        };
+        contains(&closed, windows) && !self.losses.iter().any(|it| it.touches(feeder, windows) || may_add(it))
     }
 
-    /// The files that make up the feeder's totals of `windows`. A damaged one is left out once it has been salvaged.
+    /// The files that make up the feeder's totals of `windows`, which are [alike](Self::alike_parts).
+    /// A damaged one is left out once it has been salvaged.
     pub fn counted_files(&self, feeder: FeederId, windows: &Range<Window>) -> impl Iterator<Item = &File> {
-        let counts =
-            |file: &&File| !self.late.contains(&file.id) && !self.damage.salvaged.contains_key(&file.id);
+        let counts = move |file: &&File| {
+            !contains(&self.late_parts(file.id), &common(windows, &file.id.windows()))
+                && !self.damage.salvaged.contains_key(&file.id)
+        };
         self.files_in(windows).filter(move |file| file.has_feeder(feeder)).filter(counts)
     }
 
@@ -84,7 +115,7 @@ impl Catalogue {
             return Closed { times, open: Vec::new() };
         }
         let losses = self.named_losses().filter(|_| self.additions.is_some());
-        let losses = Vec::from_iter(losses.map(|loss| (&loss.feeders, self.lost_periods(loss))));
+        let losses = Vec::from_iter(losses.map(|loss| (&loss.feeders, self.lost_times(loss))));
         self.close(times.clone(), |feeder| {
             let awaited = self.awaited.values().filter(|it| it.has_feeder(feeder)).map(|it| it.windows());
             let unvouched = self.unvouched.iter().filter(|it| it.feeders.binary_search(&feeder).is_ok());
@@ -111,7 +142,7 @@ impl Catalogue {
         if self.additions.is_none() || loss.is_proven() {
             return;
         }
-        let (times, lost) = (&self.closed.times, self.lost_periods(loss));
+        let (times, lost) = (&self.closed.times, self.lost_times(loss));
         let left = |feeder| {
             let lost = if loss.feeders.binary_search(&feeder).is_ok() { &lost[..] } else { &[] };
             without(times, &without(&self.closed.of(&[feeder]), lost))
@@ -126,16 +157,17 @@ impl Catalogue {
             && !self.recalled.lost_lists.values().any(|it| it == loss)
     }
 
-    /// Those that the loss keeps open. A lasting one holds up no sound window.
-    fn lost_periods(&self, loss: &Loss) -> Times {
-        let within = |Range { start, end }| match self.is_lasting(loss) {
-            true if start == self.period_of(start).start => start..self.period_of(end).start,
-            true => self.period_of(start).end..self.period_of(end).start,
-            false => start..end,
+    /// The times that the loss keeps open. A lasting one keeps only the periods that it covers whole.
+    fn lost_times(&self, loss: &Loss) -> Times {
+        let ranges = loss
+            .ranges()
+            .into_iter()
+            .map(|(start, end)| (start.max(self.kept_from), end.min(self.cut_until)));
+        let covered = |(start, end)| match self.period_of(start) {
+            first if first.start == start => start..self.period_of(end).start,
+            first => first.end..self.period_of(end).start,
         };
-        let ranges =
-            loss.ranges().into_iter().map(|(start, end)| start.max(self.kept_from)..end.min(self.cut_until));
-        self.cut_periods(ranges.map(within))
+        if self.is_lasting(loss) { self.cut_periods(ranges.map(covered)) } else { merged(ranges) }
     }
 
     /// The periods that are cut, and have any of these windows.
@@ -149,10 +181,15 @@ impl Catalogue {
     /// A file is late for all of its feeders or for none. Sealing keeps the two kinds apart, but a file from the
     /// archive can have both. It is late then, so the totals of its open feeders may lack readings.
     pub(super) fn adopt(&mut self, at: ClusterTime, file: &File) {
-        let windows = file.id.windows();
-        let open = Vec::from_iter(file.feeders.iter().copied().filter(|it| !self.is_late(*it, &windows)));
-        if self.list(file) && open.len() < file.feeders.len() && self.late.insert(file.id) {
-            self.add_loss(Loss::new(at, open.into_iter().map(|feeder| (feeder, windows.clone()))));
+        let of_each = Vec::from_iter(file.feeders.iter().map(|it| self.late_times(*it, &file.id.windows())));
+        let late = merged(of_each.iter().flatten().copied());
+        // A memo or the archive may have told how the file counted before a restore.
+        if self.list(file) && !late.is_empty() && self.late_parts(file.id).is_empty() {
+            let short = file.feeders.iter().zip(&of_each).flat_map(|(feeder, own)| {
+                without(&late, own).into_iter().map(|(from, until)| (*feeder, from..until))
+            });
+            self.add_loss(Loss::new(at, short));
+            self.set_late_parts(file.id, late);
         }
     }
 

@@ -60,7 +60,7 @@ impl Catalogue {
         let Some(old) = self.file(damaged).filter(|file| file.holders.is_empty()) else { return };
         let (id, feeders, seal) = (remains.id, old.feeders.clone(), remains.seal);
         self.list(&File { id, feeders, seal, holders: vec![gateway] });
-        self.late.extend(self.late.contains(&damaged).then_some(id));
+        self.set_late_parts(id, merged([damaged, id].into_iter().flat_map(|it| self.late_parts(it))));
         let mut remains = remains.clone();
         // The file of an earlier salvage stays, so only what both lack is lost.
         if let Some(earlier) = self.damage.salvaged.get(&damaged) {
@@ -90,8 +90,11 @@ impl Catalogue {
         let found =
             Vec::from_iter(self.files_in(period).filter(|it| it.holders.is_empty()).filter_map(made_up));
         for (lost, parts, remains) in found {
-            if self.additions.is_some() && !self.late.contains(&lost) {
-                self.late.retain(|id| !parts.contains(id));
+            if self.additions.is_some() {
+                let counted = without(&[(lost.from, lost.until)], &self.late_parts(lost));
+                for id in parts {
+                    self.set_late_parts(id, without(&self.late_parts(id), &counted));
+                }
             }
             self.damage.salvaged.insert(lost, remains);
         }

@@ -82,7 +82,8 @@ pub struct Catalogue {
     pub taken_over_until: Window,
     #[serde(default)]
     pub closed: Arc<Closed>,
-    /// The files that have turned up for closed time. No total counts them.
+    /// The files that have turned up for closed time. No total counts them. One that is late only in part is here
+    /// with its tag, and the bounds of each such part.
     #[serde(default)]
     pub late: BTreeSet<FileId>,
     /// The last of the disks' own. Time is cut without waiting for a period's end until it has come this far.

@@ -62,7 +62,10 @@ pub enum SealedMessage {
     AskFilled(Vec<Seat>),
     Filled(Filled),
     /// Then, what the devices on these seats have had saved on others.
+    /// Each seat that a device is back on is named, with no windows if need be.
     FilledElsewhere(Arc<Filled>),
+    /// In each round: a gateway that has not answered may have more of those devices' readings from before this window.
+    MayBeFilled(Window),
 }
 
 /// Seats, each with a stretch of windows that all have a reading.

@@ -29,6 +29,9 @@ impl Gateway {
                 }
             }
             (Role::Coordinator, SealedMessage::FilledElsewhere(all), _) => self.seating.undone.on_told(&all),
+            (Role::Coordinator, SealedMessage::MayBeFilled(until), _) => {
+                self.seating.undone.doubted_until = until
+            }
             (Role::Gateway, SealedMessage::FetchPiece { file, offset, len }, _) => {
                 self.reads.push(Read::Piece { to: from, file, offset, len });
             }

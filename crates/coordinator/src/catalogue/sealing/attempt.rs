@@ -119,8 +119,8 @@ impl Attempt {
             return Standing::Failed(None);
         }
         // A file is late for all its feeders or for none.
-        let is_late = |feeder: &FeederId| catalogue.is_late(*feeder, &self.id.windows());
-        if seals[0].is_some() && self.feeders.iter().any(is_late) != self.feeders.iter().all(is_late) {
+        let late = |feeder: &FeederId| catalogue.late_times(*feeder, &self.id.windows());
+        if seals[0].is_some() && BTreeSet::from_iter(self.feeders.iter().map(late)).len() > 1 {
             return Standing::Failed(None);
         }
         self.agreed = Some(seals[0]);

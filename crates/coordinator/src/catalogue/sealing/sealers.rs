@@ -39,7 +39,7 @@ struct Kind {
     sealers: Vec<u16>,
     /// The listed files that have them. Lost ones count too, so that the catalogue can tell when one is made up for.
     files: Vec<FileId>,
-    is_late: bool,
+    late: Vec<(Window, Window)>,
 }
 
 impl Choice<'_> {
@@ -52,8 +52,8 @@ impl Choice<'_> {
             let files = Vec::from_iter(files.map(|file| file.id));
             let chosen = if files.is_empty() { self.first(feeder, gateways) } else { self.alone(gateways) };
             let Some((sealers, sources)) = chosen else { continue };
-            let is_late = catalogue.is_late(feeder, &self.windows);
-            let group = groups.entry(Kind { sealers, files, is_late }).or_default();
+            let late = catalogue.late_times(feeder, &self.windows);
+            let group = groups.entry(Kind { sealers, files, late }).or_default();
             group.0.push(feeder);
             group.1.extend(sources);
         }

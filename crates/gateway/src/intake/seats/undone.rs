@@ -22,6 +22,8 @@ type Seats = BTreeMap<SeatId, Vec<(Window, Window)>>;
 pub struct Undone {
     /// When the leader last asked, unless it has told the outcome since.
     pub asked: Option<Mono>,
+    /// A gateway that is away may have any earlier reading of the moved devices.
+    pub doubted_until: Window,
     feeders: BTreeMap<FeederId, Arc<Seats>>,
     until: Window,
     /// Whether intakes may have been told of anything.
@@ -33,6 +35,7 @@ pub struct Undone {
 pub struct Elsewhere {
     /// No later reading is in doubt.
     pub until: Window,
+    doubted_until: Window,
     /// None until the leader has had its say.
     seats: Option<Arc<Seats>>,
 }
@@ -72,15 +75,19 @@ impl Undone {
 
     /// Whether the intakes need [`Self::of`], if no reading before `floor` is taken.
     pub fn is_due(&mut self, is_awaited: bool, floor: Window) -> bool {
-        let is_in_force = is_awaited || self.until > floor;
+        let is_in_force = is_awaited || self.until.max(self.doubted_until) > floor;
         std::mem::replace(&mut self.is_in_force, is_in_force) || is_in_force
     }
 
     /// While the leader's word is `awaited`, that is the window before which readings wait for it.
     pub fn of(&self, feeder: FeederId, awaited: Option<Window>) -> Elsewhere {
         match (awaited, self.feeders.get(&feeder)) {
-            (Some(until), _) => Elsewhere { until, seats: None },
-            (None, Some(seats)) => Elsewhere { until: self.until, seats: Some(seats.clone()) },
+            (Some(until), _) => Elsewhere { until, ..Elsewhere::default() },
+            (None, Some(seats)) => Elsewhere {
+                until: self.until.max(self.doubted_until),
+                doubted_until: self.doubted_until,
+                seats: Some(seats.clone()),
+            },
             (None, None) => Elsewhere::default(),
         }
     }
@@ -92,7 +99,8 @@ impl Elsewhere {
         if window >= self.until {
             return Some(false);
         }
-        Some(self.seats.as_ref()?.get(&seat).is_some_and(|it| contains(it, &(window..window.plus(1)))))
+        let Some(filled) = self.seats.as_ref()?.get(&seat) else { return Some(false) };
+        Some(contains(filled, &(window..window.plus(1)))).filter(|has| *has || window >= self.doubted_until)
     }
 }
 
