@@ -1,22 +1,19 @@
 # handover-leaves-window-short
 
-**Open.** The fix of [acked-reading-not-in-window](acked-reading-not-in-window.md) leaves it. It is no regression.
+**Found by** a tester of the fix of [acked-reading-not-in-window](acked-reading-not-in-window.md).
 
-**Found by** a tester of that fix.
-
-**Showed:** a feeder's owner was restarted in good order. A window that was asked for after 19 of its readings had been acked counted 4, and was not `stale`. Three more runs had a window that lacked one or two.
-It also showed once as a gateway got its feeders back after a cut from the coordinators.
+**Showed:** a feeder's owner was restarted in good order. A window that was asked for after 19 of its readings had been acked counted 4, and was not `stale`.
 
 **Promise:** api.md, "A window that is neither `stale` nor `final` has every reading that was acked before you asked for its time range."
 
-**Cause,** by reading and not by a trace: the request waits for each gateway's next word, but that word doesn't cover all that the gateway has acked. While two gateways take a feeder's readings, their marks differ, and `complete_batch` acks without publishing.
-`Withheld::name` in `gateway/src/feeder/withheld.rs` names such a window only after 1 s.
+**Cause:** while marks differ, a gateway acks without publishing, and names such a window only after 1 s. A question waited for that, but not for a gateway that the map had as down, as it has one that is stopping.
+Nor did it wait for a former owner, which compares nothing and so never said that it might be withholding.
 
-A second way in was not shown: `Feeds::unmarked_silence` doesn't wait for a gateway that the map has as down, though that may still ack.
+**Fix:** a question waits for every gateway that the region depends on, until it has spoken or its silence has marked the windows. A gateway counts as parting until it has published or named all its acks, and a parting one is given that second too.
 
-**Left to try:** naming such windows at once would mark every drain, which `a_drain_names_no_window_as_withheld` forbids. So the request has to wait instead. That takes a new kind of message, in which a gateway says
-since when it has acks that it has not published.
+**Wrong guess:** that it would take a new kind of message. The stream's `parting` already says it, and 0.5.0 sends that too.
 
-**Wrong guesses:** that a backlog which is acked just after the copy's death would show it. Six tries didn't.
+**Cost:** a question about the last ten minutes takes 1 s longer during any move of a region's feeder, and up to 1.5 s after one of its gateways has stopped.
 
-**Test:** the case `handover-leaves-window-short`. It is a race, which showed in four runs of four.
+**Tests:** the case `handover-leaves-window-short`, and `and_for_one_that_is_marked_as_down_while_it_hands_over`. Every seed of the simulation now holds each view against the acks before the questions that it would answer.
+Without the fix, 6 of the seeds 1000 to 1399 failed that. With it, none of 1,000 did.

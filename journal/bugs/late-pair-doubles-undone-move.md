@@ -1,12 +1,15 @@
 # late-pair-doubles-undone-move
 
-**Open. Found by** the work on [undone-move-doubles-readings](undone-move-doubles-readings.md), whose fix leaves it.
+**Found by** the work on [undone-move-doubles-readings](undone-move-doubles-readings.md), whose fix left it.
 
-**Shows,** by reading: a restore undoes a move, within 10 minutes of the stop, and the new feeder's gateways start only after they have counted as down. The moved devices' last unacked readings are then saved on both seats.
-So are those of moves beyond the newest 16,384. The windows are `stale`.
+**Showed:** a restore undid a move, and the new feeder's gateways started only after they had counted as down. An export then had 118 readings twice, once on each seat. The windows were `stale`.
 
-**Cause:** the old seat refuses only the readings that a running gateway has on the new one.
+**Cause:** the old seat refused only the readings that a running gateway had on the new one. It took silence for "none".
 
-**Weighed:** refusing on suspicion [drops valid readings](undone-move-drops-backlog.md). So does holding the backlog until all are heard, if one is gone for good. Marking the later copy `late` was not tried.
+**Fix:** the leader also names the moved devices' seats, and says in each round whether a gateway of the undone time has yet to answer. Until then, those seats' readings from before the restore get no verdict.
 
-**Test:** none.
+**Cost:** while such a gateway is neither started nor removed, the moved devices' backlogs wait, and are forgotten unacked after 10 minutes. That had been the reason against it. But late or refused is allowed, and counted twice is not.
+
+**Limit:** a memo has the newest 16,384 moves.
+
+**Test:** the case `late-pair-doubles-undone-move`, which fails without the fix.

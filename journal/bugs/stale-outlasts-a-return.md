@@ -1,6 +1,6 @@
 # stale-outlasts-a-return
 
-**Open in part.** Two causes are fixed, and short marks are left. No reading is lost, and no unmarked answer is wrong.
+Windows were marked for longer than their faults explained. No reading was lost, and no unmarked answer was wrong.
 
 **Found by** `marks` of the outside check, which allows `stale` for 3 s after a fault. The machine had up to four times as much work as cores.
 
@@ -26,13 +26,15 @@ This fits the third row. The first row's marks were unbroken, which no trace sho
 without readings asks nobody, so its date was zero, and the rest took its limit. That fits the second row: sealed 3 s after the return, still marked at 14 s, and `final` at 21 s.
 It was found by reading, and has a unit test. A traced run of `horizon` without this fix passed, so the record doesn't prove the cause.
 
-## Left
+**A tenure that had been handed on cast doubt** (`aggregator/src/live/debt.rs`). In about one seed of 50, a feeder's past was marked 4 s after the return, at its last step home. A trace showed the tenure of the pair
+that had held it during the cut. The catalogue keeps that for up to 10 s, until its second holder has offered what was never acked. The aggregator had already seen owner and copy get all that was, and had forgotten it. It now remembers.
+Letting that step wait for the swap's comparison had been tried before, and made it 5 s. Test: `a_tenure_that_was_handed_on_casts_no_doubt_while_the_catalogue_still_has_it`, which no shift of timing can flip.
 
-**The last step home can come 0.4 s after the swap.** In seed 32 of the pair's return, one feeder's past was then marked for 0.35 s, until 4.1 s after the return. Neither of the gateways that held it during
-the cut is a holder by then, and probably their tenure has yet to end. Test: `known_stale_outlasts_a_return`.
-On 0.5.1 seed 32 passes, but only by a shift of timing: of seeds 9 to 89, 37 and 47 show it, with 4.1 and 4.6 s. After a further shift, only 82 of the seeds 9 to 100 did, with 4.2 s, and the test plays that.
+**A move was doubted for another feeder's gateway** (`aggregator/src/live/feeds.rs`). The plans `cuts`, `keys` and `mixed` marked a feeder that went home just as some other gateway was cut off or restarted.
+If a map may have been skipped, every gateway of the region counted as a former owner. Versions are places in the Raft log, so most maps looked so. But an unseen owner's copy names its commits,
+so only two unheard gateways can hide any. That cause fits the three records, which don't prove it. Test: `a_move_in_good_order_is_not_doubted_for_one_silent_gateway_of_another_feeder`.
 
-Letting that last step wait until owner and copy have agreed after the swap was tried, and dropped: seed 82 then took 5.0 s.
+## Within the 3 s
 
 **After every gateway has failed its reads,** the simulation's marks last 2.2 to 2.8 s, which leaves a crowded machine no slack. Two changes were tried, each alone, and dropped:
 

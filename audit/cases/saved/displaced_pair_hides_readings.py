@@ -13,6 +13,16 @@ from ..case import Stage, Wrong, case, verdict
 @case
 def displaced_pair_hides_readings(stage: Stage) -> Wrong | None:
     """The control restarts one at a time, as the runbook says."""
+    return play(stage, stops_first=False)
+
+
+@case
+def stop_before_mount_hides_readings(stage: Stage) -> Wrong | None:
+    """They stop before the disks are mounted."""
+    return play(stage, stops_first=not stage.control)
+
+
+def play(stage: Stage, stops_first: bool) -> Wrong | None:
     cluster = Deployment.init(stage.binary, stage.folder, [8], sites={"gateway": (0, 1)})
     gateways = cluster.named("gateway")
     disks = [Disk(cluster, name) for name in gateways]
@@ -23,11 +33,12 @@ def displaced_pair_hides_readings(stage: Stage) -> Wrong | None:
         disk.unmount()
     cluster.start_nodes(*gateways)
     fleet.collect(50)
+    cluster.end_nodes(SIGTERM, *(gateways if stops_first else ()))
     for disk in disks:
         disk.mount()
     acked = {device: list(times) for device, times in fleet.saved.items()}
     for names in [[name] for name in gateways] if stage.control else [gateways]:
-        cluster.end_nodes(SIGTERM, *names)
+        cluster.end_nodes(SIGTERM, *set(names) & set(cluster.running))
         cluster.start_nodes(*names)
         fleet.collect(25)
         wait_for("two copies", lambda: not cluster.status()["one_copy"])

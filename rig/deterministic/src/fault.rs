@@ -50,6 +50,10 @@ pub enum Fault {
     ReplayCommands(FeederId),
     /// An operator drains the node, and at the end takes it back.
     Drain(NodeId),
+    /// The same, and meanwhile the operator keeps trying to remove the gateway, and then discards its disk.
+    Retire(NodeId),
+    /// The gateway restarts before its disk is mounted, and at the end again, with that disk.
+    LateMount(NodeId),
     /// At its start, an operator arms the region once more. That changes its settings, and no command's power.
     Order(RegionId),
     /// At its start, every wall clock steps by this many seconds.

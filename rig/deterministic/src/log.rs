@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Cluster, Command, State};
+use nordlicht_coordinator::state::{Cluster, Command, State, judge_removal};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::Order;
 use rand::Rng;
@@ -43,6 +43,10 @@ impl Log {
     pub fn take_orders(&mut self, by: u16, at: ClusterTime) {
         if self.leader == Some(by) {
             for order in std::mem::take(&mut self.orders) {
+                if matches!(order, Order::RemoveNode { node } if judge_removal(self.cluster(), node, false).is_err())
+                {
+                    continue;
+                }
                 let id = self.states.len() as u64;
                 self.propose(
                     by,

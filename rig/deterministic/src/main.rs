@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 
 use clap::Parser;
-use nordlicht_deterministic::{Plan, Tally, run};
+use nordlicht_deterministic::{Plan, Tally, play};
 use rayon::prelude::*;
 
 const PROGRESS_EVERY: u64 = 1000;
@@ -20,17 +20,21 @@ struct Cli {
     /// The distance between seeds
     #[arg(long, default_value_t = 1)]
     step: u64,
+    /// Plays staggered stops, late mounts and removals instead
+    #[arg(long)]
+    maintenance: bool,
 }
 
 fn main() -> ExitCode {
-    let Cli { first, count, step } = Cli::parse();
+    let Cli { first, count, step, maintenance } = Cli::parse();
+    let plan = if maintenance { Plan::maintenance } else { Plan::swept };
     if count == 1 {
-        println!("{}", Plan::swept(first));
+        println!("{}", plan(first));
     }
     let outcomes = Mutex::new((Vec::new(), 0));
     // A bridge hands the seeds out in order, so a run that is cut short leaves no gaps but the last few.
     (0..count).map(|index| first.wrapping_add(index.wrapping_mul(step))).par_bridge().for_each(|seed| {
-        let outcome = run(seed).inspect_err(|failure| println!("seed {seed}: {failure}"));
+        let outcome = play(plan(seed), seed).inspect_err(|failure| println!("seed {seed}: {failure}"));
         let (passed, played) = &mut *outcomes.lock().expect("no thread panics with the lock");
         passed.extend(outcome);
         *played += 1;

@@ -31,6 +31,7 @@ pub struct Tally {
     pub history: Reached,
     pub applied: u64,
     pub epochs: u64,
+    pub removals: u64,
     /// Readings that were refused because an earlier boot or a twin had their slot.
     pub rivals: u64,
     /// Windows of devices that end with two readings for a slot, or with two intervals.

@@ -220,6 +220,35 @@ impl Plan {
         Self { faults, ..plan }
     }
 
+    /// Each node stops and starts in its own time, the coordinators first. Or a disk is mounted late, or a gateway is
+    /// removed, while gateways restart.
+    pub fn maintenance(seed: u64) -> Self {
+        let (rng, mut plan) = (&mut SmallRng::seed_from_u64(seed), Self::overlapping(seed * LONG_ONE_IN));
+        plan.nodes.retain(|node| node.role != Role::Gateway);
+        plan.nodes.extend((0..rng.random_range(3..=4)).map(|index| Role::Gateway.node(index)));
+        let (start, chosen) = (plan.healed - FAULTY_FOR, Role::Gateway.node(rng.random_range(0..3)));
+        let mut at =
+            |seconds: Range<u64>| start + rng.random_range(seconds.start * SECOND..seconds.end * SECOND);
+        let mut faults = match seed % 3 {
+            0 => Vec::new(),
+            1 => vec![(at(0..3)..at(3..8), Fault::LateMount(chosen))],
+            _ => vec![(at(0..3)..at(8..9), Fault::Retire(chosen))],
+        };
+        for &node in &plan.nodes {
+            let off = match (seed % 3, node.role) {
+                (0, Role::Coordinator) => at(0..2)..at(4..9),
+                (0, _) => at(1..4)..at(4..9),
+                (_, Role::Gateway) => {
+                    let from = at(0..6);
+                    from..from + (at(0..2) - start) + STEP
+                }
+                _ => continue,
+            };
+            faults.push((off, Fault::PowerCut(node, Damage::Intact)));
+        }
+        Self { faults, thresholds: rng.random::<bool>().then(|| draw_thresholds(rng)), ..plan }
+    }
+
     /// The first controller's messages to or from `peers` are delayed, and nothing else goes wrong.
     pub fn delayed_controller(seed: u64, peers: &[Role], ways: Ways, delay: Micros) -> Self {
         let controller = Some(Party::Node(Role::Controller.node(0)));

@@ -61,3 +61,10 @@ fn the_feeders_of_a_disk_that_stays_dead_get_two_copies_again() {
         play(Plan { faults, twins, thresholds, lone, ..Plan::draw(seed) }, seed).unwrap();
     }
 }
+
+#[test]
+fn staggered_stops_late_mounts_and_removals_lose_nothing() {
+    let removals =
+        |seed| play(Plan::maintenance(seed), seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")).removals;
+    assert!((0..12).into_par_iter().map(removals).sum::<u64>() > 0);
+}

@@ -186,6 +186,32 @@ fn time_that_no_log_can_check_resumes_past_every_saved_reading() {
     });
 }
 
+/// Those seeds no longer misdate a reading. Here the time has to resume while the last readings' gateways are away.
+#[test]
+fn time_that_resumes_too_soon_costs_no_acked_reading() {
+    MISDATING_SEEDS.into_par_iter().for_each(|seed| {
+        let mut plan = Plan {
+            misdates: true,
+            loses_time: true,
+            twins: Vec::new(),
+            thresholds: None,
+            ..Plan::draw(seed)
+        };
+        plan.nodes.retain(|node| node.role != Role::Gateway);
+        plan.nodes.extend((0..4).map(|index| Role::Gateway.node(index)));
+        let (dark, off) =
+            (8_000_000..8_500_000, |it| Fault::PowerCut(Role::Gateway.node(it), Damage::Intact));
+        plan.faults = vec![(dark.clone(), Fault::Blackout), (8_002_000..dark.end, Fault::Leap(-6))];
+        plan.faults.extend([0, 1].map(|it| (dark.start..plan.healed, off(it))));
+        plan.faults.extend([2, 3].map(|it| (1_000_000..dark.end, off(it))));
+        let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator);
+        plan.faults
+            .extend(coordinators.map(|it| (3_500_000..dark.end, Fault::PowerCut(*it, Damage::Intact))));
+        plan.faults.extend((0..6).map(|feeder| (dark.clone(), Fault::DevicesOff(feeder))));
+        assert!(conflicts(plan, seed) > 0, "seed {seed} has no conflict");
+    });
+}
+
 #[test]
 fn a_twin_waits_for_no_gateway_that_stays_away() {
     seeds().into_par_iter().for_each(|seed| {

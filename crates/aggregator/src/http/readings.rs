@@ -24,6 +24,7 @@ use utoipa_axum::routes;
 use super::admission::{QUERIES, ROSTERS};
 use super::auth::{Analyst, Viewer};
 use super::{Api, Failure, Lane, Routes, lanes, params};
+use crate::live::debt::is_up;
 
 const ARCHIVE_PAGE_BYTES: usize = 2 << 20;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
@@ -90,7 +91,10 @@ async fn readings(
             copies.may_have_moved(&wanted, view.time).then_some(StaleCause::CutOff),
         ]);
         let sets = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.holders(feeder, &wanted));
-        let gateways = copies.read_from(feeder, sets).into_iter();
+        let mut gateways = copies.read_from(feeder, sets);
+        gateways.retain(|it| *it == ARCHIVE || is_up(&view.map, *it));
+        causes.push((gateways.is_empty() && !copies.is_agreed(feeder)).then_some(StaleCause::CopiesAway));
+        let gateways = gateways.into_iter();
         sources.extend(gateways.map(|gateway| Source { gateway, feeder, seat, held: held.clone() }));
     }
 

@@ -1,7 +1,7 @@
 //! A region's recent windows, as the gateways' and controllers' streams build them in memory.
 
 pub mod balancer;
-mod debt;
+pub mod debt;
 pub mod delivery;
 pub mod feed;
 pub mod feeds;

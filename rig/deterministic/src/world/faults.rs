@@ -23,11 +23,18 @@ impl World {
         for server in &mut self.servers {
             let id = server.id;
             let cuts = |fault: &Fault| {
-                matches!(*fault, Fault::PowerCut(node, _) if node == id) || *fault == Fault::Blackout
+                matches!(*fault, Fault::PowerCut(node, _) if node == id)
+                    || *fault == Fault::Blackout
+                    || *fault == Fault::Retire(id) && !self.log.cluster().map.nodes.contains_key(&id)
             };
-            if faults.iter().any(cuts) && server.machine.take().is_some() {
+            let [was_unmounted, is_unmounted] =
+                [&before, &faults].map(|it| it.contains(&Fault::LateMount(id)));
+            if (faults.iter().any(cuts) || was_unmounted != is_unmounted) && server.machine.take().is_some() {
                 server.inbox.clear();
                 server.disk.power_cut_keeping(|| self.network.rng.random());
+            }
+            if is_unmounted && !was_unmounted {
+                server.old_disk = server.disk.snapshot();
             }
             server.paused = faults.contains(&Fault::Pause(id));
             let gateway_has = |fault| id.role == Role::Gateway && faults.contains(&fault);
@@ -48,13 +55,15 @@ impl World {
                 Fault::Order(region) => {
                     self.log.orders.push(Order::Arm { region: Some(region), armed: true })
                 }
-                Fault::Drain(node) => self.log.orders.push(Order::DrainNode { node }),
+                Fault::Drain(node) | Fault::Retire(node) => self.log.orders.push(Order::DrainNode { node }),
+                Fault::LateMount(node) => self.damage(node, Damage::Empty),
                 _ => {}
             }
         }
         for ended in before.into_iter().filter(|fault| !faults.contains(fault)) {
             match ended {
-                Fault::Drain(node) => {
+                Fault::LateMount(node) => self.damage(node, Damage::Old),
+                Fault::Drain(node) | Fault::Retire(node) => {
                     self.log.orders.push(Order::AddNode { node, info: self.founding.nodes[&node].clone() });
                 }
                 Fault::ReplayCommands(feeder) => {
@@ -83,6 +92,20 @@ impl World {
                 home.device = None;
             } else if home.device.is_none() {
                 home.boot(self.plan.bundled.contains(&home.feeder), &mut self.network);
+            }
+        }
+    }
+
+    /// Tries the removals that are due, and discards the disks of those that have succeeded.
+    pub fn follow_retirements(&mut self) {
+        for fault in self.network.faults.clone() {
+            let Fault::Retire(node) = fault else { continue };
+            if self.log.cluster().map.nodes.contains_key(&node) {
+                self.log.orders.extend(self.log.orders.is_empty().then_some(Order::RemoveNode { node }));
+            } else if self.servers.iter().any(|it| it.id == node && !it.disk.files().is_empty()) {
+                self.follow_faults();
+                self.damage(node, Damage::Empty);
+                self.oracle.tally.removals += 1;
             }
         }
     }

@@ -153,6 +153,9 @@ impl World {
             if changes.contains(&now) {
                 self.follow_faults();
             }
+            if now.is_multiple_of(100 * MS) {
+                self.follow_retirements();
+            }
             if now == 2 * SECOND {
                 self.servers.iter_mut().for_each(|server| server.old_disk = server.disk.snapshot());
             }
