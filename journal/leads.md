@@ -184,7 +184,6 @@ Seen once or twice, and not traced:
 - On crowded cores, `outage-stays-unknown`, `returning-devices-overshoot-relief`, `reload-takes-cut-secrets` and three cases of held orders were each wrong once.
 - A dispatch dipped to 50% for under a second after a controller's restart, with one feeder dark.
 - After both aggregators' disks were mounted late, 15 of 156 windows seemed to lack their reserve.
-- After a staggered stop with both holders away and no device on, pages got 503 for over 90 s, not `stale` rows.
 
 From reading:
 
@@ -200,7 +199,6 @@ Each was seen once or only read, and has no test.
 
 - Of 32 orders at a time on one subject, some get 503.
 - With deaf devices, a dispatch was at 65% for 2.8 s after a resume.
-- A query doesn't wait for a gateway that is marked as down and still acks.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
 - A drill with a bypassed concentrator and a dead gateway passed with windows that were 73 s old at p99.

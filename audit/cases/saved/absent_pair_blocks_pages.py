@@ -5,7 +5,7 @@ In the control, only the owner is away.
 
 from signal import SIGKILL
 
-from harness import within
+from harness import wait_for, within
 from harness.api import call
 from harness.readings import pair, span
 
@@ -14,9 +14,10 @@ from ..case import Stage, Wrong, case, verdict
 
 @case
 def absent_pair_blocks_pages(stage: Stage) -> Wrong | None:
-    cluster, fleet = stage.started([2])
+    cluster, fleet = stage.started([2], sites={"gateway": (0, 1)})
     path = "/v1/devices/0/readings?from={}&to={}".format(*span(fleet.collect(10)))
     cluster.end_nodes(SIGKILL, *pair(cluster)[: 1 if stage.control else 2])
+    wait_for("the cluster to notice", lambda: cluster.status()["one_copy" if stage.control else "no_copy"])
 
     def is_answered() -> bool:
         found = call(cluster, path)[1]

@@ -408,8 +408,8 @@ mod tests {
         catalogue.losses.push(Loss::new(Default::default(), [(4, Window(7000)..Window(7050))]));
         assert_eq!(sorted(&catalogue), [(2, false), (3, false), (0, true), (1, true)], "a lasting loss");
 
-        // The log may make up for a loss elsewhere in the period, but no window will ever count the late file.
-        let windows = Window(8000)..Window(8050);
+        // The log may make up for a loss of its own time, but no window will ever count the late file.
+        let windows = Window(6000)..Window(6050);
         catalogue.losses.push(Loss { feeders: vec![4], windows, sealed: true, ..Loss::default() });
         assert_eq!(sorted(&catalogue), [(0, false), (2, false), (3, false), (1, true)]);
     }

@@ -167,7 +167,14 @@ impl Catalogue {
             first if first.start == start => start..self.period_of(end).start,
             first => first.end..self.period_of(end).start,
         };
-        if self.is_lasting(loss) { self.cut_periods(ranges.map(covered)) } else { merged(ranges) }
+        // A file that is yet to be salvaged after a restore may have any feeder, and must be listed as it is.
+        let periods = self.whole_periods(&common(&loss.windows, &(self.kept_from..self.cut_until)));
+        let awaits_a_file = self.recalled.lost_lists.values().any(|it| it.windows == periods);
+        match self.is_lasting(loss) {
+            true => self.cut_periods(ranges.map(covered)),
+            false if awaits_a_file => self.cut_periods([periods].into_iter()),
+            false => merged(ranges),
+        }
     }
 
     /// The periods that are cut, and have any of these windows.
