@@ -1,0 +1,11 @@
+# carried-feeder-disagrees
+
+**Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
+
+**Shown.** A feeder has eight meters that publish every 5 s. The whole grid steps by 0.3 Hz three times, and the feeder is marked `DISAGREEING` for 4.2 s.
+
+**Promise.** `docs/operate/operating.md`: that mark means an island or bad meters.
+
+**Cause.** Its median counts carried frequencies from before the step.
+
+**Test.** The case of this name.
