@@ -1,6 +1,6 @@
 # carried-feeder-disagrees
 
-**Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
+**Fixed. Found by** a tester of the clients and connectors. A regression from [carried readings](../carried-readings.md).
 
 **Shown.** A feeder has eight meters that publish every 5 s. The whole grid steps by 0.3 Hz three times, and the feeder is marked `DISAGREEING` for 4.2 s.
 
@@ -8,4 +8,6 @@
 
 **Cause.** Its median counts carried frequencies from before the step.
 
-**Test.** The case of this name.
+**Fix.** That of [carried-frequency-hides-event](carried-frequency-hides-event.md).
+
+**Test.** A tester's case showed it on real processes, and was right after the fix. CI has `carried_readings_count_in_all_totals_but_the_median`.

@@ -10,6 +10,6 @@
 
 **Fix.** The agent forgets the saved words as soon as a model that it has given back is read without its timer. It takes no setting for its own that it never writes.
 
-**Cost.** Two small writes to its disk for each spell of steering. If it dies during a setpoint, and the owner then sets one of the same form, nothing tells the two apart, and that is ended once.
+**Cost.** Two small writes to its disk, [at most in ten minutes](each-order-writes-the-card.md). If it dies during a setpoint or before the next such write, and the owner then sets one of the same form, nothing tells the two apart, and that is ended once.
 
 **Test.** The case of this name, which is wrong on the build before.

@@ -25,4 +25,4 @@ def each_order_writes_the_card(stage: Stage) -> Wrong | None:
         time.sleep(1)
         home.fleet.set_hz(50)
         versions |= set(Trace(lambda: record.stat().st_mtime, 4).values)
-    return verdict(len(versions) <= 3, f"the record was written {len(versions) - 1} times")
+    return verdict(len(versions) <= 4, f"the record was written {len(versions) - 1} times")

@@ -24,7 +24,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use tracing::warn;
 
 use self::control::Control;
-use self::layout::{Kind, LAYOUTS, TIMER_S};
+use self::layout::{Kind, TIMER_S};
 use self::line::Host;
 use self::map::Map;
 use self::metering::Metering;
@@ -32,7 +32,6 @@ use self::points::{CAPACITY_WH, CHARGE_PERCENT, CHARGING_W, HALTS, METERS, MOST_
 use self::polling::{meanwhile, metered, poll};
 pub use self::record::Record;
 use self::refusal::{Refused, is_passing, refusal, unless_refused_for_good};
-use self::setbacks::Setbacks;
 pub use self::tenancy::Tenancy;
 use crate::config::{Address, Within};
 use crate::port::{Port, Setpoint, Write};
@@ -101,7 +100,6 @@ struct Inverter<'a> {
     watched: (DeviceTime, usize),
     /// The last watch has left the charge out.
     owes_charge: bool,
-    setbacks: Setbacks,
     /// When a release was first sent that has yet to read back. It is sent again after each poll.
     releasing: Option<DeviceTime>,
 }
@@ -123,7 +121,6 @@ impl<'a> Inverter<'a> {
                     tenancy,
                     watched: (asked, 0),
                     owes_charge: false,
-                    setbacks: Setbacks::default(),
                     releasing: None,
                 });
             }
@@ -152,11 +149,7 @@ impl<'a> Inverter<'a> {
         for id in charge.filter(|_| !self.owes_charge).into_iter().chain(due) {
             self.map.refresh(id).await?;
         }
-        let is_taken = LAYOUTS.iter().any(|it| self.tenancy.is_anothers(it, self.map.last(it.model)));
-        if is_taken || !self.tenancy.has_left_traces(&self.map) {
-            self.tenancy.disown().await;
-        }
-        self.tenancy.record.try_again().await;
+        self.tenancy.tend_record(&self.map).await;
         self.has_stored |= stores(&self.map);
         self.metering.reads_in_a_round = if self.has_stored { 3 } else { 4 };
         Ok(())
@@ -208,7 +201,7 @@ impl<'a> Inverter<'a> {
             ratings: self
                 .is_stuck()
                 .then_some(UNRELEASED)
-                .or(self.setbacks.bar())
+                .or(self.tenancy.setbacks.bar())
                 .map_or(ratings, |why| Err(why.into())),
         }
     }
@@ -241,7 +234,7 @@ impl<'a> Inverter<'a> {
             let outcome = self.set(setpoint, port).await;
             let is_busy = is_passing(&outcome);
             // A write that was on its way when it was barred is no trial.
-            if outcome.is_err() || self.setbacks.bar().is_none() {
+            if outcome.is_err() || self.tenancy.setbacks.bar().is_none() {
                 self.judge(outcome)?;
             }
             return Ok(is_busy);
@@ -269,10 +262,10 @@ impl<'a> Inverter<'a> {
 
     fn judge(&mut self, outcome: Result<()>) -> Result<()> {
         match (is_passing(&outcome), refusal(outcome)?) {
-            (true, Err(why)) => self.setbacks.on_busy(now(), why),
-            (false, Err(why)) => self.setbacks.on_refused(now(), why),
-            _ if self.metering.keeps_up(self.map.write_ms) => self.setbacks.on_taken(),
-            _ => self.setbacks.on_slow(now(), TOO_SLOW.into()),
+            (true, Err(why)) => self.tenancy.setbacks.on_busy(now(), why),
+            (false, Err(why)) => self.tenancy.setbacks.on_refused(now(), why),
+            _ if self.metering.keeps_up(self.map.write_ms) => self.tenancy.setbacks.on_taken(),
+            _ => self.tenancy.setbacks.on_slow(now(), TOO_SLOW.into()),
         }
         Ok(())
     }
@@ -289,7 +282,13 @@ impl<'a> Inverter<'a> {
                         return Ok(());
                     };
                     let began = now();
-                    let is_pending = self.write(write, port).await?;
+                    let is_pending = if self.tenancy.setbacks.spares_link(began) {
+                        self.tenancy.is_borrowing()
+                    } else {
+                        let outcome = self.write(write, port).await;
+                        self.tenancy.setbacks.on_link(now(), outcome.is_ok());
+                        outcome?
+                    };
                     self.releasing = (is_pending && write == Write::Release).then(|| self.releasing.unwrap_or_else(now));
                     if is_pending { port.on_unknown() } else { port.on_written(began, write) }
                     // Writes and polls take turns once both are due.
@@ -306,8 +305,10 @@ impl<'a> Inverter<'a> {
                         }
                         // These are read afterwards, so that the sample doesn't age meanwhile.
                         self.watch().await?;
-                        if self.setbacks.is_trial_due(now()) {
-                            self.try_a_write().await?;
+                        if self.tenancy.setbacks.is_trial_due(now()) {
+                            let outcome = self.try_a_write().await;
+                            self.tenancy.setbacks.on_link(now(), outcome.is_ok());
+                            outcome?;
                         }
                     }
                 }

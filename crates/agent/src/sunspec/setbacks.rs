@@ -14,6 +14,8 @@ const MISSES: u8 = 3;
 pub struct Setbacks {
     /// Since when, and how often running, a setpoint has met a busy or slow inverter.
     missed: Option<(DeviceTime, u8)>,
+    /// How many writes running have ended the connection.
+    hang_ups: u8,
     /// When its next trial is due, and how it last failed to take a write.
     barred: Option<(DeviceTime, String)>,
 }
@@ -42,6 +44,19 @@ impl Setbacks {
 
     pub fn on_refused(&mut self, now: DeviceTime, why: String) {
         self.barred = Some((next_trial(now), why));
+    }
+
+    /// Takes what became of the connection in any write.
+    pub fn on_link(&mut self, now: DeviceTime, has_held: bool) {
+        self.hang_ups = if has_held { 0 } else { self.hang_ups.saturating_add(1) };
+        if self.hang_ups >= MISSES {
+            self.on_refused(now, "it refuses a write, by silence or by hanging up".into());
+        }
+    }
+
+    /// Not even a release is worth the readings that it would cost. The timer has ended any setpoint.
+    pub fn spares_link(&self, now: DeviceTime) -> bool {
+        self.hang_ups >= MISSES && !self.is_trial_due(now)
     }
 
     /// Why it offers nothing.

@@ -11,10 +11,13 @@ use super::map::Map;
 use super::points::Point;
 use super::record::Record;
 use super::refusal::{Refused, refusal, unless_refused_for_good};
+use super::setbacks::Setbacks;
 use crate::{ms_between, now};
 
 /// Some inverters show a write only after a while. One that doesn't show it after so long has not taken it.
 const READ_BACK_MS: u64 = 2500;
+/// A droop ends many setpoints in an hour, and to note each would wear a memory card out.
+const NOTE_EVERY_MS: u64 = 600_000;
 
 pub trait Meanwhile: AsyncFnMut(&mut Map<'_>) -> Result<()> {}
 impl<T: AsyncFnMut(&mut Map<'_>) -> Result<()>> Meanwhile for T {}
@@ -23,6 +26,9 @@ impl<T: AsyncFnMut(&mut Map<'_>) -> Result<()>> Meanwhile for T {}
 #[derive(Default)]
 pub struct Tenancy {
     pub record: Record,
+    pub setbacks: Setbacks,
+    /// When the record last noted that a model is given back.
+    noted: Option<DeviceTime>,
     borrowed: Option<&'static Layout>,
     /// The values that it last sent there.
     written: Vec<u16>,
@@ -58,8 +64,21 @@ impl Tenancy {
         }
     }
 
+    /// Call it with each refresh.
+    pub async fn tend_record(&mut self, map: &Map<'_>) {
+        let is_left =
+            !self.is_borrowing() && LAYOUTS.iter().any(|it| !self.record.found(it.model).is_empty());
+        let is_taken = LAYOUTS.iter().any(|it| self.is_anothers(it, map.last(it.model)));
+        let is_due = self.noted.is_none_or(|at| ms_between(at, now()) >= NOTE_EVERY_MS);
+        if is_left && (is_taken || is_due && !self.has_left_traces(map)) {
+            self.noted = Some(now());
+            self.disown().await;
+        }
+        self.record.try_again().await;
+    }
+
     /// Whether a model that it has given back has yet to show that.
-    pub fn has_left_traces(&self, map: &Map<'_>) -> bool {
+    fn has_left_traces(&self, map: &Map<'_>) -> bool {
         self.unconfirmed.is_some()
             || LAYOUTS
                 .iter()
