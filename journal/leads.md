@@ -189,7 +189,6 @@ From reading:
 
 - A constant `Idempotency-Key` still makes a second stop a retry. A stop that is dated in the future, after the time was set back, may refuse later orders.
 - A revoked token can order after an early `resume --dir`, until a gateway brings its revocation back.
-- A damaged, unlisted file with other bounds gets no named loss. See `missing::was_needed`.
 
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.
 

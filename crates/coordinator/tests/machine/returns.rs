@@ -87,3 +87,13 @@ fn such_a_file_is_a_loss_if_it_goes_before_that() {
     world.run(5000);
     assert!(catalogue(&world).has_lost(0, &id.windows()));
 }
+
+#[test]
+fn or_if_it_is_damaged_when_it_comes() {
+    let (mut world, lost) = sealed_during_a_loss();
+    let id = bring_a_misfit(&mut world, &lost);
+    world.disks.get_mut(&0).unwrap().set_aside(id);
+    world.boot(gateway(0));
+    world.run(30_000);
+    assert!(catalogue(&world).has_lost(0, &id.windows()));
+}

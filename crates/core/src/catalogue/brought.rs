@@ -41,16 +41,36 @@ impl Catalogue {
             unlisted.retain(|id| self.can_adopt(*id));
             return self.disks.entry(gateway).or_default().unlisted = unlisted;
         }
-        let gone = self.misfits(gateway).filter(|id| !unlisted.contains(id));
-        let loss = Loss::new(at, gone.flat_map(|id| self.feeders().map(move |it| (it, id.windows()))));
-        if !self.has_named(&loss) {
-            self.add_loss(loss);
-        }
+        self.lose_misfits(at, self.misfits(gateway).filter(|id| !unlisted.contains(id)).collect());
         let disk = self.disks.entry(gateway).or_default();
         disk.unlisted.clear();
         let brought = Brought { trimmed: disk.log_sealed_until, unlisted, misfits: BTreeSet::new() };
         self.additions.get_or_insert_default().brought.insert(gateway, brought);
         self.sort_brought();
+    }
+
+    /// The gateway has set these files aside. Nothing can be sealed from a misfit among them.
+    pub(super) fn note_damaged_misfits(&mut self, at: ClusterTime, gateway: u16, files: &[FileId]) {
+        let is_misfit = |id: &FileId| {
+            self.additions.is_some()
+                && (self.kept_from < id.until && id.until <= self.cut_until)
+                && self.file(*id).is_none()
+                && !self.can_adopt(*id)
+        };
+        let is_sound_somewhere = |id: &FileId| {
+            self.disks
+                .iter()
+                .any(|(it, disk)| disk.surplus.contains(id) || self.misfits(*it).any(|own| own == *id))
+        };
+        let new = files.iter().copied().filter(|id| !self.is_damaged_on(gateway, *id));
+        self.lose_misfits(at, new.filter(|id| is_misfit(id) && !is_sound_somewhere(id)).collect());
+    }
+
+    fn lose_misfits(&mut self, at: ClusterTime, files: Vec<FileId>) {
+        let loss = Loss::new(at, files.iter().flat_map(|id| self.feeders().map(|it| (it, id.windows()))));
+        if !self.has_named(&loss) {
+            self.add_loss(loss);
+        }
     }
 
     /// See [`super::Change::Adopted`].

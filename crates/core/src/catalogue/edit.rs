@@ -346,7 +346,10 @@ impl Catalogue {
             }
             Change::Contested(ref found) => self.contest(at, found),
             Change::Untracked { gateway } => self.untrack(gateway, Window(0), latest),
-            Change::Damaged { gateway, ref files } => self.note_damaged(gateway, files),
+            Change::Damaged { gateway, ref files } => {
+                self.note_damaged_misfits(at, gateway, files);
+                self.note_damaged(gateway, files);
+            }
             Change::Salvaged { gateway, damaged, ref remains } => self.salvage(gateway, damaged, remains),
             Change::Deleted { gateway, ref files } => {
                 self.disks.entry(gateway).or_default().surplus.retain(|id| !files.contains(id));
