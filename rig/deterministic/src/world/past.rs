@@ -135,6 +135,10 @@ impl World {
                 let found = if is_rot { self.plan.back_by(during.end) + TO_SCRUB } else { during.start };
                 (during.start..self.plan.unnoticed_until(found) + TO_SHOW).contains(&now)
             }
+            // The gateway changes its disk at either end.
+            Fault::LateMount(_) => {
+                [during.start, during.end].iter().any(|at| (*at..at + TO_SHOW).contains(&now))
+            }
             _ => false,
         });
         let is_unreadable = |gateway| {
