@@ -143,7 +143,6 @@ Not tried: the systemd units, TLS and `rotate api`, the master keys, a real S3 s
 
 - Revoking 10 of 30 running devices during a dispatch of 30 kW, with a relay dead, gave 43 kW for 2 s. 48a1a33 gave 35 kW, and then stayed at 23 kW. One run each.
 - In that run, switching off 10 devices that had voted through the dead relay left 22 kW of 30 for the 10 s that were watched, on both builds.
-- Exchanging running devices between limited feeders cut a dispatch to 60% for 11 s, and for 9 s at 48a1a33. Seen.
 - With a relay dead that had most of a feeder's voters, a feeder that is wholly off may keep voters, so that its bounds don't expire. Read. See controller/src/steering/feeder/mod.rs, `count`.
 - A feeder may keep its bounds after it has become too small a sample, since its last count stands. Read. See controller/src/steering/voters.rs.
 - If one moved device stays off and the others leave again, a second batch may stay awaited for 10 minutes. Read. See controller/src/steering/arrivals.rs.
@@ -152,7 +151,6 @@ Not tried: a stand-in's retention with drains or a full disk, streams across lea
 
 ## The core, at 3783b093
 
-- When demand and headroom appear together, as when cars plug in, relief overshoots. The feeder was under 80% of its limit for 1.3 to 1.8 s, in 4 of 4 tries. Not traced.
 - A feeder was at 121% for 0.3 s when all gateways returned. Seen once.
 - Commands stopped for 5 s after both controllers were paused for 0.5 s. Seen once, in a stalled run.
 
@@ -197,7 +195,6 @@ No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual a
 Each was seen once or only read, and has no test.
 
 - Of 32 orders at a time on one subject, some get 503.
-- With deaf devices, a dispatch was at 65% for 2.8 s after a resume.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
 - A drill with a bypassed concentrator and a dead gateway passed with windows that were 73 s old at p99.

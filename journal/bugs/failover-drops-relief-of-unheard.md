@@ -9,4 +9,6 @@
 **Cause,** by reading: the relief lacks just one device's demand. A new owner's load is `is_known` once it has 11 of the 12, and `strangers_w` in `controller/src/steering/turnout.rs` should add the last.
 It subtracts `silent + unacked_seats` from the unheard ones. The same three devices are in both, so no stranger is left.
 
-**Test:** the case `failover-drops-relief-of-unheard`. It is a race, which showed in three runs of three, and in 5 of their 18 failovers.
+**Fix:** it subtracts the larger of the two.
+
+**Tests:** `silent_devices_that_say_so_do_not_pass_for_one_that_a_new_gateway_has_yet_to_hear`, which was seen to fail without the fix, and the case `failover-drops-relief-of-unheard`. It is a race, which showed in three runs of three, and in 5 of their 18 failovers.

@@ -1,11 +1,13 @@
 # false-headroom-delays-full-order
 
-**Open. Found by** a reader of the tests' history.
+**Open in part. Found by** a reader of the tests' history.
 
-**Shows:** all batteries of a feeder are empty, and claim 3 kW each. It is 2.5% over its limit, and gets the full order after 1.92 s. 0.4.0 took under 1.5 s. The manual promises 2 s, and the load is the same under any order.
+**Showed:** all batteries of a pushed feeder are empty, and claim 3 kW each. It is 2.5% over its limit, and got the full order after 1.92 s. 0.4.0 took under 1.5 s. The load is the same under any order.
 
-**Cause:** each round adds only the relief that is lacking, by the devices' word. Until some have begun to act, they may also be waiting for longer than they state.
+**Cause:** each round added only the relief that was lacking, by the devices' word.
 
-**Tried:** without that patience it took as long, since four rounds are still needed. And devices that wait without saying so were then driven from 80% of the limit to -18%.
+**Fix:** while none of the relief that is due has come, a round adds twice as much. That takes under 1.5 s. Doing so for any shortfall made devices that wait overshoot.
 
-**Test:** `known_false_headroom_delays_full_order`.
+**Left:** without the push it takes 3.6 s. Until some have begun to act, they may be waiting for longer than they state, and get 2.5 s. Without that patience, such devices were driven from 80% of the limit to -18%.
+
+**Tests:** `empty_batteries_get_the_full_order_promptly`, whose new run was seen to fail without the fix, and `known_false_headroom_delays_full_order`.

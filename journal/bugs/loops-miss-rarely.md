@@ -1,6 +1,6 @@
 # loops-miss-rarely
 
-**Open. Found by** the seeded model of both loops, with more seeds than CI plays.
+**Open in part. Found by** the seeded model of both loops, with more seeds than CI plays.
 
 **Shows:** of the first 5,000 seeds, 4 miss a dispatch by 5 to 9% for some seconds. In 1 an overload lasts 2.3 s, and in 2 a feeder gets up to 22% of its limit more relief than it needs. The first 1,000 gate CI.
 Which seeds fail changes with any change of timing.
@@ -34,3 +34,13 @@ A tolerance is no fix. `known_loops_miss_rarely` plays seeds 1,000 to 9,999 unti
 
 **Traced** after [the bounds were restored](../restored-steering.md). Four of 10,000 miss: 3217, 3995, 8813 and 8973, by 6 to 11%. In each, one of the four feeders loses 99% or more of its readings for good, before the gain is known or while heat pumps are still on their way.
 The gain is then not measured again. Measuring it on the other three would lessen the miss, and was not built. It could not end it: with seed 8813, the unheard feeder has about 40% of the headroom, and gives 19% less than it says.
+
+**Fix:** a feeder's heard devices stood for at most 50 times their headroom, and beyond that the gain was not measured at all. They now stand for the whole feeder. All 10,000 seeds pass.
+Of the seeds under 30,000 with over 97.5% unheard, 14 missed, and one did after that change, by 5.8%. The model flatters this: its devices of one make are alike, and with seed 8813 less than one is heard.
+
+A gain that has never been measured is also taken from the other feeders now, if they have half of the headroom. Those of which nobody is heard count by their word. That case was 18% short.
+Taking them to be like the others made 47 of those seeds miss.
+
+**Left:** the error of such a feeder's own claims. No message depends on what its devices give, so no controller can correct it. The dispatch shows as unconfirmed.
+
+**Tests:** the four seeds in `it_does_so_beside_a_feeder_of_which_hardly_any_are_heard`, and `weak_devices_are_made_up_for_beside_a_feeder_that_nobody_hears`. They were seen to fail without the fix. `known_loops_miss_rarely` now has what is left.

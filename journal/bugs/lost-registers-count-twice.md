@@ -12,4 +12,12 @@ Even if the feeder has only 12, the new register may have older and smaller clai
 **What could:** returns that state the age of their oldest claim. That helps only once every enrolled device has greeted, which takes 20 s of the 30, and never happens if one is off. It was not built.
 The test passed at first only because a lost register's tickets were dropped, which reverted devices.
 
+**A second look,** on paper, found a price for each way out:
+
+| Way | Price |
+|---|---|
+| Ages of claims | A late hello or return passes for a new one, so the invariant would rest on delays |
+| Naming the lost tickets no longer, once all devices have new ones | A device whose one welcome was lost reverts |
+| At most the enrolled devices times the largest claim | None, but it helps only fleets of equal devices that all run |
+
 **Test:** `known_lost_registers_count_twice`. The 31 s stay demanded beside it.

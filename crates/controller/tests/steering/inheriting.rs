@@ -27,6 +27,17 @@ fn so_they_do_for_a_holder_that_started_long_after_the_last_load() {
 }
 
 #[test]
+#[ignore = "known issue"]
+fn known_unseen_offline_load_is_forgotten() {
+    let mut region = with_offline(300, 10.0..999.0);
+    region.feeders[0].mishaps.push((0, Mishap::Unheard, 0.0..999.0));
+    assert_held(&Region { holder: vec![(45.0, 1)], ..region.clone() }, 25.0..60.0, 0.95, 0.99);
+    let region = Region { restarts: vec![(40.0, 1)], holder: vec![(45.0, 1)], ..region };
+    let most = assert_held(&region, 25.0..60.0, 0.95, 1.48).span(25.0..60.0, |it| it.loads[0]).1;
+    assert!(most < 1.0, "known issue: a holder that started later takes the feeder to {most:.2}");
+}
+
+#[test]
 fn a_new_gateways_silent_devices_do_not_pass_for_those_that_it_has_yet_to_hear() {
     for count in [1, 300, 600] {
         let mut region = with_offline(count, 10.0..999.0);
