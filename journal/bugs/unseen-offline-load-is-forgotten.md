@@ -8,6 +8,6 @@
 
 **Fix:** `steering/uncounted.rs` keeps the demand of ended tickets that a load's silent devices can't account for, until as much is back.
 
-**Limit:** controllers don't pass that on, so one that starts later has only what the holder shares of the whole demand. That was not tested.
+The holder passes that on in a new message. Without it, a controller that had started later pushed such a feeder to 147%.
 
-**Tests:** `so_they_do_for_ones_that_have_only_just_started`, whose first run was seen to fail without the fix, and `ones_that_only_relays_had_heard_count_once_when_they_are_back`.
+**Tests:** `so_they_do_for_ones_that_have_only_just_started`, `so_do_ones_that_only_relays_had_heard`, both of which were seen to fail without the fix, and `ones_that_only_relays_had_heard_count_once_when_they_are_back`.

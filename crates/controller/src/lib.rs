@@ -218,6 +218,11 @@ impl Controller {
                     region.steering.on_learned(now, time, &feeders);
                 }
             }
+            (Role::Controller, Message::Power(PowerMessage::Unseen { region, feeders })) => {
+                if self.holder.held(region, now).is_none() && let Some(region) = self.regions.get_mut(&region) {
+                    region.steering.on_unseen(now, &feeders);
+                }
+            }
             (Role::Aggregator, Message::Control(ControlMessage::Recall { region, from: first })) => {
                 if let Some(answer) =
                     self.member.time(now).and_then(|time| self.logbook.recall(region, first, time.window()))

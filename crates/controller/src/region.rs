@@ -306,12 +306,18 @@ impl Region {
             let reach = PowerMessage::Reach { region: self.id, time, reach: Reach { counted, relief_w } };
             out.send(Role::Aggregator.node(aggregator), Message::Power(reach));
         }
-        let feeders = self.steering.share(now, &told);
+        let (feeders, unseen) = self.steering.share(now, &told);
         for &standby in &self.line.rivals {
             out.send(standby, Message::Power(PowerMessage::Told(Box::new((told.clone(), self.activations)))));
             if !feeders.is_empty() {
                 let learned = PowerMessage::Learned { region: self.id, feeders: feeders.clone() };
                 out.send(standby, Message::Power(learned));
+            }
+            if !unseen.is_empty() {
+                out.send(
+                    standby,
+                    Message::Power(PowerMessage::Unseen { region: self.id, feeders: unseen.clone() }),
+                );
             }
         }
     }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use nordlicht_core::census::Census;
 use nordlicht_core::message::census::Return;
 use nordlicht_core::message::control::{Load, Standing};
-use nordlicht_core::message::power::{Headroom, Learned, Told};
+use nordlicht_core::message::power::{Headroom, Learned, Told, Unseen};
 use nordlicht_core::products::Energy;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings, belief};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
@@ -170,13 +170,23 @@ impl Steering {
     }
 
     /// What the standbys should know, if it is time to tell them. `told` is the order just given.
-    pub fn share(&mut self, now: Mono, told: &Told) -> Vec<Learned> {
+    pub fn share(&mut self, now: Mono, told: &Told) -> (Vec<Learned>, Vec<Unseen>) {
         if now.since(self.shared) < SHARING {
-            return Vec::new();
+            return Default::default();
         }
         self.shared = now;
         let is_limited = |id| told.limits.binary_search_by_key(&id, |it| it.feeder).is_ok();
-        self.feeders.iter().filter_map(|it| it.learned(now, is_limited(it.id))).collect()
+        let learned = self.feeders.iter().filter_map(|it| it.learned(now, is_limited(it.id)));
+        let unseen = self.feeders.iter().filter_map(|it| it.turnout.uncounted.unseen(now, it.id));
+        (learned.collect(), unseen.collect())
+    }
+
+    pub fn on_unseen(&mut self, now: Mono, feeders: &[Unseen]) {
+        for unseen in feeders {
+            if let Ok(index) = self.ids.binary_search(&unseen.feeder) {
+                self.feeders[index].turnout.uncounted.adopt(now, unseen);
+            }
+        }
     }
 
     /// Takes what the holder has shared.

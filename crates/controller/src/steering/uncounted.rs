@@ -3,9 +3,13 @@
 //! Loads count them for ten minutes. Where the census has to stand in for a load, it lacks them, so they are added to it.
 //! Those that only relays have heard are in neither, and are added to both.
 
+use std::time::Duration;
+
 use nordlicht_core::Mono;
 use nordlicht_core::message::census::Claims;
 use nordlicht_core::message::control::Load;
+use nordlicht_core::message::power::Unseen;
+use nordlicht_wire::FeederId;
 
 use super::SIGNS;
 
@@ -30,6 +34,16 @@ impl Uncounted {
     /// The part of that which no load has.
     pub fn unseen_w(&self, now: Mono) -> [f32; 2] {
         if now < self.unseen.1 { self.unseen.0 } else { [0.0; 2] }
+    }
+
+    /// For the standbys. They are also told when it has fallen to nothing.
+    pub fn unseen(&self, now: Mono, feeder: FeederId) -> Option<Unseen> {
+        let life_s = self.unseen.1.since(now).as_secs() as u16;
+        (life_s > 0).then_some(Unseen { feeder, demand_w: self.unseen.0, life_s })
+    }
+
+    pub fn adopt(&mut self, now: Mono, unseen: &Unseen) {
+        self.unseen = (unseen.demand_w, now + Duration::from_secs(unseen.life_s.into()));
     }
 
     /// It calls for no relief, but a push leaves room for it.

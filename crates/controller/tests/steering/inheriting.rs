@@ -27,14 +27,13 @@ fn so_they_do_for_a_holder_that_started_long_after_the_last_load() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_unseen_offline_load_is_forgotten() {
-    let mut region = with_offline(300, 10.0..999.0);
+fn so_do_ones_that_only_relays_had_heard() {
+    let mut region = with_offline(300, 10.0..70.0);
     region.feeders[0].mishaps.push((0, Mishap::Unheard, 0.0..999.0));
-    assert_held(&Region { holder: vec![(45.0, 1)], ..region.clone() }, 25.0..60.0, 0.95, 0.99);
-    let region = Region { restarts: vec![(40.0, 1)], holder: vec![(45.0, 1)], ..region };
-    let most = assert_held(&region, 25.0..60.0, 0.95, 1.48).span(25.0..60.0, |it| it.loads[0]).1;
-    assert!(most < 1.0, "known issue: a holder that started later takes the feeder to {most:.2}");
+    let (restarts, holder) = (vec![(40.0, 1), (50.0, 0)], vec![(45.0, 1), (80.0, 0)]);
+    let region = Region { restarts, holder, ..region };
+    assert_held(&region, 25.0..70.0, 0.95, 0.99);
+    assert_held(&region, 75.0..95.0, 0.95, 0.99);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub enum PowerMessage {
     Silent { feeder: FeederId, seats: Vec<SilentSeat> },
     /// A region's holder to its aggregators, with each command.
     Reach { region: RegionId, time: ClusterTime, reach: Reach },
+    /// A region's holder to its standbys, as often as `Learned`.
+    Unseen { region: RegionId, feeders: Vec<Unseen> },
 }
 
 impl PowerMessage {
@@ -34,6 +36,7 @@ impl PowerMessage {
             | Self::Repeat { .. }
             | Self::Repeated { .. }
             | Self::Learned { .. }
+            | Self::Unseen { .. }
             | Self::Silent { .. }
             | Self::Reach { .. } => Lane::Bulk,
             // A limit takes at most 9 bytes, and the rest 90.
@@ -144,6 +147,15 @@ pub struct Told {
 pub struct Learned {
     pub load: Load,
     pub demand_w: [f32; 2],
+}
+
+/// The demand of a feeder's devices that only relays had heard, and whose tickets have ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unseen {
+    pub feeder: FeederId,
+    pub demand_w: [f32; 2],
+    /// For how much longer it counts.
+    pub life_s: u16,
 }
 
 /// How far a dispatch has got.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use nordlicht_controller::steering::{Asked, Steering};
 use nordlicht_core::message::census::{Claims, Cover, Return};
 use nordlicht_core::message::control::{Load, Standing};
-use nordlicht_core::message::power::{Learned, Told};
+use nordlicht_core::message::power::{Learned, Told, Unseen};
 use nordlicht_core::settings::{Dispatch, Droop};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use rand::rngs::SmallRng;
@@ -19,7 +19,7 @@ const START_US: u64 = 1_000_000_000;
 enum Mail {
     Load(Load),
     Returns(Vec<Return>),
-    Told(usize, Told, Vec<Learned>),
+    Told(usize, Told, (Vec<Learned>, Vec<Unseen>)),
     /// With whether it is armed, and the last ticket that it counts.
     Command(Told, bool, u32),
 }
@@ -202,7 +202,8 @@ impl World<'_> {
                 self.controllers.iter_mut().for_each(|steering| steering.on_returns(now, 0, returns.clone()));
             }
             Mail::Told(..) if region.apart.contains(&second) => {}
-            Mail::Told(to, told, learned) => {
+            Mail::Told(to, told, (learned, unseen)) => {
+                self.controllers[to].on_unseen(now, &unseen);
                 self.controllers[to].on_told(now, time, &told);
                 self.controllers[to].on_learned(now, time, &learned);
             }
