@@ -141,8 +141,6 @@ Not tried: the systemd units, TLS and `rotate api`, the master keys, a real S3 s
 
 ## The last fixes of control and answers, at 33200b7
 
-- Revoking 10 of 30 running devices during a dispatch of 30 kW, with a relay dead, gave 43 kW for 2 s. 48a1a33 gave 35 kW, and then stayed at 23 kW. One run each.
-- In that run, switching off 10 devices that had voted through the dead relay left 22 kW of 30 for the 10 s that were watched, on both builds.
 - With a relay dead that had most of a feeder's voters, a feeder that is wholly off may keep voters, so that its bounds don't expire. Read. See controller/src/steering/feeder/mod.rs, `count`.
 - A feeder may keep its bounds after it has become too small a sample, since its last count stands. Read. See controller/src/steering/voters.rs.
 - If one moved device stays off and the others leave again, a second batch may stay awaited for 10 minutes. Read. See controller/src/steering/arrivals.rs.

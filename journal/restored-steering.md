@@ -32,8 +32,9 @@ A device that states under 100 ms and lets go slowly can now overload its feeder
 
 ## Leads that were traced
 
-| Lead | In the model |
+| Lead | Finding |
 |---|---|
 | Relief overshoots when cars plug in | Chargers count as slow, and get twice the excess so that it ends within 2 s. From 160%, ones that lag by 2 s dip to 73% for 1.3 s. Quick ones dip to 35% for 0.3 s, and quick batteries not at all. Going by the stated delay would trust a figure that the example device has at 20 ms for any class |
 | With deaf devices, a dispatch is at 65% after a resume | It is, for 3.3 s, with 35% deaf. Nothing shows in a stop whether they hear again, and they would then push at once. So they are made up for anew, within the promised 6 s |
 | Exchanged devices cut a dispatch for 11 s | That was before 0.5.0. The case `exchanged-running-devices-cut-dispatch` is right |
+| Revoking 10 of 30 running devices beside a dead relay gave 43 kW of 30 | That was before 0.5.0 too. One run on real processes now peaked at 30.06 kW. It was then short by their part for the 17 s that were watched, as it is for any silent device with a ticket |

@@ -10,16 +10,13 @@ const ANY_HOME_W: u64 = 100_000;
 /// Stores are sorted by the logarithm of their seconds. The last band has all that last six days or more.
 const BANDS: usize = 20;
 
-/// What a feeder's line is taken to carry. A limit may be set far below that, so the default counts too.
-pub fn line_w(settings: &Settings, feeder: FeederId, enrolled: u32) -> u64 {
-    settings
-        .feeder_limit_w(feeder, enrolled)
-        .max(u64::from(settings.limit_w_per_device) * u64::from(enrolled))
-}
-
-/// The most that a device of this feeder is believed to draw, feed in or offer. That takes it from one limit to the other.
+/// The most that a device of this feeder is believed to draw, feed in or offer.
+///
+/// That takes a feeder from one limit to the other. A limit may be set far below what the line carries, so the default counts too.
 pub fn most_w(settings: &Settings, feeder: FeederId, enrolled: u32) -> u32 {
-    line_w(settings, feeder, enrolled).saturating_mul(2).clamp(ANY_HOME_W, u32::MAX.into()) as u32
+    let default_w = u64::from(settings.limit_w_per_device) * u64::from(enrolled);
+    let across_w = settings.feeder_limit_w(feeder, enrolled).max(default_w).saturating_mul(2);
+    across_w.clamp(ANY_HOME_W, u32::MAX.into()) as u32
 }
 
 /// Whether a device is [allowed](allows) only so that it can be curtailed. It may as well have all its figures in a wrong unit.

@@ -593,8 +593,7 @@ fn a_device_is_outsized_for_as_long_as_its_feeders_limit_makes_it_so() {
         world.map.settings.feeder_limits_w.insert(0, limit_w);
         world.configure();
         world.run(500);
-        let claims = world.controller.once(0);
-        assert_eq!([claims.outsized.down_w, -claims.outsized_baseline_w], [outsized_w; 2]);
+        assert_eq!(world.controller.once(0).outsized.down_w, outsized_w);
     }
 }
 

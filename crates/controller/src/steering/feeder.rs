@@ -71,7 +71,6 @@ pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
     limit_w: f32,
-    pub line_w: f32,
     /// The devices that were moved or revoked, and whose demand it still has, and what each added to a default limit.
     leaving: u32,
     limit_each_w: f32,
@@ -306,20 +305,10 @@ impl Feeder {
             true => [low, high.max(low)],
             false => [low.min(high), high],
         };
+        // An outsized device may be next to nothing in truth, so nothing is asked of its feeder but relief.
         if self.turnout.has_outsized() {
-            self.bounds = [self.relief_beside_outsized(); 2];
+            self.bounds = [self.bounded(0); 2];
         }
-    }
-
-    /// An outsized device may be next to nothing in truth. So its feeder gives only relief, and no more than the line
-    /// would then bear.
-    fn relief_beside_outsized(&self) -> i16 {
-        let Claims { baseline_w, outsized_baseline_w, outsized, .. } = self.turnout.claims;
-        let sign = self.rest().signum();
-        let room_w = LIMIT_TARGET * self.line_w + sign * (baseline_w - outsized_baseline_w) as f32;
-        let most =
-            (FULL * share(room_w.max(0.0), (self.turnout.most - outsized.into()).towards(sign))) as i16;
-        self.bounded(0).clamp(-most, most)
     }
 
     /// It is sized for the devices that are seen to obey, and stays within the other limit if all obey that may.

@@ -22,7 +22,7 @@ use nordlicht_core::message::census::Return;
 use nordlicht_core::message::control::{Load, Standing};
 use nordlicht_core::message::power::{Headroom, Learned, Told, Unseen};
 use nordlicht_core::products::Energy;
-use nordlicht_core::{ClusterTime, Mono, Roster, Settings, belief};
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
 
 use self::allotment::Allotment;
@@ -118,7 +118,6 @@ impl Steering {
             let mut feeder =
                 known.next_if(|feeder| feeder.id == id).unwrap_or_else(|| Feeder::new(id, is_watched));
             feeder.configure(roll.open(), |devices| settings.feeder_limit_w(id, devices) as f32);
-            feeder.line_w = belief::line_w(settings, id, roll.open()) as f32;
             self.feeders.push(feeder);
         }
         (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());

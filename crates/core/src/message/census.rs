@@ -181,8 +181,7 @@ pub struct Claims {
     pub energy_down_wh: i64,
     /// A running total of the last baselines of devices that are back within [`Self::ABSENCE`] of their tickets' end.
     pub returned_w: i64,
-    /// The part of the baseline and the headroom from devices that are [outsized](crate::belief::is_outsized).
-    pub outsized_baseline_w: i64,
+    /// The part of the headroom from devices that are [outsized](crate::belief::is_outsized).
     pub outsized: Headroom,
 }
 
@@ -255,7 +254,6 @@ impl std::ops::AddAssign for Claims {
         self.energy_up_wh += other.energy_up_wh;
         self.energy_down_wh += other.energy_down_wh;
         self.returned_w += other.returned_w;
-        self.outsized_baseline_w += other.outsized_baseline_w;
         self.outsized += other.outsized;
     }
 }
@@ -344,7 +342,6 @@ mod tests {
             energy_up_wh: most,
             energy_down_wh: most,
             returned_w: most,
-            outsized_baseline_w: most,
             outsized: headroom,
         };
         let cover = Cover { roll: u32::MAX, feeders: u16::MAX, up_to: u32::MAX, life_ms: 300_000 };

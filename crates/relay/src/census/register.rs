@@ -107,7 +107,6 @@ fn count(sums: &mut Claims, stores: &mut [Stores; 2], most_w: u32, seat: &Seat, 
     let (Some(claim), Entry { lacks_acks, is_steady, .. }) = (seat.claim(), &seat.entry) else { return };
     let headroom = headroom(claim, sign);
     if belief::is_outsized(most_w, claim.baseline_w) {
-        sums.outsized_baseline_w += i64::from(sign) * i64::from(claim.baseline_w);
         sums.outsized += headroom;
     }
     sums.seats = sums.seats.strict_add_signed(sign);
