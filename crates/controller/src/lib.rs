@@ -315,6 +315,7 @@ impl Controller {
         }
         if self.relays.probes_in(now).is_zero() {
             let relays: BTreeSet<u16> = self.regions.values().flat_map(|region| region.relays(now)).collect();
+            self.relays.command_bytes = self.regions.values().map(|it| it.command_bytes).max().unwrap_or(0);
             self.relays.probe(now, self.boot, relays, out);
         }
         self.holder.tick(now, &map, |region| self.fitness.is_able(region), out);

@@ -94,6 +94,8 @@ pub struct Region {
     /// It outlasts any lease, so it rises within an epoch.
     seq: u64,
     binds: bool,
+    /// The longest of the commands that it signed last.
+    pub command_bytes: usize,
     pub changes: u64,
     pub renewals: u64,
 }
@@ -122,6 +124,7 @@ impl Region {
             epoch: Epoch(0),
             seq,
             binds,
+            command_bytes: 0,
             changes,
             renewals,
         }
@@ -241,6 +244,7 @@ impl Region {
         let ranges = self.relays.split(now, most_relays, limits, (&counted, rolls_of));
         assert!(now < lease.until, "a command is signed only within its lease");
 
+        self.command_bytes = 0;
         for Range { first: first_feeder, last: last_feeder, relays, limits, counted } in ranges {
             let anchors = context.clocks.anchors(now, relays.iter().copied());
             self.seq += 1;
@@ -274,6 +278,7 @@ impl Region {
                 context.key,
                 &mut buffer,
             ));
+            self.command_bytes = self.command_bytes.max(signed.len());
             for relay in relays {
                 let partners = self.pairs.keys().filter(|pair| pair.contains(&relay)).flatten().copied();
                 let is_absent =

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::packed::Padding;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_lease::{Contact, RoundTrips};
 
@@ -36,6 +37,9 @@ pub struct Relays {
     answers: BTreeMap<u16, Answer>,
     /// When the latest were sent. While this process stalls it sends none, so that is no outage.
     probes: VecDeque<Mono>,
+    turn: u8,
+    /// The length of its commands. A link may lose only the datagrams that are longer than a bare probe.
+    pub command_bytes: usize,
 }
 
 impl Relays {
@@ -46,8 +50,14 @@ impl Relays {
     pub fn probe(&mut self, now: Mono, boot: u64, relays: impl IntoIterator<Item = u16>, out: &mut Outbox) {
         self.probes.truncate(PROBES_REMEMBERED - 1);
         self.probes.push_front(now);
+        // Two in a row are as long as a command, so a link that loses those flaps.
+        self.turn = (self.turn + 1) % 3;
+        let padding = Padding(if self.turn == 0 { 0 } else { self.command_bytes });
         for relay in relays {
-            out.send(Role::Relay.node(relay), Message::Control(ControlMessage::Probe { boot, sent: now }));
+            out.send(
+                Role::Relay.node(relay),
+                Message::Control(ControlMessage::Probe { boot, sent: now, padding }),
+            );
         }
     }
 

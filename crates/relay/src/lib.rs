@@ -121,7 +121,7 @@ impl Relay {
                 self.key_list.on_controllers_key(key)
             }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
-            (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {
+            (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent, .. })) => {
                 self.key_list.on_probe(now);
                 let clock = ControlMessage::Clock {
                     probe_boot: boot,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::digest::Digest;
-use super::packed::Packed;
+use super::packed::{Packed, Padding};
 use super::power::Headroom;
 use crate::products::{Activated, Capacity, Energy};
 use crate::{ClusterTime, Mono};
@@ -26,7 +26,7 @@ pub enum ControlMessage {
     /// Gateway to aggregators, and aggregator to controllers.
     Loads { region: RegionId, loads: Packed<Load> },
     /// Controller to relay: "what does your clock say?"
-    Probe { boot: u64, sent: Mono },
+    Probe { boot: u64, sent: Mono, padding: Padding },
     /// Relay to controller. It echoes the probe, which shows that the link works in both directions.
     Clock { probe_boot: u64, probe_sent: Mono, relay_boot: u64, clock: Mono },
     /// Controller to relay. The relay stands in for its `absent` partners, which don't answer promptly. Votes that agree

@@ -114,6 +114,22 @@ impl<'de, T> Deserialize<'de> for Encoded<T> {
     }
 }
 
+/// So many zeros at the end of a message. No release reads them, so it arrives as 0.
+#[derive(Clone, Copy, Debug)]
+pub struct Padding(pub usize);
+
+impl Serialize for Padding {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&[0; ROOM][..self.0])
+    }
+}
+
+impl<'de> Deserialize<'de> for Padding {
+    fn deserialize<D: Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        Ok(Self(0))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
