@@ -50,3 +50,6 @@ The change was signed on the lease's last 50 ms, and again after the renewal, wh
 The first remedy's price turned out to be about half a second: see [second-relay-loss-late](second-relay-loss-late.md).
 
 The eleven moments that the known issue once played are all on time now, and gate CI as `so_they_are_whenever_a_lost_sites_voters_return`.
+
+**At a smaller size it doesn't show.** With 160,000 devices on three relays and six cores, an edge came every 0.4 s around the relays' replacement. In two runs none took over 65 ms.
+A relay there had half the seats of the drill's. So reading a copied census in pieces, the likeliest remedy, still has nothing to be measured by short of 30 idle cores.
