@@ -18,7 +18,10 @@ CI played none of these drills, which is why it went unseen. `audit/cases/drills
 It was two bugs, each with its cause and fix: [the late steps](second-relay-loss-late.md), and [the reversions](new-controller-drops-tickets.md).
 
 With those fixes, a release build on four cores passed each drill once, without a reversion. Their slowest steps took 63, 65, 63, 88, 65 and 83 ms, in the table's order.
-A second run of `relay-during-turns` took 109 ms, which led to the last part of the fix for the late steps. The drills have not been played since that.
+A second run of `relay-during-turns` took 109 ms, which led to the last part of the fix for the late steps.
 A debug build fails `relay-during-turns`, probably because its relay takes over 100 ms to start.
 
 A later run of `relays-few-powered` had three reversions, from [a third cause](lone-device-stays-unsubscribed.md).
+
+With [all later fixes](stalls-revert-devices.md), an optimised build played each of the six three times, unchanged, on four idle cores. All 18 runs exited 0, without a reversion.
+Their slowest steps took 68, 67, 63, 67, 65 and 82 ms, in the table's order.
