@@ -10,3 +10,5 @@ The agent now also sends [carried readings](../carried-readings.md).
 
 `each-order-writes-the-card` allowed two writes as its finder wrote it, and entered CI with three. A second spell of steering must be saved if the end of the first was, and
 `restarted-agent-ends-owners-setpoint` demands that of a lone one. The bug has eight.
+
+`quick-minority-moves-median` entered CI accepting `median_partial` as it accepted `partial`. [Its entry](../bugs/quick-minority-moves-median.md) says why.

@@ -42,11 +42,12 @@ export function drawTiles(status, chosen) {
   fill(
     byId("tiles"),
     now.median_hz === null
-      ? tile("Frequency, Hz", "–", "no readings")
+      ? tile("Frequency, Hz", "–", now.devices ? "no new readings" : "no readings")
       : tile(
           "Frequency, Hz",
           now.median_hz.toFixed(3),
           spread || `median, ${signed((now.median_hz - 50) * 1000, 0)} mHz`,
+          doubt(now) || (regions.some((it) => it.median_partial && !it.partial) ? "partial" : ""),
         ),
     tile("Asked, MW", megawatts(now.asked_w), newestOrder(regions), megawattDoubt(now)),
     tile(

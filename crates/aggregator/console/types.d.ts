@@ -13,6 +13,7 @@ interface Aggregate {
   devices: number;
   enrolled: number;
   median_hz: number | null;
+  median_partial: boolean;
   following: number | null;
   headroom_coverage: number | null;
   headroom_partial: boolean | null;

@@ -80,6 +80,9 @@ pub struct Aggregate {
     /// Cluster time then differed from the servers' wall clocks, so the window may have the wrong date.
     #[serde(with = "only_in_text", default)]
     pub time_unsure: bool,
+    /// Under 90% of the enrolled devices are in `median_hz`, which leaves out carried readings.
+    #[serde(with = "only_in_text", default)]
+    pub median_partial: bool,
     /// The exact sum of each reading's watts times the 25 ms steps that it covers.
     pub watt_eighths: i64,
     /// The exact sum of the readings' frequencies.
@@ -228,11 +231,13 @@ impl<'de> Deserialize<'de> for Aggregate {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut aggregate = Self::deserialize(deserializer)?;
         aggregate.set_headroom_coverage(aggregate.headroom_coverage);
+        aggregate.median_partial |= aggregate.partial;
         Ok(aggregate)
     }
 }
 
 /// The fields of an [`Aggregate`] that few windows have, with its place in the reply. In postcard they follow the rest.
+/// A window whose median alone is partial is listed twice, which release 0.5.0 doesn't mind.
 type Rare = (usize, Option<StaleCause>, u64, bool);
 
 /// Postcard has the `$windows` of `$reply`, its other fields, and then the windows' [`Rare`] fields.
@@ -244,8 +249,11 @@ macro_rules! with_rare_fields_last {
                     return Self::serialize(self, to);
                 }
                 let all = self.$windows.iter().enumerate();
-                let rare = all.map(|(place, it)| (place, it.stale_cause, it.conflicts, it.time_unsure));
-                let rare: Vec<Rare> = rare.filter(|it| (it.1, it.2, it.3) != Default::default()).collect();
+                let rare = Vec::<Rare>::from_iter(all.flat_map(|(place, it)| {
+                    let has_any = (it.stale_cause, it.conflicts, it.time_unsure) != Default::default();
+                    let times = if it.median_partial && !it.partial { 2 } else { has_any.into() };
+                    std::iter::repeat_n((place, it.stale_cause, it.conflicts, it.time_unsure), times)
+                }));
                 (&self.$windows, $(&self.$field,)* rare).serialize(to)
             }
         }
@@ -257,9 +265,11 @@ macro_rules! with_rare_fields_last {
                 }
                 let ($windows, $($field,)* rare) = Deserialize::deserialize(from)?;
                 let (mut reply, rare): (_, Vec<Rare>) = (Self { $windows, $($field),* }, rare);
+                let mut last = None;
                 for (place, cause, conflicts, time_unsure) in rare {
                     let it = reply.$windows.get_mut(place).ok_or_else(|| D::Error::custom("no such window"))?;
                     (it.stale_cause, it.conflicts, it.time_unsure) = (cause, conflicts, time_unsure);
+                    it.median_partial |= last.replace(place) == Some(place);
                 }
                 Ok(reply)
             }

@@ -63,6 +63,10 @@ impl Totals {
         Spread::merged(parts.map(Self::meters)).median_mhz()
     }
 
+    pub fn devices_in_median(&self) -> u64 {
+        if self.breakdown.spread.omits_carried { self.meters().readings() } else { self.devices.into() }
+    }
+
     /// Its spread with each device counted once, however often it has reported. An old one counts every reading.
     fn meters(&self) -> Spread {
         let spread = self.breakdown.spread;

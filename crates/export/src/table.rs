@@ -106,9 +106,12 @@ const MARKS: Table<Window> = &[
 const ROUNDING: Table<Window> =
     &[("rounded_to_w", Real(|window| window.aggregate.rounded_to_w.map(f64::from)))];
 
-pub static FEEDER_WINDOWS: LazyLock<Vec<Column<Window>>> = LazyLock::new(|| [WINDOWS, MARKS].concat());
+const MEDIAN_MARK: Table<Window> = &[("median_partial", Flag(|window| window.aggregate.median_partial))];
+
+pub static FEEDER_WINDOWS: LazyLock<Vec<Column<Window>>> =
+    LazyLock::new(|| [WINDOWS, MARKS, MEDIAN_MARK].concat());
 pub static REGION_WINDOWS: LazyLock<Vec<Column<Window>>> =
-    LazyLock::new(|| [&WINDOWS[1..], MEGAWATTS, MARKS, ROUNDING].concat());
+    LazyLock::new(|| [&WINDOWS[1..], MEGAWATTS, MARKS, ROUNDING, MEDIAN_MARK].concat());
 
 pub const COMMANDS: Table<Command> = &[
     ("time", Time(|command| command.time)),

@@ -96,7 +96,7 @@ impl Picture {
         let megawatts =
             |watts: Option<f64>| Some((watts? / 1e6, !window.has_whole_megawatts() || window.partial));
         let (value, is_doubtful) = match measure {
-            Measure::Frequency => (window.median_hz?, window.partial),
+            Measure::Frequency => (window.median_hz?, window.partial || window.median_partial),
             Measure::Power => {
                 (window.median_hz.or(window.frequency_hz).map(|_| -window.power_w / 1e6)?, window.partial)
             }

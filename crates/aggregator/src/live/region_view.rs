@@ -378,6 +378,8 @@ impl RegionView {
 
 fn break_down<'a>(aggregate: &mut Aggregate, cells: impl Iterator<Item = &'a Totals> + Clone) {
     let (mut watt_eighths, mut mode_eighths) = ([0; 4], [0; 3]);
+    let in_median = cells.clone().map(Totals::devices_in_median).sum::<u64>();
+    aggregate.median_partial = aggregate.partial || 10 * in_median < 9 * aggregate.enrolled;
     for cell in cells.clone() {
         if !cell.has_breakdown() {
             return;

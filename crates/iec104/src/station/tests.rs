@@ -179,8 +179,9 @@ fn a_value_has_its_windows_end_in_utc() {
 #[test]
 fn what_is_partial_stale_unknown_or_unreachable_never_has_good_quality() {
     type Edit = fn(&mut Region);
-    let cases: [(Edit, _); 6] = [
+    let cases: [(Edit, _); 7] = [
         (|_| (), [0, 0, 0, 0]),
+        (|it| it.window.median_partial = true, [NT, 0, 0, 0]),
         (|it| it.window.partial = true, [NT, NT, NT, 0]),
         (|it| it.window.stale = true, [NT; 4]),
         (|it| it.window.set_headroom_coverage(Some(0.5)), [0, 0, NT, 0]),

@@ -1,0 +1,31 @@
+"""A feeder has nine meters of 2 s that show 50 Hz, and three quick ones that show 49.5 Hz.
+
+Its median must be 50 Hz, or say that it is partial. In the control all are quick.
+"""
+
+import time
+
+from ..case import Stage, Wrong, case, need, verdict
+from .broker import Broker
+from .home import Home
+from .plant import Plant
+
+
+@case
+def quick_minority_moves_median(stage: Stage) -> Wrong | None:
+    broker = Broker(stage.folder)
+
+    def meter(number: int) -> str:
+        def send(count: int) -> None:
+            if stage.control or number >= 9 or count % 10 == number:
+                broker.publish(f"{number}/state", {"w": 500, "hz": 49.5 if number >= 9 else 50})
+
+        return broker.add(str(number), "heat_pump", Plant(500, 0, 2000, refresh_s=0.2), send)
+
+    home = Home(stage, *map(meter, range(12)))
+    time.sleep(18)
+    windows = home.cluster.get("/v1/feeders/windows?ids=1&from=-6s&to=-1s")["windows"]
+    medians = [it["median_hz"] for it in windows if not (it["partial"] or it.get("median_partial"))]
+    need(windows, "no window")
+    wrong = sum(it < 49.99 for it in medians)
+    return verdict(not wrong, f"{wrong} of {len(medians)} whole windows have a median under 49.99 Hz")
