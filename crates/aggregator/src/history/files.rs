@@ -25,6 +25,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(5);
 pub struct Entry {
     /// Unknown until the writer has read the file's header.
     pub summary: Option<ChunkSummary>,
+    /// Its [`Chunk::checksum`], once the writer has written or scrubbed it.
+    pub checksum: Option<u32>,
     pub bytes: u64,
 }
 
@@ -192,6 +194,10 @@ impl RegionFiles {
         self.entries().get(&key)?.summary
     }
 
+    pub(super) fn checksum(&self, name: &str) -> Option<u32> {
+        self.entries().get(&ChunkKey::from_file_name(name)?)?.checksum
+    }
+
     pub(super) fn entries(&self) -> MutexGuard<'_, BTreeMap<ChunkKey, Entry>> {
         lock(&self.entries)
     }
@@ -234,7 +240,7 @@ impl RegionFiles {
         });
         let bytes = size.map_err(|error| FileError::Disk(key, error))?;
         let (_, summary) = format::decode_header(&header).map_err(|error| FileError::Format(key, error))?;
-        self.enter(key, Some(Entry { summary: Some(summary), bytes }));
+        self.enter(key, Some(Entry { summary: Some(summary), checksum: None, bytes }));
         Ok(())
     }
 
@@ -243,7 +249,8 @@ impl RegionFiles {
         let bytes = format::encode(chunk);
         let written = replace_file(&*self.disk, &file_name(self.region, chunk.key), &bytes);
         written.map_err(|error| FileError::Disk(chunk.key, error))?;
-        self.enter(chunk.key, Some(Entry { summary: Some(chunk.summary()), bytes: bytes.len() as u64 }));
+        let (summary, checksum) = (Some(chunk.summary()), Some(chunk.checksum()));
+        self.enter(chunk.key, Some(Entry { summary, checksum, bytes: bytes.len() as u64 }));
         Ok(())
     }
 

@@ -62,7 +62,7 @@ impl RegionHistory {
         let has_reserves = logged.all(|command| command.reserve.is_some());
         for (window, sums) in sums.into_iter().filter(|_| has_reserves) {
             let new = balance(window, sums, &known);
-            if new.knows_more_than(known.row(window).and_then(|row| row.balance)) {
+            if Some(new) > known.row(window).and_then(|row| row.balance) {
                 Arc::make_mut(&mut known.0[0].rows[key.row_of(window)].1).balance = Some(new);
             }
         }

@@ -151,7 +151,14 @@ impl HistoryWriter {
                 let Some(region) = self.regions.get_mut(&id) else { return };
                 let absences = matches!(message, FilesMessage::List { after: None })
                     .then(|| FilesMessage::Absences(Absences::clone(&region.files.absences())));
-                for answer in absences.into_iter().chain(region.on_message(now, from.index, message)) {
+                let (answer, mut checksums) = (region.on_message(now, from.index, message), None);
+                if let Some(FilesMessage::Catalog { chunks, .. }) = &answer {
+                    let known = chunks
+                        .iter()
+                        .filter_map(|(name, _)| Some((name.clone(), region.files.checksum(name)?)));
+                    checksums = Some(FilesMessage::Checksums(known.collect()));
+                }
+                for answer in [absences, checksums, answer].into_iter().flatten() {
                     out.send(from, Message::History(HistoryMessage::Files(id, answer)));
                 }
             }

@@ -65,6 +65,8 @@ pub struct RegionHistory {
     /// It had nothing of the region when it took it.
     is_new: bool,
     repair: Repair,
+    /// The chunks on the next page of a peer's catalog whose megawatts are not those here.
+    differing: BTreeSet<String>,
     /// The peers of which all that was fetched is on the disk.
     fetched_from: Vec<u16>,
     pub(super) recount: Recount,
@@ -97,6 +99,7 @@ impl RegionHistory {
             is_owned: false,
             is_new: false,
             repair: Repair::default(),
+            differing: BTreeSet::new(),
             fetched_from: Vec::new(),
             recount: Recount::default(),
             handover: None,
@@ -167,11 +170,17 @@ impl RegionHistory {
                 let known = known.filter_map(|(key, entry)| Some((key.file_name(), entry.summary?)));
                 return Some(FilesMessage::Catalog { after, chunks: known.take(CATALOG_PAGE).collect() });
             }
+            FilesMessage::Checksums(mut theirs) => {
+                theirs.retain(|(name, theirs)| self.files.checksum(name).is_some_and(|ours| ours != *theirs));
+                self.differing = theirs.into_iter().map(|(name, _)| name).collect();
+            }
             FilesMessage::Catalog { after, chunks } => {
+                let differing = std::mem::take(&mut self.differing);
                 if self.repair.awaits(from, &after) {
                     self.write_logs(now);
                     let better = chunks.iter().filter_map(|(name, theirs)| {
-                        ChunkKey::from_file_name(name).filter(|key| self.wants(*key, *theirs))
+                        ChunkKey::from_file_name(name)
+                            .filter(|key| self.wants(*key, *theirs, differing.contains(name)))
                     });
                     let last = chunks.last().filter(|_| chunks.len() >= CATALOG_PAGE);
                     self.repair.on_catalog(better.collect(), last.map(|(name, _)| name.clone()));
@@ -187,6 +196,10 @@ impl RegionHistory {
             FilesMessage::Fetched { asked, files } => {
                 for chunk in files.iter().filter_map(|bytes| format::decode(bytes).ok()) {
                     self.files.counters.repaired.fetch_add(1, Relaxed);
+                    // The peer may leave before the gateways have answered it.
+                    if Balance::falls_short_in(chunk.summary()) {
+                        self.want_megawatts(chunk.key);
+                    }
                     self.save(chunk);
                 }
                 self.repair.on_fetched(from, &asked);
@@ -325,19 +338,22 @@ impl RegionHistory {
         true
     }
 
-    fn wants(&self, key: ChunkKey, theirs: ChunkSummary) -> bool {
+    fn wants(&self, key: ChunkKey, theirs: ChunkSummary, megawatts_differ: bool) -> bool {
         let ours = self.files.summary(key).unwrap_or_default();
+        // Where ours weighs more, the peer fetches it first.
+        let has_news =
+            theirs.commands > ours.commands || theirs.commands == ours.commands && megawatts_differ;
         let end = key.windows().end;
         if end <= self.removed_until[key.series().index()] {
             false
         } else if !self.is_closed(key) && end.plus(HORIZON_WINDOWS) > self.window {
             // The gateways still publish these windows, but a controller that has restarted repeats no command.
-            theirs.commands > ours.commands
+            has_news
         } else {
             if ours.grades == 0 && theirs.grades > 0 {
                 self.files.whole.store(false, Relaxed);
             }
-            theirs.readings > ours.readings || theirs.commands > ours.commands || theirs.grades > ours.grades
+            theirs.readings > ours.readings || has_news || theirs.grades > ours.grades
         }
     }
 
@@ -363,7 +379,17 @@ impl RegionHistory {
             read => read.map(Some),
         };
         let written = stored.and_then(|stored| {
-            stored.iter().for_each(|stored| chunk.merge(stored));
+            if let Some(stored) = &stored {
+                if chunk
+                    .balances()
+                    .zip(stored.balances())
+                    .filter_map(|(a, b)| a.zip(b))
+                    .any(|(a, b)| a.complements(b))
+                {
+                    self.want_megawatts(key);
+                }
+                chunk.merge(stored);
+            }
             let summary = chunk.summary();
             let counted = stored.as_ref().map_or(0, |it| it.summary().readings);
             if let Some(missing @ 1..) = counted.checked_sub(summary.readings) {
@@ -420,8 +446,9 @@ impl RegionHistory {
         let older = self.scrubbed.and_then(|last| entries.range(..last).next_back());
         self.scrubbed = older.or(entries.last_key_value()).map(|(key, _)| *key);
         drop(entries);
-        if let Some(key) = self.scrubbed {
-            _ = self.check(now, key);
+        if let Some(Ok(Some(chunk))) = self.scrubbed.map(|key| self.check(now, key)) {
+            let checksum = Some(chunk.checksum());
+            self.files.entries().entry(chunk.key).and_modify(|entry| entry.checksum = checksum);
         }
     }
 }

@@ -62,7 +62,7 @@ impl std::ops::AddAssign for Balance {
 /// Of two balances of the same time, the greater stands.
 impl Ord for Balance {
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.knowledge(), self.classes).cmp(&(other.knowledge(), other.classes))
+        self.rank().cmp(&other.rank())
     }
 }
 
@@ -80,8 +80,14 @@ impl Balance {
         (self.eighths << 18) + (u64::from(self.commanded) << 9) + 2 * u64::from(commands) + windows
     }
 
-    pub fn knows_more_than(&self, other: Option<Self>) -> bool {
-        self.knowledge() > other.unwrap_or_default().knowledge()
+    /// Ties go as they do among a feeder's parts, so a balance that is made again with the higher part stands.
+    pub fn rank(&self) -> (u64, [i64; 4], [Watts; 4]) {
+        (self.knowledge(), self.classes.map(|it| it.delivered), self.classes)
+    }
+
+    /// Whether one knows more devices and the other more commands, so that one made with both would know more.
+    pub fn complements(self, other: Self) -> bool {
+        self.max(other).evidence.commands < self.min(other).evidence.commands
     }
 
     /// Whether a chunk with this summary may lack the megawatts of more readings than come too late for them.

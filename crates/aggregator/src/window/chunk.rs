@@ -353,6 +353,16 @@ impl Chunk {
         self.logged >> self.key.row_of(window) & 1 == 1
     }
 
+    pub fn balances(&self) -> impl Iterator<Item = Option<Balance>> {
+        self.rows.iter().map(|(_, row)| row.balance)
+    }
+
+    /// Of its megawatts. Two copies that have been merged into each other have the same.
+    pub fn checksum(&self) -> u32 {
+        let ranks = Vec::from_iter(self.balances().map(|it| Some(it?.rank())));
+        crc32c::crc32c(&postcard::to_stdvec(&ranks).expect("numbers always encode"))
+    }
+
     pub fn summary(&self) -> ChunkSummary {
         let mut summary =
             ChunkSummary { commands: self.logged.count_ones().into(), ..ChunkSummary::default() };

@@ -10,6 +10,7 @@ use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::message::power::{ClassPower, FeederPower, Headroom, PowerMessage};
 use nordlicht_core::products::{Activated, Product};
 use nordlicht_core::{Message, NodeState, Role};
+use nordlicht_wire::Window;
 
 use crate::history::set_state;
 use crate::world::{Controller, SIZES, World};
@@ -349,4 +350,79 @@ fn no_gateway_is_asked_to_repeat_the_power_of_a_silent_feeder() {
     world.repeats = 0;
     run_s(&mut world, 60);
     assert_eq!(world.repeats, 0);
+}
+
+/// Gives an aggregator a part of feeder 1's window, as a gateway does that has had some of its devices.
+fn give_part(world: &mut World, index: usize, window: Window, (known_eighths, delivered_w): (u32, i64)) {
+    let mut part = FeederPower { feeder: 1, window, known_eighths, ..FeederPower::default() };
+    part.classes[0].delivered_w = delivered_w;
+    world.deliver(Role::Gateway.node(1), index, Message::Power(PowerMessage::Feeders(vec![part])));
+}
+
+fn delivered(world: &World, step: Step, seconds: (u64, u64)) -> [Vec<Option<f64>>; 2] {
+    [0, 1].map(|index| read(world, index, step, seconds).iter().map(|it| it.delivered_w).collect())
+}
+
+#[test]
+fn of_two_equal_parts_both_owners_keep_the_same_whichever_comes_first() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_s(&mut world, 23);
+    let window = world.window().minus(1);
+    for (index, watts) in [(0, 1000), (0, 2000), (1, 2000), (1, 1000)] {
+        give_part(&mut world, index, window, (8, watts));
+    }
+    run_s(&mut world, 5);
+    let [one, other] = delivered(&world, Step::Window, (24, 26));
+    assert!(one == other && one.contains(&Some(392e3)), "{one:?} {other:?}");
+}
+
+#[test]
+fn owners_whose_chunks_weigh_the_same_still_even_out_their_megawatts() {
+    // Each has heard another part of one window, or a part of another window.
+    for (back, expected) in [(0, [0, 1]), (1, [1, 1])] {
+        let mut world = World::after(2.0);
+        world.holder = Some(0);
+        run_s(&mut world, 83);
+        let window = world.window().minus(1);
+        give_part(&mut world, 0, window, (8, 1000));
+        give_part(&mut world, 1, window.minus(back), (8, 2000));
+        run_s(&mut world, 70);
+        let [one, other] = delivered(&world, Step::Window, (84, 86));
+        let count = |watts| one.iter().filter(|it| **it == Some(watts)).count();
+        assert!(one == other && [391e3, 392e3].map(count) == expected, "{one:?} {other:?}");
+    }
+}
+
+#[test]
+fn one_owners_devices_and_the_others_commands_make_up_what_was_asked() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_keeping(&mut world, 78, true);
+    world.controllers[0].as_mut().unwrap().cuts.push(0);
+    world.cuts = vec![(1, 1)];
+    run_keeping(&mut world, 20, true);
+    // The controller loses its log, and the owner that has heard it never hears the gateway.
+    world.controllers[0] = Some(Controller::default());
+    run_keeping(&mut world, 160, true);
+    for index in 0..2 {
+        for window in read(&world, index, Step::Window, (85, 95)) {
+            assert_eq!([window.asked_w, window.delivered_w], [5e5, 39e4].map(Some), "{index} {window:?}");
+        }
+    }
+}
+
+#[test]
+fn a_new_owner_asks_for_the_megawatts_that_a_fetched_chunk_lacks() {
+    let mut world = World::after(2.0);
+    (0..2).for_each(|index| world.kill(index));
+    run_keeping(&mut world, 900, true);
+    let powers = std::mem::take(&mut world.powers);
+    world.start(1);
+    world.run_s(60.0);
+    world.powers = powers;
+    world.disks[0].restore(&Default::default());
+    world.start(0);
+    world.run_s(60.0);
+    assert_rebuilt(&world, (60, 120));
 }

@@ -54,6 +54,8 @@ pub enum FilesMessage {
     Saved {
         id: u64,
     },
+    /// Sent before a page of a catalog: checksums of its chunks' megawatts, which can differ where the summaries don't.
+    Checksums(Vec<(String, u32)>),
 }
 
 /// Why a region has no windows of some times.

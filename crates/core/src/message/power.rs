@@ -11,7 +11,7 @@ use crate::ClusterTime;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
-    /// Gateway to aggregators. Of two for one feeder and window, the one with more `known_eighths` stands.
+    /// Gateway to aggregators. Of two for one feeder and window, the one of the higher [`FeederPower::rank`] stands.
     Feeders(Vec<FeederPower>),
     /// Aggregator to gateways, for one span of what they have sent.
     Repeat { region: RegionId, windows: Range<Window> },
@@ -72,6 +72,14 @@ pub struct FeederPower {
     pub known_eighths: u32,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub classes: [ClassPower; 4],
+}
+
+impl FeederPower {
+    /// Two gateways' parts may overlap, so only one counts: that with more devices. The rest only breaks a tie.
+    pub fn rank(&self) -> impl Ord + use<> {
+        let offered = self.classes.map(|it| [it.offered.up_w, it.offered.down_w]);
+        (self.known_eighths, self.classes.map(|it| it.delivered_w), offered)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

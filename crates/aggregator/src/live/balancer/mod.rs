@@ -73,7 +73,7 @@ impl Balancer {
         if (now.minus(OPEN_WINDOWS)..=now).contains(&new.window) {
             let open = self.open.entry(new.window).or_default();
             open.feeders.resize(open.feeders.len().max(feeders), None);
-            if open.feeders[place].is_none_or(|old| old.known_eighths < new.known_eighths) {
+            if open.feeders[place].is_none_or(|old| old.rank() < new.rank()) {
                 (open.feeders[place], open.changed) = (Some(*new), true);
             }
         }
@@ -157,12 +157,12 @@ pub struct Repeated(pub(crate) RegionId, pub(crate) Remade);
 /// Revises the balances that the repeated windows, or the commands by now, know more of. Log the repeated commands first.
 pub fn make_up(Answers { key, powers, commands }: Answers, recent: &mut Recent) -> Option<Remade> {
     let (mut powers, mut sums) = (Vec::from_iter(&powers), Vec::new());
-    powers.sort_by_cached_key(|it| (it.window, it.feeder, Reverse(it.known_eighths)));
+    powers.sort_by_cached_key(|it| (it.window, it.feeder, Reverse(it.rank())));
     powers.dedup_by_key(|it| (it.window, it.feeder));
     for feeders in powers.chunk_by(|a, b| a.window == b.window) {
         let (window, sum) = (feeders[0].window, Sums::of(feeders.iter().copied()));
         let new = balance(window, sum.clone(), recent);
-        if new.knows_more_than(recent.row(window).and_then(|row| row.balance)) {
+        if Some(new) > recent.row(window).and_then(|row| row.balance) {
             recent.revise_balance(window, new);
         }
         if !has_all_in_force(window, recent) {
