@@ -192,3 +192,26 @@ fn sites_that_only_look_different_need_force_and_a_host_name_is_explained() {
     with(peers, ["far-1-12", "far-11-2"]);
     succeeds(folder, "init c.toml --dir dir");
 }
+
+#[test]
+fn another_archive_or_none_needs_force_also_for_a_rotation() {
+    let (folder, _) = init();
+    let (folder, file) = (folder.path(), folder.path().join("dir/cluster.toml"));
+    let plain = fs::read_to_string(&file).unwrap();
+    let with = |bucket| format!("{plain}\n[archive]\nurl = \"http://127.0.0.1:1/{bucket}\"\n");
+    fs::write(&file, with("grid")).unwrap();
+    let key = [("NORDLICHT_ARCHIVE_KEY_ID", "grid"), ("NORDLICHT_ARCHIVE_SECRET", "made-up")];
+    let again = "init dir/cluster.toml --dir dir";
+    assert!(nordlicht(folder, again).envs(key).output().unwrap().status.success());
+    for text in [with("gird"), with("grid/folder"), plain.clone()] {
+        fs::write(&file, text).unwrap();
+        for command in [again, "rotate tokens --dir dir"] {
+            let complaint = fails(folder, command);
+            assert!(complaint.contains("is at http://127.0.0.1:1/grid,"), "{complaint}");
+        }
+    }
+    for (bucket, force) in [("grid/", ""), ("moved", " --force"), ("moved", "")] {
+        fs::write(&file, with(bucket)).unwrap();
+        succeeds(folder, &format!("{again}{force}"));
+    }
+}

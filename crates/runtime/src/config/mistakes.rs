@@ -8,7 +8,7 @@ use nordlicht_core::message::lease::Voters;
 use nordlicht_core::{NodeInfo, Role, Settings};
 use unicode_normalization::UnicodeNormalization;
 
-use super::{ClusterSpec, NodeConfig, Retention};
+use super::{ArchiveConfig, ClusterSpec, NodeConfig, Retention};
 use crate::ClusterDir;
 
 /// systemd gives a unit 1 MB of credentials, which also hold a coordinator's nodes and secrets.
@@ -17,11 +17,15 @@ const MOST_FLEET_BYTES: usize = 900_000;
 /// Only those that the configs in `dir` don't have yet.
 pub fn refuse_mistakes(spec: &ClusterSpec, devices: Option<u64>, dir: Option<&Path>) -> Result<()> {
     let cluster = dir.and_then(ClusterDir::open_former);
-    let config = |cluster: ClusterDir| {
+    let config = |cluster: &ClusterDir| {
         cluster.spec.nodes.iter().find_map(|node| NodeConfig::load(&cluster.config_path(node.id)).ok())
     };
     let mut mistakes = if dir.is_some_and(ClusterDir::has_begun) { Vec::new() } else { spec.wrong_units() };
-    mistakes.extend(spec.mistakes(devices, cluster.and_then(config).map(|config| config.retention)));
+    let config = cluster.as_ref().and_then(config);
+    mistakes.extend(spec.mistakes(devices, config.as_ref().map(|config| config.retention)));
+    // Before a rebuild, only `admin/` may be left.
+    let archive = config.map_or_else(|| cluster?.spec.archive, |config| config.archive);
+    mistakes.extend(archive.and_then(|in_force| spec.leaves(&in_force)));
     ensure!(
         mistakes.is_empty(),
         "{}; if you mean it, run `nordlicht init` with --force",
@@ -37,6 +41,17 @@ impl ClusterSpec {
         let limit = limit
             .map(|watts| format!("`limit_w_per_device` is in watts, and {watts} W is no limit for a home"));
         limit.into_iter().chain(self.droop.doubt().map(|doubt| format!("in [droop], {doubt}"))).collect()
+    }
+
+    /// The archive may have the only copy of old readings.
+    fn leaves(&self, archive: &ArchiveConfig) -> Option<String> {
+        let url = archive.url.trim_end_matches('/');
+        let harm = match &self.archive {
+            Some(new) if new.url.trim_end_matches('/') == url => return None,
+            Some(new) => format!("any of its files that {} lacks would be reported as lost", new.url),
+            None => "without [archive] its files can't be read".to_owned(),
+        };
+        Some(format!("the archive is at {url}, and {harm}"))
     }
 
     /// Only those that are new, if the cluster's nodes have configs with this retention.
