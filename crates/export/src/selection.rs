@@ -90,6 +90,20 @@ impl Selection {
         Ok(())
     }
 
+    /// Unlike exports, reports needn't adjoin, so they don't wait for a long window to end.
+    pub fn prepare_report(&mut self, step: Step) -> Result<()> {
+        let [from, to] = [self.windows.start, self.windows.end].map(|at| moment::text(at.start_ms()));
+        self.align(step);
+        let now = self.now_ms / WINDOW_MS;
+        self.windows.end = self.windows.end.min(Window(now - now % step.windows()));
+        ensure!(
+            !self.windows.is_empty(),
+            "no window of {} starts between {from} and {to} and has ended; give an earlier --from",
+            step.name()
+        );
+        Ok(())
+    }
+
     /// Leaves out the windows that had not begun.
     pub fn end_by_now(&mut self) {
         self.windows.end = self.windows.end.min(Window(self.now_ms.div_ceil(WINDOW_MS)));
@@ -186,6 +200,19 @@ mod tests {
         assert_eq!(minutes(now_ms, Moment::Ago(2 * hour)..Moment::Ago(hour)).end, last_hour.start);
         assert_eq!(minutes(now_ms + hour, Moment::Ago(hour)..Moment::Ago(0)).start, last_hour.end);
         assert_eq!(minutes(now_ms + hour, Moment::At(now_ms)..Moment::Ago(0)).start, last_hour.end);
+    }
+
+    #[test]
+    fn a_report_without_a_whole_window_is_refused_with_the_range_that_was_given() {
+        let prepare = |ago_ms, step| {
+            let times = Moment::Ago(ago_ms)..Moment::Ago(0);
+            let mut selection =
+                Selection::new(Roster::numbered(&[1], 1), 1_800_000_020_000, times, &[], &[]).unwrap();
+            selection.prepare_report(step).map_err(|error| error.to_string())
+        };
+        assert_eq!([prepare(5000, Step::Second), prepare(80_000, Step::Minute)], [Ok(()), Ok(())]);
+        let [from, to] = [1_800_000_015_000, 1_800_000_020_000].map(moment::text);
+        assert!(prepare(5000, Step::Minute).unwrap_err().contains(&format!("between {from} and {to}")));
     }
 
     #[test]

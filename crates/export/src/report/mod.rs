@@ -13,7 +13,7 @@ use indicatif::{HumanCount, ProgressBar};
 use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::moment;
 use nordlicht_api::reply::Step;
-use nordlicht_wire::{RegionId, WINDOW_MS, Window};
+use nordlicht_wire::RegionId;
 
 pub use self::page::with_charts;
 use self::series::Series;
@@ -61,11 +61,10 @@ impl Options {
             |step: Step| (selection.windows.end.0.saturating_sub(selection.windows.start.0)) / step.windows();
         let usual = Step::ALL.into_iter().find(|step| windows(*step) <= USUAL_WINDOWS);
         let step = self.step.or(usual).unwrap_or(Step::Minute);
-        let whole = if self.products { Step::Minute } else { step };
-        selection.align(whole);
-        // Unlike exports, reports needn't adjoin, so this one doesn't wait for a long window to end.
-        let now = selection.now_ms / WINDOW_MS;
-        selection.windows.end = selection.windows.end.min(Window(now - now % whole.windows()));
+        match self.products {
+            true => selection.prepare_report(Step::Minute).context("--products reads whole minutes")?,
+            false => selection.prepare_report(step)?,
+        }
         selection.settle(&client, &self.region, &[])?;
         let (regions, mut warnings) = fetch(&client, &selection, step)?;
         let [from, to] =
