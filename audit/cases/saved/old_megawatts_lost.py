@@ -17,6 +17,16 @@ from ..case import Stage, Wrong, case, need, verdict
 
 @case
 def old_megawatts_lost(stage: Stage) -> Wrong | None:
+    return play(stage, rebuilds=False)
+
+
+@case
+def rebuild_loses_megawatts(stage: Stage) -> Wrong | None:
+    """The same if it loses every disk, and is rebuilt."""
+    return play(stage, rebuilds=not stage.control)
+
+
+def play(stage: Stage, rebuilds: bool) -> Wrong | None:
     store = ObjectStore()
     for user in ("ARCHIVE", "ARCHIVE_GATEWAY"):
         os.environ |= {f"NORDLICHT_{user}_KEY_ID": user, f"NORDLICHT_{user}_SECRET": "made-up"}
@@ -36,9 +46,12 @@ def old_megawatts_lost(stage: Stage) -> Wrong | None:
     cluster.stop()
     for file in [*cluster.dir.glob("nodes/gateway-*/data/power-*"), *cluster.dir.glob("nodes/controller-*/data/*-*")]:
         file.unlink()
-    for name in () if stage.control else cluster.named("aggregator"):
+    for name in () if stage.control else cluster.nodes if rebuilds else cluster.named("aggregator"):
         cluster.wipe(name)
+    if rebuilds:
+        cluster.cli("rebuild")
     cluster.start()
     wait_for("the windows", lambda: final_count(cluster, start, end))
-    is_back = within(20, lambda: kept() == before)
+    # Beside the time that a rebuild has lost, history is whole only 30 s after a start.
+    is_back = within(20 + 30 * rebuilds, lambda: kept() == before)
     return verdict(is_back, f"windows with megawatts, and commands: there were {before}, and now there are {kept()}")

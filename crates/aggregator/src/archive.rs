@@ -55,22 +55,26 @@ pub fn start_mirror(
     node: Handle,
     restored: SyncSender<(RegionId, Chunk)>,
 ) -> io::Result<()> {
-    let mut listed = None::<(Mono, Mirror)>;
+    let mut listed = None::<(Mono, Vec<Mirror>)>;
     let mut round = move |now: Mono| -> io::Result<bool> {
         let Some(view) = views.borrow().clone() else { return Ok(false) };
         let Some(catalogue) = view.copies.catalogue().filter(|it| it.has_had_an_archive()) else {
             return Ok(false);
         };
-        let (_, mirror) = match listed.take().filter(|(at, _)| now.since(*at) < LIST_LOGS_EVERY) {
+        let (_, mirrors) = match listed.take().filter(|(at, _)| now.since(*at) < LIST_LOGS_EVERY) {
             Some(kept) => listed.insert(kept),
-            None => listed.insert((now, Mirror::new(Logs::list(archive.clone(), catalogue.founded)?))),
+            None => listed
+                .insert((now, Logs::of_lives(&archive, catalogue)?.into_iter().map(Mirror::new).collect())),
         };
         let mut has_worked = false;
-        // The other owner's files cost less than the archive's.
-        for region in view.assignment().regions.into_keys().filter(|it| store.region(*it).is_whole()) {
-            let lacking = mirror.step(&store.region(region), catalogue.kept_from, view.time.window())?;
-            has_worked |= lacking.is_some();
-            lacking.into_iter().flatten().for_each(|chunk| _ = restored.send((region, chunk)));
+        // Its own life is last, since a rehearsal's key may not write.
+        for mirror in mirrors {
+            // The other owner's files cost less than the archive's.
+            for region in view.assignment().regions.into_keys().filter(|it| store.region(*it).is_whole()) {
+                let lacking = mirror.step(&store.region(region), catalogue.kept_from, view.time.window())?;
+                has_worked |= lacking.is_some();
+                lacking.into_iter().flatten().for_each(|chunk| _ = restored.send((region, chunk)));
+            }
         }
         Ok(has_worked)
     };

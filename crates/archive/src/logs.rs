@@ -5,10 +5,11 @@ use std::io;
 
 use bytes::Bytes;
 use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::Catalogue;
 use nordlicht_store::Archive;
 use nordlicht_wire::{RegionId, Window};
 
-use crate::record::{Life, Record};
+use crate::record::{Life, Manifest, Record};
 
 /// An aggregator's files.
 struct Log(Vec<Bytes>);
@@ -35,6 +36,8 @@ pub type Hour = (RegionId, Window);
 pub struct Logs {
     archive: Archive,
     life: Life,
+    /// When the next life was rebuilt from it. What it has logged since, as beside a rehearsal, is not that one's past.
+    pub succeeded: Option<Window>,
     /// With the weights of their objects.
     pub hours: BTreeMap<Hour, Vec<u64>>,
 }
@@ -50,14 +53,27 @@ pub fn end_of(name: &str) -> Option<Window> {
 }
 
 impl Logs {
-    pub fn list(archive: Archive, founded: ClusterTime) -> io::Result<Self> {
+    /// Those of the catalogue's life and of each that it descends from, the oldest first.
+    pub fn of_lives(archive: &Archive, catalogue: &Catalogue) -> io::Result<Vec<Self>> {
+        let mut all = vec![Self::list(archive.clone(), catalogue.founded, None)?];
+        let (mut heir, mut former) = (catalogue.founded, catalogue.inherited.map(|it| it.of));
+        while let Some(founded) = former.filter(|it| all.iter().all(|logs| logs.life.0 != Some(*it))) {
+            all.insert(0, Self::list(archive.clone(), founded, Some(heir.window()))?);
+            let manifests = archive.0.objects(Manifest::KIND)?;
+            let manifest = Manifest::newest(archive, Life(Some(founded)), &manifests)?;
+            (heir, former) = (founded, manifest.and_then(|(_, it)| it.rebuilt_from));
+        }
+        Ok(all)
+    }
+
+    fn list(archive: Archive, founded: ClusterTime, succeeded: Option<Window>) -> io::Result<Self> {
         let (life, mut hours) = (Life(Some(founded)), BTreeMap::<_, Vec<_>>::new());
         for (name, _) in archive.0.objects(&Log::name_of(life, []))? {
             parse(life, &name)
                 .into_iter()
                 .for_each(|(hour, weight)| hours.entry(hour).or_default().push(weight));
         }
-        Ok(Self { archive, life, hours })
+        Ok(Self { archive, life, succeeded, hours })
     }
 
     /// The files of all the hour's objects. From then on only those that were sound count as being there.

@@ -65,6 +65,9 @@ pub struct Manifest {
     pub at: ClusterTime,
     #[serde(default)]
     pub was_rebuilt: bool,
+    /// The founding of the life that it was rebuilt from. Releases up to 0.5.0 don't say.
+    #[serde(default)]
+    pub rebuilt_from: Option<ClusterTime>,
     pub kept_from: Window,
     /// The archive has every reading before this, but for `losses` and the listed files that it lacks.
     pub complete_until: Window,

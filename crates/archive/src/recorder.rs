@@ -69,6 +69,7 @@ impl Recorder {
         let manifest = Manifest {
             at: ClusterTime(0),
             was_rebuilt: catalogue.inherited.is_some(),
+            rebuilt_from: catalogue.inherited.map(|it| it.of),
             kept_from: catalogue.kept_from,
             complete_until,
             losses: losses.cloned().collect(),

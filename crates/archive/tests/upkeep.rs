@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_archive::{Cluster, Rebuilt, Round, Upkeep, damaged_among, rebuild};
+use nordlicht_archive::{Cluster, Logs, Rebuilt, Round, Upkeep, damaged_among, rebuild};
 use nordlicht_core::catalogue::{
     ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Miscount, Recollection, Seal, Undone,
 };
@@ -725,4 +725,16 @@ fn an_aggregator_tells_of_the_settings_that_it_found_and_not_of_those_that_it_wr
     next.settle();
     next.tend(7200);
     assert_eq!([life, next].map(|it| it.upkeep.found_settings()), [Some(0), Some(7)]);
+}
+
+#[test]
+fn a_second_rebuild_reads_the_logs_of_both_former_lives_up_to_their_successors() {
+    let mut life = Life::with(&[1, 2]);
+    let foundings = [(); 2].map(|()| {
+        life.settle();
+        life = Life::rebuilt(&life.store, ClusterTime(life.at.0 + 1_000_000));
+        Some(life.catalogue.founded.window())
+    });
+    let logs = Logs::of_lives(&life.store.archive(), &life.catalogue).unwrap();
+    assert!(logs.iter().map(|it| it.succeeded).eq(foundings.into_iter().chain([None])));
 }
