@@ -16,6 +16,6 @@
 
 **Cost:** by arithmetic, a few MB an hour for each region. After an upgrade, each aggregator reads its history once. Until the archive has answered, the lost time shows as a gap.
 
-**Left:** without an archive there is no third place to keep them. A rebuilt cluster is promised only the readings, and doesn't fetch those of the one before.
+**Left:** without an archive there is no third place to keep them. A rebuilt cluster [didn't fetch them](rebuild-loses-megawatts.md) at first.
 
 **Tests:** the case `old-megawatts-lost`, which can't wait a day and so deletes the third copies itself, and the test in `mirror.rs`.
