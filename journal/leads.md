@@ -25,8 +25,6 @@ All but the first are from reading.
 
 - With 100 regions, an aggregator that made megawatts again still dropped 100 chunks of history after 8e675c1. They were repaired later. Seen, and not traced. d6a1ee5 dropped none in one run.
 - Each request reads a whole span file, of all regions. With many feeders, answers may take over 2 s and be asked for again. They share a queue with the saves of the present, which are dropped uncounted. See gateway/src/live/power_files.rs, `read`.
-- Chunks from the other owner are not checked for megawatts. A region that changes both owners meanwhile may keep its holes until a restart. See aggregator/src/history/region.rs.
-- A balance with more devices and no commands outranks the other owner's, so `asked_w` may stay null. See aggregator/src/history/megawatts.rs, `make_up`.
 - In hours without an agreeing majority, under a quarter of wrong meters may give the median their value, if an outer group's median has become 0 or 65,534 in a merge. See core/src/frequency.rs.
 
 Not tried: thousands of feeders.
@@ -51,7 +49,7 @@ All are from reading.
 
 - After such a split, an export failed on an `unknown` gap of 50 s in which the cluster was off. Seen in 2 of 2 runs. See aggregator/src/history/absences.rs, `Survey::idle`.
 - A restore that is rehearsed with write access to the real archive, against the guide, may delete the real manifests and rosters. Read. It [can't be told](bugs/rehearsed-restore-stops-real-fleet.md) from a real restore, and a rebuild then gets its roster. See archive/src/recorder.rs, `outdated`.
-- A restore under a mistyped `url` uploads there. With the `url` mended those files are named as lost. Seen once. See archive/src/upkeep.rs, `list`.
+- A restore under a mistyped `url` uploads there. With the `url` mended those files are named as lost. Seen once, and it [now takes `--force`](bugs/init-takes-mistyped-archive.md). See archive/src/upkeep.rs, `list`.
 - If every gateway of a backup has been replaced since, expired files may be named as lost. Read. See coordinator/src/history/inventories.rs.
 - All feeders were `stale` for at least 15 s after a restore that undid two removals. Seen in 1 of 3 runs. The memo may have lacked the removals. See coordinator/src/history/memos.rs.
 - Windows gave 503 after a restore that lost two of three gateways, and two power cuts. Seen, and not timed.
@@ -165,7 +163,6 @@ Each was seen once.
 
 - A drained relay or aggregator doesn't stand in when all others die.
 - A rehearsed restore keeps the gateways' write key, and uploads into the real archive.
-- `init` takes a mistyped archive `url` for a running cluster. Once that is mended, the files of the meantime are named as lost.
 - After a restore and a repeated enrolment, those devices' `stale` pages lack the readings of the undone time.
 - A cluster's first, partial minute was not `final` 7 minutes after the next one was.
 
