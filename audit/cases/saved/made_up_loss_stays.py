@@ -3,6 +3,7 @@
 In the control its log has only the file's readings.
 """
 
+from harness import within
 from harness.readings import page, span, total
 from harness.tools import export
 
@@ -24,7 +25,12 @@ def made_up_loss_stays(stage: Stage) -> Wrong | None:
 
 @case
 def returned_readings_stay_marked(stage: Stage) -> Wrong | None:
-    """Not even a possible loss may stay."""
+    """Not even a possible loss may stay, and the other readings are kept."""
     cluster, _, acked, *_ = lost_then_supplemented(stage)
-    losses = cluster.status()["losses"]
-    return verdict(not losses, f"all {total(acked)} acked readings are back, and {len(losses)} losses are named")
+    losses, (start, end) = cluster.status()["losses"], span(acked)
+    times = [start, end + 2000]
+    has_others = stage.control or within(10, lambda: any(page(cluster, it, times)["late"] for it in acked))
+    return verdict(
+        not losses and has_others,
+        f"all {total(acked)} acked readings are back, and {len(losses)} losses are named; late ones: {has_others}",
+    )

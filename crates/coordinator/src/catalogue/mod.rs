@@ -234,6 +234,10 @@ impl History {
                 memo: state.progress.and_then(|progress| self.memos.due(progress.memo)),
             };
             self.mending.add_to(now, gateway, &mut jobs);
+            let lost = Vec::from_iter(jobs.seals.iter().filter_map(|job| Some((job.id, job.makes_up?))));
+            if !lost.is_empty() {
+                out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::MakeUp(lost)));
+            }
             out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::Jobs(jobs.into())));
         }
         // Each change is worked out afresh in every round, so one that is not proposed now is not forgotten.

@@ -66,6 +66,8 @@ pub enum SealedMessage {
     FilledElsewhere(Arc<Filled>),
     /// In each round: a gateway that has not answered may have more of those devices' readings from before this window.
     MayBeFilled(Window),
+    /// Before jobs that have any: the [`SealJob::makes_up`] of each.
+    MakeUp(Vec<(FileId, Seal)>),
 }
 
 /// Seats, each with a stretch of windows that all have a reading.
@@ -126,6 +128,10 @@ pub struct SealJob {
     pub without: Vec<(FileId, Seal)>,
     /// One of the two holders decodes what it has written, to see that it gives the same readings.
     pub decode: bool,
+    /// A lost file of these feeders. What the log has beyond its readings may be left for a further supplement, so that
+    /// this one's seal proves them to be back.
+    #[serde(skip)]
+    pub makes_up: Option<Seal>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ mod sealed;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::settled_before;
+use nordlicht_core::catalogue::{FileId, Seal, settled_before};
 use nordlicht_core::member::Member;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
@@ -80,6 +80,8 @@ pub struct Gateway {
     gathered: Vec<Gathered>,
     formers: Formers,
     files: Files,
+    /// It belongs to the jobs that come next.
+    to_make_up: Vec<(FileId, Seal)>,
     seating: Seating,
     pub(crate) budget: Budget,
     counters: Counters,
@@ -123,6 +125,7 @@ impl Gateway {
             gathered: Vec::new(),
             formers: Formers::default(),
             files: Files::new(boot),
+            to_make_up: Vec::new(),
             offers: Offers::new(boot),
             seating: Seating::default(),
             budget: Budget::new(),

@@ -16,7 +16,11 @@ impl Gateway {
         out: &mut Outbox,
     ) {
         match (from.role, message, self.member.time(now)) {
-            (Role::Coordinator, SealedMessage::Jobs(jobs), Some(time)) => {
+            (Role::Coordinator, SealedMessage::MakeUp(lost), _) => self.to_make_up = lost,
+            (Role::Coordinator, SealedMessage::Jobs(mut jobs), Some(time)) => {
+                for (id, lost) in self.to_make_up.drain(..) {
+                    jobs.seals.iter_mut().filter(|it| it.id == id).for_each(|it| it.makes_up = Some(lost));
+                }
                 self.files.on_jobs((now, time), from, *jobs, &mut self.log, out);
             }
             (Role::Coordinator, SealedMessage::AskFilled(firsts), _) => {

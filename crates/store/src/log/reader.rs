@@ -89,6 +89,21 @@ impl Reader {
         Ok(())
     }
 
+    /// The cursor from which a [scan](Self::scan) of these `spans` gives only its last so many blocks.
+    pub fn cursor_of_last(&self, count: usize, feeders: &[FeederId], spans: Range<Span>) -> io::Result<u64> {
+        let (feeders, mut left) = (Feeders::new(feeders), count);
+        let segments = self.0.lock().holding(&spans, 0);
+        for id in segments.into_iter().rev() {
+            for entry in self.0.entries(id)?.iter().rev() {
+                left -= usize::from(feeders.contains(entry.feeder) && spans.contains(&entry.span));
+                if left == 0 {
+                    return Ok(u64::from(id) << 32 | u64::from(entry.offset));
+                }
+            }
+        }
+        Ok(0)
+    }
+
     /// Sorted by (feeder, span), with none for a span without readings. No `feeders` means all. It reads no block.
     pub fn summarize(&self, feeders: &[FeederId], spans: Range<Span>) -> io::Result<Vec<Summary>> {
         let (feeders, spans) = (Feeders::new(feeders), spans.start.max(Span::of(self.trimmed()))..spans.end);

@@ -5,6 +5,7 @@
 
 mod archive;
 mod draft;
+mod extras;
 mod file;
 mod folder;
 mod incoming;

@@ -86,6 +86,8 @@ pub struct Sealer {
     folder: Sealed,
     with: Vec<SealedFile>,
     without: Vec<SealedFile>,
+    /// Blocks of the log that are left for another file.
+    extras: Vec<Block>,
 }
 
 impl Sealer {
@@ -98,6 +100,7 @@ impl Sealer {
             folder,
             with: Vec::new(),
             without: Vec::new(),
+            extras: Vec::new(),
         }
     }
 
@@ -109,6 +112,13 @@ impl Sealer {
     /// Leaves out the readings of these files.
     pub fn without(self, without: Vec<SealedFile>) -> Self {
         Self { without, ..self }
+    }
+
+    /// Leaves out the log's last blocks, if it then has just the readings of a `lost` file.
+    pub fn making_up(self, lost: Option<Seal>) -> io::Result<Self> {
+        let (Index { id, feeders, .. }, Some(lost)) = (&self.writer.index, lost) else { return Ok(self) };
+        let extras = super::extras::find(&self.log, feeders, Span::of(id.from)..Span::of(id.until), lost)?;
+        Ok(Self { extras, ..self })
     }
 
     /// It fails unless each block that it writes decodes to the very readings that went in.
@@ -146,6 +156,7 @@ impl Sealer {
         }
         if !chosen.is_empty() {
             let mut blocks = self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks;
+            blocks.retain(|block| self.extras.iter().all(|extra| extra.bytes() != block.bytes()));
             blocks.extend(self.blocks_of(&self.with, &chosen)?);
             let blocks = if self.without.is_empty() { blocks } else { self.subtract(&chosen, blocks)? };
             self.writer.push(blocks)?.iter().try_for_each(|block| self.log.discard(block))?;

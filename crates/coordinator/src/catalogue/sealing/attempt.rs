@@ -28,6 +28,8 @@ pub struct Attempt {
     pub without: Vec<(FileId, Seal)>,
     /// Those of them that its one sealer has yet to fetch.
     pub copies: Vec<CopyJob>,
+    /// As in [`SealJob`].
+    pub makes_up: Option<Seal>,
     pub began: ClusterTime,
     /// Its work is spread over the time until then.
     pub due: ClusterTime,
@@ -64,6 +66,7 @@ impl Attempt {
                 .collect(),
             reach: self.reach(at),
             without: self.without.clone(),
+            makes_up: self.makes_up,
             // The two take turns, from period to period.
             decode: self.sealers[self.turn() as usize % self.sealers.len()] == gateway,
         }
@@ -82,6 +85,11 @@ impl Attempt {
         let done = (until.0 - from.0) * at.0.saturating_sub(self.began.0) / (self.due.0 - self.began.0);
         let ahead = 1 + u64::from(self.id.number()) * 19 % SPAN_WINDOWS;
         from.plus((done + ahead).next_multiple_of(SPAN_WINDOWS)).min(until)
+    }
+
+    /// Whether the file has all that its sources have.
+    pub fn has_all(&self) -> bool {
+        self.makes_up.is_none() || self.agreed == Some(None)
     }
 
     pub fn file(&self) -> Option<File> {

@@ -90,7 +90,8 @@ impl Sealing {
         for attempt in &self.attempts {
             let Attempt { id, sealers, feeders, sources, agreed, .. } = attempt;
             if agreed.is_some() {
-                let (feeders, sources) = (feeders.clone(), sources.keys().copied().collect());
+                let (feeders, sources) =
+                    (feeders.clone(), sources.keys().copied().filter(|_| attempt.has_all()).collect());
                 changes.push(Change::Filed { windows: id.windows(), feeders, file: attempt.file(), sources });
                 changes.extend(attempt.file().is_none().then_some(Change::Abandoned(*id)));
             } else if attempt.copies.is_empty() && !catalogue.drafts.contains_key(id) {
@@ -106,6 +107,7 @@ impl Sealing {
         self.attempts.retain_mut(|attempt| {
             match attempt.review(at, &self.ailing, catalogue, states) {
                 Standing::Open => return true,
+                Standing::Done if !attempt.has_all() => {}
                 Standing::Done => {
                     for (&source, &boot) in
                         attempt.sources.iter().filter(|it| !attempt.keepers.contains(it.0))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::catalogue::{File, FileId, settled_before};
+use nordlicht_core::catalogue::{File, FileId, SALVAGED, settled_before};
 use nordlicht_core::message::sealed::CopyJob;
 use nordlicht_wire::{FeederId, Window};
 
@@ -180,6 +180,10 @@ impl Choice<'_> {
         };
         let lacking = listed.clone().filter(|file| !is_at_hand(file, sealers[0], catalogue, states));
         let copies = lacking.map(fetch).collect::<Option<_>>()?;
+        // Only the first supplement after it may leave anything out, so the next takes the rest.
+        let newest = files.iter().rfind(|id| id.number() != SALVAGED).and_then(|id| catalogue.file(*id));
+        let is_short = |id| catalogue.damage.salvaged.get(id).is_none_or(|it| !it.lost_feeders.is_empty());
+        let lost = newest.filter(|file| file.holders.is_empty() && is_short(&file.id));
         // A stand-in may have fetched readings for an earlier attempt.
         sources.extend(&sealers);
         let is_keeper = |it: &u16| {
@@ -194,6 +198,7 @@ impl Choice<'_> {
             feeders: feeders.into(),
             sealers,
             copies,
+            makes_up: lost.map(|file| file.seal),
             began: *at,
             agreed: None,
         })

@@ -282,6 +282,7 @@ impl Worker {
                 let misfits = self.misfits.iter().filter(|id| overlap(&id.windows(), &job.id.windows()));
                 let with = misfits.map(|id| self.sealed.file(*id)).collect::<io::Result<_>>()?;
                 let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?.with(with).without(without);
+                let sealer = sealer.making_up(job.makes_up)?;
                 Err(Stage::Writing(if job.decode { sealer.checked() } else { sealer }.into()))
             }
             Stage::Writing(mut sealer) => match sealer.step()? {
