@@ -441,24 +441,3 @@ fn a_segment_that_has_lost_whole_commits_is_torn_if_the_running_index_has_them()
     let store = open(&disk);
     assert!(store.was_torn() && store.reader().lost() == 0);
 }
-
-#[test]
-fn labels_place_wide_damage_without_any_index() {
-    let disk = MemoryDisk::new();
-    let (_, offsets) = open_segment(&disk, 0);
-    disk.remove(RUNNING).unwrap();
-    disk.sync_folder().unwrap();
-    let (whole, blocks) = (disk.snapshot(), locate_blocks(&disk).unwrap());
-    println!("a block of {} bytes takes {}", blocks[20].len, offsets[21] - offsets[20]);
-    for width in [16, 64, 128, 256, 512, 4096] {
-        let is_placed = |at: &u64| {
-            disk.restore(&whole);
-            disk.open(&segment(1)).unwrap().write_all_at(&vec![0xA5; width], *at).unwrap();
-            let store = open(&disk);
-            store.reader().lost() == 0 || !holes(&store).is_empty()
-        };
-        let placed = (offsets[20]..offsets[21]).filter(is_placed).count() as u64;
-        println!("{width} bytes: {placed} of {} placed", offsets[21] - offsets[20]);
-        assert!(width > 16 || placed == offsets[21] - offsets[20]);
-    }
-}

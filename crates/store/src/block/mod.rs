@@ -147,16 +147,6 @@ impl Block {
         Ok(Self { bytes, feeder, span, readings, windows, planes })
     }
 
-    /// A block without readings, which carries a record of the running index in place of its columns.
-    pub(crate) fn label(record: &[u8]) -> Vec<u8> {
-        let mut bytes = [&MAGIC[..], &[VERSION], &[0; 8 + 3], record].concat();
-        let len = bytes.len() as u32;
-        bytes[LENGTH].copy_from_slice(&len.to_le_bytes());
-        let sum = crc32c::crc32c(&bytes[CHECKSUM.end..]);
-        bytes[CHECKSUM].copy_from_slice(&sum.to_le_bytes());
-        bytes
-    }
-
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }

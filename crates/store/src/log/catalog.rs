@@ -237,8 +237,6 @@ impl Shared {
         let source = Source::open(&*self.disk, &Name::Segment(id))?;
         let (entries, stretches) = source.walk()?;
         let running = Committed::load(&*self.disk, id, &entries)?;
-        let labels =
-            if stretches.is_empty() { Committed::default() } else { Committed::read(&source, id, &entries)? };
         let mut found = Rebuilt { damaged: u64::from(source.size < least_size), ..Rebuilt::default() };
         // A file that ends at a block looks whole, so only the running index can show that it was longer.
         let is_cut = (least_size..running.end()).contains(&source.size)
@@ -247,9 +245,8 @@ impl Shared {
         let cut = Some(source.size..source.size).filter(|_| is_cut);
         for stretch in stretches.iter().chain(&cut) {
             // One at the end stays a tear, since the log's position is the end of a sound block.
-            let blocks = match running.blocks_in(stretch).or(labels.blocks_in(stretch)) {
+            let blocks = match running.blocks_in(stretch) {
                 _ if stretch.end >= source.size => Vec::new(),
-                Some([]) => continue,
                 Some(blocks) => blocks.to_vec(),
                 None => Vec::from_iter(source.identify(stretch)?),
             };

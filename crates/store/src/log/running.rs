@@ -21,11 +21,6 @@ pub struct RunningIndex {
     is_synced: bool,
 }
 
-pub fn record(segment: SegmentId, entries: &[Entry]) -> Vec<u8> {
-    let body = index::encode(segment, entries);
-    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
-}
-
 impl RunningIndex {
     /// The caller syncs the folder.
     pub fn begin(disk: &dyn Disk, segment: SegmentId) -> io::Result<Self> {
@@ -36,7 +31,8 @@ impl RunningIndex {
 
     /// The blocks must be fsynced.
     pub fn add(&mut self, entries: &[Entry]) {
-        let record = record(self.segment, entries);
+        let body = index::encode(self.segment, entries);
+        let record = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
         if self.file.write_all_at(&record, self.size).is_ok() {
             (self.size, self.is_synced) = (self.size + record.len() as u64, false);
         }
@@ -49,17 +45,12 @@ impl RunningIndex {
 
 /// What the running index knows of one segment, in its order.
 #[derive(Default)]
-pub struct Committed(Vec<Entry>, Vec<(u64, u64)>);
+pub struct Committed(Vec<Entry>);
 
 impl Committed {
     /// It is empty if the index contradicts the blocks that were `found`, as one of another log would.
     pub fn load(disk: &dyn Disk, segment: SegmentId, found: &[Entry]) -> io::Result<Self> {
-        Self::read(&Source::named(disk, NAME)?, segment, found)
-    }
-
-    /// A segment's labels have the same records.
-    pub fn read(source: &Source, segment: SegmentId, found: &[Entry]) -> io::Result<Self> {
-        let mut known = Vec::new();
+        let source = Source::named(disk, NAME)?;
         let (bytes, mut listed) = (source.read(0, source.size)?, Vec::<Entry>::new());
         let mut rest = &bytes[..];
         while let Some((len, body)) = rest.split_first_chunk() {
@@ -67,8 +58,6 @@ impl Committed {
                 body.get(..u32::from_le_bytes(*len) as usize).filter(|it| it.starts_with(&index::MAGIC));
             match record.and_then(|record| Some((index::decode(segment, record).ok()?.0, record.len()))) {
                 Some((entries, len)) => {
-                    known
-                        .extend(entries.first().zip(entries.last()).map(|(a, b)| (a.offset.into(), b.end())));
                     listed.extend(entries);
                     rest = &body[len..];
                 }
@@ -76,14 +65,12 @@ impl Committed {
                 None => rest = &rest[1..],
             }
         }
-        listed.sort_by_key(|it| it.offset);
-        listed.dedup();
         let fits = |entry: &Entry| {
             let next = found.get(found.partition_point(|it| it.end() <= entry.offset.into()));
             next.is_none_or(|it| entry.lists(it) || entry.end() <= it.offset.into())
         };
         let is_sound = listed.is_sorted_by(|a, b| a.end() <= b.offset.into()) && listed.iter().all(fits);
-        Ok(if is_sound { Self(listed, nordlicht_core::ranges::merged(known)) } else { Self::default() })
+        Ok(if is_sound { Self(listed) } else { Self::default() })
     }
 
     /// The segment has been at least this long.
@@ -95,6 +82,8 @@ impl Committed {
     pub fn blocks_in(&self, stretch: &Range<u64>) -> Option<&[Entry]> {
         let [first, end] =
             [stretch.start, stretch.end].map(|at| self.0.partition_point(|it| u64::from(it.offset) < at));
-        nordlicht_core::ranges::contains(&self.1, stretch).then(|| &self.0[first..end])
+        let blocks = &self.0[first..end];
+        let bytes: u64 = blocks.iter().map(|it| u64::from(it.len)).sum();
+        (blocks.last()?.end() == stretch.end && bytes == stretch.end - stretch.start).then_some(blocks)
     }
 }

@@ -72,8 +72,6 @@ struct OpenSegment {
     committed: u64,
     since: Option<Window>,
     running: Option<RunningIndex>,
-    /// Those of the last two commits.
-    last: [Vec<Entry>; 2],
 }
 
 impl Store {
@@ -194,21 +192,10 @@ impl Store {
                 let running = RunningIndex::begin(&*self.shared.disk, id).ok();
                 self.shared.disk.sync_folder()?;
                 self.end = (id, 0);
-                self.open.insert(OpenSegment {
-                    id,
-                    file,
-                    committed: 0,
-                    since: None,
-                    running,
-                    last: Default::default(),
-                })
+                self.open.insert(OpenSegment { id, file, committed: 0, since: None, running })
             }
         };
-        let label = match open.committed {
-            0 => Vec::new(),
-            _ => Block::label(&super::running::record(open.id, &open.last.concat())),
-        };
-        let end = u32::try_from(open.committed + (label.len() + self.buffered_bytes) as u64)
+        let end = u32::try_from(open.committed + self.buffered_bytes as u64)
             .map_err(|_| io::Error::other("one commit is limited to 3 GiB"))?;
         assert_eq!(
             (open.id, open.committed),
@@ -218,16 +205,11 @@ impl Store {
         let (bytes, mut entries) = (&mut self.joined, Vec::new());
         bytes.clear();
         bytes.shrink_to(MAX_UNSYNCED);
-        bytes.extend_from_slice(&label);
         for block in &self.buffer {
             entries.push(Entry::new(block, open.committed as u32 + bytes.len() as u32, block.bytes().len()));
             bytes.extend_from_slice(block.bytes());
         }
-        assert_eq!(
-            bytes.len(),
-            label.len() + self.buffered_bytes,
-            "the log would end elsewhere than its last block"
-        );
+        assert_eq!(bytes.len(), self.buffered_bytes, "the log would end elsewhere than its last block");
         // After a failure the buffer only grows, so the next attempt covers whatever this one leaves.
         for (slice, offset) in bytes.chunks(MAX_UNSYNCED).zip((open.committed..).step_by(MAX_UNSYNCED)) {
             // Half a block, as a full disk leaves it, would look like the end of a log that has lost more.
@@ -237,10 +219,7 @@ impl Store {
         let (id, committed) = (open.id, u64::from(end));
         self.look_for([(id, committed)])?;
         self.end.1 = end;
-        if let Some(OpenSegment { last, running, .. }) = &mut self.open {
-            *last = [std::mem::take(&mut last[1]), entries.clone()];
-            running.iter_mut().for_each(|running| running.add(&last.concat()));
-        }
+        self.running().into_iter().for_each(|running| running.add(&entries));
         let blocks = self.shared.lock().extend(id, &entries, committed);
         let is_full = committed >= self.segment_bytes || blocks >= SEGMENT_BLOCKS;
         self.open = self.open.take().filter(|_| !is_full).map(|open| OpenSegment { committed, ..open });
