@@ -421,7 +421,7 @@ fn damage_is_not_placed_by_a_running_index_that_lacks_it_or_is_of_another_log() 
 fn one_bad_byte_is_placed_without_any_index() {
     let disk = MemoryDisk::new();
     let (_, offsets) = open_segment(&disk, 0);
-    disk.remove(RUNNING).unwrap();
+    disk.remove(RUNNING).and(disk.sync_folder()).unwrap();
     let (without, mut foreign, other) = (disk.snapshot(), disk.snapshot(), MemoryDisk::new());
     open_segment(&other, 100);
     foreign.0.insert(RUNNING.into(), other.snapshot().0[RUNNING].clone());
