@@ -8,9 +8,9 @@
 
 **Fix:** controllers tell the relays their public key with each report. A relay hands out its list once any has named a key of it. Until then `status --wait` names the relay.
 
-**Weighed:** waiting until the relay has carried a command under the new key. That needs no message, but a stolen controller that keeps its lease could then put off the withdrawal for good.
+**Weighed:** only waiting until the relay has carried a command under the new key. That needs no message, but a stolen controller that keeps its lease could then put off the withdrawal for good.
 
-**Wrong guess:** that an upgrade takes the controllers first. Its order is free, and controllers of 0.5.0 name no key, so the first form would have blocked it. A relay now takes silent controllers for those.
+**Wrong guess:** that an upgrade takes the controllers first. Its order is free, and controllers of 0.5.0 name no key, so the first form would have blocked it. [A command's signature](paused-relay-hands-out-held-list.md) now counts too.
 
 **Cost:** a relay hands out no list until it has heard a controller.
 

@@ -1,55 +1,45 @@
 //! When a relay may hand out its list of keys. A device never goes back to an older one, so a list without any
 //! controller's key would end control.
 
-use nordlicht_core::Mono;
-use nordlicht_core::message::member::Report;
-use nordlicht_wire::KeyList;
+use nordlicht_wire::{Command, KeyList, VerifyingKey};
 
 #[derive(Clone, Copy, Default)]
 pub struct OwnList {
     /// A device whose own keys have ended gets it in any case, since it can be commanded under no other.
     pub list: Option<KeyList>,
-    controllers: Controllers,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Controllers {
-    #[default]
-    Unheard,
-    HeardSince(Mono),
-    LackTheKey,
-    MaySign,
+    /// Whether a controller has a key of it, once any has shown its own.
+    has_signer: Option<bool>,
 }
 
 impl OwnList {
     pub fn new(list: Option<KeyList>) -> Self {
-        Self { list, ..Self::default() }
+        Self { list, has_signer: None }
     }
 
     pub fn on_controllers_key(&mut self, key: [u8; 32]) {
-        let is_listed = self.list.is_some_and(|list| list.unverified_keys().contains(&key));
-        if self.controllers != Controllers::MaySign {
-            self.controllers = if is_listed { Controllers::MaySign } else { Controllers::LackTheKey };
+        self.learn(|listed| *listed == key);
+    }
+
+    /// Controllers of 0.5.0 name no key.
+    pub fn on_command(&mut self, signed: &[u8]) {
+        self.learn(|listed| {
+            VerifyingKey::from_bytes(listed)
+                .is_ok_and(|key| Command::parse(signed).and_then(|it| it.verify(&key)).is_ok())
+        });
+    }
+
+    fn learn(&mut self, is_signers: impl Fn(&[u8; 32]) -> bool) {
+        if self.has_signer != Some(true) {
+            self.has_signer = self.list.map(|list| list.unverified_keys().iter().any(is_signers));
         }
     }
 
-    /// Controllers of 0.5.0 probe, and name no key.
-    pub fn on_probe(&mut self, now: Mono) {
-        self.controllers = match self.controllers {
-            Controllers::Unheard => Controllers::HeardSince(now),
-            Controllers::HeardSince(since) if now.since(since) > Report::UNHEARD_AFTER => {
-                Controllers::MaySign
-            }
-            same => same,
-        };
-    }
-
     pub fn to_hand_out(self) -> Option<KeyList> {
-        self.list.filter(|_| !self.is_held_back())
+        self.list.filter(|_| self.has_signer == Some(true))
     }
 
     pub fn is_held_back(self) -> bool {
-        self.list.is_some() && self.controllers != Controllers::MaySign
+        self.has_signer == Some(false)
     }
 }
 
@@ -60,16 +50,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_list_is_held_back_unless_a_controller_has_its_key_or_names_none() {
+    fn a_list_is_handed_out_once_any_controller_has_a_key_of_it() {
         let [old, new] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
-        let is_held_back = |named: &[&SigningKey]| {
-            let mut own = OwnList::new(Some(KeyList::sign(2, [new.verifying_key(); 2], &old)));
-            own.on_probe(Mono(0));
-            assert_eq!(own.to_hand_out(), None);
-            named.iter().for_each(|key| own.on_controllers_key(key.verifying_key().to_bytes()));
-            own.on_probe(Mono(60_000_000));
-            own.is_held_back()
-        };
-        assert_eq!([&[&old][..], &[&old, &new, &old], &[]].map(is_held_back), [true, false, false]);
+        let mut own = OwnList::new(Some(KeyList::sign(2, [new.verifying_key(); 2], &old)));
+        assert_eq!(own.to_hand_out(), None);
+        for (key, is_out) in [(&old, false), (&new, true), (&old, true)] {
+            own.on_controllers_key(key.verifying_key().to_bytes());
+            assert_eq!((own.to_hand_out().is_some(), own.is_held_back()), (is_out, !is_out));
+        }
     }
 }

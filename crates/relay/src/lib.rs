@@ -122,7 +122,6 @@ impl Relay {
             }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent, .. })) => {
-                self.key_list.on_probe(now);
                 let clock = ControlMessage::Clock {
                     probe_boot: boot,
                     probe_sent: sent,
@@ -136,6 +135,7 @@ impl Relay {
                 Message::Control(ControlMessage::Command { signed, purpose, absent, estimate }),
             ) => {
                 self.estimates.extend([estimate]);
+                self.key_list.on_command(&signed);
                 dispatch().push(now, signed, purpose, &absent);
                 return true;
             }
