@@ -1,4 +1,4 @@
-"""A relay gets step 3 of `rotate command` before any controller has step 2, and stands still for 2.2 s just after its start.
+"""A relay gets step 3 of `rotate command` before any controller has step 2, and pauses just after its start.
 
 Devices must stay under control. The moment is a race, so it has several tries. In the control the relay doesn't pause.
 """
