@@ -63,6 +63,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Windows, their history, and the API](windows.md)
 - [When is a published total complete?](completeness.md)
 - [`final` means sealed and closed](closed-periods.md)
+- [Which limits of restores and stored data are bugs](limits-of-stored-data.md)
 - [A frequency that a minority can't move, and the other new sums](median-frequency.md)
 - [Regions and their owners](region-owners.md)
 - [A region and its own gateways](region-streams.md)

@@ -7,6 +7,8 @@ Starting the gateways once more without the disks, and mounting those then, brin
 
 **Cause:** no process without root can reach a folder under a mount. A mount namespace of its own doesn't help, since the kernel locks the mounts that it inherits.
 
+By its manual, systemd starts the units in `deploy/` only once their `StateDirectory` is mounted, if it knows of the mount.
+
 **Left to try:** not acking on such a folder at all. An empty folder must be taken unasked, as a replaced disk is. But the coordinators could note that a gateway's folder was a mount point, and count an empty one that is none as a failed disk.
 That is a change of their state, and an operator who gives up a mount would have to say so. It has not been tried.
 
