@@ -19,4 +19,4 @@ A controller drops the returns of a relay that has answered none of its last 15 
 
 **Cost:** a datagram for every 60 feeders, ten times a second, to a relay that is silent. A whole register is never copied so. A relay that *starts* without TCP gets no map, and gives no tickets.
 
-**Tests:** the cases `relay-without-tcp-halves-feeder` and `deaf-relay-halves-feeder`, and `so_they_do_if_only_datagrams_get_through`.
+**Tests:** the cases `relay-without-tcp-halves-feeder` and `deaf-relay-halves-feeder`, and `so_they_do_if_only_datagrams_get_through`. Each was wrong without the fix.

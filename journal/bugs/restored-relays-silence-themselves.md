@@ -6,4 +6,4 @@
 
 **Fix:** a relay heeds only a word that is ahead of the one which it sends itself.
 
-**Test:** `only_a_later_history_at_a_relays_address_replaces_it`. The tester's restore was not played again.
+**Test:** `only_a_later_history_at_a_relays_address_replaces_it`, which fails without the fix. The tester's restore was not played again.

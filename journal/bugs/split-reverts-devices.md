@@ -20,4 +20,4 @@ It is kept: with tickets of 9 s there is time for hardly more than that one gree
 
 **Cost:** it needs new firmware. A device whose turn has failed greets 10 s sooner. While controllers count no new tickets at all, devices greet six times as often.
 
-**Tests:** `after_a_turn_whose_ticket_stays_uncounted_it_greets_both_relays_until_one_counts`, and by name the case `split-reverts-devices`. The deterministic simulation never showed it, since all of its devices vote.
+**Tests:** `after_a_turn_whose_ticket_stays_uncounted_it_greets_both_relays_until_one_counts`, which reverts without the fix, and by name the case `split-reverts-devices`. Its three drills had no reversion. The deterministic simulation never showed it, since all of its devices vote.

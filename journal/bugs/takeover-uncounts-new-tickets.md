@@ -10,4 +10,4 @@ That fits a tester's void drill in which 270 devices reverted for 0.1 s at a tak
 
 **Cost:** one more stocktaking in a takeover. If a relay dies within 100 ms after it, its feeders count twice for half of a ticket's life.
 
-**Test:** `a_successor_names_all_that_the_last_holder_can_have_named`.
+**Test:** `a_successor_names_all_that_the_last_holder_can_have_named`, which fails without the fix. No case shows a device that reverts for it.

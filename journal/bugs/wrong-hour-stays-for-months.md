@@ -15,5 +15,6 @@ So whatever follows the first also follows the second, and that can't be undone 
 |---|---|
 | An hour a day, which is 42,000 ppm | Devices learn the time every 20 s, so their dates would be up to 0.8 s behind. Their votes would count as old, and `steady_cluster_time` allows 2,000 ppm |
 | One step | Until its next greeting, every device's readings are an hour old, and are refused for good |
+| One step, with a [prompt](revoked-device-stops-late.md) to every device | Relays take many seconds for a whole fleet's hellos, and firmware of 0.5.0 ignores prompts. Votes are stale meanwhile, so regions would revert at the word of a time server |
 
 A step is safe only while no device samples, which takes an operator's order that doesn't exist yet.
