@@ -12,3 +12,4 @@ It subtracts `silent + unacked_seats` from the unheard ones. The same three devi
 **Fix:** it subtracts the larger of the two.
 
 **Tests:** `silent_devices_that_say_so_do_not_pass_for_one_that_a_new_gateway_has_yet_to_hear`, which was seen to fail without the fix, and the case `failover-drops-relief-of-unheard`. It is a race, which showed in three runs of three, and in 5 of their 18 failovers.
+With the fix, it showed in none of 12 failovers on two cores. One void run on a crowded core had a peak of 27.5 kW, which was not traced.

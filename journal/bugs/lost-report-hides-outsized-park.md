@@ -1,6 +1,6 @@
 # lost-report-hides-outsized-park
 
-**Open. Found by** a tester of the fixes. It remains of [lowered-limit-hides-large-device](lowered-limit-hides-large-device.md).
+**Found by** a tester of the fixes. It remains of [lowered-limit-hides-large-device](lowered-limit-hides-large-device.md).
 
 **Shows:** a park on a feeder of 140 kW goes from nothing to 300 kW, and its headroom report is lost. Its readings and hellos arrive. The feeder is over for 14 s, at up to 300 kW. With 0.5.0 it was 4 s.
 
@@ -8,4 +8,8 @@
 
 **Cause:** `Latest::believed` counts a power beyond `most_w` as 0, unless the gateway's report has that baseline. The next report can take 20 s. The census has the park as outsized, but a fresh load comes before it.
 
-**Test:** the case `lost-report-hides-outsized-park`.
+**Fix:** a load that lacks an outsized device's report no longer stands for its feeder, so the census' demand counts.
+
+**Left:** the park's hello can take 3.2 s, so the overload can last about 4 s, as with 0.5.0. Until then, its reading looks just like [a false one](one-reading-overloads-feeder.md).
+
+**Tests:** the case `lost-report-hides-outsized-park`, and `a_load_without_an_outsized_devices_report_does_not_stand_for_its_feeder`, which was seen to fail without the fix.

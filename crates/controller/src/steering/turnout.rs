@@ -163,10 +163,19 @@ impl Turnout {
         load.devices as f32 >= WHOLE * (self.claims.seats as f32 - self.stopped)
     }
 
-    /// Whether its gateway has heard most of the counted devices, if only some minutes ago.
+    /// Whether its gateway has heard most of the counted devices, if only some minutes ago, and believes them.
     pub fn is_known(&self, load: &Load) -> bool {
         let silent = load.silent.devices.saturating_sub(self.uncounted.silent);
-        (load.devices + silent) as f32 >= WHOLE * self.claims.seats as f32
+        (load.devices + silent) as f32 >= WHOLE * self.claims.seats as f32 && !self.lacks_outsized(load)
+    }
+
+    /// A gateway believes an outsized device's power only once it has its report.
+    fn lacks_outsized(&self, load: &Load) -> bool {
+        let reported = [load.quick.headroom, load.slow.headroom, load.idle, load.silent.headroom];
+        self.has_outsized()
+            && load.unsure > 0
+            && (self.counted() - reported.into_iter().map(Swing::from).sum()).size()
+                >= WHOLE * Swing::from(self.claims.outsized).size()
     }
 
     /// The demand of the devices that a load lacks, towards the limits on drawing and on feeding in.
@@ -255,6 +264,7 @@ impl Turnout {
         // The rest may also have the claims of devices that have just run empty, or have a fault.
         let each = rest.each(load.unsure + strangers).min(self.counted().each(self.claims.seats) * LARGEST);
         let unsure = outdated.max(each * load.unsure as f32);
+        let unsure = if self.lacks_outsized(load) { unsure.max(self.claims.outsized.into()) } else { unsure };
         let of_strangers = (rest - unsure).min(each * strangers as f32);
         Obeying {
             current,
@@ -295,6 +305,18 @@ mod tests {
         assert_eq!(Turnout { claims, ..Turnout::default() }.unheard_w(&load)[0], 12_000.0);
         let claims = Claims { steady_seats: 3, steady_baseline_w: 9000, ..claims };
         assert_eq!(Turnout { claims, ..Turnout::default() }.unheard_w(&load)[0], 12_000.0);
+    }
+
+    #[test]
+    fn a_load_without_an_outsized_devices_report_does_not_stand_for_its_feeder() {
+        let mut turnout = Turnout::default();
+        (turnout.claims.seats, turnout.claims.outsized.down_w) = (20, 300_000);
+        turnout.claims.headroom[Class::Solar as usize] = turnout.claims.outsized;
+        let mut load = Load { devices: 20, unsure: 1, ..Load::default() };
+        assert!(!turnout.is_known(&load));
+        assert_eq!(turnout.obeying(&load).unsure.down, 300_000.0);
+        load.quick.headroom = turnout.claims.outsized;
+        assert!(turnout.is_known(&load));
     }
 
     #[test]
