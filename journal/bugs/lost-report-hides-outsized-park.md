@@ -10,6 +10,6 @@
 
 **Fix:** a load that lacks an outsized device's report no longer stands for its feeder, so the census' demand counts.
 
-**Left:** the park's hello can take 3.2 s, so the overload can last about 4 s, as with 0.5.0. Until then, its reading looks just like [a false one](one-reading-overloads-feeder.md).
+**Left:** [the wait for its hello](outsized-park-waits-for-its-hello.md).
 
 **Tests:** the case `lost-report-hides-outsized-park`, and `a_load_without_an_outsized_devices_report_does_not_stand_for_its_feeder`, which was seen to fail without the fix.
