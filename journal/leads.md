@@ -155,6 +155,13 @@ Not tried: a stale holder's too high limit, a deposed gateway that curtails, and
 
 ## Clients and connectors, at 3783b093
 
+From reading:
+
+- `prequalify` now judges a fleet of slow meters, whose windows used to be void. Their lag may fail a rule that the true power meets.
+- An inverter that has been silent, and whose connection another client has taken meanwhile, doesn't join its neighbour's.
+- An inverter that doesn't keep its switch or timer is offered again a minute after each failure, until the next order.
+- `status` and the report don't show `median_partial`.
+
 Not tried: variants of enrolment files and point lists, and TLS on the API and the station.
 
 ## The operator's tools, at 3783b093
