@@ -280,17 +280,27 @@ impl Memos {
         first.into_iter().chain(changes).chain(self.nothing_undone(state, cluster)).collect()
     }
 
-    /// Says that the last restore has undone no enrolment, if the memos have told of none by the time of its `resume`.
-    fn nothing_undone(&self, state: &State, Cluster { map, catalogue, .. }: &Cluster) -> Option<Change> {
-        let undone = catalogue.undone().last().filter(|it| !catalogue.recalled.tells_of(it))?;
-        let is_due =
-            state.format >= Format::V5 && map.settings.restored_to.is_none() && !catalogue.awaits_memos();
+    /// A gateway hands its memos only to the leader that checks it, so a later one has to ask.
+    pub fn lacks(&self, gateway: u16, state: &State, cluster: &Cluster) -> bool {
+        !self.told.contains_key(&gateway) && untold(state, cluster).is_some()
+    }
+
+    /// Says that the last restore has undone no enrolment, if any memo is from before it.
+    fn nothing_undone(&self, state: &State, cluster: &Cluster) -> Option<Change> {
+        let (undone, catalogue) = (untold(state, cluster)?, &cluster.catalogue);
         let mut own = self.told.values().flatten().filter(|(_, it)| it.founded == catalogue.founded);
-        (is_due && own.any(|(heading, _)| heading.precedes_restore(undone, state))).then(|| {
+        own.any(|(heading, _)| heading.precedes_restore(undone, state)).then(|| {
             let miscounts = vec![Miscount { windows: undone.clone(), ..Miscount::default() }];
             Change::Undone(Undone { times: Vec::new(), miscounts })
         })
     }
+}
+
+/// The time that the last restore has undone, if the memos have told of no enrolment in it by its `resume`.
+fn untold<'a>(state: &State, Cluster { map, catalogue, .. }: &'a Cluster) -> Option<&'a Range<Window>> {
+    let is_due =
+        state.format >= Format::V5 && map.settings.restored_to.is_none() && !catalogue.awaits_memos();
+    catalogue.undone().last().filter(|it| is_due && !catalogue.recalled.tells_of(it))
 }
 
 /// The seats whose devices may have left for others, oldest first.

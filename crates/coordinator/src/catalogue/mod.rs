@@ -240,6 +240,9 @@ impl History {
             }
             out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::Jobs(jobs.into())));
         }
+        for (gateway, _) in states.running().filter(|it| self.memos.lacks(it.0, state, cluster)) {
+            out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::AskInventory));
+        }
         // Each change is worked out afresh in every round, so one that is not proposed now is not forgotten.
         let is_due = !changes.is_empty() && self.pace.take(now, catalogue.version);
         is_due.then_some(Command::Catalogue(Edit { basis: catalogue.version, at, changes }))

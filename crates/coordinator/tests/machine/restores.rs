@@ -557,6 +557,17 @@ fn a_memo_of_any_age_shows_that_a_restore_has_undone_no_enrolment() {
 }
 
 #[test]
+fn a_leader_that_has_not_read_the_memos_asks_for_them() {
+    let mut world = world(3, Limits::default());
+    Backup::of(&mut world).restore(&mut world, &[]);
+    (0..3).for_each(|index| world.boot(Role::Coordinator.node(index)));
+    world.run(10_000);
+    world.order(Order::EmergencyStop { stop: false }).unwrap();
+    world.run(1000);
+    assert!(catalogue(&world).recalled.tells_of(&catalogue(&world).undone()[0]));
+}
+
+#[test]
 fn a_disk_that_was_lost_at_one_restore_and_refilled_makes_no_loss_at_the_next() {
     let mut world = world(3, Limits::default());
     for lost in [0, 1] {

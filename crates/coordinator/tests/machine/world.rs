@@ -379,6 +379,10 @@ impl World {
                     }
                     replies.send(from, Message::Sealed(answer));
                 }
+                (Some(_), _, Message::Sealed(SealedMessage::AskInventory)) => {
+                    let inventory = self.disks.entry(to.index).or_default().on_jobs(Default::default());
+                    replies.send(from, Message::Sealed(inventory));
+                }
                 (Some(_), _, Message::Admin(AdminMessage::Reply { reply, .. })) => self.replies.push(reply),
                 (_, Some(coordinator), message)
                     if to.role == Role::Coordinator

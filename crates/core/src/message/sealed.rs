@@ -68,6 +68,8 @@ pub enum SealedMessage {
     MayBeFilled(Window),
     /// Before jobs that have any: the [`SealJob::makes_up`] of each.
     MakeUp(Vec<(FileId, Seal)>),
+    /// The leader to a gateway that an earlier one has checked, for the memos in its `Inventory`.
+    AskInventory,
 }
 
 /// Seats, each with a stretch of windows that all have a reading.

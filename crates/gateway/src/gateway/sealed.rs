@@ -23,6 +23,7 @@ impl Gateway {
                 }
                 self.files.on_jobs((now, time), from, *jobs, &mut self.log, out);
             }
+            (Role::Coordinator, SealedMessage::AskInventory, _) => self.files.take_inventory(now),
             (Role::Coordinator, SealedMessage::AskFilled(firsts), _) => {
                 self.seating.undone.asked = Some(now);
                 if !firsts.is_empty() {

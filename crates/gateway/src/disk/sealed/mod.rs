@@ -145,8 +145,7 @@ impl Files {
         (self.version, self.checked, self.leader) = (jobs.version, jobs.checked, Some(from));
         if !self.is_checked() {
             (self.had_log, self.was_open_from) = (log.is_inherited(), log.was_open_from);
-            let known = self.checked.filter(|it| it.boot == self.stamp.boot).map_or(0, |it| it.lost_blocks);
-            self.tasks.extend(self.listing.take(now).then_some(Task::List(known)));
+            self.take_inventory(now);
             return;
         }
         log.writes.extend((!std::mem::replace(&mut self.was_checked, true)).then_some(Write::ForgetTear));
@@ -211,6 +210,12 @@ impl Files {
             memo: self.memos.saved,
         };
         out.send(from, Message::Sealed(SealedMessage::Progress(progress.into())));
+    }
+
+    /// It goes to the leader whose jobs came last.
+    pub fn take_inventory(&mut self, now: Mono) {
+        let known = self.checked.filter(|it| it.boot == self.stamp.boot).map_or(0, |it| it.lost_blocks);
+        self.tasks.extend(self.listing.take(now).then_some(Task::List(known)));
     }
 
     fn delete(&mut self, now: Mono, mut files: Vec<FileId>) {
