@@ -10,4 +10,4 @@
 
 **Fix.** That of [carried-frequency-hides-event](carried-frequency-hides-event.md).
 
-**Test.** A tester's case showed it on real processes, and was right after the fix. CI has `carried_readings_count_in_all_totals_but_the_median`.
+**Test.** The case of this name, which is a long one. CI has `carried_readings_count_in_all_totals_but_the_median`.

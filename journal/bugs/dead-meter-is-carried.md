@@ -10,4 +10,4 @@
 
 **Fix.** Gaps of over three times the median are left out, and a failed link ends the carrying.
 
-**Test.** A tester's case showed it on real processes, and was right after the fix. CI has `outages_are_no_rhythm`.
+**Test.** The case of this name, which is a long one. CI has `outages_are_no_rhythm`.
