@@ -10,6 +10,6 @@
 
 **Cost:** while such a gateway is neither started nor removed, the moved devices' backlogs wait, and are forgotten unacked after 10 minutes. That had been the reason against it. But late or refused is allowed, and counted twice is not.
 
-**Limit:** a memo has the newest 16,384 moves.
+**Left:** [many-undone-moves-double-readings](many-undone-moves-double-readings.md).
 
 **Test:** the case `late-pair-doubles-undone-move`, which fails without the fix.

@@ -32,7 +32,7 @@ Letting that step wait for the swap's comparison had been tried before, and made
 
 **A move was doubted for another feeder's gateway** (`aggregator/src/live/feeds.rs`). The plans `cuts`, `keys` and `mixed` marked a feeder that went home just as some other gateway was cut off or restarted.
 If a map may have been skipped, every gateway of the region counted as a former owner. Versions are places in the Raft log, so most maps looked so. But an unseen owner's copy names its commits,
-so only two unheard gateways can hide any. That cause fits the three records, which don't prove it. Test: `a_move_in_good_order_is_not_doubted_for_one_silent_gateway_of_another_feeder`.
+so only two unheard gateways can hide any. That cause fits the three records, which don't prove it. `cuts` broke `marks` in two runs without the fix, and held in one with it. Test: `a_move_in_good_order_is_not_doubted_for_one_silent_gateway_of_another_feeder`.
 
 ## Within the 3 s
 

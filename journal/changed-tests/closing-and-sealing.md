@@ -1,6 +1,6 @@
 # Changed tests: closing and sealing
 
-These are their author's notes, and await a second reader.
+These are their author's notes. A second reader has accepted each.
 
 | Test | What changed, and why |
 |---|---|

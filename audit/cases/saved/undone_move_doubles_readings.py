@@ -25,15 +25,24 @@ def late_pair_doubles_undone_move(stage: Stage) -> Wrong | None:
     return play(stage, staggered=True)
 
 
-def play(stage: Stage, staggered: bool) -> Wrong | None:
+@case
+def many_undone_moves_double_readings(stage: Stage) -> Wrong | None:
+    """As many further devices are moved as a memo has room for. Those are off."""
+    return play(stage, staggered=False, further=16_384)
+
+
+def play(stage: Stage, staggered: bool, further: int = 0) -> Wrong | None:
     moved = [] if stage.control else list(range(10))
     sites = {"gateway": (0, 1, 2, 0, 1) if staggered else (0, 1, 2)}
-    cluster = Deployment.init(stage.binary, stage.folder, [20, 20], sites=sites)
+    cluster = Deployment.init(stage.binary, stage.folder, [20, 20 + further], sites=sites)
     fleet = stage.start(cluster, 40)
     time.sleep(1)
     backup, start = back_up(cluster), min(fleet.saved[0])
     if moved:
         cluster.enrol(moved, 1, 0, "move")
+    if further:
+        time.sleep(3)
+        cluster.enrol(list(range(40, 40 + further)), 0, 0, "move")
     time.sleep(6)
     fleet.collect(5)
     late = list(pair(cluster, 1)) if staggered else []
