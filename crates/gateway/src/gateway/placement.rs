@@ -113,6 +113,10 @@ impl Gateway {
             self.commit_intake(id, time);
         } else if placement.owner == self.me.index {
             self.recalls.want(id);
+            // Its devices may have waited since a former copy died. Much longer, and they would all join and resend.
+            if !self.rhythm.to_commit.contains(&id) {
+                self.rhythm.to_commit.push_back(id);
+            }
         }
         if ![placement.owner, placement.copy].contains(&self.me.index) {
             self.fetcher.give_up(id);
