@@ -130,11 +130,13 @@ impl Gateway {
         let mut saved = Vec::with_capacity(blocks.len());
         for bytes in blocks {
             let block = Block::parse(bytes).ok()?;
-            // The log would drop it, and a commit that is confirmed is acked.
-            if !fetched && block.windows().start < self.log.state.trimmed {
-                return None;
-            }
             saved.push((block.feeder(), block.readings()));
+            // The log would drop it. But a commit that is confirmed is acked, and what both ledgers list is published.
+            match block.windows().start < self.log.state.trimmed {
+                true if fetched => continue,
+                true => return None,
+                false => {}
+            }
             let (feeder, windows) =
                 (block.feeder(), Vec::from_iter(block.planes().map(|plane| plane.window)));
             if block.span().windows().start < self.feeders.floor() {
