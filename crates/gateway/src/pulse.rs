@@ -13,8 +13,8 @@ use nordlicht_runtime::Handle;
 
 /// A heartbeat and a half.
 const LATE: Duration = Duration::from_millis(150);
-/// For 3 s, which is as long as the coordinators wait for a report. After that the thread may be hanging.
-const MOST_REPEATS: u32 = 20;
+/// For 15 s, which is the longest that the coordinators wait for a report. After that the thread may be hanging.
+const MOST_REPEATS: u32 = 100;
 
 /// One for each coordinator.
 type Heartbeats = Vec<(NodeId, Message)>;

@@ -66,7 +66,7 @@ impl<B: Background> Coordinator<B> {
             }
             (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
-                self.liveness.on_report(now, from);
+                self.liveness.on_report(now, from, &report);
                 self.releases.insert(from, report.version);
                 self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
             }

@@ -377,6 +377,20 @@ fn one_feeder_that_is_cut_off_from_its_owner_goes_to_its_copy_and_stays_there() 
 }
 
 #[test]
+fn a_saturated_gateway_whose_reports_are_late_keeps_its_feeders_for_longer_if_the_others_have_no_time() {
+    for (own, others, keeps) in [(1.0, 1.0, true), (1.0, 0.5, false), (0.5, 1.0, false)] {
+        let mut world = World::start(founding(4, 2, 120, 3));
+        world.ailment = Box::new(move |index, _, report| report.busy = if index == 0 { own } else { others });
+        world.run(1000);
+        world.unreporting = Some(gateway(0));
+        world.run(4000);
+        assert_eq!(holds_anything(&world, 0), keeps, "{own}, {others}");
+        world.run(12_000);
+        assert!(!holds_anything(&world, 0));
+    }
+}
+
+#[test]
 fn gateways_that_fall_silent_together_keep_their_feeders() {
     for count in [3, 6] {
         let mut world = World::start(founding(count, 2, 120, 3));

@@ -100,6 +100,8 @@ pub struct World {
     pub survivors_ahead_s: Option<u64>,
     pub votes_late_us: u64,
     pub ailment: Ailment,
+    /// A gateway that sends heartbeats, but no reports.
+    pub unreporting: Option<NodeId>,
     /// Changes of owner or copy so far.
     pub moves: usize,
     leader: Option<u16>,
@@ -138,6 +140,7 @@ impl World {
             rebooted: 40,
             survivors_ahead_s: None,
             votes_late_us: 8000,
+            unreporting: None,
             ailment: Box::new(|_, _, _| {}),
             moves: 0,
             leader: Some(0),
@@ -278,9 +281,9 @@ impl World {
                 }
                 member.tick(now, &mut out);
                 let version = if self.upgraded.contains(&node) { [0, 5, 1] } else { [0; 3] };
-                if let Some(map) =
-                    member.map().filter(|_| node.role == Role::Gateway && member.report_due(now))
-                {
+                if let Some(map) = member.map().filter(|_| {
+                    node.role == Role::Gateway && member.report_due(now) && self.unreporting != Some(node)
+                }) {
                     let gateway = Some(self.report(node.index, map, member.roster().unwrap()));
                     member.report(now, Report { gateway, version, ..Report::default() }, &mut out);
                 } else if self.upgraded.contains(&node) && node.role == Role::Aggregator {

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::message::member::Place;
+use nordlicht_core::message::member::{Place, Report};
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState, Role};
 use serde::{Deserialize, Serialize};
+
+use crate::placement::SATURATED;
 
 /// Five heartbeats.
 const SILENCE: Duration = Duration::from_millis(500);
@@ -21,6 +23,8 @@ const WARY_FOR: Duration = Duration::from_secs(30);
 const FALTERING: Duration = Duration::from_millis(250);
 /// For how long a node's streams may stand still. TCP has sent a lost packet four times by then.
 const STUCK: Duration = Duration::from_millis(3000);
+/// The same, if most gateways were saturated, and it too. It is then probably just behind, and they can't take its feeders.
+const STUCK_IN_OVERLOAD: Duration = Duration::from_secs(15);
 /// How long a node has to appear after this coordinator starts, and a gateway to recover after it does.
 const START_UP: Duration = Duration::from_millis(3000);
 /// Once most gateways work, devices wait for the others. Those then get only this long after the last that appeared.
@@ -64,6 +68,8 @@ struct Heard {
     ready: bool,
     left: bool,
     reported: Mono,
+    /// By that report, it was a gateway that had work all the time.
+    is_saturated: bool,
     /// A version of the map that it lacks, and since when.
     lacks: Option<(u64, Mono)>,
     takes_amendments: bool,
@@ -109,6 +115,7 @@ impl Liveness {
             ready,
             left: false,
             reported: now,
+            is_saturated: false,
             lacks: None,
             takes_amendments: false,
         };
@@ -141,8 +148,11 @@ impl Liveness {
         }
     }
 
-    pub fn on_report(&mut self, now: Mono, node: NodeId) {
-        self.heard.entry(node).and_modify(|heard| (heard.ready, heard.reported) = (true, now));
+    pub fn on_report(&mut self, now: Mono, node: NodeId, report: &Report) {
+        let is_saturated = report.gateway.as_ref().is_some_and(|it| it.busy >= SATURATED);
+        self.heard
+            .entry(node)
+            .and_modify(|it| *it = Heard { ready: true, reported: now, is_saturated, ..*it });
     }
 
     /// Its last heartbeat has this version of the map.
@@ -187,10 +197,13 @@ impl Liveness {
                 && self.has_waited(now, self.last_arrival, STRAGGLING)
                 && 2 * gateways().filter(|it| self.has_heard(*it)).count() > gateways().count()
         };
+        let is_saturated = |node: &NodeId| self.heard.get(node).is_some_and(|heard| heard.is_saturated);
+        let is_overload = 2 * gateways().filter(is_saturated).count() > gateways().count();
+        let may_stick = |node| if is_overload && is_saturated(&node) { STUCK_IN_OVERLOAD } else { STUCK };
         let differs = |(&node, info): (&NodeId, &NodeInfo)| {
             let running = match stuck.get(&node) {
                 _ if node == me => true,
-                Some(since) if self.has_waited(now, *since, STUCK) => false,
+                Some(since) if self.has_waited(now, *since, may_stick(node)) => false,
                 Some(_) => self.is_heard(now, node).filter(|is_heard| !is_heard)?,
                 None if has_missed_the_start(node) => false,
                 None => self.is_heard(now, node)?,
