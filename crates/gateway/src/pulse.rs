@@ -1,7 +1,8 @@
 //! Keeps up a gateway's heartbeats while its main thread is busy, or waits for a core.
 //!
-//! Such a gateway is only behind. Taken for dead, it would lose its feeders to others that are as short of time, and those
-//! would fall silent in turn. A thread that hardly runs gets a core long before a busy one does.
+//! Taken for dead in an overload, it would lose its feeders to others that are as short of time, and those
+//! would fall silent in turn. A thread that hardly runs gets a core long before a busy one does. Coordinators count
+//! its repeats only while most gateways are short of time.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;

@@ -18,7 +18,9 @@ impl<B: Background> Coordinator<B> {
             (MemberMessage::Heartbeat(beat), _) => {
                 // One that has less than before its start doubts its revocations.
                 let wanted = self.version_for(from).max(beat.saved_version.min(state.map_version()));
-                if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out) {
+                if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out)
+                    && self.liveness.counts(now, from, beat.sent)
+                {
                     self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
                     self.liveness.on_map_version(now, from, beat.map_version, wanted);
                 }

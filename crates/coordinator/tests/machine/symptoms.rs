@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::{ClusterMap, Role, Roster};
+use nordlicht_core::{ClusterMap, Mono, Outbox, Role, Roster};
 
 use crate::placement::{assert_at_rest, assert_even, gateway, holds_anything, owned};
 use crate::world::{World, founding};
@@ -387,6 +387,22 @@ fn a_saturated_gateway_whose_reports_are_late_keeps_its_feeders_for_longer_if_th
         assert_eq!(holds_anything(&world, 0), keeps, "{own}, {others}");
         world.run(12_000);
         assert!(!holds_anything(&world, 0));
+    }
+}
+
+#[test]
+fn a_gateway_that_only_repeats_its_heartbeat_keeps_its_feeders_if_the_others_have_no_time() {
+    for (busy, keeps) in [(1.0, true), (0.7, false)] {
+        let mut world = World::start(founding(4, 2, 120, 3));
+        world.ailment = Box::new(move |_, _, report| report.busy = busy);
+        world.run(1000);
+        let (mut late, mut beats) = (world.members.remove(&gateway(0)).unwrap(), Outbox::default());
+        late.tick(Mono(u64::MAX / 2), &mut beats);
+        for _ in 0..10 {
+            world.send(gateway(0), Outbox(beats.0.clone()));
+            world.run(150);
+        }
+        assert_eq!(holds_anything(&world, 0), keeps, "{busy}");
     }
 }
 

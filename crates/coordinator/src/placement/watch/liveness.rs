@@ -11,7 +11,7 @@ use nordlicht_core::message::member::{Place, Report};
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::placement::SATURATED;
+use crate::placement::FULL;
 
 /// Five heartbeats.
 const SILENCE: Duration = Duration::from_millis(500);
@@ -23,7 +23,7 @@ const WARY_FOR: Duration = Duration::from_secs(30);
 const FALTERING: Duration = Duration::from_millis(250);
 /// For how long a node's streams may stand still. TCP has sent a lost packet four times by then.
 const STUCK: Duration = Duration::from_millis(3000);
-/// The same, if most gateways were saturated, and it too. It is then probably just behind, and they can't take its feeders.
+/// The same, if most gateways were full, and it too. It is then probably just behind, and they can't take its feeders.
 const STUCK_IN_OVERLOAD: Duration = Duration::from_secs(15);
 /// How long a node has to appear after this coordinator starts, and a gateway to recover after it does.
 const START_UP: Duration = Duration::from_millis(3000);
@@ -68,8 +68,8 @@ struct Heard {
     ready: bool,
     left: bool,
     reported: Mono,
-    /// By that report, it was a gateway that had work all the time.
-    is_saturated: bool,
+    /// By that report, it was a gateway without time for more feeders.
+    is_full: bool,
     /// A version of the map that it lacks, and since when.
     lacks: Option<(u64, Mono)>,
     takes_amendments: bool,
@@ -95,6 +95,8 @@ impl Heard {
 #[derive(Debug, Default)]
 pub struct Liveness {
     heard: BTreeMap<NodeId, Heard>,
+    /// By its own clock.
+    last_sent: BTreeMap<NodeId, Mono>,
     /// The boot of each node that was last logged as being at another place than the map's.
     misplaced: BTreeMap<NodeId, u64>,
     started: Option<Mono>,
@@ -115,7 +117,7 @@ impl Liveness {
             ready,
             left: false,
             reported: now,
-            is_saturated: false,
+            is_full: false,
             lacks: None,
             takes_amendments: false,
         };
@@ -136,6 +138,13 @@ impl Liveness {
             if heard.boot == boot { Heard { last: now, ready: heard.ready || ready, ..*heard } } else { new };
     }
 
+    /// Whether a heartbeat shows life. A gateway repeats its last while its main thread is late, and that counts only in an
+    /// overload. Otherwise its feeders are better off with the others.
+    pub fn counts(&mut self, now: Mono, node: NodeId, sent: Mono) -> bool {
+        let is_repeat = self.last_sent.insert(node, sent) == Some(sent);
+        node.role != Role::Gateway || !is_repeat || self.is_overload(now)
+    }
+
     /// At other addresses a node counts as silent, since others would send to where it is not.
     pub fn on_wrong_place(&mut self, node: NodeId, boot: u64, has: &Place, listed: &NodeInfo) {
         if self.misplaced.insert(node, boot) != Some(boot) {
@@ -149,10 +158,8 @@ impl Liveness {
     }
 
     pub fn on_report(&mut self, now: Mono, node: NodeId, report: &Report) {
-        let is_saturated = report.gateway.as_ref().is_some_and(|it| it.busy >= SATURATED);
-        self.heard
-            .entry(node)
-            .and_modify(|it| *it = Heard { ready: true, reported: now, is_saturated, ..*it });
+        let is_full = report.gateway.as_ref().is_some_and(|it| it.busy >= FULL);
+        self.heard.entry(node).and_modify(|it| *it = Heard { ready: true, reported: now, is_full, ..*it });
     }
 
     /// Its last heartbeat has this version of the map.
@@ -197,9 +204,8 @@ impl Liveness {
                 && self.has_waited(now, self.last_arrival, STRAGGLING)
                 && 2 * gateways().filter(|it| self.has_heard(*it)).count() > gateways().count()
         };
-        let is_saturated = |node: &NodeId| self.heard.get(node).is_some_and(|heard| heard.is_saturated);
-        let is_overload = 2 * gateways().filter(is_saturated).count() > gateways().count();
-        let may_stick = |node| if is_overload && is_saturated(&node) { STUCK_IN_OVERLOAD } else { STUCK };
+        let is_behind = |node| self.heard[&node].is_full && self.is_overload(now);
+        let may_stick = |node| if is_behind(node) { STUCK_IN_OVERLOAD } else { STUCK };
         let differs = |(&node, info): (&NodeId, &NodeInfo)| {
             let running = match stuck.get(&node) {
                 _ if node == me => true,
@@ -218,6 +224,13 @@ impl Liveness {
             changes: map.nodes.iter().filter_map(differs).collect(),
             faltering: map.with_role(Role::Gateway).filter(falters).map(|(node, _)| node.index).collect(),
         }
+    }
+
+    /// Whether most running gateways have no room for another's feeders.
+    fn is_overload(&self, now: Mono) -> bool {
+        let running =
+            self.heard.iter().filter(|(node, it)| node.role == Role::Gateway && now.since(it.last) < STUCK);
+        2 * running.clone().filter(|(_, it)| it.is_full).count() > running.count()
     }
 
     fn has_waited(&self, now: Mono, since: Mono, span: Duration) -> bool {
