@@ -39,3 +39,48 @@ A third had the fixes of wrong power, marks and overload. Figures are million re
 | CPU-seconds withheld | 19, 4, 2 | | 3, 2, 11 |
 
 So acks slow down whenever the host withholds time, in both releases.
+
+## Recovery
+
+Disturbed runs of f25ba015 had suggested that gateways recover worse than in 0.5.0. `storm` was not live in two of three, with 100 CPU-seconds withheld, and two void runs of `heatwave` had 740,914 and 448,835 reversions.
+No comparison bore that out, so the four suspected commits were not tried one by one.
+
+**On starved cores,** one run each, on a busy machine. All are void. In the last two drills, four gateways shared a core with 15 busy loops. Each cell has the ack p99, the reversions, and how late the simulator was.
+
+| Drill | 0.5.0 | ef7695e7 | With [cheaper moves](cheaper-moves.md) |
+|---|---|---|---|
+| `worst-day-eighth` | 24 s, 1.8 million, 2.2 s | 38 s, 2.0 million, 4.7 s. [One false activation](bugs/worst-day-collapses.md). A second run was never steady | Never steady |
+| `storm`, 60,000 devices | 13 s, 0, 22 ms | 11 s, 0, 43 ms | 14 s, 0, 429 ms |
+| `heatwave`, 40,000 devices | 26 s, 130,559, 0.9 s | 24 s, 75,238, 1.0 s | 21 s, 119,985, 1.6 s |
+
+So devices revert in every build once the simulator is a second late. With 400,000 devices on four cores, `storm` never became steady in two runs of each older build.
+
+**On an idle VM** as above, release builds took turns three times. The host withheld at most 6 CPU-seconds from a drill. All runs were safe, and none had a reversion. The last two drills ran side by side, on 4 and 20 cores.
+
+| Drill | Figure | 0.5.0 | With cheaper moves |
+|---|---|---|---|
+| `storm` | Verdict | Pass, three times | Pass, three times |
+| | Loop p99, ms | 67.7, 66.8, 64.5 | 64.0, 66.1, 69.1 |
+| | Ack p99, s | 7.6, 8.7, 2.8 | 5.5, 4.1, 10.1 |
+| | Drained, s | 1.9, 2.5, 2.5 | 2.4, 6.5, 3.2 |
+| | On one copy, s | 17.6, 7.5, 17.6 | 17.5, 18.7, 17.5 |
+| | Million readings a CPU-second | 2.14, 1.99, 2.47 | 2.19, 2.11, 2.06 |
+| `heatwave` | Verdict | Pass, pass, not live | Pass, void by 0.4 ms, pass |
+| | Loop p99, ms | 74.8, 81.9, 67.0 | 84.1, 91.6, 67.6 |
+| | Ack p99, s | 2.1, 2.0, 2.1 | 2.7, 2.1, 2.1 |
+| | Drained, s | 13.4, 5.1, 2.6 | 7.2, 3.7, 3.9 |
+| | On one copy, s | 10.3, 22.5, 21.7 | 9.3, 5.2, 6.1 |
+| | Million readings a CPU-second | 2.91, 3.05, 3.52 | 3.01, 2.88, 2.92 |
+| `worst-day-eighth` | Verdict | Void, live and late, three times | The same |
+| | Loop p99, ms | 131, 128, 141 | 149, 153, 134 |
+| | Drained, s | 2.1, 1.7, 2.2 | 2.1, 2.1, 2.5 |
+| | Million readings a CPU-second | 2.31, 2.23, 2.27 | 2.05, 2.13, 2.13 |
+| `overload/pause` | Verdict | Not live, and the third void | Not live, three times |
+| | Load | 65%, 78%, 77% | 61%, 67%, 70% |
+| | Thousand devices | 823, 884, 834 | 678, 745, 739 |
+| | Live again, s | 38, never, never | 38, 37, 37 |
+| | Drained, s | 53, never, never | 43, 66, 57 |
+| | Million readings unacked | 0, 25, 33 | 0 |
+
+At the median a core serves 1, 4 and 6% fewer readings in the first three drills. Only the last is outside the range of 0.5.0, and it is not traced to any one fix. `storm` drains more slowly in two runs.
+The pause's loads differ too much to rank the builds. In these runs a gateway's repeated heartbeats always counted, and its reports had no longer wait.

@@ -11,9 +11,12 @@ WORST = {
     "dark-late-half": 5,
     "dark-waiters-back": 8,
     "seal-not-saved": 22,
+    "pause-at-70-percent": 68,
+    "site-split": 1e-6,
     "site-split-quarter": 200,
+    "storm": 20,
+    "storm-small-and-late": 20,
     "torn-tail-unnoticed": 10,
-    "worst-day-eighth": 0.5,
 }
 """The largest `Wrong.size` that the known issue explains, where that is not 1."""
 

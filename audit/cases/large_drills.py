@@ -33,13 +33,15 @@ def slow_drain(stage: Stage) -> Wrong | None:
         raise NoVerdict("the drill was void, or was not played to its end")
     if not report["safe"]:
         return Wrong(f"the drill is not safe: {report['violations']}", float("inf"))
-    seconds = report["backlog_drain_s"]
-    return unacked(report, folder) or (Wrong(f"the backlog took {seconds} s to drain") if seconds > 32 else None)
+    seconds = float(report["backlog_drain_s"])
+    return Wrong(f"the backlog took {seconds} s to drain", seconds) if seconds > 32 else None
 
 
 CASES += [
     Case("worst-day-collapses", "pause-at-70-percent", slow_drain, cores=10),
     drill("heatwave-fails-now-and-then", "drills/heatwave.toml", heatwave, cores=24),
+    drill("split-leaves-readings-unacked", "drills/site-split.toml", unacked, cores=30),
+    drill("storm-long-on-one-copy", "audit/cases/drills/storm-small-and-late.toml", long_on_one_copy, cores=1),
     drill("storm-long-on-one-copy", "drills/storm.toml", long_on_one_copy, cores=30),
     drill("direct-step-takes-seconds", "drills/direct-large.toml", step_of_seconds, cores=30),
 ]

@@ -18,3 +18,6 @@ At 200 ms a summary shows the gaps, so the order stays as it was. The Python dev
 | Turns over the whole backlog | A retry that was shed would wait for a whole pass, and might expire meanwhile |
 
 **Tests:** `a_lost_slot_does_not_wait_behind_the_saved_ones_of_its_stretch` fails without the fix. The case `heatwave` needs 24 cores. It runs only by name, and has not been played as a case yet.
+
+**Since then** three [runs at full size](../cost-of-the-fixes.md#recovery) acked every reading, and no overload lasted over 0.6 s. The tester's small drill acked every reading too, and had an overload of 2.2 s.
+0.5.0 had 3.4 s. Their simulators were about a second late, so those runs could trace nothing.

@@ -1,6 +1,6 @@
 # worst-day-collapses
 
-**Found by** drills on an idle machine. **Open. One load that feeds itself is mended, and the drill still collapses.**
+**Found by** drills on an idle machine. **Open. The loads that were found to feed themselves are mended, and busy gateways still drain too slowly.**
 
 **Showed:** `drills/worst-day.toml` passed at 45c95cc. At 516b27e, on the same machine, it ended void with 2.6 million reversions, and the relays' load
 still rose 20 s after the last fault.
@@ -79,4 +79,10 @@ rolling restart at 70% keeps live readings late for about 8 s. On real processes
 Only waiting fetches look any better. They keep readings on one copy for longer, and were not played on real processes. With waiting acks, waiting fetches and a target of 99% together, the other three rows still miss by 1.5 to 4.5 s.
 A trace of seed 1 shows the returned gateway saturated for 4 s, by fetches and recalls beside its feeders. Its load leaves those out. It ends with the largest backlog, and with a load of 78% where its peers have 62 to 72.
 
-**That row's bound of 22 s is within its noise.** Seed 1 missed it by 0.4 s for a while, and was back within it once an unrelated message had shifted the timing. The test is unchanged. A median of five seeds was written, and dropped as looser for seed 1.
+**With [cheaper moves](../cheaper-moves.md)** that row drains in about 6 s, and live readings are on time in all four. Its bound of 22 s had been within its noise, and is now 12 s.
+[Starved gateways](starved-gateway-taken-for-dead.md) no longer lose their feeders, which had fed the collapses of real drills. Two things are left.
+
+- **Two rows drain 2.5 to 3 s late.** The target assumes that all survivors share the backlog. But a feeder's copy is in another site, so the lost gateway's neighbour inherits nothing, and one heir is left at 89 or 98%.
+  It drains alone, and each feeder that it passes on costs a new copy. The other two rows meet their targets narrowly with seed 1.
+- **Real processes [drain a pause of 10 s in 43 to 66 s](../cost-of-the-fixes.md#recovery),** where 32 s are promised, and live readings are late meanwhile. Nothing moves there, so none of these changes helps.
+  [The causes](../rest-before-backlog.md) are dear old readings, and gateways that share a core. `pause-at-70-percent` may take 68 s, which is just before its drill gives up.

@@ -193,6 +193,47 @@ mod tests {
         (commits, messages)
     }
 
+    /// Its socket is never empty, and each beat outlasts its period.
+    #[derive(Default)]
+    struct Swamped {
+        received_us: u64,
+        ticked_us: u64,
+    }
+
+    impl Host for Swamped {
+        fn now(&self) -> Mono {
+            Mono(self.received_us + self.ticked_us)
+        }
+
+        fn thread_time(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn receive(&mut self, _: &mut Gateway, _: Mono) -> Received {
+            self.received_us += 1000;
+            Received { fill: 1.0, is_full: true }
+        }
+
+        fn tick(&mut self, _: &mut Gateway, _: Mono) {
+            self.ticked_us += 200_000;
+        }
+
+        fn step(&mut self, _: &mut Gateway, _: Step, _: Mono) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn beats_that_outlast_their_period_leave_other_work_half_of_the_time() {
+        let (me, master) = (nordlicht_core::Role::Gateway.node(0), nordlicht_wire::MasterKey([7; 32]));
+        let mut gateway = Gateway::new(me, Vec::new(), master, 0, Default::default(), Default::default());
+        let (mut turns, mut host) = (Turns::default(), Swamped::default());
+        while host.now() < Mono(4_000_000) {
+            turns.take(&mut gateway, &mut host);
+        }
+        assert_eq!(host.received_us, host.ticked_us);
+    }
+
     #[test]
     fn messages_do_not_pile_up_behind_commits_that_are_always_due() {
         assert_eq!(overloaded(0), (100, 0));

@@ -92,8 +92,8 @@ fn known_worst_day_collapses() {
     let rows = [
         (Trouble::Loss(1), 3, 57, 15, [3, 12]),
         (Trouble::Loss(1), 4, 64, 25, [3, 15]),
-        (Trouble::RollingRestart, 3, 45, 22, [3, 9]),
-        (Trouble::RollingRestart, 6, 70, 25, [12, 22]),
+        (Trouble::RollingRestart, 3, 45, 22, [3, 5]),
+        (Trouble::RollingRestart, 6, 70, 25, [4, 12]),
     ];
     let misses =
         rows.into_par_iter().filter_map(|(trouble, gateways, percent, watched_s, [live_s, drained_s])| {

@@ -44,3 +44,29 @@ impl Lacking {
         Ok(QueryMessage::Lacking { id, blocks, left_out, next })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_store::{Encoder, Row, Sealed, Store};
+
+    use super::*;
+
+    #[test]
+    fn a_page_counts_the_blocks_that_the_asker_has_and_carries_only_the_others() {
+        let disk = Arc::new(MemoryDisk::default());
+        let mut store = Store::open(disk.clone()).unwrap();
+        let all = [(4, 0), (4, 1), (5, 0)].map(|(feeder, seat)| {
+            Encoder::default().encode(feeder, &[Row { window: Window(7), seat, ..Row::default() }])
+        });
+        all.iter().for_each(|block| store.append(block.clone()));
+        store.commit().unwrap();
+        let (windows, held) = (Window(0)..Window(50), vec![(4, all[0].fingerprint())]);
+        let page = Lacking { id: 1, feeders: vec![4, 5], windows, cursor: 0, held }
+            .read(&Stored { log: store.reader(), sealed: Sealed::new(disk) });
+        let Ok(QueryMessage::Lacking { blocks, left_out, next: None, .. }) = page else { panic!("{page:?}") };
+        assert!(blocks.iter().eq(all[1..].iter().map(Block::bytes)) && left_out == [(4, 1)]);
+    }
+}

@@ -451,6 +451,22 @@ mod tests {
     }
 
     #[test]
+    fn another_gateways_block_leaves_the_sums_whole_without_a_recall() {
+        let (_, mut ledger, mut summaries) = saved(0.5);
+        let rows = [STRETCH.previous(), STRETCH].map(|stretch| Row {
+            window: stretch.windows().start,
+            seat: 200,
+            ..Row::default()
+        });
+        let block = Encoder::default().encode(0, &rows);
+        ledger.merge(&block);
+        summaries.add_block(&block, &ledger);
+        summaries.take_asks([STRETCH.previous(), STRETCH], &ledger);
+        assert!(!summaries.wants_recall());
+        assert_eq!(summaries.of(STRETCH, &ledger).summary(200).unwrap().fingerprint, print(&rows[1]));
+    }
+
+    #[test]
     fn a_flood_of_replays_waits_in_bounded_room_and_the_horizon_takes_it_all() {
         let (rows, ledger, mut summaries) = saved(1.0);
         for expected in [200, 200 + MOST_DISPUTES, 200 + MOST_DISPUTES] {
