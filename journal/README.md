@@ -135,6 +135,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [Waiting for the dead, and for the log](dead-neighbours.md)
 - [One test for sparing a node](sparing-a-node.md)
 - [Retries that get somewhere](retries-that-get-somewhere.md)
+- [A move costs only what it must](cheaper-moves.md)
 - [A minority without acks, and a return during congestion](minorities-and-congestion.md)
 
 ## Scale

@@ -41,3 +41,7 @@ The last three rows still miss two targets, and would cost slack, traffic and ti
 - Links have two more messages. 0.5.0 drops `Held`, counts it as undecodable, and sends whole pages.
 
 **Tests:** two bounds of `known_worst_day_collapses` are tighter, and the first row above misses both. `fetcher.rs`, `lacking.rs` and `summaries.rs` have a test for each of their changes, written afterwards.
+
+## A lead that was none
+
+A drill with a bypassed concentrator and a dead gateway had windows that were 73 s old at p99. A like one gave 80 s, though its ack p99 was 15 s. Streams revise only the last 10 s of windows, so the judge sees a later revision only at the drill's end.

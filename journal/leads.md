@@ -199,4 +199,3 @@ Each was seen once or only read, and has no test.
 - Of 32 orders at a time on one subject, some get 503.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
-- A drill with a bypassed concentrator and a dead gateway passed with windows that were 73 s old at p99.
