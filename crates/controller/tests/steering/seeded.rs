@@ -153,3 +153,13 @@ fn and_does_not_leap_after_a_stop_in_which_devices_went_unheard() {
 fn and_on_the_seeds_that_a_model_of_lags_once_missed() {
     for_these(&[1317, 3805, 4404, 4784], dispatch);
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_later_seeds_miss_tolerances() {
+    let rng = SmallRng::seed_from_u64;
+    let late = [11_898, 13_674, 13_941].map(|seed| overload(seed, &mut rng(seed)));
+    let missed =
+        Vec::from_iter(late.into_iter().chain([dispatch(11_957, &mut rng(11_957))]).filter_map(Result::err));
+    assert!(missed.is_empty(), "known issue: {missed:?}");
+}
