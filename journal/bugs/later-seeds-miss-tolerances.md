@@ -1,0 +1,13 @@
+# later-seeds-miss-tolerances
+
+**Open. Found by** seeds from 10,000 on, after the fixes of [overload-ends-late-rarely](overload-ends-late-rarely.md) and [loops-miss-rarely](loops-miss-rarely.md).
+
+| Seed | Shows | Cause |
+|---|---|---|
+| 11898, 13674 | An overload ends up to 0.01 s late | The demand rises against a push, and its rate is believed too slowly |
+| 13941 | It ends 0.15 s late | Three quarters of the readings are lost just as the limit is passed, so it waits for hellos |
+| 11957 | A dispatch is off by 5.8% | Over 97% of a feeder go unheard. It was not traced |
+
+There may be more. Those seeds were played only for their first 13 s of an overload, with slightly other constants, and for a dispatch only where over 97.5% go unheard.
+
+**Test:** `known_later_seeds_miss_tolerances`.
