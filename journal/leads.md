@@ -199,3 +199,8 @@ Each was seen once or only read, and has no test.
 - Of 32 orders at a time on one subject, some get 503.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
+
+## Saved readings, in the third fixes
+
+- Nobody has shown that the simulation's `--maintenance` seeds find the bugs of stops and removals when their fixes are taken out. They can't find that of a late mount, which lay in the real disk's code.
+- `catching-up-beats` once published a window after 1.13 s, while one aggregator was paused and the other was starting with an empty disk. Not traced.
