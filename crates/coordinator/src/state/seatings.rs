@@ -85,8 +85,11 @@ impl State {
     /// Whether the last restore came with a loss of disks, no memo tells of its time, and nothing is enrolled since.
     pub fn has_untold_seatings(&self) -> bool {
         let Some(Cluster { catalogue, roster, .. }) = &self.cluster else { return false };
-        let is_untold = |undone| {
-            !catalogue.recalled.tells_of(undone)
+        // A rebuilt cluster knows the undone times of its former life, but has its roster from the archive.
+        let rebuilt = catalogue.inherited.map(|_| catalogue.founded.window());
+        let is_untold = |undone: &Range<Window>| {
+            Some(undone.start) >= rebuilt
+                && !catalogue.recalled.tells_of(undone)
                 && catalogue.losses.iter().any(|it| overlap(&it.windows, undone))
         };
         roster.version <= self.additions.dates.restored() && catalogue.undone().last().is_some_and(is_untold)
