@@ -1,6 +1,6 @@
 # way-back-drops-readings-unmarked
 
-**Found by** a tester of the operator's tools, who took the changelog's way back to 0.5.0: "the backup, with the gateways' folders of that time". No step said to save those.
+**Open. Found by** a tester of the operator's tools, who took the changelog's way back to 0.5.0: "the backup, with the gateways' folders of that time". No step said to save those.
 
 **Showed:** all readings that were acked since the upgrade were gone, and nothing said so. Played again on both releases, without an archive, with 120 readings from before the upgrade and 120 from after it:
 
