@@ -8,4 +8,6 @@
 
 **Cause:** `Maps::sent_whole` bars a node from another whole map for 32 µs a byte, which is about 30 s here. The bar outlasts the map's arrival and the node's restart. Each start uses up one of the three coordinators.
 
+**Fix:** the bar holds only for the boot that the map was sent to.
+
 **Test:** the case `restarted-node-waits-for-map`.

@@ -23,8 +23,9 @@ const PER_BYTE: Duration = Duration::from_micros(32);
 pub struct Maps {
     /// Oldest first. Their rosters have no tables, which would keep old ones in memory.
     latest: VecDeque<Edition>,
-    /// The last that each node was sent whole, and when it may have another. It may be none of the latest when it arrives.
-    sent_whole: BTreeMap<NodeId, (Edition, Mono)>,
+    /// The last that each node was sent whole, its boot, and when that may have another. The map may be none of the latest
+    /// when it arrives.
+    sent_whole: BTreeMap<NodeId, (Edition, Option<u64>, Mono)>,
 }
 
 impl Maps {
@@ -50,13 +51,13 @@ impl Maps {
     pub fn update(
         &mut self,
         now: Mono,
-        node: NodeId,
+        (node, boot): (NodeId, Option<u64>),
         held: Option<MapId>,
         amends: bool,
     ) -> Option<MemberMessage> {
         let (sent, newest) = (self.sent_whole.get(&node), self.latest.back()?);
         let base = self.latest.iter().chain(sent.map(|it| &it.0)).find(|old| Some(old.id) == held);
-        if base.is_none() && sent.is_some_and(|(_, next)| now < *next) {
+        if base.is_none() && sent.is_some_and(|(_, to, next)| *to == boot && now < *next) {
             return None;
         }
         let mut update = Box::new(MapUpdate::between(base, newest, node.role));
@@ -66,7 +67,7 @@ impl Maps {
         };
         if base.is_none() {
             let bytes = postcard::to_stdvec(&answer).expect("plain data always encodes").len();
-            self.sent_whole.insert(node, (newest.clone(), now + PER_BYTE * bytes as u32));
+            self.sent_whole.insert(node, (newest.clone(), boot, now + PER_BYTE * bytes as u32));
         }
         Some(answer)
     }
@@ -146,7 +147,8 @@ mod tests {
             }
             for (to, message) in out.0.drain(..) {
                 if let Message::Member(MemberMessage::FetchMap { held }) = message
-                    && let Some(answer) = coordinators[usize::from(to.index)].update(now, node, held, true)
+                    && let Some(answer) =
+                        coordinators[usize::from(to.index)].update(now, (node, None), held, true)
                 {
                     let bits = 8 * postcard::to_stdvec(&answer).unwrap().len() as u64;
                     link.push_back((Mono(link.back().map_or(now, |it| it.0).0 + bits), to, answer));
@@ -154,5 +156,8 @@ mod tests {
             }
         }
         assert_eq!(member.map().unwrap().version, 499);
+        let gets_whole =
+            |boot| coordinators[0].update(Mono(9_000_000), (node, Some(boot)), None, true).is_some();
+        assert_eq!([2, 2, 3].map(gets_whole), [true, false, true], "only a restart lifts the bar");
     }
 }

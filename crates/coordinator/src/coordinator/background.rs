@@ -20,6 +20,7 @@ pub enum Job {
     KeepMap(Arc<State>),
     SendMap {
         to: NodeId,
+        boot: Option<u64>,
         held: Option<MapId>,
         /// The node takes a schedule's changed quarters in place of all.
         amends: bool,
@@ -85,8 +86,8 @@ impl Background for Worker {
         match job {
             Job::Plan(input) => self.planner.take(now, input, out, proposals),
             Job::KeepMap(state) => state.cluster.iter().for_each(|it| self.maps.keep(&it.map, &it.roster)),
-            Job::SendMap { to, held, amends } => {
-                if let Some(update) = self.maps.update(now, to, held, amends) {
+            Job::SendMap { to, boot, held, amends } => {
+                if let Some(update) = self.maps.update(now, (to, boot), held, amends) {
                     out.send(to, Message::Member(update));
                 }
             }

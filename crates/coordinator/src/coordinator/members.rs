@@ -84,7 +84,11 @@ impl<B: Background> Coordinator<B> {
             }
             (MemberMessage::FetchMap { held }, Some(_)) if !self.lags_behind(now, from) => {
                 let amends = self.liveness.takes_amendments(from);
-                self.run(now, Job::SendMap { to: from, held, amends }, out)
+                self.run(
+                    now,
+                    Job::SendMap { to: from, boot: self.liveness.last_boot(from), held, amends },
+                    out,
+                )
             }
             (MemberMessage::TakesAmendments { boot }, _) => self.liveness.on_takes_amendments(from, boot),
             (MemberMessage::AskRoster { id, version, question }, Some(Cluster { roster, .. }))

@@ -177,6 +177,10 @@ impl Liveness {
         self.heard.entry(node).and_modify(|heard| heard.takes_amendments |= heard.boot == boot);
     }
 
+    pub fn last_boot(&self, node: NodeId) -> Option<u64> {
+        self.heard.get(&node).map(|heard| heard.boot)
+    }
+
     /// Whether it has said so since it last started.
     pub fn takes_amendments(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| heard.takes_amendments)
