@@ -34,7 +34,7 @@ Letting that step wait for the swap's comparison had been tried before, and made
 If a map may have been skipped, every gateway of the region counted as a former owner. Versions are places in the Raft log, so most maps looked so. But an unseen owner's copy names its commits,
 so only two unheard gateways can hide any. That cause fits the three records, which don't prove it. `cuts` broke `marks` in two runs without the fix, and held in one with it. Test: `a_move_in_good_order_is_not_doubted_for_one_silent_gateway_of_another_feeder`.
 
-The last two tests have not been run without their fixes.
+The last two tests fail without their fixes.
 
 ## Within the 3 s
 
