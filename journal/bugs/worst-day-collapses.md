@@ -79,10 +79,10 @@ rolling restart at 70% keeps live readings late for about 8 s. On real processes
 Only waiting fetches look any better. They keep readings on one copy for longer, and were not played on real processes. With waiting acks, waiting fetches and a target of 99% together, the other three rows still miss by 1.5 to 4.5 s.
 A trace of seed 1 shows the returned gateway saturated for 4 s, by fetches and recalls beside its feeders. Its load leaves those out. It ends with the largest backlog, and with a load of 78% where its peers have 62 to 72.
 
-**With [cheaper moves](../cheaper-moves.md)** that row drains in about 6 s, and live readings are on time in all four. Its bound of 22 s had been within its noise, and is now 12 s.
+**With [cheaper moves](../cheaper-moves.md)** that row drains in 6 to 7 s, and live readings are on time in all four. Its bound of 22 s had been within its noise, and is now 12 s.
 [Starved gateways](starved-gateway-taken-for-dead.md) no longer lose their feeders, which had fed the collapses of real drills. Two things are left.
 
-- **Two rows drain 2.5 to 3 s late.** The target assumes that all survivors share the backlog. But a feeder's copy is in another site, so the lost gateway's neighbour inherits nothing, and one heir is left at 89 or 98%.
-  It drains alone, and each feeder that it passes on costs a new copy. The other two rows meet their targets narrowly with seed 1.
+- **Two rows drain about 3 s late.** The target assumes that all survivors share the backlog. But a feeder's copy is in another site, so the lost gateway's neighbour inherits nothing, and one heir is left at 89 or 98%.
+  It drains alone, and each feeder that it passes on costs a new copy. The other two rows met their targets narrowly, and miss them by 0.4 s after other changes.
 - **Real processes [drain a pause of 10 s in 43 to 66 s](../cost-of-the-fixes.md#recovery),** where 32 s are promised, and live readings are late meanwhile. Nothing moves there, so none of these changes helps.
   [The causes](../rest-before-backlog.md) are dear old readings, and gateways that share a core. `pause-at-70-percent` may take 68 s, which is just before its drill gives up.
