@@ -1,8 +1,8 @@
 # Verdict on the last large changes
 
-A model that wrote none of the changes read every test, case, judge, checker, model and promise that was changed or deleted from ef7695e7 to d2731246. It didn't run them.
+A model that wrote none of the changes read every test, case, judge, checker, model and promise that was changed or deleted from ef7695e7 to e0d00e1d. It didn't run them.
 
-**No drill's scenario has changed, and no bound of a fault test that passed at ef7695e7 has been widened.** Some checks cover less, and some remains of bugs are only documented.
+**No drill's scenario has changed, and no bound of a fault test that passed at ef7695e7 has been widened.** Of twelve objections, seven are met, and [five stand](#objections).
 
 ## Looser
 
@@ -14,6 +14,7 @@ A model that wrote none of the changes read every test, case, judge, checker, mo
 | `after_a_turn_whose_ticket_stays_uncounted…` | It bounds the greetings, which it counted exactly | Yes. One greeting was the bug |
 | The six drills of `relay-dies-after-restart` | They run last, with two cores each | Yes. They starved their simulator, whose lag then excused reversions. Now nothing does |
 | The test of slow answers in `sunspec/metering.rs` | An inverter recovers at 380 ms a request, and didn't at 280 | It suited seven requests a round, where there are now five. 450 ms is still too slow |
+| The case `storm` | Its known issue explains 20 s on one copy | Yes. It had no bound of its own, so the known 17.6 s counted as worse. It still demands 11 s |
 
 These are new since ef7695e7, and were eased or dropped after they were written:
 
@@ -33,6 +34,7 @@ These are new since ef7695e7, and were eased or dropped after they were written:
 | [Two tests of closing](closing-and-sealing.md) | As strict. Both asserted that a loss keeps its whole period open, which was the bug |
 | [Three that counted a slow meter's readings](carried-readings.md), and the median in `store/tests/block.rs` | As strict for new measurements, and exact for carried ones |
 | `slow-meter-counts-a-fifth`, `returned-readings-stay-marked`, [one bad byte](one-bad-byte.md) | Stricter |
+| `known_worst_day_collapses`, `worst-day-eighth`, `pause-at-70-percent` | Stricter. The first has lower bounds, the second must ack every reading, and the third's drain is bounded, by 68 s |
 | The judge's `excused` | Stricter. One coordinator's fault excuses `stale` only if it is of its clock |
 | The simulation's totals and costs | Stricter. An answer must have what was acked before it, and summing takes time. Its log also refuses the removals that a coordinator would |
 | The steering model, and the benches of devices, census, intake, feeds and coordinators | As strict. They pass on the new messages, and new settings default to the former behaviour |
@@ -51,7 +53,7 @@ These are new since ef7695e7, and were eased or dropped after they were written:
 
 ## Bugs that became limits or weaker promises
 
-| In the manual | Verdict |
+| In the manual, at least for a while | Verdict |
 |---|---|
 | A reading without an ack may have been saved | Agreed. [The proof](../bugs/aged-out-reading-counts.md) holds |
 | A rollback needs a witness | Agreed. It was a limit before, and has [a proof](../bugs/rollback-unnoticed.md) |
@@ -60,17 +62,27 @@ These are new since ef7695e7, and were eased or dropped after they were written:
 | A retry's `power_w` and `clamped` may differ | Objection 6 |
 | Over 16,384 undone moves can count twice | Objection 7 |
 | The way back to 0.5.0 loses readings | Objection 8 |
-| Without the gateways' disks, only the first enrolment after a restore needs `--force` | Objection 8 |
+| Without the gateways' disks, only the first enrolment after a restore needs `--force` | Objection 9 |
+| Controllers that all lose their disks can take a quorum under 16 | Objection 10 |
+| In an overload, a hung gateway is noticed after 15 s, not 3 | Agreed. It is [the recorded cost](../bugs/starved-gateway-taken-for-dead.md) of a fix |
 
 [stand-in-shows-short-window](../bugs/stand-in-shows-short-window.md) left the README as an error of the check, which is unchanged.
 
 ## Objections
 
-1. **A revoked device that gets no prompt** still obeys until its next turn. That has no test, and is not listed.
-2. **Seed 13941 ends its overload late,** and is in no test.
-3. **An unintended change of format** now passes `audit/roll` in silence.
-4. **P32 lacks the exception** of `median_partial`.
-5. **No real process is tested for three fixed bugs** of carried readings, and no drill has such a reading.
-6. **A retry was promised the first answer.** That promise was weakened, with no entry and no test.
-7. **The bound of 16,384 moves has no proof,** so it is an open bug.
-8. **Two remains are only in the operator's guides,** and not among the known issues.
+| | Objection | State |
+|---|---|---|
+| 1 | A revoked device that gets no prompt had no test, and was not listed | Met. The old test is back as `known_unprompted_device_stops_late`, and the bug is open |
+| 2 | Seed 13941 ends its overload late, and was in no test | Met. It and three more are an open bug, in `known_later_seeds_miss_tolerances` |
+| 3 | An unintended change of format passes `audit/roll` in silence | **Stands** |
+| 4 | P32 lacked the exception of `median_partial` | Met. It now speaks only of meters with a new reading, which were the only ones in a window of 0.5.0 |
+| 5 | Three cases of carried readings were deleted | Met. They are back. No drill has a carried reading yet |
+| 6 | The promise that a retry gets the first answer was weakened | Met. It is back, and the bug is open, with a case |
+| 7 | The bound of 16,384 moves has no proof | Met. It is an open bug, with a case |
+| 8 | Only the manual had changed for the way back to 0.5.0 | Met. It is an open bug, without a test |
+| 9 | After a restore without the gateways' disks, later enrolments can give readings to a wrong device unforced | **Stands.** It has no test, and is not among the known issues |
+| 10 | The rest of [new-controller-lowers-quorum](../bugs/new-controller-lowers-quorum.md) is listed as a limit, not as a bug | **Stands** |
+| 11 | The README no longer says that a heatwave leaves readings unacked, but its case still takes those for the known issue | **Stands** |
+| 12 | `known_later_seeds_miss_tolerances` has no bound, so those seeds can get worse unseen | **Stands** |
+
+The last three came too late for their authors to answer.
