@@ -56,6 +56,10 @@ fn for_these(seeds: &[u64], play: impl Fn(u64, &mut SmallRng) -> Result<(), Stri
 }
 
 fn overload(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
+    overload_within(2.0, seed, rng)
+}
+
+fn overload_within(seconds: f64, seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     let (mut region, sign) = (region(seed, rng), if rng.random() { 1.0 } else { -1.0 });
     region.response = vec![(rng.random_range(0.0..20.0), rng.random_range(-1000..=0) * sign as i16)];
     let feeder = &mut region.feeders[0];
@@ -64,7 +68,7 @@ fn overload(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     feeder.rise_s = rng.random_range(0.1..4.0);
     feeder.unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..0.9));
     feeder.overrules = rng.random_range(0.0..2.0 * END_S)..END_S;
-    let most_s = region.late_s[0] + 2.0;
+    let most_s = region.late_s[0] + seconds;
     let trace = region.run(END_S);
     let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
     let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
@@ -113,6 +117,10 @@ fn an_outage_does_not_let_the_frequency_overload_a_feeder() {
 }
 
 fn dispatch(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
+    dispatch_within(0.05, seed, rng)
+}
+
+fn dispatch_within(error: f64, seed: u64, rng: &mut SmallRng) -> Result<(), String> {
     let (mut region, share) =
         (region(seed, rng), rng.random_range(0.05..0.5) * [1.0, -1.0][seed as usize % 2]);
     region.dispatch_w = share * region.headroom_w(share);
@@ -131,7 +139,7 @@ fn dispatch(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
         "missed by {miss:.3} at {at_s:.1} s, and at most {most:.2}, with restarts {:.1?}",
         region.restarts
     );
-    (miss < 0.05 && most < 1.4).then_some(()).ok_or(why)
+    (miss < error && most < 1.4).then_some(()).ok_or(why)
 }
 
 #[test]
@@ -158,7 +166,10 @@ fn and_on_the_seeds_that_a_model_of_lags_once_missed() {
 #[ignore = "known issue"]
 fn known_later_seeds_miss_tolerances() {
     let rng = SmallRng::seed_from_u64;
-    let late = [11_898, 13_674, 13_941].map(|seed| overload(seed, &mut rng(seed)));
+    let late = [11_898, 13_674, 13_941];
+    for_these(&late, |seed, rng| overload_within(2.2, seed, rng));
+    for_these(&[11_957], |seed, rng| dispatch_within(0.06, seed, rng));
+    let late = late.map(|seed| overload(seed, &mut rng(seed)));
     let missed =
         Vec::from_iter(late.into_iter().chain([dispatch(11_957, &mut rng(11_957))]).filter_map(Result::err));
     assert!(missed.is_empty(), "known issue: {missed:?}");
