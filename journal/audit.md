@@ -324,3 +324,12 @@ The first whole `audit/run` found [relay-dies-after-restart](bugs/relay-dies-aft
 | The scripts `black-hole-leader` and `stale-lifted-early` | Acks that they waited for | Each was right in one further run |
 
 Crowding is the likely cause of the last six rows, but that is not proven.
+
+## At ef7695e7
+
+Each plan and drill had two cores of its own, on a busy machine.
+
+| What | Outcome |
+|---|---|
+| The outside check's 33 plans | 30 passed, `long` too. `keys`, `mixed` and `cuts` broke `marks`, as feeders went home after a gateway's return: [stale-outlasts-a-return](bugs/stale-outlasts-a-return.md) |
+| `audit/roll` from 0.5.0, with 100,000 of its devices on six cores | It passed, with a loop p99 of 71.5 ms, and none of 553 orders refused |

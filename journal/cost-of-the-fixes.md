@@ -84,3 +84,14 @@ So devices revert in every build once the simulator is a second late. With 400,0
 
 At the median a core serves 1, 4 and 6% fewer readings in the first three drills. Only the last is outside the range of 0.5.0, and it is not traced to any one fix. `storm` drains more slowly in two runs.
 The pause's loads differ too much to rank the builds. In these runs a gateway's repeated heartbeats always counted, and its reports had no longer wait.
+
+**With carried readings, padded probes and the fixes of steering** (68621aca), `storm` passed in all six runs, on the same kind of VM.
+
+| Figure | 0.5.0 | 68621aca |
+|---|---|---|
+| Loop p99, ms. The raw one is the same | 75.5, 64.1, 64.0 | 65.0, 65.8, 64.9 |
+| Ack p99, s | 9.6, 3.0, 3.2 | 4.9, 2.8, 3.4 |
+| Million readings a CPU-second | 1.99, 2.35, 2.44 | 2.14, 2.33, 2.27 |
+| A gateway's ns for a reading | 369, 310, 298 | 339, 312, 317 |
+| A controller's | 26, 24, 23 | 28, 26, 27 |
+| CPU-seconds withheld | 28, 1, 3 | 16, 1, 2 |

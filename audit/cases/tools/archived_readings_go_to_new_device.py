@@ -17,6 +17,16 @@ from .undone_seats import judge_export, run_first, takes_second
 
 @case
 def archived_readings_go_to_new_device(stage: Stage) -> Wrong | None:
+    return enrol_after_restore(stage, forced=[])
+
+
+@case
+def forced_enrolment_unguards_the_next(stage: Stage) -> Wrong | None:
+    """The same, after a forced enrolment on another feeder."""
+    return enrol_after_restore(stage, forced=["300,1,0,enrol"])
+
+
+def enrol_after_restore(stage: Stage, forced: list[str]) -> Wrong | None:
     store, minute = ObjectStore(), first_minute()
     os.environ |= {"NORDLICHT_ARCHIVE_KEY_ID": "grid", "NORDLICHT_ARCHIVE_SECRET": "made-up"}
     table = f'[archive]\nurl = "{store.url}"\nafter_s = 0\n'
@@ -31,6 +41,8 @@ def archived_readings_go_to_new_device(stage: Stage) -> Wrong | None:
     restore(cluster, log)
     fleet.collect(25)
     cluster.cli("status", "--wait", "30")
+    if forced:
+        cluster.order("enrol", str(cluster.enrolment(forced)), "--force")
     if not takes_second(cluster):
         return None
     cluster.order("resume")
