@@ -333,3 +333,12 @@ Each plan and drill had two cores of its own, on a busy machine.
 |---|---|
 | The outside check's 33 plans | 30 passed, `long` too. `keys`, `mixed` and `cuts` broke `marks`, as feeders went home after a gateway's return: [stale-outlasts-a-return](bugs/stale-outlasts-a-return.md) |
 | `audit/roll` from 0.5.0, with 100,000 of its devices on six cores | It passed, with a loop p99 of 71.5 ms, and none of 553 orders refused |
+| 121 of the 156 drills | 66 passed, 48 were void, and two found too few cores to start. Five failed: `catching-up-beats`, `crawl`, `relays-direct`, `site-lost-direct`, and `two-feeders`, in which 49% of liars got two commands of 0.1% |
+
+## At cd129166
+
+58 drills had four cores each: the 35 that were left, the five that had failed, and 18 of the others. 53 passed, two were void, and `restore-slow` found too few cores.
+Two failed, for [a late window](bugs/window-late-between-two-aggregators.md) and for [needless marks](bugs/marks-follow-unwitnessed-blackout.md).
+Of the four that now passed, only `crawl` had got a fix. So the other three may fail again.
+
+`audit/upgrade` passed from 0.5.0 to d89293bf.
