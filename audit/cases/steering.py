@@ -1,9 +1,12 @@
 """Steps that the cases on limits and dispatches share."""
 
 import statistics
+from signal import SIGKILL
 
 from device import Address
 from harness import Appliance, Deployment, Fleet, Trace
+
+from .case import Wrong, verdict
 
 LIMIT_W = 20_000
 
@@ -21,6 +24,17 @@ def dispatch(cluster: Deployment, watts: int) -> None:
 def mean_given_w(fleet: Fleet) -> int:
     """Over the next second."""
     return round(statistics.mean(Trace(fleet.given_w, 1).values))
+
+
+def overshoot_without_aggregators(cluster: Deployment, fleet: Fleet, seconds: int) -> Wrong | None:
+    """Of a dispatch of 100 kW, once all aggregators have died."""
+    cluster.end_nodes(SIGKILL, *cluster.named("aggregator"))
+    trace = Trace(fleet.given_w, seconds)
+    over_s = trace.seconds_with(lambda watts: watts > 115_000)
+    return verdict(
+        over_s < 3,
+        f"100 kW ordered, up to {max(trace.values) / 1000:.0f} kW given, over 115 kW for {over_s:.1f} of {seconds} s",
+    )
 
 
 def node_at(cluster: Deployment, address: Address) -> str:

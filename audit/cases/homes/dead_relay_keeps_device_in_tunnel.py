@@ -9,16 +9,12 @@ from harness import wait_for, within
 from harness.network import heal
 
 from ..case import Stage, Wrong, case, verdict
-from ..steering import batteries
-from .tunnels import TUNNEL, block_udp, start_agent, start_tunnel, way
+from .tunnels import beside_a_tunnel, block_udp, way
 
 
 @case
 def dead_relay_keeps_device_in_tunnel(stage: Stage) -> Wrong | None:
-    cluster, _ = stage.started([20, 1], appliances=batteries(20), tables=TUNNEL)
-    cluster.order("default-limit", "--w-per-device", "10000")
-    start_tunnel(cluster)
-    agent, [plant] = start_agent(cluster, [20])
+    cluster, agent, plant = beside_a_tunnel(stage)
     wait_for("UDP", lambda: way(cluster, 20) == "direct")
     block_udp(agent)
     cluster.order("setpoint", "0", "--activation", "0.5", "--for-s", "600")

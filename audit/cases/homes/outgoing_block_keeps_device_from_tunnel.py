@@ -6,16 +6,12 @@ The agent must turn to the tunnel, and go on following a setpoint. In the contro
 from harness import Trace, wait_for
 
 from ..case import Stage, Wrong, timed_case, verdict
-from ..steering import batteries
-from .tunnels import TUNNEL, block_udp, start_agent, start_tunnel, way
+from .tunnels import beside_a_tunnel, block_udp, way
 
 
 @timed_case
 def outgoing_block_keeps_device_from_tunnel(stage: Stage) -> Wrong | None:
-    cluster, fleet = stage.started([20, 1], appliances=batteries(20), tables=TUNNEL)
-    cluster.order("default-limit", "--w-per-device", "10000")
-    start_tunnel(cluster)
-    agent, [plant] = start_agent(cluster, [20])
+    cluster, agent, plant = beside_a_tunnel(stage)
     cluster.order("setpoint", "0", "--activation", "0.5", "--for-s", "600")
     wait_for("the setpoint", lambda: plant.power_w < -1000 and way(cluster, 20) == "direct")
     block_udp(agent, ["sport"] + ["dport"] * stage.control, hook="output")

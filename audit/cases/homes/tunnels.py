@@ -6,8 +6,11 @@ from collections.abc import Iterable, Sequence
 from agent.home import udp_ports
 from agent.inverter import Inverter
 from agent.plant import Plant
-from harness import Cluster
+from harness import Cluster, Deployment
 from harness.network import drop
+
+from ..case import Stage
+from ..steering import batteries
 
 TUNNEL = '[[tunnel]]\nname = "a"\npublic = "127.0.9.1:443"\n'
 
@@ -31,6 +34,15 @@ def start_agent(cluster: Cluster, ids: Sequence[int]) -> tuple[subprocess.Popen[
         config += f'sunspec = {{ address = "127.0.0.1:{5000 + id}", poll_ms = 100 }}\n'
     (cluster.folder / "agent.toml").write_text(config)
     return subprocess.Popen([cluster.binary, "agent", "--config", cluster.folder / "agent.toml"]), plants
+
+
+def beside_a_tunnel(stage: Stage) -> tuple[Deployment, subprocess.Popen[bytes], Plant]:
+    """A cluster with a tunnel and 20 batteries, and an agent for device 20."""
+    cluster, _ = stage.started([20, 1], appliances=batteries(20), tables=TUNNEL)
+    cluster.order("default-limit", "--w-per-device", "10000")
+    start_tunnel(cluster)
+    agent, [plant] = start_agent(cluster, [20])
+    return cluster, agent, plant
 
 
 def way(cluster: Cluster, id: int) -> str:

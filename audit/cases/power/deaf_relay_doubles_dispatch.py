@@ -7,10 +7,8 @@ that relay dies instead.
 import time
 from signal import SIGKILL
 
-from harness import Trace
-
-from ..case import Stage, Wrong, need, timed_case, verdict
-from ..steering import mean_given_w
+from ..case import Stage, Wrong, need, timed_case
+from ..steering import mean_given_w, overshoot_without_aggregators
 
 
 @timed_case
@@ -24,10 +22,4 @@ def deaf_relay_doubles_dispatch(stage: Stage) -> Wrong | None:
     fleet.delay_s = lambda device, port: None if port in fleet.muted else 0
     time.sleep(5)
     need(abs(mean_given_w(fleet) - 100_000) < 5000, "the dispatch is not met")
-    cluster.end_nodes(SIGKILL, *cluster.named("aggregator"))
-    trace = Trace(fleet.given_w, 70)
-    over_s = trace.seconds_with(lambda watts: watts > 115_000)
-    return verdict(
-        over_s < 3,
-        f"100 kW ordered, up to {max(trace.values) / 1000:.0f} kW given, over 115 kW for {over_s:.1f} of 70 s",
-    )
+    return overshoot_without_aggregators(cluster, fleet, 70)
