@@ -16,7 +16,6 @@ Then it stops, brings the rest, and starts again. An orderly stop does the same.
 
 **Cost.** A restart that nobody has asked for. If both gateways of a feeder make it at once, acks pause for a few seconds.
 
-**Left.** If the gateways [stop before the mount](stop-before-mount-hides-readings.md), nothing without root can reach the hidden folders. That is the same as replacing both disks, and the loss is named.
-Starting them once more without the disks, and mounting those then, brings the readings back.
+**Left,** and fixed since: gateways that [stop before the mount](stop-before-mount-hides-readings.md).
 
 **Tests.** The case `displaced-pair-hides-readings`, and `a_log_that_takes_another_over…` and the one after it in `store/tests/lineage.rs`.

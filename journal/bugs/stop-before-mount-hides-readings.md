@@ -1,15 +1,23 @@
 # stop-before-mount-hides-readings
 
-**Open.** The fix of [displaced-pair-hides-readings](displaced-pair-hides-readings.md) leaves it.
+**Found by** the work on [displaced-pair-hides-readings](displaced-pair-hides-readings.md), whose fix left it.
 
-**Shows:** both gateways of a feeder start without their disks, ack readings, and stop. The disks are then mounted over those folders. The readings are in no page, and their loss is named.
-Starting the gateways once more without the disks, and mounting those then, brings them back.
+**Showed:** both gateways of a feeder started without their disks, acked readings, and stopped. The disks were then mounted over those folders. The readings were in no page, and their loss was named.
 
 **Cause:** no process without root can reach a folder under a mount. A mount namespace of its own doesn't help, since the kernel locks the mounts that it inherits.
 
-By its manual, systemd starts the units in `deploy/` only once their `StateDirectory` is mounted, if it knows of the mount.
+**Fix:** such readings no longer go under the mount point (`runtime/src/interim.rs`). A gateway on its disk leaves a note in `MOUNT_POINT.unmounted`. If it later finds the note and no mount, it saves there.
+It also starts there while that folder has readings. So the existing move to a late disk does the rest, whenever the disk comes. `DiskDisplaced` now fires as soon as the disk is missing.
 
-**Left to try:** not acking on such a folder at all. An empty folder must be taken unasked, as a replaced disk is. But the coordinators could note that a gateway's folder was a mount point, and count an empty one that is none as a failed disk.
-That is a change of their state, and an operator who gives up a mount would have to say so. It has not been tried.
+| Option | Why not |
+|---|---|
+| The coordinators note the mount, and the gateway acks nothing without it | Two such gateways would lose every reading that is older than the horizon when the disks come. It needs new state and messages, and an order to give a mount up |
+| Look under the mount with `open_tree` | It needs root, and the units have none |
+| Hard links from every new folder to a place beside it | A first start can't tell a bare mount point from a plain folder, so every gateway would keep two names for each file for good |
+| Read `/etc/fstab` | systemd already waits for the mounts that it knows |
 
-**Test:** the case `stop-before-mount-hides-readings`.
+**Cost:** a folder beside the mount point, and one more restart after a stop without the disk. The readings that were brought over stay there until the next time.
+
+**Left:** [unnoted-mount-hides-readings](unnoted-mount-hides-readings.md).
+
+**Tests:** the cases `stop-before-mount-hides-readings`, which was expected to fail, and `crash-before-mount-hides-readings`, which hid 400 of 637 readings without the fix.

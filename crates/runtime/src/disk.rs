@@ -17,6 +17,8 @@ use crate::files::{OWNER_ONLY, OWNER_PREFIX, folder_of};
 
 pub struct RealDisk {
     path: PathBuf,
+    /// The configured folder, if this is its [interim](crate::interim).
+    stands_in_for: Option<PathBuf>,
     /// Locked, so that no second process uses the folder. The lock ends with the process.
     folder: File,
     /// The file that names the folder. No other is created without it.
@@ -38,7 +40,9 @@ impl RealDisk {
         };
         let folder = open().with_context(|| format!("cannot open the data folder {}", path.display()))?;
         match folder.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), folder, owner: None, format: None }),
+            Ok(()) => {
+                Ok(Self { path: path.to_owned(), stands_in_for: None, folder, owner: None, format: None })
+            }
             Err(TryLockError::WouldBlock) => bail!("another process is using {}", path.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
         }
@@ -48,6 +52,23 @@ impl RealDisk {
     pub(crate) fn named(mut self, owner: String, format: Option<String>) -> Self {
         (self.owner, self.format) = (Some(owner), format);
         self
+    }
+
+    pub(crate) fn standing_in_for(mut self, own: &Self) -> Self {
+        (self.owner, self.format) = (own.owner.clone(), own.format.clone());
+        self.stands_in_for = Some(own.path.clone());
+        self
+    }
+
+    /// Its path, if it stands in for another.
+    pub(crate) fn as_interim(&self) -> Option<&Path> {
+        self.stands_in_for.as_ref().map(|_| &*self.path)
+    }
+
+    pub(crate) fn has_readings(&self) -> io::Result<bool> {
+        let mut has = false;
+        self.for_each_name(&mut |name| has |= crate::folder::holds_readings(name))?;
+        Ok(has)
     }
 
     pub(crate) fn write_names(&self) -> io::Result<()> {
@@ -61,10 +82,10 @@ impl RealDisk {
         self.file(name, OFlag::O_RDWR | OFlag::O_CREAT).and_then(|_| self.sync_folder())
     }
 
-    /// Whether the path that it was opened by now leads to another folder, or to none.
+    /// Whether the configured path leads to another folder, or to none.
     pub(crate) fn is_displaced(&self) -> io::Result<bool> {
         let held = self.folder.metadata()?;
-        match self.path.metadata() {
+        match self.stands_in_for.as_ref().unwrap_or(&self.path).metadata() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
             found => found.map(|it| (it.dev(), it.ino()) != (held.dev(), held.ino())),
         }

@@ -128,6 +128,10 @@ pub fn ask_to_adopt(
     )
 }
 
+pub fn holds_readings(file: &str) -> bool {
+    file.ends_with(".seg") || file.ends_with(".sealed")
+}
+
 fn writer_of(file: &str) -> Option<Role> {
     match file {
         "raft.log" => Some(Role::Coordinator),

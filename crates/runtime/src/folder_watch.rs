@@ -58,16 +58,11 @@ impl FolderWatch {
     /// A folder with readings is left only once they have been brought along, which is the gateway's to do.
     fn may_change_folder(&self, held: &RealDisk, owner: &Path) -> io::Result<bool> {
         let is_displaced = held.is_displaced()?;
-        let mut may_change = is_displaced && owner.exists();
-        if may_change {
-            held.for_each_name(&mut |name| {
-                may_change &= !name.ends_with(".seg") && !name.ends_with(".sealed")
-            })?;
-        }
+        let may_change = is_displaced && owner.exists() && !held.has_readings()?;
         let stays = is_displaced && !may_change;
         if !std::mem::replace(&mut lock(&self.0).is_displaced, stays) && stays {
             tracing::error!(
-                "{} is no longer the folder that this node started with, and still writes to. See DiskDisplaced in the runbook",
+                "{} is not the folder that this node writes to. See DiskDisplaced in the runbook",
                 folder_of(owner).display()
             );
         }

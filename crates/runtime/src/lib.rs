@@ -13,6 +13,7 @@ mod drill;
 pub mod files;
 mod folder;
 mod folder_watch;
+mod interim;
 mod last_version;
 mod link;
 mod logging;

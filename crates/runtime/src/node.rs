@@ -59,7 +59,12 @@ impl Node {
         let real = RealDisk::open(&config.data)?;
         let owner = crate::owner_file(&config.secrets.cluster(), id);
         let found = folder::inspect(&real, config)?;
-        let real = Arc::new(real.named(owner.clone(), folder::format_file(id.role)));
+        let real = real.named(owner.clone(), folder::format_file(id.role));
+        let interim = match (&found, id.role) {
+            (Found::Own, Role::Gateway) => crate::interim::choose(&real, &owner, config)?,
+            _ => None,
+        };
+        let real = Arc::new(interim.unwrap_or(real));
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
         let (links, thread) = Links::start(config, drill.clone())?;
         let mut receiver = Receiver::new(links.clone());
@@ -153,6 +158,11 @@ impl Handle {
         let late = RealDisk::open(&config.data)?;
         folder::inspect(&late, config)?;
         Ok(Some(Arc::new(late.named(owner, folder::format_file(self.id.role)))))
+    }
+
+    /// The late disk has all the readings of the folder that the node has run on.
+    pub fn leave_for_late_disk(&self) -> Result<()> {
+        self.real.as_interim().map_or(Ok(()), crate::interim::retire)
     }
 
     /// Binds the node's public address.

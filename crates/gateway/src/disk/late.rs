@@ -1,6 +1,7 @@
 //! A gateway whose own disk is mounted after its start moves there, with the readings that it has saved meanwhile.
 //!
-//! The mount hides those from any later process, and the gateway with their other copy may be in the same plight.
+//! The gateway with their other copy may be in the same plight. And unless they are in an interim folder, the mount
+//! hides them from any later process.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -34,7 +35,7 @@ impl LateDisk {
         let (mut work, (stop, stopped)) = (Move { node, config, from, takeover: None }, mpsc::channel());
         let thread = thread::Builder::new().name("late disk".to_owned()).spawn(move || {
             while stopped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
-                if work.step(|it, from| it.catch_up(&from.log, &from.sealed)) == Some(true) {
+                if work.step(|it, from| Ok(it.catch_up(&from.log, &from.sealed)?)) == Some(true) {
                     work.node.start_again("its own data folder has been mounted");
                 }
             }
@@ -47,10 +48,11 @@ impl LateDisk {
     pub fn finish(self, hidden: &Arc<dyn Disk>, close: impl FnOnce()) {
         drop(self.stop);
         let Ok(mut work) = self.thread.join() else { return };
-        let mut close = Some(close);
+        let (mut close, node) = (Some(close), work.node.clone());
         let mut rest = |takeover: &mut Takeover, from: &Stored| {
             close.take().into_iter().for_each(|close| close());
-            takeover.finish(&Store::open(hidden.clone())?, &from.sealed)
+            takeover.finish(&Store::open(hidden.clone())?, &from.sealed)?;
+            node.leave_for_late_disk()
         };
         // Only an operator's stop leaves readings behind.
         while work.step(&mut rest) == Some(false) && work.node.starts_again() {
@@ -62,13 +64,13 @@ impl LateDisk {
 
 impl Move {
     /// Whether it has worked, or None if no disk has come.
-    fn step(&mut self, step: impl FnOnce(&mut Takeover, &Stored) -> std::io::Result<()>) -> Option<bool> {
+    fn step(&mut self, step: impl FnOnce(&mut Takeover, &Stored) -> Result<()>) -> Option<bool> {
         let attempt = || -> Result<Option<()>> {
             if self.takeover.is_none() {
                 let disk = self.node.late_disk(&self.config)?;
                 self.takeover = disk.map(|it| Takeover::by(it, u64::from_le_bytes(random()))).transpose()?;
             }
-            Ok(self.takeover.as_mut().map(|it| step(it, &self.from)).transpose()?)
+            self.takeover.as_mut().map(|it| step(it, &self.from)).transpose()
         };
         let outcome = attempt().transpose()?;
         if let Err(error) = &outcome {
