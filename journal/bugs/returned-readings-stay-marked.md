@@ -13,6 +13,6 @@ It leaves them for a second supplement. The first then has the lost file's finge
 
 **Cost:** a new kind of message, which 0.5.0 drops.
 
-**Limit:** if no such blocks are found, nothing proves that all readings are back, and the loss stays `possible`. So it is if it takes several returning logs, with extra readings, to make up one file.
+**Left:** [several-returned-logs-stay-marked](several-returned-logs-stay-marked.md).
 
 **Tests:** the case `returned-readings-stay-marked`, which failed before, and `blocks_are_extra_only_if_the_rest_is_the_lost_file`.

@@ -60,18 +60,30 @@ mod tests {
     use super::*;
     use crate::{Encoder, Row, Store};
 
-    #[test]
-    fn blocks_are_extra_only_if_the_rest_is_the_lost_file() {
+    /// The log and the lost file each have one reading for each of their windows.
+    fn extra_windows(of_log: impl Iterator<Item = u64>, of_file: Vec<u64>) -> Vec<u64> {
         let block = |at| Encoder::default().encode(0, &[Row { window: Window(at), ..Row::default() }]);
         let mut log = Store::open(Arc::new(MemoryDisk::new())).unwrap();
-        (0..60).for_each(|at| log.append(block(at)));
+        of_log.for_each(|at| log.append(block(at)));
         log.commit().unwrap();
-        let extras = |of_file: Vec<u64>| {
-            let fingerprint = of_file.iter().fold(0u64, |sum, at| sum.wrapping_add(block(*at).fingerprint()));
-            let lost = Seal { readings: of_file.len() as u64, fingerprint, bytes: 0 };
-            let found = find(&log.reader(), &[0], Span(0)..Span(2), lost).unwrap();
-            Vec::from_iter(found.iter().rev().map(|it| it.windows().start.0))
-        };
+        let fingerprint = of_file.iter().fold(0u64, |sum, at| sum.wrapping_add(block(*at).fingerprint()));
+        let lost = Seal { readings: of_file.len() as u64, fingerprint, bytes: 0 };
+        let found = find(&log.reader(), &[0], Span(0)..Span(2), lost).unwrap();
+        Vec::from_iter(found.iter().rev().map(|it| it.windows().start.0))
+    }
+
+    #[test]
+    #[ignore = "known issue"]
+    fn known_several_returned_logs_stay_marked() {
+        let of_file = Vec::from_iter((0..30).chain(31..60));
+        let extras = [0..31, 31..61].map(|of_log| extra_windows(of_log, of_file.clone())).concat();
+        assert!(extras.iter().all(|it| !of_file.contains(it)), "readings of the lost file are left out");
+        assert_eq!(extras, [30, 60], "known issue: the supplements don't add up to the lost file");
+    }
+
+    #[test]
+    fn blocks_are_extra_only_if_the_rest_is_the_lost_file() {
+        let extras = |of_file| extra_windows(0..60, of_file);
         assert_eq!(extras((0..30).collect()), Vec::from_iter(30..60));
         assert_eq!(extras((0..57).chain([58]).collect()), [57, 59]);
         assert!(extras((0..60).collect()).is_empty() && extras((0..57).chain([70]).collect()).is_empty());
