@@ -26,6 +26,10 @@ impl Copies {
         self.holders != 0
     }
 
+    pub fn holders(&self) -> u8 {
+        self.holders
+    }
+
     pub fn have_existed(&self) -> bool {
         self.exist() || self.lost.is_some()
     }

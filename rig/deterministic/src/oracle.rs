@@ -32,6 +32,8 @@ pub struct Tally {
     pub applied: u64,
     pub epochs: u64,
     pub removals: u64,
+    /// For how long an aggregator called some feeder short of a copy, while faults were in force.
+    pub one_copy_us: u64,
     /// Readings that were refused because an earlier boot or a twin had their slot.
     pub rivals: u64,
     /// Windows of devices that end with two readings for a slot, or with two intervals.
@@ -128,6 +130,13 @@ impl Oracle {
 
     fn of_window(&self, feeder: FeederId, window: Window) -> impl Iterator<Item = &Sampled> {
         self.readings.range((feeder, window, 0, 0)..(feeder, window.plus(1), 0, 0)).flat_map(|(_, all)| all)
+    }
+
+    /// Each acked reading's feeder and window, and a bit for each gateway that has it.
+    pub fn acked(&self) -> impl Iterator<Item = (FeederId, Window, u8)> {
+        self.readings.iter().flat_map(|(&(feeder, window, ..), all)| {
+            all.iter().filter(|it| it.acked).map(move |it| (feeder, window, it.copies.holders()))
+        })
     }
 
     /// How many of a window's readings had been acked by then.

@@ -68,6 +68,8 @@ pub struct Plan {
     pub timed_from: Option<Micros>,
     /// At this time, while faults still last, no device may hold a reading from before that one.
     pub drained_by: Option<(Micros, Micros)>,
+    /// From then on every disk stays as it is, so each aggregator must know what its pages would lack.
+    pub paged_from: Option<Micros>,
     /// No clock keeps the true time to the end.
     pub loses_time: bool,
     /// Time may resume without some devices having been heard, so that their readings get wrong dates.
@@ -227,6 +229,9 @@ impl Plan {
         plan.nodes.retain(|node| node.role != Role::Gateway);
         plan.nodes.extend((0..rng.random_range(3..=4)).map(|index| Role::Gateway.node(index)));
         let (start, chosen) = (plan.healed - FAULTY_FOR, Role::Gateway.node(rng.random_range(0..3)));
+        if seed.is_multiple_of(3) && seed / 12 % 2 == 1 {
+            return plan.with_long_stagger(rng, chosen);
+        }
         let mut at =
             |seconds: Range<u64>| start + rng.random_range(seconds.start * SECOND..seconds.end * SECOND);
         let mut faults = match seed % 3 {
@@ -247,6 +252,30 @@ impl Plan {
             faults.push((off, Fault::PowerCut(node, Damage::Intact)));
         }
         Self { faults, thresholds: rng.random::<bool>().then(|| draw_thresholds(rng)), ..plan }
+    }
+
+    /// The coordinators stop long before the rest, and the servers start before the devices. One gateway has a new disk
+    /// by then, and the next stays away for longer.
+    fn with_long_stagger(self, rng: &mut SmallRng, replaced: NodeId) -> Self {
+        let mut after = |from: Micros, seconds: Range<u64>| {
+            from + rng.random_range(seconds.start * SECOND..seconds.end * SECOND)
+        };
+        let start = self.healed - FAULTY_FOR;
+        let dark = after(start, 12..16);
+        let back = after(dark, 1..2);
+        let heard = after(back, 3..5);
+        let healed = after(heard, 1..3).next_multiple_of(SECOND);
+        let off = |&node: &NodeId| match node.role {
+            Role::Coordinator => (start..back, Fault::PowerCut(node, Damage::Intact)),
+            _ if node == replaced => (dark..back, Fault::PowerCut(node, Damage::Empty)),
+            Role::Gateway if node.index == (replaced.index + 1) % 3 => {
+                (dark..healed, Fault::PowerCut(node, Damage::Intact))
+            }
+            _ => (dark..back, Fault::PowerCut(node, Damage::Intact)),
+        };
+        let devices = (0..FEEDER_SIZES.len() as FeederId).map(|it| (dark..heard, Fault::DevicesOff(it)));
+        let faults = self.nodes.iter().map(off).chain(devices).collect();
+        Self { faults, healed, paged_from: Some(back), ..self }
     }
 
     /// The first controller's messages to or from `peers` are delayed, and nothing else goes wrong.
@@ -418,6 +447,7 @@ impl Plan {
             healed,
             lone: None,
             timed_from: None,
+            paged_from: None,
             drained_by: None,
             loses_time: false,
             misdates: false,

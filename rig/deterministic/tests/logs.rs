@@ -2,7 +2,7 @@
 
 use nordlicht_coordinator::Thresholds;
 use nordlicht_core::Role;
-use nordlicht_deterministic::{Damage, Fault, Plan, play};
+use nordlicht_deterministic::{Damage, Fault, Plan, Tally, play};
 use rayon::prelude::*;
 
 fn holds(faults: impl Fn() -> Vec<(std::ops::Range<u64>, Fault)> + Sync) {
@@ -62,9 +62,26 @@ fn the_feeders_of_a_disk_that_stays_dead_get_two_copies_again() {
     }
 }
 
+fn maintain(seed: u64) -> Tally {
+    play(Plan::maintenance(seed), seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"))
+}
+
 #[test]
 fn staggered_stops_late_mounts_and_removals_lose_nothing() {
-    let removals =
-        |seed| play(Plan::maintenance(seed), seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")).removals;
-    assert!((0..12).into_par_iter().map(removals).sum::<u64>() > 0);
+    assert!((0..12).into_par_iter().map(|seed| maintain(seed).removals).sum::<u64>() > 0);
+}
+
+#[test]
+fn after_a_long_stagger_a_new_disk_passes_for_no_holder() {
+    [12, 15, 18, 21].into_par_iter().for_each(|seed| _ = maintain(seed));
+}
+
+/// A new copy fetches only the horizon. The dead gateway's tenures reach back further, to the end of a period at 40 s.
+#[test]
+fn time_without_readings_keeps_no_feeder_on_one_copy() {
+    let (dies, healed) = (53_000_000, 59_000_000);
+    let faults = vec![(dies..healed, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact))];
+    let plan = Plan { faults, healed, thresholds: None, ..Plan::maintenance(1) };
+    let one_copy_us = play(plan, 1).unwrap().one_copy_us;
+    assert!(one_copy_us <= 2_000_000, "for {one_copy_us} µs");
 }

@@ -103,6 +103,7 @@ impl World {
             if self.log.cluster().map.nodes.contains_key(&node) {
                 self.log.orders.extend(self.log.orders.is_empty().then_some(Order::RemoveNode { node }));
             } else if self.servers.iter().any(|it| it.id == node && !it.disk.files().is_empty()) {
+                self.demand_spared(node);
                 self.follow_faults();
                 self.damage(node, Damage::Empty);
                 self.oracle.tally.removals += 1;

@@ -2,6 +2,7 @@
 
 mod edges;
 mod faults;
+mod maintenance;
 mod meters;
 mod past;
 mod staleness;
@@ -171,6 +172,9 @@ impl World {
             if now.is_multiple_of(SECOND / 2) {
                 self.demand_true_time();
                 self.demand_true_claims();
+                if self.plan.paged_from.is_some_and(|from| now >= from) {
+                    self.demand_whole_pages();
+                }
                 self.shown(|current| current.minus(4))
                     .iter()
                     .flat_map(|(_, all)| all)

@@ -84,7 +84,7 @@ impl World {
     }
 
     /// For each feeder, the fewest of the `counted` gateways that hold any of its spans whole. The archive counts as two.
-    fn copies_of_the_past(&self, counted: impl Fn(u16) -> bool) -> Vec<usize> {
+    pub fn copies_of_the_past(&self, counted: impl Fn(u16) -> bool) -> Vec<usize> {
         let mut copies = BTreeMap::<(FeederId, Window), usize>::new();
         for server in self.servers.iter().filter(|it| it.id.role == Role::Gateway && counted(it.id.index)) {
             let (mut union, mut readings) = (Union::default(), BTreeMap::<_, u32>::new());
@@ -116,6 +116,9 @@ impl World {
     pub fn demand_true_claims(&mut self) {
         let (now, claims) = (self.network.now, self.claims());
         self.oracle.require(claims.iter().all(|(_, lost)| !lost), now, || "a loss is claimed".into());
+        if !self.network.faults.is_empty() && claims.iter().any(|(short, _)| !short.is_empty()) {
+            self.oracle.tally.one_copy_us += SECOND / 2;
+        }
         // A move by choice makes its feeder short for a moment, at any time.
         let short = claims.iter().flat_map(|(short, _)| short).copied();
         self.short =
