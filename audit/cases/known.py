@@ -14,8 +14,6 @@ WORST = {
     "pause-at-70-percent": 68,
     "site-split": 1e-6,
     "site-split-quarter": 200,
-    "storm": 20,
-    "storm-small-and-late": 20,
     "torn-tail-unnoticed": 10,
 }
 """The largest `Wrong.size` that the known issue explains, where that is not 1."""

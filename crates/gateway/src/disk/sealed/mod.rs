@@ -92,6 +92,8 @@ pub struct Files {
     space: Space,
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
+    /// What had settled when the last tidying began.
+    surveyed_until: Window,
     /// When each file that is to go may go, and the first catalogue that has said so.
     doomed: BTreeMap<FileId, (Mono, u64)>,
     deleted: BTreeSet<FileId>,
@@ -180,9 +182,14 @@ impl Files {
         let settled = settled_before(time.window());
         let until = cut_until.min(settled);
         let tidy = Tidy { kept_from, cut_until, until, trimmable, unlisted: jobs.unlisted, abandoned };
-        if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
-            self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
-        } else if log.state.trimmed < trimmable {
+        let survey = self.tidied.as_ref().filter(|(done, _)| *done == tidy).map(|(_, survey)| survey);
+        // One that found no settled reading says nothing of the time that has settled since.
+        let is_due = survey.is_none_or(|it| (self.surveyed_until..settled).contains(&it.log_from));
+        if is_due && self.tidying.take(now) {
+            self.surveyed_until = settled;
+            self.tasks.push(Task::Tidy(tidy, settled));
+        }
+        if survey.is_some() && log.state.trimmed < trimmable {
             // Only now, since tidying spares every file of the time that has been trimmed.
             log.writes.push(Write::Trim(trimmable));
         }
