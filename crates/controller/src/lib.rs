@@ -45,7 +45,7 @@ pub use self::quorums::Quorums;
 use self::region::{Context, Region};
 use self::relays::Relays;
 use self::signer::Signer;
-use crate::estimator::{Estimator, QUORUM};
+use crate::estimator::Estimator;
 
 /// How often limits and reach are brought up to date.
 const SURVEY: Duration = Duration::from_millis(10);
@@ -128,9 +128,8 @@ impl Controller {
 
     /// To be saved whenever it changes.
     pub fn quorums(&self) -> Option<Quorums> {
-        let devices =
-            self.regions.iter().filter_map(|(id, it)| Some((*id, it.estimator.counted()?.min(2 * QUORUM))));
-        self.configured.map(|[.., roster_version]| Quorums { roster_version, devices: devices.collect() })
+        let tallies = self.regions.iter().map(|(id, it)| (*id, it.estimator.tally()));
+        self.configured.map(|_| Quorums(tallies.collect()))
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
@@ -236,11 +235,8 @@ impl Controller {
             (Role::Controller, Message::Control(ControlMessage::Reach(reach))) => {
                 self.fitness.on_reach(now, from, reach);
             }
-            (
-                Role::Controller,
-                Message::Control(ControlMessage::MostCounted { region, roster_version, devices }),
-            ) if self.configured.is_some_and(|[.., own]| own == roster_version) => {
-                self.regions.entry(region).and_modify(|region| region.on_counted(devices));
+            (Role::Controller, Message::Control(ControlMessage::MostCounted { region, tally })) => {
+                self.regions.entry(region).and_modify(|region| region.estimator.on_tally(tally));
             }
             _ => {}
         }
@@ -276,8 +272,8 @@ impl Controller {
                 region.follow(&context);
                 if self.surveys % KEPT_SURVEYS == u64::from(id) % KEPT_SURVEYS {
                     pass_on_census(now, id, region, lease.is_some(), out);
-                    region.on_counted(counted_devices(region));
-                    pass_on_quorum(id, region, map.roster_version, out);
+                    region.take_muster();
+                    pass_on_quorum(id, region, out);
                 }
             }
             if let Some(lease) = lease {
@@ -404,31 +400,19 @@ impl Controller {
                 let region = self.regions.entry(id).or_insert_with(|| Region::new(id));
                 region.line = line;
                 region.configure(now, roster, map);
-                if let Some(devices) = self.saved_quorums.devices.remove(&id)
-                    && self.saved_quorums.roster_version == roster.version
-                {
-                    region.on_counted(devices);
+                if let Some(tally) = self.saved_quorums.0.remove(&id) {
+                    region.estimator.on_tally(tally);
                 }
             }
         }
     }
 }
 
-/// A young register lacks the devices that have yet to greet.
-fn counted_devices(region: &Region) -> u32 {
-    let (census, feeders) =
-        (region.steering.census(), || region.steering.feeders().map(|(feeder, _)| feeder));
-    if feeders().any(|it| census.is_young(it) == Some(true)) {
-        0
-    } else {
-        feeders().map(|it| census.once(it).seats).sum()
-    }
-}
-
 /// A rival that has started in an outage would take those that are left for the whole region.
-fn pass_on_quorum(id: RegionId, region: &Region, roster_version: u64, out: &mut Outbox) {
-    if let Some(devices) = region.estimator.counted() {
-        let word = Message::Control(ControlMessage::MostCounted { region: id, roster_version, devices });
+fn pass_on_quorum(id: RegionId, region: &Region, out: &mut Outbox) {
+    if region.estimator.counted().is_some() {
+        let word =
+            Message::Control(ControlMessage::MostCounted { region: id, tally: region.estimator.tally() });
         region.line.rivals.iter().for_each(|rival| out.send(*rival, word.clone()));
     }
 }

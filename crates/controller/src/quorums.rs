@@ -5,18 +5,14 @@ use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_core::disk::Disk;
+use nordlicht_core::message::census::Tally;
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 const NAME: &str = "quorums";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Quorums {
-    /// Under another roster, those devices may have been revoked.
-    pub roster_version: u64,
-    /// The most that have held tickets, as far as that raises the quorum.
-    pub devices: BTreeMap<RegionId, u32>,
-}
+pub struct Quorums(pub BTreeMap<RegionId, Tally>);
 
 impl Quorums {
     /// `None` if the file is missing or damaged.

@@ -10,7 +10,7 @@ use nordlicht_core::products::{Capacity, NOMINAL_MHZ};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster};
 use nordlicht_lease::{Contact, Lease, TERM};
 use nordlicht_wire::{
-    Class, Command, CommandHead, Counted, Epoch, FULL_ACTIVATION, Fence, MAX_ANCHORS, MAX_DATAGRAM,
+    Class, Command, CommandHead, Counted, Epoch, FULL_ACTIVATION, FeederId, Fence, MAX_ANCHORS, MAX_DATAGRAM,
     MAX_HOLD_MS, RegionId, SigningKey, drift,
 };
 
@@ -80,6 +80,8 @@ pub struct Region {
     activations_told: ClusterTime,
     /// The devices that had been counted when FFR fired.
     ffr_witnesses: Option<u32>,
+    /// Each feeder, with the number of its seats that have ended.
+    ended: Vec<(FeederId, u32)>,
     /// With the time until which it counts.
     capacity: (Mono, Capacity),
     relays: Carriers,
@@ -115,6 +117,7 @@ impl Region {
             activations: Activations::default(),
             activations_told: ClusterTime(0),
             ffr_witnesses: None,
+            ended: Vec::new(),
             capacity: Default::default(),
             relays,
             pairs: BTreeMap::new(),
@@ -136,6 +139,7 @@ impl Region {
         let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
         let feeders: Vec<_> = self.steering.feeders().filter_map(with_relays).collect();
         self.estimator.configure(&feeders);
+        self.ended = feeders.iter().filter_map(|it| Some((it.0, roster.roll(it.0)?.ended()))).collect();
         self.steering.census_mut().place(feeders.iter().map(|&(feeder, _, relays)| (feeder, relays)));
         self.pairs.clear();
         feeders.iter().for_each(|(_, enrolled, pair)| *self.pairs.entry(*pair).or_default() += enrolled);
@@ -169,9 +173,23 @@ impl Region {
         self.pace.is_settled(now)
     }
 
+    /// Brings the quorum up to date. It waits for young registers, which lack the devices that have yet to greet.
+    pub fn take_muster(&mut self) {
+        let census = self.steering.census();
+        if self.ended.iter().any(|(feeder, _)| census.is_young(*feeder) == Some(true)) {
+            return self.on_counted(0);
+        }
+        let musters = self.ended.iter().map(|&(feeder, ended)| census.muster(feeder, ended));
+        let (ran, revoked) = musters.fold((0, Some(0)), |(all_ran, all_revoked), (ran, revoked)| {
+            (all_ran + ran, all_revoked.zip(revoked).map(|(all, one)| all + one))
+        });
+        revoked.inspect(|seats| self.estimator.on_revoked(*seats));
+        self.on_counted(ran);
+    }
+
     /// Takes the number of devices that hold tickets. FFR that the first few have fired binds none that start later: it
     /// has to fire again, by their quorum.
-    pub fn on_counted(&mut self, devices: u32) {
+    fn on_counted(&mut self, devices: u32) {
         self.estimator.on_counted(devices);
         let has_fired = matches!(self.activations.ffr, Ffr::Fired(_));
         if has_fired && self.ffr_witnesses.is_some_and(|it| self.estimator.disowns(it)) {

@@ -87,6 +87,27 @@ fn nor_does_it_bring_back_the_quorum_of_devices_that_were_revoked() {
 }
 
 #[test]
+fn devices_that_leave_come_off_the_count_once_whatever_an_older_count_says() {
+    // The enrolled and the revoked afterwards, and how many of 40 that had run are then sure to be left.
+    for (before, enrolled, revoked, left) in
+        [(80, 50, 30, 10), (80, 80, 30, 10), (80, 50, 0, 10), (40, 25, 15, 25), (80, 200, 0, 40)]
+    {
+        let mut region = Region::of(before, 40);
+        let older = region.estimator.tally();
+        region.enrol(enrolled);
+        region.estimator.on_counted(40);
+        for _ in 0..2 {
+            region.estimator.on_revoked(revoked);
+            region.estimator.on_tally(older);
+        }
+        let mut restarted = Region::of(enrolled, 0);
+        restarted.estimator.on_tally(older);
+        restarted.estimator.on_revoked(revoked);
+        assert_eq!([region, restarted].map(|it| it.estimator.counted()), [Some(left); 2], "{enrolled}");
+    }
+}
+
+#[test]
 fn an_outage_lowers_no_quorum_and_devices_that_start_raise_it() {
     let mut region = Region::of(100, 12);
     assert_all(&region.run(1500, &[(12, 49_900)])[1000..], Some(49_900));

@@ -20,7 +20,7 @@ use nordlicht_wire::{Counted, FeederId, MAX_COUNTED};
 use smallvec::SmallVec;
 
 use crate::Mono;
-use crate::message::census::{Claims, Cover, Covers, Kept, Return};
+use crate::message::census::{Claims, Cover, Covers, Kept, Muster, Return};
 
 /// A relay whose last return of a feeder is so much older than the other's is passed over.
 const SILENCE: Duration = Duration::from_millis(350);
@@ -112,6 +112,21 @@ impl Census {
     /// a count that is too high: twice the demand would call for relief.
     pub fn once(&self, feeder: FeederId) -> Claims {
         self.feeder(feeder).map_or_else(Claims::default, |it| it.fullest)
+    }
+
+    /// The fewest of a feeder's enrolled devices that have run, if so many of its seats have ended. With it comes the number of
+    /// revoked seats, once a relay knows of just those ends.
+    pub fn muster(&self, feeder: FeederId, ended: u32) -> (u32, Option<u32>) {
+        let all = || self.feeder(feeder).into_iter().flat_map(|it| &it.returns).map(|it| &it.claims);
+        let ran = |&Claims { seats, muster, .. }: &Claims| {
+            if muster == Muster::default() {
+                seats
+            } else {
+                muster.ran.saturating_sub(ended.saturating_sub(muster.ended))
+            }
+        };
+        let revoked = all().find(|it| it.muster.ended == ended).map(|it| it.muster.revoked);
+        (all().map(ran).max().unwrap_or(0), revoked.or((ended == 0).then_some(0)))
     }
 
     /// Those that are needed most come first.

@@ -27,7 +27,7 @@ impl Dismissals {
         for (feeder, roll) in (0..=FeederId::MAX).zip(roster.feeders()) {
             let Some((old, new)) = before.table(feeder).zip(roll.table()) else { continue };
             if old.ended_count() != new.ended_count() {
-                let revoked = new.terms().filter(|(_, term)| !term.is_open() && !term.moved);
+                let revoked = new.terms().filter(|(_, term)| term.is_revoked());
                 let held = |index| Some((old.holder(index)?, Seat { feeder, index }));
                 self.new.extend(revoked.flat_map(|(seats, _)| seats).filter_map(held));
             }

@@ -14,6 +14,7 @@ mod suspects;
 use std::time::Duration;
 
 use nordlicht_core::ClusterTime;
+use nordlicht_core::message::census::Tally;
 use nordlicht_core::message::digest::Vote;
 use nordlicht_core::panel::{ALL_RANKS, NOMINAL_QUOTA, Panel, RESTING_QUOTA};
 use nordlicht_wire::{FeederId, MAX_HOLD_MS, WINDOW_MS};
@@ -40,7 +41,7 @@ const STALL_US: u64 = 42_000;
 /// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
 const ALIVE_US: u64 = 700_000;
 /// The fewest meters that speak for a region, unless fewer than twice as many have run, or it has lost a relay.
-pub(crate) const QUORUM: u32 = 16;
+const QUORUM: u32 = 16;
 /// A feeder's meters are within so many standard errors of what its members show.
 const SURE_ERRORS: f32 = 3.0;
 /// Devices take this long to find the relay that replaces a dead one.
@@ -88,8 +89,8 @@ pub struct Estimator {
     panel: Panel,
     /// The ranks below it are members.
     ranks: Option<u16>,
-    /// The most devices that have held tickets at one time. It falls with the enrolled.
-    counted: Option<u32>,
+    /// The most devices that have held tickets at one time, less those that have left.
+    tally: Tally,
     rest: Rest,
     members: Members,
     schedule: Schedule,
@@ -128,20 +129,39 @@ impl Estimator {
 
     /// Takes the number of devices that hold tickets. No others can obey, so those that have never run raise no quorum.
     pub fn on_counted(&mut self, devices: u32) {
-        let most = devices.max(self.counted.unwrap_or(0)).min(self.panel.members(ALL_RANKS));
-        self.counted = (most > 0).then_some(most);
+        let enrolled = self.panel.members(ALL_RANKS);
+        self.tally = self.tally.within(enrolled);
+        self.tally.devices = self.tally.devices.max(devices.min(enrolled));
+    }
+
+    /// Takes the number of the region's seats that have been revoked. Any of their devices may have run, so follow it with
+    /// [`Self::on_counted`] of those that are known to be left.
+    pub fn on_revoked(&mut self, seats: u32) {
+        self.tally = self.tally.as_of(self.panel.members(ALL_RANKS), seats);
+    }
+
+    /// Takes another controller's, or a saved one.
+    pub fn on_tally(&mut self, other: Tally) {
+        if self.tally.devices == 0 {
+            self.tally = other;
+        }
+        self.on_counted(other.as_of(self.tally.enrolled, self.tally.revoked).devices);
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.tally
     }
 
     /// Whether so many devices would be too few for the quorum now. If so, there is no estimate until the next census.
     pub fn disowns(&mut self, devices: u32) -> bool {
-        let are_few = devices < QUORUM.min(self.counted.unwrap_or(0).div_ceil(2));
+        let are_few = devices < QUORUM.min(self.tally.devices.div_ceil(2));
         self.census.known_us = self.census.known_us.filter(|_| !are_few);
         are_few
     }
 
     /// The devices by which the quorum goes, once a census has counted any.
     pub fn counted(&self) -> Option<u32> {
-        self.counted
+        Some(self.tally.devices).filter(|it| *it > 0)
     }
 
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
@@ -363,7 +383,7 @@ impl Estimator {
         let served = self.schedule.served(&self.members);
         let by_sample =
             u32::from(self.members.rest) * watching * u32::from(NOMINAL_QUOTA) / u32::from(RESTING_QUOTA);
-        let expected = asked.min(self.counted.unwrap_or(asked));
+        let expected = asked.min(self.counted().unwrap_or(asked));
         let wait_us =
             if 2.0 * heard.max(by_sample) as f32 > served * expected as f32 { WINDOW_US } else { ALIVE_US };
         let is_back = now_us >= self.returned_us + wait_us;
@@ -378,7 +398,7 @@ impl Estimator {
             self.members.estimate_mhz == NOMINAL_MHZ
                 && self.members.heard().filter(is_calm).count() as u32 >= quorum
         };
-        let is_enough = heard >= quorum
+        let is_enough = self.present(now_us, heard, by_sample) >= quorum
             && (is_back || self.is_unchanged(now_us, heard))
             && (heard - abstained >= quorum / 4 || is_harmless());
         let quota = if is_back { self.panel.ranks(ranks, callable, nominal) } else { self.ranks() };
@@ -427,6 +447,17 @@ impl Estimator {
             self.members.prune(now_us, self.ranks());
             self.schedule.rebuild(&self.members, now_us);
         }
+    }
+
+    /// The members that count towards the quorum, of which `heard` were bound to vote. Only a command wakes the others,
+    /// so until they have all had their say, those that never rest stand for them.
+    fn present(&self, now_us: u64, heard: u32, by_sample: u32) -> u32 {
+        if !self.members.rest || heard >= QUORUM {
+            return heard;
+        }
+        let voting =
+            self.members.rows.iter().filter(|row| row.sampled_us + HEARD_US >= now_us).count() as u32;
+        if self.rest.has_ended(now_us) { voting } else { voting.max(by_sample) }
     }
 
     /// Whether the first to return after a silence bear out what the devices still hold. A command then starts nothing,

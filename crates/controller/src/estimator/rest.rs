@@ -44,6 +44,11 @@ impl Rest {
         now_us.abs_diff(self.seen_us) < ROUND_US
     }
 
+    /// Whether every member that has been woken has had time to vote.
+    pub fn has_ended(&self, now_us: u64) -> bool {
+        now_us.abs_diff(self.seen_us) > HEARD_US
+    }
+
     pub fn on_jump(&mut self, now_us: u64) {
         self.jumped_us = now_us;
     }

@@ -183,6 +183,27 @@ pub struct Claims {
     pub returned_w: i64,
     /// The part of the headroom from devices that are [outsized](crate::belief::is_outsized).
     pub outsized: Headroom,
+    /// It is of one register, and no part of a sum.
+    pub muster: Muster,
+}
+
+/// What a region's quorum goes by, as of a relay's seat table. A relay of 0.5.0 leaves it empty.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Muster {
+    /// The enrolled devices that have had a ticket, but no more than have had one at the same time.
+    pub ran: u32,
+    /// The seats that have an end, and those among them whose devices have not moved.
+    pub ended: u32,
+    pub revoked: u32,
+}
+
+/// At least so many of a region's devices have run, of those that were enrolled when it was counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub devices: u32,
+    /// By these two, a later count can tell how many of them may have left.
+    pub enrolled: u32,
+    pub revoked: u32,
 }
 
 /// Devices that wait about equally long.
@@ -201,7 +222,7 @@ impl Kept {
 
 impl Return {
     /// With so many covers it still fits a datagram.
-    pub const MOST_COVERS: usize = 61;
+    pub const MOST_COVERS: usize = 60;
 
     /// How far it covers a roll.
     pub fn up_to(&self, roll: u32) -> Option<u32> {
@@ -228,6 +249,24 @@ impl Claims {
     pub fn joined_since(&self, before: &Self) -> Headroom {
         let (now, then) = (self.joined, before.joined);
         Headroom { up_w: (now.up_w - then.up_w).max(0), down_w: (now.down_w - then.down_w).max(0) }
+    }
+}
+
+impl Tally {
+    /// Without all that may have left by then. A move within the region changes neither figure.
+    pub fn as_of(self, enrolled: u32, revoked: u32) -> Self {
+        let left = self.enrolled.saturating_sub(enrolled).max(revoked.saturating_sub(self.revoked));
+        Self { devices: self.devices.saturating_sub(left), enrolled, revoked }
+    }
+
+    /// With no more than are enrolled. Those that it drops won't be taken off again.
+    pub fn within(self, enrolled: u32) -> Self {
+        let dropped = self.devices.saturating_sub(enrolled);
+        Self {
+            devices: self.devices - dropped,
+            enrolled: self.enrolled.saturating_sub(dropped).max(enrolled),
+            revoked: self.revoked.saturating_add(dropped),
+        }
     }
 }
 
@@ -343,6 +382,7 @@ mod tests {
             energy_down_wh: most,
             returned_w: most,
             outsized: headroom,
+            muster: Muster { ran: u32::MAX, ended: u32::MAX, revoked: u32::MAX },
         };
         let cover = Cover { roll: u32::MAX, feeders: u16::MAX, up_to: u32::MAX, life_ms: 300_000 };
         let one = Return {

@@ -10,6 +10,7 @@ use nordlicht_wire::{FeederId, Fence, Limit, MAX_HOLD_MS, Meter, RegionId, WINDO
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use super::census::Tally;
 use super::digest::Digest;
 use super::packed::{Packed, Padding};
 use super::power::Headroom;
@@ -52,9 +53,8 @@ pub enum ControlMessage {
     LacksLoads,
     /// The answer, for a while: [`Self::Loads`] once more, by the stream.
     StreamedLoads { region: RegionId, loads: Packed<Load> },
-    /// Controller to the others in a region's line: the most devices that have held tickets, as of this roster. The quorum
-    /// goes by those.
-    MostCounted { region: RegionId, roster_version: u64, devices: u32 },
+    /// Controller to the others in a region's line: the devices by which its quorum goes.
+    MostCounted { region: RegionId, tally: Tally },
 }
 
 impl ControlMessage {

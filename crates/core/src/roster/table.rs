@@ -55,6 +55,10 @@ impl Term {
         (self.from..self.until).contains(&window)
     }
 
+    pub fn is_revoked(&self) -> bool {
+        !self.is_open() && !self.moved
+    }
+
     pub fn is_open(&self) -> bool {
         self.until == Window::NEVER
     }

@@ -6,13 +6,11 @@ mod rolls;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::census::{CensusMessage, Entry};
 use nordlicht_core::message::member::Reached;
 use nordlicht_core::message::packed::Packed;
-use nordlicht_core::roster::SeatTable;
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role, Roster, belief};
 use nordlicht_wire::{DeviceId, FeederId, Hello, RegionId, Seat, Ticket};
@@ -51,7 +49,6 @@ struct Feeder {
     /// Its region has a dispatch or a schedule, though that may have run out.
     has_watts: bool,
     enrolled: u32,
-    table: Option<Arc<SeatTable>>,
 }
 
 impl Feeder {
@@ -161,14 +158,12 @@ impl Census {
         }
         for (id, (placed, roll)) in (0..=FeederId::MAX).zip(map.placements.iter().zip(roster.feeders())) {
             let Some(rank) = placed.relays.iter().position(|relay| *relay == self.me.index) else { continue };
-            let (kept, known) = before.remove(&id).map(|it| (it.register, it.table)).unzip();
+            let kept = before.remove(&id).map(|it| it.register);
             let mut register = kept.unwrap_or_else(|| Register::new(id, draw_id(self.me, &mut self.ids)));
-            let table = roll.table().cloned();
-            if let Some(table) =
-                table.as_ref().filter(|new| known.flatten().is_none_or(|it| !Arc::ptr_eq(&it, new)))
+            if let Some(table) = roll.table()
+                && register.set_table(table)
             {
                 self.leaving.retain(|_, seat| seat.feeder != id);
-                register.reopen(|index, device| table.holder(index) == Some(device));
                 let ended =
                     register.claimants().filter(|(index, device)| table.holder(*index) != Some(*device));
                 self.leaving.extend(ended.map(|(index, device)| (device, Seat { feeder: id, index })));
@@ -189,7 +184,6 @@ impl Census {
                 default_limit_w,
                 has_watts,
                 enrolled,
-                table,
             });
             regions.entry(roll.region).or_default().push(id);
         }

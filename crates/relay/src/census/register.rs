@@ -7,13 +7,15 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::belief::{self, Stores};
-use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Covers, Entry, Place, Return};
+use nordlicht_core::message::census::{Ask, Changes, Claims, Cover, Covers, Entry, Muster, Place, Return};
 use nordlicht_core::message::packed::Encoded;
 use nordlicht_core::message::power::Headroom;
+use nordlicht_core::roster::SeatTable;
 use nordlicht_runtime::prefetch_all;
 use nordlicht_wire::{Claim, DeviceId, FeederId, MAX_HOLD_MS, Meter, SeatId};
 use smallvec::SmallVec;
@@ -43,6 +45,8 @@ struct Seat {
     is_left: bool,
     /// Its ticket has run out, and controllers allow for its demand until this second.
     absent_until_s: u32,
+    /// Its device is enrolled, and has had a ticket.
+    has_run: bool,
 }
 
 impl Seat {
@@ -64,6 +68,10 @@ pub struct Register {
     rounds: u32,
     seats: Vec<Seat>,
     sums: Claims,
+    table: Option<Arc<SeatTable>>,
+    /// The seats that have run, and the most that have had a ticket at one time.
+    ran: u32,
+    most_seats: u32,
     /// No figure of a claim is believed beyond this.
     most_w: u32,
     /// Up and down.
@@ -150,6 +158,9 @@ impl Register {
             rounds: 0,
             seats,
             sums,
+            table: None,
+            ran: 0,
+            most_seats: 0,
             most_w: u32::MAX,
             stores,
             covers,
@@ -202,12 +213,26 @@ impl Register {
         self.seats.get(seat as usize).is_some_and(|it| it.is_left && it.entry.device == device)
     }
 
-    /// For a new table. A restore can undo a move.
-    pub fn reopen(&mut self, is_held: impl Fn(SeatId, DeviceId) -> bool) {
-        for seat in self.seats.iter_mut().filter(|it| it.is_left && is_held(it.entry.seat, it.entry.device)) {
-            count(&mut self.sums, &mut self.stores, self.most_w, seat, -1);
-            (seat.is_left, seat.entry.claim, self.encoded) = (false, None, None);
+    /// Returns whether it is new.
+    pub fn set_table(&mut self, table: &Arc<SeatTable>) -> bool {
+        if self.table.replace(table.clone()).is_some_and(|it| Arc::ptr_eq(&it, table)) {
+            return false;
         }
+        for seat in &mut self.seats {
+            let is_held = table.holder(seat.entry.seat) == Some(seat.entry.device);
+            seat.has_run &= is_held;
+            // A restore can undo a move.
+            if seat.is_left && is_held {
+                count(&mut self.sums, &mut self.stores, self.most_w, seat, -1);
+                (seat.is_left, seat.entry.claim) = (false, None);
+            }
+        }
+        self.ran = self.seats.iter().filter(|it| it.has_run).count() as u32;
+        let revoked =
+            table.terms().filter(|(_, term)| term.is_revoked()).map(|(seats, _)| seats.len() as u32);
+        self.sums.muster = Muster { ran: 0, ended: table.ended_count(), revoked: revoked.sum() };
+        self.encoded = None;
+        true
     }
 
     /// Takes what a hello to this relay says.
@@ -245,6 +270,11 @@ impl Register {
             (seat.is_left, seat.until) = (entry.claim.is_none(), Some(until));
             seat.entry = Entry { claim: entry.claim.or(last), ..entry };
             count(&mut self.sums, &mut self.stores, self.most_w, seat, 1);
+            if !seat.has_run
+                && self.table.as_ref().is_none_or(|it| it.holder(entry.seat) == Some(entry.device))
+            {
+                (seat.has_run, self.ran) = (true, self.ran + 1);
+            }
         }
         seat.until = Some(until);
         self.next_sweep = self.next_sweep.min(until);
@@ -275,6 +305,8 @@ impl Register {
 
     pub fn make_return(&mut self, now: Mono) -> Return {
         self.rounds += 1;
+        self.most_seats = self.most_seats.max(self.sums.seats);
+        self.sums.muster.ran = self.ran.min(self.most_seats);
         let claims = self.encoded.get_or_insert_with(|| self.sums.into()).clone();
         Return {
             feeder: self.feeder,
