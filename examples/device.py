@@ -34,6 +34,7 @@ COMMAND, KEY_LIST, HEADROOM, VOTE, BATCH, LIVE_BATCH = 0x80, 0x90, 0xB0, 0xC0, 0
 REMINDER = 0x5E
 STRETCH = 25
 HELD = 0x80
+RECALL = (2**32 - 1, 0)
 LENGTHS = {ACK: 58, ROUTE: 76, WELCOME: 162, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
 BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
@@ -782,6 +783,8 @@ class Device:
         if not (signer := next((key for key in self.command_keys() if is_signed(datagram, key)), None)):
             return "forged"
         self.named = {clock for clock, _, _ in command.anchors}
+        if RECALL in command.counts:
+            self.routine = min(self.routine, 100)
 
         now = self.clock() if self.clock else now  # The signature may have taken longer than the lease had left.
         age = self.clocks.age(now, command)

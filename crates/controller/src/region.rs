@@ -33,6 +33,8 @@ pub const AT_EASE: Duration = Duration::from_millis(350);
 const TOLD_LASTS: Duration = Duration::from_millis(400);
 /// A renewal takes no longer between sites.
 const RENEWING: Duration = Duration::from_millis(15);
+/// Even a device with a long ticket greets within this time.
+const RECALL: Duration = Duration::from_secs(43);
 
 /// What every region needs from its controller.
 pub struct Context<'a> {
@@ -82,6 +84,8 @@ pub struct Region {
     ffr_witnesses: Option<u32>,
     /// Each feeder, with the number of its seats that have ended.
     ended: Vec<(FeederId, u32)>,
+    /// Until when commands [recall](Counted::RECALL) the devices. One that starts can't tell how long ago a seat ended.
+    recalls_until: Mono,
     /// With the time until which it counts.
     capacity: (Mono, Capacity),
     relays: Carriers,
@@ -118,6 +122,7 @@ impl Region {
             activations_told: ClusterTime(0),
             ffr_witnesses: None,
             ended: Vec::new(),
+            recalls_until: Mono(0),
             capacity: Default::default(),
             relays,
             pairs: BTreeMap::new(),
@@ -139,7 +144,11 @@ impl Region {
         let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
         let feeders: Vec<_> = self.steering.feeders().filter_map(with_relays).collect();
         self.estimator.configure(&feeders);
-        self.ended = feeders.iter().filter_map(|it| Some((it.0, roster.roll(it.0)?.ended()))).collect();
+        let ended = feeders.iter().filter_map(|it| Some((it.0, roster.roll(it.0)?.ended())));
+        let before = std::mem::replace(&mut self.ended, ended.collect());
+        if self.ended.iter().filter(|it| it.1 > 0).ne(before.iter().filter(|it| it.1 > 0)) {
+            self.recalls_until = now + RECALL;
+        }
         self.steering.census_mut().place(feeders.iter().map(|&(feeder, _, relays)| (feeder, relays)));
         self.pairs.clear();
         feeders.iter().for_each(|(_, enrolled, pair)| *self.pairs.entry(*pair).or_default() += enrolled);
@@ -257,8 +266,10 @@ impl Region {
         let census = self.steering.census();
         let unheld = call.is_held().then(|| call.droop + self.steering.response(call.unheld_w()));
         let unheld = unheld.filter(|it| *it != 0).map(Counted::unheld);
-        let counted = [unheld.as_slice(), census.counted()].concat();
-        let rolls_of = |feeder| census.rolls_of(feeder).chain(unheld.map(|it| it.roll));
+        let recall = (now < self.recalls_until).then_some(Counted::RECALL);
+        let counted = [unheld.as_slice(), census.counted(), recall.as_slice()].concat();
+        let rolls_of =
+            |feeder| census.rolls_of(feeder).chain(unheld.into_iter().chain(recall).map(|it| it.roll));
         let ranges = self.relays.split(now, most_relays, limits, (&counted, rolls_of));
         assert!(now < lease.until, "a command is signed only within its lease");
 

@@ -135,6 +135,13 @@ impl Greeter {
         self.routine = (u16::from(life_s) * (1000 / WINDOW_MS) as u16 / 3).max(1);
     }
 
+    /// Until its next ticket it greets at least at the usual pace. Returns whether that is a change.
+    pub fn end_rest(&mut self) -> bool {
+        let was_resting = self.routine > ROUTINE;
+        self.routine = self.routine.min(ROUTINE);
+        was_resting
+    }
+
     /// When half of a ticket's life is over. If it is still in use then, the last turn has brought none that counts.
     pub fn overdue_from(&self, ticket: Stub) -> DeviceTime {
         DeviceTime(ticket.until.0.saturating_sub(u64::from(self.routine) * WINDOW_MS * 1500))

@@ -2,11 +2,12 @@
 
 use core::cell::Cell;
 
-use nordlicht_wire::{Command, FeederId};
+use nordlicht_wire::{Command, Counted, FeederId};
 
 /// A command, and what it asks of the last feeder that was looked up. A host of many devices gives them all the same one.
 pub struct Terms<'a> {
     pub command: Command<'a>,
+    pub(crate) recalls: bool,
     last: Cell<Option<FeederTerms>>,
 }
 
@@ -21,7 +22,7 @@ pub(crate) struct FeederTerms {
 impl<'a> Terms<'a> {
     #[inline]
     pub fn of(command: Command<'a>) -> Self {
-        Self { command, last: Cell::new(None) }
+        Self { command, recalls: command.counted().any(|it| it == Counted::RECALL), last: Cell::new(None) }
     }
 
     #[inline(always)]

@@ -140,6 +140,8 @@ pub struct Counted {
 impl Counted {
     /// No ticket has this roll. It carries the part of a [held](CommandHead::HELD) response that answers the present frequency.
     pub const UNHELD: u32 = 0;
+    /// It counts no ticket. It asks devices with long tickets to greet at the usual pace, so that revoked ones are turned away.
+    pub const RECALL: Self = Self { roll: u32::MAX, up_to: 0 };
 
     pub fn unheld(response: i16) -> Self {
         Self { roll: Self::UNHELD, up_to: i32::from(response).cast_unsigned() }

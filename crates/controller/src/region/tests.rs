@@ -7,9 +7,10 @@ use nordlicht_core::message::digest::Vote;
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::power::Headroom;
 use nordlicht_core::products::{Booking, Product, Quarter};
+use nordlicht_core::roster::Roll;
 use nordlicht_core::settings::{Droop, Manual};
 use nordlicht_core::{Lane, Placement, Roster, Settings};
-use nordlicht_wire::{Seat, phase_ms};
+use nordlicht_wire::{Seat, Window, phase_ms};
 
 use super::*;
 
@@ -140,6 +141,25 @@ fn a_command_says_which_part_answers_which_frequency() {
     assert_eq!([-110, 300].map(|mhz| parts(&mut bench, mhz)), [(49_890, 500, 0), (50_200, -1000, 0)]);
     bench.map.settings.regions[0].manual = Some(Manual { activation: 400, until: ClusterTime(u64::MAX) });
     assert_eq!(parts(&mut bench, 300), (50_000, 0, 400));
+}
+
+#[test]
+fn after_a_revocation_commands_recall_the_devices_until_each_has_had_its_turn() {
+    let mut bench = Bench::new(2);
+    let recalls = |bench: &mut Bench| {
+        let (_, signed) = bench.run(400, Some(0)).pop().unwrap();
+        Command::parse(&signed).unwrap().counted().any(|it| it == Counted::RECALL)
+    };
+    assert!(!recalls(&mut bench));
+    let mut rolls = Roster::numbered(&[10; FEEDERS as usize], 1).feeders().to_vec();
+    let table = rolls[7].table().unwrap();
+    rolls[7] = Roll::new(0, table.changed(table.ids_with(&[]), &[(3, false)], Window(9)));
+    let roster = Roster::new(2, rolls);
+    for (after_ms, expected) in [(0, true), (40_000, true), (3000, false)] {
+        bench.ms += after_ms;
+        bench.region.configure(Mono(bench.ms * 1000), &roster, &bench.map);
+        assert_eq!(recalls(&mut bench), expected);
+    }
 }
 
 #[test]

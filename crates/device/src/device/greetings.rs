@@ -206,6 +206,19 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.local(self.contacts().greeter.next_routine(self.seat, window).start_ms())
     }
 
+    fn on_new_pace(&mut self, now: DeviceTime) {
+        let routine = self.next_routine(now).min(self.contacts().next_routine);
+        (self.contacts_mut().next_routine, self.greet_at) = (routine, self.greet_at.min(routine));
+    }
+
+    /// Some device of the region has been revoked. It may be this one, and no prompt may have got through.
+    #[cold]
+    pub(super) fn on_recall(&mut self, now: DeviceTime) {
+        if self.contacts_mut().greeter.end_rest() {
+            self.on_new_pace(now);
+        }
+    }
+
     pub(super) fn on_welcome(&mut self, now: DeviceTime, welcome: &Welcome, host: &mut impl Host) {
         if welcome.counter == 0 {
             return self.ask_again(now, LOST_MS);
@@ -248,8 +261,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 &mut standing.tickets,
             );
             greeter.set_life(ticket.life_s);
-            let routine = self.next_routine(now).min(self.contacts().next_routine);
-            (self.contacts_mut().next_routine, self.greet_at) = (routine, self.greet_at.min(routine));
+            self.on_new_pace(now);
         }
         if !attempt.elsewhere {
             let reading = (welcome.relay_boot, welcome.relay_clock);

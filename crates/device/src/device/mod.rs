@@ -338,6 +338,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             // A new ticket takes some 400 ms to be counted, so the first command without it is no cause to greet.
             self.last_command = now;
         }
+        if terms.recalls {
+            self.on_recall(now);
+        }
         let lacks_relay = self.orders.unnamed_relays != 0 && self.is_active(now);
         if lacks_relay || self.orders.is_uncounted() {
             self.greet_at = now;

@@ -127,6 +127,7 @@ pub struct Bench {
     pub unheld: Option<i16>,
     /// The tickets that commands count: those of hellos up to this counter.
     pub counted: u32,
+    pub recalls: bool,
     pub life_s: u8,
     pub region: RegionId,
     seq: u64,
@@ -176,6 +177,7 @@ impl Bench {
             limits: Vec::new(),
             unheld: None,
             counted: u32::MAX,
+            recalls: false,
             life_s: 60,
             region: 0,
             seq: 0,
@@ -281,8 +283,12 @@ impl Bench {
             &head,
             &anchors,
             &self.limits,
-            &[&[Counted { roll: 1, up_to: self.counted }], self.unheld.map(Counted::unheld).as_slice()]
-                .concat(),
+            &[
+                &[Counted { roll: 1, up_to: self.counted }],
+                self.unheld.map(Counted::unheld).as_slice(),
+                self.recalls.then_some(Counted::RECALL).as_slice(),
+            ]
+            .concat(),
             key,
             &mut [0; MAX_DATAGRAM],
         )
