@@ -16,7 +16,7 @@ The quorum and the panel both went by the enrolled devices. Devices that had nev
 That number is [saved and passed on](bugs/new-controller-lowers-quorum.md). Only a device with a counted ticket pushes. So even a controller that lacks it asks for half of all who could obey it, or 16.
 When more devices start, their hellos raise the quorum. Until a census is whole, the enrolled count as before.
 
-The memory falls with the number enrolled. It doesn't know who was revoked, so replacing most of a region's devices in one step leaves the quorum where it was.
+The memory [falls with each device that leaves](bugs/revoked-devices-stay-in-quorum.md), but not below the enrolled devices that the relays know to have run.
 
 ## Who votes
 

@@ -1,9 +1,19 @@
 # lost-count-lowers-quorum
 
-**Open.** It is what [new-controller-lowers-quorum](new-controller-lowers-quorum.md) has left, by reading.
+**Open, in part.** It is what [new-controller-lowers-quorum](new-controller-lowers-quorum.md) had left, by reading.
 
-**Shows:** during a long outage, all of a region's controllers lose their disks, or are down during an enrolment. Half of the running devices are then a quorum, even if that is under 16.
+**Showed:** during a long outage, all of a region's controllers lost their disks, or were down during an enrolment. Half of the running devices were then a quorum, even if that was under 16.
 
-**To try:** let the coordinators log which devices have run. That would also end [revoked-devices-stay-in-quorum](revoked-devices-stay-in-quorum.md).
+**Fixed** with [revoked-devices-stay-in-quorum](revoked-devices-stay-in-quorum.md): relays tell how many devices have run, and a saved count outlasts an enrolment.
+The case `new-controller-lowers-quorum` now ends by wiping every controller, and was wrong there without the fix.
 
-**Test:** none. The case `new-controller-lowers-quorum` should show it if its last restart wiped every controller.
+**What remains** needs both of a feeder's relays to restart in the outage, so that they know only the running devices. Then either of these lowers the quorum:
+
+- All controllers lose their disks. No server that controls then knows the others from devices that have never run.
+- Devices that have never run are revoked, or moved out of the region. They are taken for ones that have. That is the price of the fix, which would otherwise leave a region without control.
+
+Only devices that hold a ticket obey such a quorum, and it is half of those.
+
+**Not built:** the coordinators log which devices have run. That is a new entry behind the format's gate, with work for each device in one central place.
+
+**Test:** the case `lost-count-lowers-quorum`.

@@ -6,9 +6,9 @@
 
 **Cause:** only a running controller knew how many devices had once held tickets.
 
-**Fix:** controllers tell each other that number (`MostCounted`), and each saves it in its file `quorums`. Both count only under the same roster, so that a revocation lowers it for good.
+**Fix:** controllers tell each other that number (`MostCounted`), and each saves it in its file `quorums`. [A revocation](revoked-devices-stay-in-quorum.md) lowers both for good.
 
 **Cost:** a restart no longer brings control back to a region whose devices were scrapped. Revoke them, as with 0.5.0.
-If the roster changes while every controller of a region is down, or all lose their disks, devices that are off look like ones that have never run.
+It can still [be lost](lost-count-lowers-quorum.md).
 
 **Test:** the case `new-controller-lowers-quorum`, which was wrong at its first restart without the fix.

@@ -69,7 +69,7 @@ fn a_few_hundred_meters_that_are_left_speak_for_their_region_in_time() {
 #[test]
 fn an_outage_that_leaves_enough_members_interrupts_nothing_while_they_rest() {
     let is_interrupted = |seed: &u64| {
-        let (left, standby) = ([400.0, 250.0][*seed as usize % 2], (seed % 3 == 0).then_some((0, 0)));
+        let (left, standby) = ([400.0, 250.0][*seed as usize % 2], seed.is_multiple_of(3).then_some((0, 0)));
         let world =
             World { off: (300 + 7 * seed, 1.0 - left / 30_000.0), standby, ..World::new(*seed, 30_000) };
         world.run(3200, |_| -100.0).contains(&None)
