@@ -1,6 +1,7 @@
 """34 of a region's 40 devices go off, so too few meters are left for any command. Their tickets end.
 
-All relays then restart, and so do all controllers, without their disks. No command may come. In the control, none restarts.
+All relays then restart, and so do all controllers, without their disks. No command may come.
+In the control, none restarts.
 """
 
 from ..case import Stage, Wrong, case

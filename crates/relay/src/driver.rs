@@ -12,6 +12,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Rol
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::{Key, RegionId, Reminder, Vote};
 
+use crate::address_book::AddressBook;
 use crate::key_list::OwnList;
 use crate::senders::Senders;
 use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
@@ -79,6 +80,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let reception = Reception::new(node.id, node.boot, key);
     let mut relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
     relay.key_list = OwnList::new(config.secrets.key_list()?);
+    let book = AddressBook::open(node.disk(), shared.node.wall())?;
     thread::scope(|scope| {
         let started = (0..shared.senders.count())
             .try_for_each(|index| {
@@ -90,7 +92,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
             });
         if started.is_ok() {
-            shared.serve_nodes(&mut node, relay, config.secrets.first_command_keys());
+            shared.serve_nodes(&mut node, relay, book, config.secrets.first_command_keys());
         }
         node.stop();
         shared.senders.dismiss();
@@ -100,7 +102,13 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
 }
 
 impl Shared {
-    fn serve_nodes(&self, node: &mut Node, mut relay: Relay, first_keys: Option<CommandKeys>) {
+    fn serve_nodes(
+        &self,
+        node: &mut Node,
+        mut relay: Relay,
+        mut book: AddressBook,
+        first_keys: Option<CommandKeys>,
+    ) {
         let mut out = Outbox::default();
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
@@ -123,6 +131,7 @@ impl Shared {
             let member = &mut relay.member;
             if let (Some(map), Some(roster)) = (member.map(), member.roster()) {
                 node.set_peers(map);
+                book.tick((now, self.node.wall()), (node.id.index, map), || self.senders.dispatch());
                 let clocks = member.time_for_devices(now).map(|time| (now, time));
                 *lock(&self.membership) =
                     Some(Membership { map: map.clone(), roster: roster.clone(), clocks });

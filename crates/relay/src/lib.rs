@@ -2,6 +2,7 @@
 //!
 //! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
 
+mod address_book;
 pub mod census;
 pub mod cli;
 mod detours;
