@@ -199,6 +199,7 @@ Each was seen once or only read, and has no test.
 - Of 32 orders at a time on one subject, some get 503.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
+- A standby that has never held the lease pads none of its probes. If its long packets are lost, it may take a region once from a holder that lacks a relay, until its own probes flap. See controller/src/relays.rs, `command_bytes`.
 
 ## Saved readings, in the third fixes
 
