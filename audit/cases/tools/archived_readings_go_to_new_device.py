@@ -10,6 +10,7 @@ from harness import wait_for
 from harness.object_store import ObjectStore
 from harness.procedures import back_up, first_minute, power_cut, restore
 from harness.readings import sealed
+from harness.tools import attempt
 
 from ..case import Stage, Wrong, case
 from .undone_seats import judge_export, run_first, takes_second
@@ -22,7 +23,7 @@ def archived_readings_go_to_new_device(stage: Stage) -> Wrong | None:
 
 @case
 def forced_enrolment_unguards_the_next(stage: Stage) -> Wrong | None:
-    """The same, after a forced enrolment on another feeder."""
+    """The same, after a forced enrolment on another feeder and the resume."""
     return enrol_after_restore(stage, forced=["300,1,0,enrol"])
 
 
@@ -43,6 +44,9 @@ def enrol_after_restore(stage: Stage, forced: list[str]) -> Wrong | None:
     cluster.cli("status", "--wait", "30")
     if forced:
         cluster.order("enrol", str(cluster.enrolment(forced)), "--force")
+        cluster.order("resume")
+        harmless = cluster.enrolment(["301,1,0,enrol"])
+        wait_for("an unforced enrolment", lambda: attempt(cluster, "enrol", harmless, seconds=25).code == 0)
     if not takes_second(cluster):
         return None
     cluster.order("resume")

@@ -131,7 +131,8 @@ fn tend(
         .then_some(SealedMessage::ArchiveRecorded(catalogue.version));
     let stock = round.stock.map(|stock| SealedMessage::ArchiveStock(stock, round.lists, round.undone));
     let found = upkeep.found_settings().map(SealedMessage::ArchiveHad);
-    for message in found.into_iter().chain(stock).chain(recorded).map(Message::Sealed) {
+    let seatings = round.seatings.map(SealedMessage::ArchiveSeatings);
+    for message in found.into_iter().chain(seatings).chain(stock).chain(recorded).map(Message::Sealed) {
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }
     round.troubles

@@ -3,14 +3,16 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews, Undone, has_archive};
+use nordlicht_core::roster::Seatings;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
 
-use crate::audit::{Legacy, Listing, latecomers};
+use crate::audit::{Legacy, Listing, latecomers, seatings};
 use crate::lives::Lives;
 use crate::record::{Life, List, Manifest, Record};
 use crate::recorder::Recorder;
@@ -40,6 +42,8 @@ pub struct Round {
     /// These two come with a `stock`.
     pub lists: ListNews,
     pub undone: Option<Undone>,
+    /// The coordinators must have these before a `stock` that begins an audit.
+    pub seatings: Option<Arc<Seatings>>,
     /// A rebuild would find every archived file of the catalogue, and know their seats.
     pub is_recorded: bool,
     /// The duties that are not done, each with its reason.
@@ -56,6 +60,8 @@ pub struct Upkeep {
     /// The version of the newest settings that this life's manifests had at the first listing, or 0.
     found_settings: Option<u64>,
     legacy: Option<Legacy>,
+    /// They go with the `legacy`.
+    seatings: Arc<Seatings>,
     returns: Returns,
     /// Objects that the catalogue doesn't know, by the last listing.
     unlisted: usize,
@@ -80,6 +86,7 @@ impl Upkeep {
             listing_error,
             found_settings: None,
             legacy,
+            seatings: Arc::default(),
             returns: Returns::default(),
             unlisted,
             recorder,
@@ -141,6 +148,7 @@ impl Upkeep {
         round.troubles.extend(self.listing_error.clone());
         if let Some(legacy) = &mut self.legacy {
             round.stock = Some(legacy.next_stock(catalogue));
+            round.seatings = (catalogue.unaudited.end == Window::NEVER).then(|| self.seatings.clone());
             round.lists.lost.clone_from(&legacy.lost_lists);
             round.undone = catalogue.lacking_undone(legacy.undone.clone());
             round.troubles.push("the catalogue has yet to take over its files".to_owned());
@@ -180,6 +188,7 @@ impl Upkeep {
         self.found_settings.get_or_insert_with(|| versions.max().unwrap_or(0));
         let (listing, lives) = (Listing::new(&objects), Lives::load(&self.archive, &objects)?);
         if !catalogue.unaudited.is_empty() {
+            self.seatings = seatings(&self.archive, &objects, catalogue)?;
             self.legacy =
                 Some(Legacy::find(&self.archive, &objects, &lives, catalogue, roster.feeders().len())?);
             return Ok(ArchiveStock::default());

@@ -5,6 +5,7 @@
 mod index;
 mod listing;
 mod seat_set;
+mod seatings;
 mod table;
 
 use std::ops::Range;
@@ -14,6 +15,7 @@ pub use index::Index;
 pub use listing::{Listing, Run};
 use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
 pub use seat_set::SeatSet;
+pub use seatings::Seatings;
 use serde::{Deserialize, Serialize};
 pub use table::{Ids, SeatTable, Term};
 

@@ -14,13 +14,14 @@ use nordlicht_core::catalogue::{
 };
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::sealed::{Memo, MemoId};
+use nordlicht_core::roster::Seatings;
 use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterTime, Role, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::moves::Move;
-use crate::state::{Cluster, Command, Format, Seatings, State};
+use crate::state::{Cluster, Command, Format, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
 pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
@@ -97,6 +98,8 @@ pub struct Memos {
     told: BTreeMap<u16, Vec<(Heading, Contents)>>,
     /// Those of all of them.
     revoked_tokens: BTreeSet<u64>,
+    /// What the archive's rosters say, which stands in for lost memos.
+    pub archived_seatings: Arc<Seatings>,
 }
 
 impl Memos {
@@ -123,7 +126,7 @@ impl Memos {
                 let newest = newest_moves(roster, &vacated);
                 (
                     (last_changes(roster, &vacated).into(), newest.into()),
-                    Seatings::of(roster, &state.additions.seams, &known).into(),
+                    Seatings::of(roster, &state.additions.seams.all(), &known).into(),
                 )
             }
         };
@@ -233,9 +236,13 @@ impl Memos {
         }
         let (memos, known) =
             (self.of_undone_times(state, &cluster.catalogue), &state.additions.undone_seatings);
-        memos.keys().find(|version| !cluster.catalogue.recalled.memos.contains(version))?;
+        let has_news = memos.keys().any(|version| !cluster.catalogue.recalled.memos.contains(version));
+        if !has_news && cluster.catalogue.unaudited.end != Window::NEVER {
+            return None;
+        }
         let mut all = Seatings::clone(known);
         memos.values().for_each(|(contents, _)| all.add_undone(&contents.seatings, &cluster.roster));
+        all.add_unknown(&self.archived_seatings, &cluster.roster);
         (all != **known).then(|| Command::UndoneSeatings(all.into()))
     }
 

@@ -156,6 +156,7 @@ impl History {
             (Role::Aggregator, SealedMessage::ArchiveStock(stock, lists, undone)) => {
                 self.retention.on_stock(stock, lists, undone)
             }
+            (Role::Aggregator, SealedMessage::ArchiveSeatings(all)) => self.memos.archived_seatings = all,
             (Role::Aggregator, SealedMessage::ArchiveRecorded(version)) => {
                 self.retention.uploads.on_recorded(self.next_round, version);
             }

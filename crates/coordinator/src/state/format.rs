@@ -5,12 +5,13 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use nordlicht_core::roster::Seatings;
 use nordlicht_core::{ClusterTime, catalogue};
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
+use super::State;
 use super::dates::Dates;
-use super::{Seatings, State};
 
 /// A format of the log, and with it the rules by which its entries are applied.
 ///

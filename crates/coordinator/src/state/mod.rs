@@ -25,6 +25,7 @@ use nordlicht_core::message::admin::{
     AUDITED_BOOKINGS, AuditEntry, FORCED_TWIN, Order, Precondition, Refusal, Reply, Row,
 };
 use nordlicht_core::message::member::Place;
+use nordlicht_core::roster::Seatings;
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
 };
@@ -32,7 +33,6 @@ use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId, Window};
 pub use redundancy::{judge_drain, judge_removal, runs, strays};
 pub use restore::Restore;
-pub use seatings::Seatings;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
 

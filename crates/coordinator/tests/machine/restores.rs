@@ -584,18 +584,48 @@ fn a_disk_that_was_lost_at_one_restore_and_refilled_makes_no_loss_at_the_next() 
 fn undone_enrolments_are_repeated_only_in_their_order() {
     let mut world = world(3, Limits::default());
     let backup = Backup::of(&mut world);
-    let give = |world: &mut World, device, feeder| {
-        world.run(1000);
-        let order = stage(world, world.now, &[Row::Enrol { device, feeder, region: None }]);
-        world.order_with(order, Precondition { seen: world.map().version, ..Precondition::default() })
-    };
-    [900_001, 900_002].into_iter().for_each(|device| _ = give(&mut world, device, 7).unwrap());
+    for device in [900_001, 900_002] {
+        enrol_unforced(&mut world, &[device], 7).unwrap();
+    }
     world.run(1000);
     backup.restore(&mut world, &[]);
-    assert!(matches!(give(&mut world, 900_002, 7), Err(Refusal::NeedsForce(_))));
+    assert!(matches!(enrol_unforced(&mut world, &[900_002], 7), Err(Refusal::NeedsForce(_))));
     for (device, feeder) in [(900_003, 8), (900_001, 7), (900_002, 7), (900_004, 7)] {
-        give(&mut world, device, feeder).unwrap();
+        enrol_unforced(&mut world, &[device], feeder).unwrap();
     }
+}
+
+fn enrol_unforced(world: &mut World, devices: &[u32], feeder: u16) -> Result<Reply, Refusal> {
+    world.run(1000);
+    let rows = Vec::from_iter(devices.iter().map(|&device| Row::Enrol { device, feeder, region: None }));
+    let order = stage(world, world.now, &rows);
+    world.order_with(order, Precondition { seen: world.map().version, ..Precondition::default() })
+}
+
+#[test]
+fn force_gives_away_no_more_seats_of_an_undone_enrolment_than_it_takes() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    enrol_unforced(&mut world, &[900_001, 900_002], 7).unwrap();
+    world.run(1000);
+    backup.restore(&mut world, &[]);
+    enrol(&mut world, &[Row::Enrol { device: 900_001, feeder: 7, region: None }]).unwrap();
+    assert!(matches!(enrol_unforced(&mut world, &[900_003], 7), Err(Refusal::NeedsForce(_))));
+    for (device, feeder) in [(900_003, 8), (900_002, 7), (900_004, 7)] {
+        enrol_unforced(&mut world, &[device], feeder).unwrap();
+    }
+}
+
+#[test]
+fn without_memos_or_an_archive_every_enrolment_needs_force_until_the_resume() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    world.disks.clear();
+    backup.restore(&mut world, &[]);
+    enrol(&mut world, &[Row::Enrol { device: 900_001, feeder: 7, region: None }]).unwrap();
+    assert!(world.state.has_untold_seatings());
+    world.order(Order::EmergencyStop { stop: false }).unwrap();
+    assert!(!world.state.has_untold_seatings());
 }
 
 #[test]

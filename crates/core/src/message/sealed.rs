@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalogue::{
     ArchiveStock, Cursor, DiskStamp, File, FileId, Holes, ListNews, Remains, Seal, Undone, Update,
 };
+use crate::roster::Seatings;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SealedMessage {
@@ -70,6 +71,8 @@ pub enum SealedMessage {
     MakeUp(Vec<(FileId, Seal)>),
     /// The leader to a gateway that an earlier one has checked, for the memos in its `Inventory`.
     AskInventory,
+    /// Before each `ArchiveStock` that may begin an audit: the enrolments that the archive's rosters have.
+    ArchiveSeatings(Arc<Seatings>),
 }
 
 /// Seats, each with a stretch of windows that all have a reading.

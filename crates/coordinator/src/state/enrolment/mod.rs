@@ -181,7 +181,7 @@ pub fn enrol(
         });
         let map = Arc::make_mut(&mut cluster.map);
         cluster.roster = Arc::new(Roster::indexed(map.version, rolls.collect(), draft.index.clone()));
-        objections.extend(state.additions.undone_seatings.objection(&old, &cluster.roster));
+        objections.extend(state.objection_to_seats(&old, &cluster.roster));
         map.roster_version = map.version;
         add_regions(&mut map.settings, draft.regions);
         if state.format > Format::V1 && old.feeders().iter().all(|roll| roll.seats() == 0) {
