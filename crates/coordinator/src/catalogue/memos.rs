@@ -20,7 +20,7 @@ use nordlicht_core::{ClusterTime, Role, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::moves::Move;
+use super::moves::{Move, Moves};
 use crate::state::{Cluster, Command, Format, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
@@ -60,6 +60,9 @@ struct Contents {
     /// The newest.
     #[serde(default)]
     moves: Arc<Vec<Move>>,
+    /// Those that there was no room for hold from this window, or earlier ones.
+    #[serde(default)]
+    unnamed_by: Option<Window>,
     /// By gateway: a run of the log that it has now. Whatever went with an earlier one is among the `losses`.
     #[serde(default)]
     logs: BTreeMap<u16, u64>,
@@ -118,14 +121,14 @@ impl Memos {
     pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
         let Cluster { map, roster, catalogue, stocked, .. } = cluster;
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
-        let ((feeders, moves), seatings) = match last.filter(|(_, version, _)| *version == roster.version) {
-            Some((.., last)) => ((last.feeders.clone(), last.moves.clone()), last.seatings.clone()),
+        let (feeders, (moves, unnamed_by), seatings) = match last.filter(|it| it.1 == roster.version) {
+            Some((.., it)) => (it.feeders.clone(), (it.moves.clone(), it.unnamed_by), it.seatings.clone()),
             None => {
                 let known = last.map(|(.., last)| last.seatings.clone()).unwrap_or_default();
                 let vacated = vacated(roster);
-                let newest = newest_moves(roster, &vacated);
                 (
-                    (last_changes(roster, &vacated).into(), newest.into()),
+                    last_changes(roster, &vacated).into(),
+                    newest_moves(roster, &vacated),
                     Seatings::of(roster, &state.additions.seams.all(), &known).into(),
                 )
             }
@@ -152,6 +155,7 @@ impl Memos {
             logs,
             seatings,
             moves,
+            unnamed_by,
             revoked_tokens: map.settings.revoked_tokens.clone(),
             archived,
             late: catalogue.late.clone(),
@@ -191,13 +195,30 @@ impl Memos {
     }
 
     /// The moves that the memos of undone times have, and that the backup lacked.
-    pub fn undone_moves(&self, state: &State, Cluster { roster, catalogue, .. }: &Cluster) -> BTreeSet<Move> {
-        let term = |&[(feeder, seat), _]: &Move| roster.table(feeder)?.term(seat);
-        let memos = self.of_undone_times(state, catalogue).into_values();
-        let moves = memos.flat_map(|(contents, undone)| {
-            contents.moves.iter().filter(move |it| term(it).is_none_or(|term| term.from >= undone.end))
-        });
-        moves.copied().collect()
+    pub fn undone_moves(&self, state: &State, Cluster { roster, catalogue, .. }: &Cluster) -> Moves {
+        let mut moves = Moves::default();
+        for (contents, undone) in self.of_undone_times(state, catalogue).into_values() {
+            let first_undone = |feeder: FeederId| {
+                let terms = roster.table(feeder).into_iter().flat_map(|table| table.terms());
+                terms.filter(|(_, term)| term.from < undone.end).last().map_or(0, |(seats, _)| seats.end)
+            };
+            let term = |&[(feeder, seat), _]: &Move| roster.table(feeder)?.term(seat);
+            moves
+                .named
+                .extend(contents.moves.iter().filter(|it| term(it).is_none_or(|it| it.from >= undone.end)));
+            let is_recent = |window: Window| window >= undone.start.minus(LAG_WINDOWS);
+            let Some(left_by) = contents.unnamed_by.filter(|it| is_recent(*it)) else { continue };
+            (moves.left_by, moves.undone_until) =
+                (moves.left_by.max(left_by), moves.undone_until.max(undone.end));
+            for (feeder, &(_, change, left)) in (0..=FeederId::MAX).zip(contents.feeders.iter()) {
+                moves.left.extend(is_recent(left).then_some(feeder));
+                if is_recent(change) {
+                    let first = moves.firsts.entry(feeder).or_insert(SeatId::MAX);
+                    *first = first_undone(feeder).min(*first);
+                }
+            }
+        }
+        moves
     }
 
     /// Puts [`Change::Replaced`] before the check of each gateway that has got its present disk in an undone time.
@@ -326,18 +347,28 @@ fn vacated(roster: &Roster) -> Vec<(FeederId, SeatId, SeatId, Window)> {
     left
 }
 
-fn newest_moves(roster: &Roster, vacated: &[(FeederId, SeatId, SeatId, Window)]) -> Vec<Move> {
-    let seats = vacated
+/// And the window of the newest that there is no room for.
+fn newest_moves(
+    roster: &Roster,
+    vacated: &[(FeederId, SeatId, SeatId, Window)],
+) -> (Arc<Vec<Move>>, Option<Window>) {
+    let mut seats = vacated
         .iter()
         .rev()
         .flat_map(|&(feeder, first, end, left)| (first..end).map(move |it| (feeder, it, left)));
-    let moves = seats.take(MOVES_KEPT).flat_map(|(feeder, seat, left)| {
+    let mut moves = Vec::new();
+    for (feeder, seat, left) in seats.by_ref().take(MOVES_KEPT) {
         let device = roster.table(feeder).and_then(|table| table.device(seat));
         let later =
-            device.into_iter().flat_map(|it| roster.history(it)).filter(move |(_, term)| term.from >= left);
-        later.map(move |(new, _)| [(new.feeder, new.index), (feeder, seat)])
-    });
-    moves.filter(|[new, old]| new != old).take(MOVES_KEPT).collect()
+            device.into_iter().flat_map(|it| roster.history(it)).filter(|(_, term)| term.from >= left);
+        moves.extend(
+            later.map(|(new, _)| [(new.feeder, new.index), (feeder, seat)]).filter(|[new, old]| new != old),
+        );
+        if moves.len() >= MOVES_KEPT {
+            break;
+        }
+    }
+    (moves.into(), seats.next().map(|(.., left)| left))
 }
 
 fn last_changes(

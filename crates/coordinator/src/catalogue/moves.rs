@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, settled_before};
-use nordlicht_core::message::sealed::{Filled, SealedMessage};
+use nordlicht_core::message::sealed::{Filled, SealedMessage, UnnamedMoves};
+use nordlicht_core::ranges::merged;
 use nordlicht_core::{Message, Outbox, Role};
 use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
@@ -13,14 +14,40 @@ use super::gateways::States;
 /// A seat that a device has got, and one that it had before.
 pub type Move = [(FeederId, SeatId); 2];
 
+#[derive(Default, PartialEq)]
+pub struct Moves {
+    pub named: BTreeSet<Move>,
+    /// The rest is set only if a memo had no room for all. By feeder: the first seat that was given in an undone time.
+    pub firsts: BTreeMap<FeederId, SeatId>,
+    /// The feeders that the unnamed devices may have left, and by when.
+    pub left: BTreeSet<FeederId>,
+    pub left_by: Window,
+    pub undone_until: Window,
+}
+
+impl Moves {
+    /// The seats that the device on a `new` one has had before.
+    fn olds(&self, new: Seat) -> impl Iterator<Item = Seat> {
+        let new = (new.feeder, new.index);
+        let moves = self.named.range([new, (0, 0)]..=[new, (FeederId::MAX, SeatId::MAX)]);
+        moves.map(|&[_, (feeder, index)]| Seat { feeder, index })
+    }
+
+    /// Whether the seat was given in an undone time, to a device that may now be back on any.
+    fn is_unnamed(&self, seat: Seat) -> bool {
+        let is_undone = |it: Seat| self.firsts.get(&it.feeder).is_some_and(|first| it.index >= *first);
+        is_undone(seat) && self.olds(seat).all(is_undone)
+    }
+}
+
 #[derive(Default)]
 pub struct UndoneMoves {
     /// By gateway.
     answers: BTreeMap<u16, Filled>,
     /// The moves that those are about.
-    moves: BTreeSet<Move>,
+    moves: Moves,
     /// What the gateways that are present have been told.
-    told: Option<Arc<Filled>>,
+    told: Option<(Arc<UnnamedMoves>, Arc<Filled>)>,
 }
 
 impl UndoneMoves {
@@ -33,16 +60,16 @@ impl UndoneMoves {
     pub fn tell(
         &mut self,
         (now, catalogue): (Window, &Catalogue),
-        moves: impl FnOnce() -> BTreeSet<Move>,
+        moves: impl FnOnce() -> Moves,
         states: &States,
         out: &mut Outbox,
     ) {
         let is_recent = catalogue.undone().last().is_some_and(|it| it.end > settled_before(now));
-        let moves = if is_recent { moves() } else { BTreeSet::new() };
+        let moves = if is_recent { moves() } else { Moves::default() };
         if moves != self.moves {
             *self = Self { moves, ..Self::default() };
         }
-        if self.moves.is_empty() {
+        if self.moves == Moves::default() {
             return;
         }
         let mut send = |gateway, message| out.send(Role::Gateway.node(gateway), Message::Sealed(message));
@@ -55,7 +82,8 @@ impl UndoneMoves {
             send(gateway, SealedMessage::MayBeFilled(doubted.map_or(Window(0), |it| it.end.min(now))));
         }
         if is_asking {
-            let firsts = BTreeMap::from_iter(self.moves.iter().rev().map(|[new, _]| *new));
+            let mut firsts = BTreeMap::from_iter(self.moves.named.iter().rev().map(|[new, _]| *new));
+            firsts.extend(&self.moves.firsts);
             for (gateway, _) in states.running() {
                 let open = firsts.iter().filter(|_| !self.answers.contains_key(&gateway));
                 send(
@@ -66,24 +94,32 @@ impl UndoneMoves {
             self.told = None;
             return;
         }
-        let told = self.told.clone().unwrap_or_else(|| self.elsewhere().into());
+        let told = self.told.clone().unwrap_or_else(|| (self.unnamed().into(), self.elsewhere().into()));
         for (gateway, _) in
             states.running().filter(|(_, state)| self.told.is_none() || state.present.is_none())
         {
-            send(gateway, SealedMessage::FilledElsewhere(told.clone()));
+            if !told.0.feeders.is_empty() {
+                send(gateway, SealedMessage::UnnamedMoves(told.0.clone()));
+            }
+            send(gateway, SealedMessage::FilledElsewhere(told.1.clone()));
         }
         self.told = Some(told);
     }
 
     fn elsewhere(&self) -> Filled {
         let olds =
-            self.moves.iter().map(|&[_, (feeder, index)]| (Seat { feeder, index }, Default::default()));
+            self.moves.named.iter().map(|&[_, (feeder, index)]| (Seat { feeder, index }, Default::default()));
         let mut all = Filled::from_iter(olds);
         for (seat, windows) in self.answers.values().flatten() {
-            let new = (seat.feeder, seat.index);
-            let olds = self.moves.range([new, (0, 0)]..=[new, (FeederId::MAX, SeatId::MAX)]);
-            all.extend(olds.map(|&[_, (feeder, index)]| (Seat { feeder, index }, windows.clone())));
+            all.extend(self.moves.olds(*seat).map(|old| (old, windows.clone())));
         }
         all
+    }
+
+    fn unnamed(&self) -> UnnamedMoves {
+        let Moves { ref left, left_by, undone_until, .. } = self.moves;
+        let all = self.answers.values().flatten().filter(|(seat, _)| self.moves.is_unnamed(*seat));
+        let filled = merged(all.map(|(_, windows)| (windows.start, windows.end.min(undone_until))));
+        UnnamedMoves { feeders: left.iter().copied().collect(), left_by, filled }
     }
 }

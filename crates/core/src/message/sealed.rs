@@ -73,6 +73,19 @@ pub enum SealedMessage {
     AskInventory,
     /// Before each `ArchiveStock` that may begin an audit: the enrolments that the archive's rosters have.
     ArchiveSeatings(Arc<Seatings>),
+    /// Before `FilledElsewhere`, if a memo had no room for all moves.
+    UnnamedMoves(Arc<UnnamedMoves>),
+}
+
+/// What is known of undone moves whose seats are not.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UnnamedMoves {
+    /// Those that the devices may have left.
+    pub feeders: Vec<FeederId>,
+    /// They had all left by this window.
+    pub left_by: Window,
+    /// The windows in which any has a reading on its new seat, as [`crate::ranges::merged`] makes them.
+    pub filled: Vec<(Window, Window)>,
 }
 
 /// Seats, each with a stretch of windows that all have a reading.

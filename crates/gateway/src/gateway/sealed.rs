@@ -34,6 +34,9 @@ impl Gateway {
                 }
             }
             (Role::Coordinator, SealedMessage::FilledElsewhere(all), _) => self.seating.undone.on_told(&all),
+            (Role::Coordinator, SealedMessage::UnnamedMoves(moves), _) => {
+                self.seating.undone.on_unnamed(moves, |feeder| Some(&self.feeders.get(feeder)?.ledger))
+            }
             (Role::Coordinator, SealedMessage::MayBeFilled(until), _) => {
                 self.seating.undone.doubted_until = until
             }
