@@ -11,14 +11,14 @@ use nordlicht_api::client::Scope;
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Dispatched, Done, Granted};
 use nordlicht_api::request::{Dispatch, Stream, Test};
-use nordlicht_core::message::admin::{LOG_FORMAT, Order, Refusal, Request};
+use nordlicht_core::message::admin::{Figures, LOG_FORMAT, Order, Refusal, Reply, Request};
 use nordlicht_core::products::{Capacity, Product, Trial};
 use nordlicht_wire::RegionId;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::orders::{Outcome, give, json, region, settle};
+use super::orders::{Outcome, PATIENCE, give, json, region, settle};
 use super::precedence::may_lack_orders;
 use super::present::Present;
 use super::{Failure, Routes};
@@ -94,8 +94,30 @@ async fn give_dispatch(caller: Operator, region: RegionId, body: &[u8]) -> Resul
         let committed = view.committed(region);
         order(free_w, earlier.map_or(capacity.for_stream(&committed), |it| it.room(&capacity, &committed)))
     });
-    let Json(Done { map_version }) = settle(caller, id, order).await?;
-    Ok(Json(Granted { map_version, power_w: Some(power_w), clamped: Some(false), runs_out_in_s }))
+    let Json(done) = settle(&caller, id, order).await?;
+    granted(&caller, (done, false), power_w, Figures { power_w: Some(power_w), runs_out_in_s }).await
+}
+
+/// The reserve changes, so the coordinators keep the first figures for an order that may be retried. That follows the
+/// order, which is not to wait for them.
+async fn granted(
+    caller: &Operator,
+    (Done { map_version }, is_streamed): (Done, bool),
+    asked_w: i64,
+    mut figures: Figures,
+) -> Result<Json<Granted>, Failure> {
+    if caller.precedence.key.is_some() && log_format(&*caller.api.view()?) != Some(4) {
+        let (id, request) =
+            (caller.id_for(&map_version.to_le_bytes()), Request::Tell { figures, is_streamed });
+        let Ok(Ok(Reply::Told(first))) = caller.ask_coordinators_as(id, request, PATIENCE).await else {
+            return Err(Failure::unavailable(
+                "the order has been carried out, but its answer could not be saved; repeat it with the same key",
+            ));
+        };
+        figures = first;
+    }
+    let Figures { power_w, runs_out_in_s } = figures;
+    Ok(Json(Granted { map_version, power_w, clamped: power_w.map(|watts| watts != asked_w), runs_out_in_s }))
 }
 
 /// Takes one setpoint of a stream, in place of the one before it or of a dispatch. Operator.
@@ -111,18 +133,18 @@ async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result
     let (asked_w, order) = ((mw * 1e6).round() as i64, |power_w| Order::Stream { region, power_w, hold_s });
     let (id, api) = (caller.id_of(&Request::Order(order(asked_w))), caller.api.clone());
     // In an upgrade, until the coordinators look for obstacles themselves.
-    if has_log_of_format_4(&caller.view) && asked_w != 0 {
+    if log_format(&caller.view) == Some(4) && asked_w != 0 {
         caller.see(|view| caller.is_current(view)).await;
         if let Some(cause) = obstacle(&caller, &*api.view()?, region)? {
             let id = caller.id_of(&Request::Order(order(0)));
-            settle(caller, id, Ok(order(0))).await.map(drop)?;
+            settle(&caller, id, Ok(order(0))).await.map(drop)?;
             return Err(Failure::from(cause).if_refused("The setpoint before this one has ended"));
         }
     }
     // The order doesn't wait for the reserve, which only the reply needs.
     let (ids, view) = ([region], api.view()?);
     let (done, present) =
-        tokio::join!(settle(caller, id, Ok(order(asked_w))), Present::of(&api, &view, Scope::Regions, &ids));
+        tokio::join!(settle(&caller, id, Ok(order(asked_w))), Present::of(&api, &view, Scope::Regions, &ids));
     // A reserve from before a resume, a controller's return or a new limit says nothing of what is given now.
     let view = api.view()?;
     let is_telling = |it: &Capacity| {
@@ -131,12 +153,8 @@ async fn stream(caller: Operator, Path(id): Path<String>, body: Bytes) -> Result
     };
     let capacity = present.ok().and_then(|present| capacity(&present, region)).filter(is_telling);
     let power_w = capacity.map(|it| it.for_stream(&view.committed(region)).clamp(asked_w));
-    Ok(Json(Granted {
-        map_version: done?.map_version,
-        power_w,
-        clamped: power_w.map(|watts| watts != asked_w),
-        runs_out_in_s: capacity.zip(power_w).and_then(|(it, watts)| runs_out_in_s(&it, watts, hold_s)),
-    }))
+    let runs_out_in_s = capacity.zip(power_w).and_then(|(it, watts)| runs_out_in_s(&it, watts, hold_s));
+    granted(&caller, (done?.0, true), asked_w, Figures { power_w, runs_out_in_s }).await
 }
 
 /// Has a region answer a test's frequency, in place of its droop and any dispatch. `nordlicht prequalify` does this. Operator.
@@ -149,13 +167,13 @@ async fn test(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome 
     let id = caller.id_of(&Request::Order(order.clone()));
     let present = Present::of(&caller.api, &view, Scope::Regions, &[region]).await?.known()?;
     if let Some(cause) = obstacle(&caller, &view, region)? {
-        return settle(caller, id, Err(cause)).await;
+        return settle(&caller, id, Err(cause)).await;
     }
     let capacity = capacity(&present, region).ok_or_else(|| unknown(region))?;
     let ways = [(Product::FcrDDown, capacity_w), (Product::FcrDUp, capacity_w.saturating_neg())];
     let mut needed = ways.into_iter().filter(|(other, _)| *other != product);
     let checked = needed.try_for_each(|(_, watts)| free_w(&view, region, &capacity, watts, 0).map(drop));
-    settle(caller, id, checked.map(|()| order)).await
+    settle(&caller, id, checked.map(|()| order)).await
 }
 
 /// Ends a dispatch at once. `id` may be `all`. Operator.
@@ -176,9 +194,10 @@ fn obstacle(caller: &Operator, view: &View, id: RegionId) -> Result<Option<Refus
     }
 }
 
-fn has_log_of_format_4(view: &View) -> bool {
+/// The latest that any coordinator reports. Those of 0.5.0 report none.
+fn log_format(view: &View) -> Option<u32> {
     let reports = view.coordinators().into_iter().filter_map(|node| view.report(node));
-    reports.map(|it| it.gauges.get(LOG_FORMAT).is_none_or(|format| *format <= 4.0)).min() == Some(true)
+    reports.map(|it| it.gauges.get(LOG_FORMAT).map_or(4, |format| *format as u32).max(4)).max()
 }
 
 fn capacity(present: &Present, region: RegionId) -> Option<Capacity> {

@@ -19,7 +19,7 @@ use super::calls::unexpected;
 use super::{Failure, Routes, plausible};
 use crate::query::access::{Spread, TRUST};
 
-const PATIENCE: Duration = Duration::from_secs(8);
+pub const PATIENCE: Duration = Duration::from_secs(8);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);
 
 pub type Outcome = Result<Json<Done>, Failure>;
@@ -45,12 +45,12 @@ pub fn routes() -> Routes {
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
     let id = caller.id_of(&Request::Order(order.clone()));
     let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await? };
-    settle(caller, id, checked.map(|()| order)).await
+    settle(&caller, id, checked.map(|()| order)).await
 }
 
 /// `id` must follow from what the client has sent alone, and `checked` is what this aggregator makes of that now.
 pub async fn settle<const ROLE: usize>(
-    caller: Caller<ROLE>,
+    caller: &Caller<ROLE>,
     id: u64,
     checked: Result<Order, Refusal>,
 ) -> Outcome {

@@ -85,7 +85,7 @@ async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body
         // Time or an enrolment may mend it, so the refusal must be remembered.
         Err(faults) => {
             let refusal = Refusal::Invalid("this request was refused for its rows; give it a new key".into());
-            return settle(caller, id, Err(refusal))
+            return settle(&caller, id, Err(refusal))
                 .await
                 .map_err(|it| if it.is_refusal() { faults } else { it });
         }
@@ -99,7 +99,7 @@ async fn load_schedule(caller: Operator, Query(Zone { zone }): Query<Zone>, body
         }
     };
     let order = Order::Schedule { bookings };
-    settle(caller, id, doubt.map_or(Ok(order), |doubt| Err(Refusal::NeedsForce(doubt)))).await
+    settle(&caller, id, doubt.map_or(Ok(order), |doubt| Err(Refusal::NeedsForce(doubt)))).await
 }
 
 /// Takes quarters of an hour out of a schedule, so that the region follows its own droop in them. `id` may be `all`. Operator.

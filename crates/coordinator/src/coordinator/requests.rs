@@ -13,7 +13,7 @@ use nordlicht_wire::VerifyingKey;
 
 use super::additions::judge_addition;
 use super::unsaved_stop::{Stop, UnsavedStop};
-use crate::state::{Command, State, judge_drain, judge_removal};
+use crate::state::{Command, Format, State, judge_drain, judge_removal};
 
 /// More are refused as unavailable, except for as many emergency stops again.
 const MAX_WAITING: usize = 1024;
@@ -260,6 +260,8 @@ impl Requests {
                         .into(),
                 ))
             }
+            Request::Tell { figures, .. } if state.format < Format::V5 => Ok(Step::Answer(Reply::Told(figures))),
+            Request::Tell { figures, is_streamed } => Ok(Step::Propose(Command::Tell { id, figures, is_streamed })),
             Request::Object(refusal) => Ok(Step::Propose(Command::Refuse { id, refusal })),
             Request::Stage { rows, .. } if rows.len() > MAX_ROWS_PER_PART => {
                 Err(Refusal::Invalid(format!("a part of an enrolment has at most {MAX_ROWS_PER_PART} rows")))

@@ -10,8 +10,8 @@ use nordlicht_core::{ClusterTime, catalogue};
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
-use super::State;
 use super::dates::Dates;
+use super::{Outcomes, State};
 
 /// A format of the log, and with it the rules by which its entries are applied.
 ///
@@ -52,6 +52,8 @@ pub struct Additions {
     pub(crate) seams: super::seatings::Seams,
     /// Blocks may have carried readings.
     pub(crate) readers_upgraded: bool,
+    /// The figures of dispatches, and of streamed setpoints.
+    pub(super) told: [Outcomes; 2],
 }
 
 impl State {

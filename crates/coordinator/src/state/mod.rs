@@ -22,7 +22,7 @@ pub use format::{Additions, Format};
 pub use history::{Beginning, History};
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
 use nordlicht_core::message::admin::{
-    AUDITED_BOOKINGS, AuditEntry, FORCED_TWIN, Order, Precondition, Refusal, Reply, Row,
+    AUDITED_BOOKINGS, AuditEntry, FORCED_TWIN, Figures, Order, Precondition, Refusal, Reply, Row,
 };
 use nordlicht_core::message::member::Place;
 use nordlicht_core::roster::Seatings;
@@ -45,6 +45,8 @@ const V4_STREAM_OUTCOMES_KEPT: usize = 1024;
 const AUDIT_KEPT: usize = 100_000;
 
 type Outcome = Result<Reply, Refusal>;
+/// By the ids of their requests, oldest first.
+type Outcomes = Arc<VecDeque<(u64, Arc<Outcome>)>>;
 
 /// An entry of the log. Applying one twice, or late, does no harm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +161,12 @@ pub enum Command {
     UndoneSeatings(Arc<Seatings>),
     /// Every gateway and aggregator has left release 0.5.0. Since format 5.
     ReadersUpgraded,
+    /// Remembers what the sender of an order is told, unless this id has an outcome. Since format 5.
+    Tell {
+        id: u64,
+        figures: Figures,
+        is_streamed: bool,
+    },
 }
 
 impl Command {
@@ -252,7 +260,7 @@ pub struct State {
     /// The coordinators whose votes Raft counts. Whoever applies the log keeps this up to date.
     pub raft_voters: BTreeSet<u16>,
     pub audit: Arc<VecDeque<Arc<AuditEntry>>>,
-    outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
+    outcomes: Outcomes,
     uploads: enrolment::Uploads,
     /// Those that have been ordered and not yet applied.
     #[serde(default)]
@@ -272,7 +280,7 @@ pub struct State {
     pub nodes_known: u64,
     /// Those of streamed setpoints, which would soon push out all others.
     #[serde(default)]
-    stream_outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
+    stream_outcomes: Outcomes,
     /// The fields above are stored by position, so all further ones go here. See [`Self::encode`].
     #[serde(skip)]
     pub additions: Additions,
@@ -335,7 +343,12 @@ impl State {
             | Command::Order { id, .. }
             | Command::ForcedRemoval { id, .. }
             | Command::Refuse { id, .. }
+            | Command::Tell { id, .. }
                 if self.outcome(id).is_some() => {}
+            Command::Tell { id, figures, is_streamed } => {
+                let told = &mut self.additions.told[usize::from(is_streamed)];
+                push_bounded(told, (id, Arc::new(Ok(Reply::Told(figures)))), OUTCOMES_KEPT);
+            }
             Command::Refuse { id, ref refusal } => self.remember(id, Err(refusal.clone())),
             Command::Stage { id, at, upload, part, ref rows } => {
                 let outcome = self.uploads.stage(at, upload, part, rows);
@@ -434,7 +447,8 @@ impl State {
 
     /// What became of an operator's request.
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
-        let outcomes = self.stream_outcomes.iter().chain(&*self.outcomes);
+        let told = self.additions.told.iter().flat_map(|it| it.iter());
+        let outcomes = told.chain(&*self.stream_outcomes).chain(&*self.outcomes);
         let mut outcomes = outcomes.rev().map(|(known, outcome)| (*known, &**outcome));
         outcomes
             .find(|(known, it)| *known == id || *known == id ^ FORCED_TWIN && it.is_ok())

@@ -42,6 +42,17 @@ pub enum Request {
     Audit { after: u64, limit: u32 },
     /// The aggregator objects to the order with this id. That is the answer, unless the order has one already.
     Object(Refusal),
+    /// What the aggregator would tell of an order that has been carried out. The answer is the first that came with
+    /// this id, which differs from the order's. Since format 5.
+    Tell { figures: Figures, is_streamed: bool },
+}
+
+/// What an order of power comes to, by the reserve that an aggregator saw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figures {
+    /// None if the reserve was unknown.
+    pub power_w: Option<i64>,
+    pub runs_out_in_s: Option<u32>,
 }
 
 impl Request {
@@ -57,7 +68,7 @@ impl Request {
                 | Order::DrainNode { .. }
                 | Order::RemoveNode { .. },
             ) => TokenRole::Admin,
-            Self::Order(_) | Self::Object(_) => TokenRole::Operator,
+            Self::Order(_) | Self::Object(_) | Self::Tell { .. } => TokenRole::Operator,
         }
     }
 }
@@ -355,6 +366,7 @@ pub enum Reply {
         entries: Vec<AuditEntry>,
         more: bool,
     },
+    Told(Figures),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
