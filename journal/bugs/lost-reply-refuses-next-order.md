@@ -19,3 +19,6 @@ The refusal no longer claims that a later order came, and says what to do. The m
 
 **Looked at again.** Breaking the tie by the arrival of the headers would pass both cases, since `held-setpoint-replaces-newer` holds up only a body. But swap the two keys in this case, and it is that bug with the whole
 request held in a proxy: the same bytes come at the same times, and the first reply is delivered in both. So that rule would fit the scripts, and bring the reversal back. Only the sender knows which it decided last.
+
+**A third look** tried the one thing that the cluster knows beyond the bytes: whether its reply to the first order was taken. It helps in neither direction. A proxy takes a reply that it then loses, and the sender
+of a held request may have had no reply for the second either. Nor does a shorter life for requests help, since a request's age is just what its date fails to tell.

@@ -27,7 +27,7 @@ def late_pair_doubles_undone_move(stage: Stage) -> Wrong | None:
 
 @case
 def many_undone_moves_double_readings(stage: Stage) -> Wrong | None:
-    """As many further devices are moved as a memo has room for. Those are off."""
+    """As many further devices are moved as a memo has room for. Those are off. The others must lose no reading."""
     return play(stage, staggered=False, further=16_384)
 
 
@@ -46,10 +46,13 @@ def play(stage: Stage, staggered: bool, further: int = 0) -> Wrong | None:
     time.sleep(6)
     fleet.collect(5)
     late = list(pair(cluster, 1)) if staggered else []
-    fleet.muted = cluster.gateway_ports()
+    fleet.muted, sound = cluster.gateway_ports(), fleet.delay_s
+    fleet.delay_s = lambda device, port: None if further and device == 10 else 0
     time.sleep(1)
     stop_all(cluster)
-    fleet.muted = set()
+    with fleet.lock:
+        backlog = {id: {it.time_ms for it in fleet.devices[id].unacked.values()} for id in range(10, 40)}
+    fleet.muted, fleet.delay_s = set(), sound
     restore_on_new_disks(cluster, backup, late)
     fleet.collect(10)
     if late:
@@ -67,8 +70,10 @@ def play(stage: Stage, staggered: bool, further: int = 0) -> Wrong | None:
     twice = [key for key, count in counts.items() if count > 1]
     regions = cluster.pages("/v1/regions/windows?step=200ms&", "windows", start, end)
     over = [it for it in regions if it["revision"] > 40]
+    dropped = sum(len(times - set(fleet.saved[id])) for id, times in backlog.items())
     return verdict(
-        not twice and not over,
+        not twice and not over and not dropped,
+        f"{dropped} readings of devices that stayed are not acked; "
         f"the export has {len(twice)} readings twice; {len(over)} windows of the region's 40 devices count up to "
         f"{max(it['revision'] for it in regions)} readings, and {sum(it['stale'] for it in over)} of those are stale",
     )
