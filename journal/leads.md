@@ -122,7 +122,6 @@ All are from reading.
 - Stalled fsyncs on both holders for over 11 minutes may add to `final` windows, as [full disks did](bugs/full-disks-add-to-final-windows.md). Read before that fix. See gateway/src/recount.rs.
 - So may one full disk, if the copy missed those commits and the devices have rebooted. The buffer is written after its owner has handed over. See gateway/src/offers.rs, `early`.
 - A forced removal, or a damaged block, between a count of one log and its sealing may leave `final` windows too high, as [a replaced disk did](bugs/final-counts-readings-of-a-lost-disk.md). Read before that fix. See aggregator/src/chunk.rs, `merge`.
-- A retry across the upgrade has another id, and may act twice. See aggregator/src/http/calls.rs, `id_for`.
 
 Not tried: two devices with one id, damage under a running gateway, the archive, restores, link delays, and more than 560 devices.
 
@@ -187,8 +186,6 @@ Seen once or twice, and not traced:
 
 From reading:
 
-- A constant `Idempotency-Key` still makes a second stop a retry. A stop that is dated in the future, after the time was set back, may refuse later orders.
-- A revoked token can order after an early `resume --dir`, until a gateway brings its revocation back.
 
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.
 
@@ -196,7 +193,6 @@ No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual a
 
 Each was seen once or only read, and has no test.
 
-- Of 32 orders at a time on one subject, some get 503.
 - `audit/check` takes a refused reading for stored if its slot holds an earlier, acked one.
 - The outside check's `dispatch` and `orders` each failed once while their devices ran late.
 - A standby that has never held the lease pads none of its probes. If its long packets are lost, it may take a region once from a holder that lacks a relay, until its own probes flap. See controller/src/relays.rs, `command_bytes`.

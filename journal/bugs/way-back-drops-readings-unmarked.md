@@ -15,6 +15,6 @@ The folders of format 5 that had been set aside still gave all 240 under this re
 
 **Changed:** only the manual. Its way back now uses empty folders, after an export, and says what that costs. A return to 0.5.0 that keeps the readings in the cluster doesn't exist: see [the format's gate](../format-gate.md).
 
-**Why no fix exists here:** with those folders and the old `admin/`, no byte that this release has written is left, and none of its code runs.
+**Why no fix exists here:** with those folders, no server has a byte that this release has written, and none of its code runs.
 
 **Test:** the case of this name, which is played only by name, with a binary of 0.5.0 in `NORDLICHT_0_5`. It found 1,893 readings missing from pages that were not `stale`. Its control stays on this release, and is right.
