@@ -1,5 +1,5 @@
-//! Finding out what a folder holds after a restart, and what it should hold and doesn't. It needs no space, so it works
-//! on a full disk.
+//! Finding out what a folder holds after a restart, and what it should hold and doesn't. It needs no write, so it works
+//! on a full or read-only disk.
 
 use std::io;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ pub struct Recovered {
     pub trimmer: Trimmer,
     /// The segments that are missing with their indexes.
     pub gaps: Runs,
-    /// Segments that could not be settled for lack of space. No commit succeeds until they are.
+    /// Segments that could not be settled, since the disk takes no writes. No commit succeeds until they are.
     pub doubtful: Vec<SegmentId>,
 }
 
@@ -150,7 +150,7 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
                 let source = Source::open(&*shared.disk, &Name::Segment(id))?;
                 match shared.disk.sync_folder().and(source.settle()) {
                     Ok(()) => {}
-                    Err(error) if is_full(&error) => doubtful.push(id),
+                    Err(error) if takes_no_writes(&error) => doubtful.push(id),
                     Err(error) => return Err(error),
                 }
                 shared.entries(id)?;
@@ -165,6 +165,7 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
     Ok(doubtful)
 }
 
-fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+fn takes_no_writes(error: &io::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | ReadOnlyFilesystem)
 }

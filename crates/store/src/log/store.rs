@@ -75,7 +75,7 @@ struct OpenSegment {
 }
 
 impl Store {
-    /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
+    /// It works on a full or read-only disk and on damaged files. It fails if the disk can't read or sync; try again later.
     /// A log of a later format fails with a [`crate::Damage`] inside the error, and is not changed.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let Recovered { shared, end, is_torn, lineage, trimmer, gaps, doubtful } = recover(disk)?;
