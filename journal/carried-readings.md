@@ -32,6 +32,14 @@ So a window's spread leaves them out, and its median is what it was before. A sp
 
 The meter's class in the claim ends at 2.6 s, and MQTT meters of 5 or 10 s are common. So the agent goes by the second longest of the last 16 gaps, and a quarter more. With the longest, one outage would have set the rhythm. A tester saw that two still did, so gaps of over three times the median are left out, and a failed link ends the carrying.
 
+A meter that publishes [in bursts](bugs/bursts-end-carrying.md) has the rhythm of those.
+
+## In the simulation
+
+`rig/deterministic/tests/carried.rs` gives a sixth of the homes meters of 1 s, a whole feeder among them. Beside all that a seed checks, each window must end with the median of its new readings alone, and the right `median_partial`.
+700 seeds lost, doubled and miscounted no reading. Two broke a demand on the devices' own check, since the rig had carried a stuck value past the end of its fault.
+In one with misdated readings, a carried one found its slot taken. A device can't tell that from a cluster that isn't upgraded, so it carried nothing for a minute, and its windows were partial.
+
 ## Costs
 
 - A meter of 1 s sends and stores five times as many readings, which is what every other device does.

@@ -16,9 +16,13 @@ use crate::network::{Network, Payload};
 use crate::oracle::Oracle;
 use crate::party::End;
 use crate::plan::Plan;
-use crate::{MS, Micros};
+use crate::{MS, Micros, SECOND};
 
 const COMMANDS_REMEMBERED: usize = 24;
+/// See [`Plan::slow`].
+pub const SLOW_REFRESH: Micros = SECOND;
+/// By then a new cluster has told its gateways that it can store carried readings, and no fault has begun.
+const CARRIED_FROM: Micros = 2800 * MS;
 
 /// What all devices share.
 pub struct Surroundings<'a> {
@@ -50,6 +54,8 @@ pub struct Home {
     pub right_at: Micros,
     /// When it last was not dropping a response that the true frequency calls for.
     pub willing_at: Micros,
+    /// The last values of a slow meter, and when it measured them.
+    standing: Option<(Micros, Values)>,
     boots: u32,
     stop: Stop,
     clock: Clock,
@@ -60,6 +66,7 @@ struct Firmware<'a, 'b> {
     id: DeviceId,
     meter: Meter,
     now: DeviceTime,
+    standing: &'a mut Option<(Micros, Values)>,
     stop: &'a mut Stop,
     datagram: &'a [u8],
     around: &'a mut Surroundings<'b>,
@@ -75,6 +82,7 @@ impl Home {
             meter,
             right_at: 0,
             willing_at: 0,
+            standing: None,
             boots: 0,
             stop: Stop::default(),
             clock: Clock::draw(rng),
@@ -83,6 +91,7 @@ impl Home {
 
     pub fn boot(&mut self, has_concentrator: bool, network: &mut Network) {
         (self.boots, self.clock) = (self.boots + 1, Clock::draw(&mut network.rng));
+        self.standing = None;
         let id = factory_id(self.id);
         let provision = Provision {
             id,
@@ -120,6 +129,7 @@ impl Home {
                 id: self.id,
                 meter: self.meter,
                 now,
+                standing: &mut self.standing,
                 stop: &mut self.stop,
                 datagram: &[],
                 around,
@@ -144,6 +154,7 @@ impl Home {
                     id: self.id,
                     meter: self.meter,
                     now,
+                    standing: &mut self.standing,
                     stop: &mut self.stop,
                     datagram,
                     around,
@@ -160,6 +171,9 @@ impl Host for Firmware<'_, '_> {
 
     fn measure(&mut self) -> Option<Values> {
         let (plan, network) = (self.around.sampling.then_some(self.around.plan)?, &mut *self.around.network);
+        if let Some((_, values)) = self.standing.filter(|(at, _)| network.now < at + SLOW_REFRESH) {
+            return Some(values.carried());
+        }
         let (power_w, jitter) =
             (network.rng.random_range(-5000..5000) / 10, network.rng.random_range(-8..=8));
         // Where batches are allowed, nine readings in ten are too alike to be news.
@@ -167,7 +181,7 @@ impl Host for Firmware<'_, '_> {
         let power_w: i32 = if is_calm { power_w / 20 } else { power_w };
         let hz = |ms: i64| f64::from(plan.frequency_mhz(ms.max(0) as Micros * MS)) / 1000.0;
         let stuck = network.faults.contains(&Fault::Stuck(self.feeder));
-        Some(Values {
+        let values = Values {
             power_w,
             frequency_mhz: if stuck {
                 49_500u16.saturating_add_signed(jitter)
@@ -176,7 +190,15 @@ impl Host for Firmware<'_, '_> {
             },
             state: State::new(class(self.id), false, 7),
             is_carried: false,
-        })
+        };
+        // Each has a phase of its own.
+        if plan.slow.contains(&self.id)
+            && !stuck
+            && network.now >= CARRIED_FROM + Micros::from(self.id % 5) * 200 * MS
+        {
+            *self.standing = Some((network.now, values));
+        }
+        Some(values)
     }
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {

@@ -31,7 +31,7 @@ pub use party::Party;
 pub use plan::Plan;
 pub use recovery::Recovery;
 pub use twin::TwinPlan;
-pub use world::{newest_windows, stale_times};
+pub use world::{longest_unshown, newest_windows, stale_times};
 
 /// Microseconds of true time since the run began.
 type Micros = u64;

@@ -27,6 +27,8 @@ type Position = (FeederId, Window, SeatId, u8);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub acked: u64,
+    /// Those of them that were carried.
+    pub carried: u64,
     pub live_batches: u64,
     pub history: Reached,
     pub applied: u64,
@@ -144,6 +146,14 @@ impl Oracle {
         self.of_window(feeder, window).filter(|sampled| sampled.acked_at < at).count() as u64
     }
 
+    /// Those of a window's stored readings that are not carried, in rising order.
+    pub fn stored_frequencies(&self, feeder: FeederId, window: Window) -> Vec<u16> {
+        let new = self.of_window(feeder, window).filter(|it| it.copies.exist() && !it.row.values.is_carried);
+        let mut all = Vec::from_iter(new.map(|it| it.row.values.frequency_mhz));
+        all.sort_unstable();
+        all
+    }
+
     /// The gateway holds these blocks and no others. A power cut may have kept writes that were never fsynced.
     pub fn on_disk(&mut self, now: Micros, gateway: u16, blocks: &[Block], unnoticed_until: Micros) {
         let (held, mut gone) = (BTreeSet::from_iter(blocks.iter().flat_map(rows_of)), None);
@@ -183,6 +193,7 @@ impl Oracle {
             }
             Event::Acked(reading) => {
                 self.tally.acked += 1;
+                self.tally.carried += u64::from(reading.values.is_carried);
                 let (position, row) = row_of(&reading);
                 let sampled = self.sampled(position, row).expect("a device holds only what it has sampled");
                 (sampled.acked, sampled.acked_at) = (true, sampled.acked_at.min(now));

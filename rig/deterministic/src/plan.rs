@@ -12,7 +12,7 @@ use nordlicht_coordinator::{Limits, Thresholds};
 use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_scenario::MeterKind;
-use nordlicht_wire::{FeederId, Interval, RegionId};
+use nordlicht_wire::{DeviceId, FeederId, Interval, RegionId};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -55,6 +55,8 @@ pub struct Plan {
     pub steps: Vec<(Micros, u16)>,
     /// Kinds of meter, with their shares.
     pub meters: Vec<(f64, MeterKind)>,
+    /// The homes whose meters refresh only once a second. Their values are carried in between.
+    pub slow: Vec<DeviceId>,
     /// The feeders that have a concentrator.
     pub bundled: Vec<FeederId>,
     /// The regions whose settings allow live batches.
@@ -442,6 +444,7 @@ impl Plan {
             weight: 0,
             steps,
             meters: draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5)),
+            slow: Vec::new(),
             bundled: Vec::new(),
             faults,
             healed,

@@ -1,7 +1,7 @@
 //! An aggregator comes back, while gateways fail and their feeders move.
 
 use nordlicht_core::{NodeId, Role};
-use nordlicht_deterministic::{Damage, Fault, Party, Plan, play};
+use nordlicht_deterministic::{Damage, Fault, Party, Plan, longest_unshown, play};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -46,4 +46,27 @@ fn it_gives_no_less_than_was_published_whichever_gateways_fail() {
 #[ignore = "takes minutes"]
 fn nor_under_many_more_seeds() {
     sweep(2000);
+}
+
+/// One aggregator returns with an empty disk, and the other hangs half a second later. A gateway may die in between.
+fn longest_wait_between_two_aggregators(gateway_dies: bool) -> u64 {
+    let waits = (0..4).into_par_iter().map(|seed| {
+        let back = 6_000_000 + 50_000 * seed;
+        let mut faults = vec![
+            (back - 200_000..back, Fault::PowerCut(Role::Aggregator.node(0), Damage::Empty)),
+            (back + 400_000..back + 1_400_000, Fault::Pause(Role::Aggregator.node(1))),
+        ];
+        let death = Fault::PowerCut(Role::Gateway.node(1), Damage::Intact);
+        faults.extend(gateway_dies.then_some((back + 100_000..back + 1_000_000, death)));
+        longest_unshown(Plan { faults, ..Plan::draw(3) }, seed, 4_000_000).unwrap()
+    });
+    waits.max().unwrap()
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_window_late_between_two_aggregators() {
+    let [without, with] = [false, true].map(longest_wait_between_two_aggregators);
+    assert!(without <= 1_000_000 && with <= 1_700_000, "{without} and {with} µs");
+    assert!(with <= 1_000_000, "known issue: no owner shows a window for {with} µs after its end");
 }

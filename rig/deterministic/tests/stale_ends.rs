@@ -76,6 +76,19 @@ fn after_a_blackout_from_which_a_gateway_stays_away() {
     assert!(more < WITHIN, "windows are stale for {} ms after the power is back", more / MS);
 }
 
+/// The time is behind until a device is heard. It then steps forward, and no node has yet vouched for the new windows.
+#[test]
+fn after_the_time_has_caught_up_with_a_blackout() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let (struck, back, heard) = (6000 * MS, 18_000 * MS, (23_000 + 60 * seed) * MS);
+        let cut = Fault::Cut { from: Some(Party::Devices), to: None, delay: None };
+        let faults = vec![(struck..back, Fault::Blackout), (back - 1000 * MS..heard, cut)];
+        let mut times = stale_times(plan(faults, heard), seed, 200).unwrap();
+        times.retain(|at| *at >= back + WITHIN && !(heard..heard + 1500 * MS).contains(at));
+        assert!(times.is_empty(), "seed {seed}: stale at {times:?} µs");
+    });
+}
+
 /// Two of five gateways are cut off from the other servers for 10 s. Gives the time for which windows then stay stale.
 fn stale_after_a_pairs_return(seed: u64, batched: Vec<u16>) -> u64 {
     let (struck, back) = ((6000 + 70 * seed) * MS, (16_300 + 70 * seed) * MS);

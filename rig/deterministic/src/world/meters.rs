@@ -4,8 +4,16 @@ use nordlicht_record::Law;
 
 use super::World;
 use crate::fault::Fault;
+use crate::fleet::{Home, SLOW_REFRESH};
 use crate::heard::ALLOWED;
+use crate::plan::Plan;
 use crate::{MS, Micros};
+
+/// How long its meter may take to show a change.
+fn lag(plan: &Plan, home: &Home) -> Micros {
+    Micros::from(home.meter.kind.settling_ms()) * MS
+        + if plan.slow.contains(&home.id) { SLOW_REFRESH } else { 0 }
+}
 
 impl World {
     /// No device with an honest meter keeps dropping a response that is right at every frequency that its meter may
@@ -13,7 +21,7 @@ impl World {
     pub fn demand_no_needless_overruling(&mut self) {
         let now = self.network.now;
         for home in &mut self.homes {
-            let since = now.saturating_sub(Micros::from(home.meter.kind.settling_ms()) * MS);
+            let since = now.saturating_sub(lag(&self.plan, home));
             let changes = self.plan.steps.iter().map(|(at, _)| *at).filter(|at| (since..=now).contains(at));
             let mut shown = changes.chain([since]).map(|at| self.plan.frequency_mhz(at));
             let calls_for = |mhz: u16, response: i16| {
@@ -46,17 +54,9 @@ impl World {
             }
             let lasted = now - home.right_at;
             self.oracle.tally.wrong_way_us = self.oracle.tally.wrong_way_us.max(lasted);
-            self.oracle.require(
-                lasted <= ALLOWED + Micros::from(home.meter.kind.settling_ms()) * MS,
-                now,
-                || {
-                    format!(
-                        "device {} has acted the wrong way for {} ms, on {response}",
-                        home.id,
-                        lasted / MS
-                    )
-                },
-            );
+            self.oracle.require(lasted <= ALLOWED + lag(&self.plan, home), now, || {
+                format!("device {} has acted the wrong way for {} ms, on {response}", home.id, lasted / MS)
+            });
         }
     }
 }

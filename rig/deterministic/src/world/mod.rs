@@ -23,7 +23,7 @@ use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-pub use staleness::{newest_windows, stale_times};
+pub use staleness::{longest_unshown, newest_windows, stale_times};
 use timeliness::Owed;
 use totals::{Told, shown};
 
@@ -278,7 +278,13 @@ impl World {
             }
             coordinator.proposals.drain(..).for_each(|command| self.log.propose(server.id.index, &command));
         }
-        for (to, message) in server.out.0.drain(..) {
+        for (to, mut message) in server.out.0.drain(..) {
+            // Reports name no release unless the plan needs that, so that kept seeds keep their messages.
+            if let Message::Member(MemberMessage::Report(report)) = &mut message
+                && !self.plan.slow.is_empty()
+            {
+                report.version = [u16::MAX; 3];
+            }
             if let Message::Control(ControlMessage::Command { signed, .. }) = &message {
                 let head = Command::parse(signed).expect("a command").head;
                 self.oracle.on_issued(now, &head, &self.plan);
@@ -402,7 +408,16 @@ impl World {
             let it = stored.get(&(shown.id, shown.window())).copied().unwrap_or_default();
             let exact = (shown.revision, shown.devices) == (it.readings.into(), it.devices.into())
                 && shown.conflicts == u64::from(it.conflicts)
-                && (shown.watt_eighths, shown.frequency_sum_mhz) == (it.watt_eighths, it.frequency_sum_mhz);
+                && (shown.watt_eighths, shown.frequency_sum_mhz) == (it.watt_eighths, it.frequency_sum_mhz)
+                && shown.class_power_w == Some(it.class_watt_eighths().map(|sum| sum as f64 / 8.0).into());
+            // The median is of new values alone. Devices that report faster weigh in by their first of a window.
+            let measured = self.oracle.stored_frequencies(shown.id, shown.window());
+            let is_plain = it.eighths == 8 * it.readings && it.conflicts == 0;
+            let median_mhz = shown.median_hz.map(|hz| (hz * 1000.0).round() as u16);
+            let exact = exact
+                && (!is_plain
+                    || (measured.first()..=measured.last()).contains(&median_mhz.as_ref())
+                        && shown.median_partial == (measured.len() as u64 * 10 < shown.enrolled * 9));
             self.oracle
                 .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
         }

@@ -1,9 +1,11 @@
 //! How long answers stay marked. The other demands are all met by an aggregator that calls everything stale.
 
+use std::collections::BTreeSet;
+
 use nordlicht_api::reply::Aggregate;
 
 use super::World;
-use crate::constants::REGIONS;
+use crate::constants::{REGIONS, WALL_AT_START_US};
 use crate::plan::Plan;
 use crate::{MS, Micros};
 
@@ -31,6 +33,23 @@ pub fn newest_windows(plan: Plan, seed: u64) -> Result<Vec<(Micros, Aggregate)>,
         }
     })?;
     Ok(all)
+}
+
+/// Plays a plan. Returns the longest time, in µs, from the end of a window after `from` until an owner showed it.
+pub fn longest_unshown(plan: Plan, seed: u64, from: Micros) -> Result<Micros, String> {
+    let (mut shown, mut longest) = (BTreeSet::new(), 0);
+    World::new(plan, seed).run_watched(|world| {
+        let now = world.network.now;
+        if now.is_multiple_of(LOOK_EVERY) {
+            for it in world.shown(|current| current.minus(10)).into_iter().flat_map(|(_, it)| it) {
+                let ended = (it.window_end * MS).saturating_sub(WALL_AT_START_US);
+                if shown.insert((it.id, it.window())) && ended > from {
+                    longest = longest.max(now.saturating_sub(ended));
+                }
+            }
+        }
+    })?;
+    Ok(longest)
 }
 
 impl World {
