@@ -33,7 +33,8 @@ pub struct Breakdown {
     pub watt_eighths: [i64; 3],
     /// The eighths of a window covered by readings that say following, fault and overruling.
     pub mode_eighths: [u32; 3],
-    /// Its counts add up to the readings that are not carried. In a whole window they are in proportion to the devices.
+    /// Its counts add up to the readings, and in a whole window are in proportion to the devices. If any reading is
+    /// carried, they are of the devices with a new one instead, since nothing else says how many those are.
     pub spread: Spread,
 }
 
@@ -54,7 +55,8 @@ impl Totals {
         let mut sum = Self::default();
         parts.clone().for_each(|part| sum.add_sums(&part));
         let readings = parts.clone().map(|part| part.breakdown.spread.readings()).sum();
-        sum.breakdown.spread = Spread::merged(parts.map(|part| part.meters())).scaled_to(readings);
+        let meters = Spread::merged(parts.map(|part| part.meters()));
+        sum.breakdown.spread = if meters.omits_carried { meters } else { meters.scaled_to(readings) };
         sum
     }
 
@@ -121,11 +123,14 @@ impl Planes {
     }
 
     pub fn totals(&self, devices: u32) -> Totals {
-        let mut totals = Totals { devices, ..self.sums };
-        if self.first_slot.readings() > 0 {
-            totals.breakdown.spread = self.first_slot.scaled_to(totals.breakdown.spread.readings());
-            totals.breakdown.spread.omits_carried = self.sums.breakdown.spread.omits_carried;
-        }
+        let (mut totals, all) = (Totals { devices, ..self.sums }, self.sums.breakdown.spread);
+        totals.breakdown.spread = match (self.first_slot.readings(), all.omits_carried) {
+            (0, false) => all,
+            (_, false) => self.first_slot.scaled_to(all.readings()),
+            // The fewest devices that can have filled the seven other slots.
+            (0, true) => all.scaled_to(all.readings().div_ceil(7)),
+            (_, true) => Spread { omits_carried: true, ..self.first_slot },
+        };
         totals
     }
 }
@@ -202,5 +207,22 @@ mod tests {
         assert_eq!(median(&[feeder(20, 21)]), 45_000);
         assert_eq!(median(&[feeder(4, 19), feeder(16, 0)]), 50_000);
         assert_eq!(median(&[feeder(4, 21), feeder(16, 0)]), 45_000);
+    }
+
+    #[test]
+    fn nor_does_it_take_the_weight_of_the_devices_whose_readings_are_carried() {
+        // Seven fast ones, which may leave their first slot out, and 48 slow ones.
+        for first_slot in [0, 1] {
+            let mut planes = Planes::default();
+            let carried = Values::new(0, 50_000, nordlicht_wire::State(0)).carried();
+            (0..48).for_each(|_| planes.add(0, Counter::one(Interval::Ms200, &carried)));
+            (first_slot..8).for_each(|slot| planes.add(slot, Counter::default().totals(&[45_000; 7])));
+            let mixed = planes.totals(55);
+            assert!(mixed.has_breakdown() && mixed.devices_in_median() == 7);
+            assert_eq!(Totals::median_mhz([mixed, feeder(8, 0)].iter()), Some(50_000));
+
+            let longer = Totals::sum([mixed, feeder(0, 7)].into_iter());
+            assert!(longer.has_breakdown() && longer.devices_in_median() == 14);
+        }
     }
 }
