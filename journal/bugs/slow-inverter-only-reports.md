@@ -14,4 +14,10 @@
 | One of the two writes | Some inverters restart their timer only with the value, and others take a value only with the switch |
 | The timer of 3 s | A dead agent's setpoint lasts longer. That number also marks a model as the agent's, and a round one would be other controllers' too |
 
+**No order of the requests helps.** Over 400 ms, only four fit between two writes of the value. The read, the value and the switch take three of them, which leaves one place in each round.
+The meter may be silent for 2.5 s, which is under seven requests, so the poll needs that place in every round. None is left for the charge, which keeps a battery above its reserve, or for the models that hold other limits.
+
+Value and switch could go in one request where they are neighbours, as in model 704. That would move the bound to 500 ms, for inverters that take such writes. We didn't build it, since some bound must remain:
+a read, a write and a poll in 2 s allow no more than 667 ms.
+
 **Test:** `known_slow_inverter_only_reports`, in `crates/agent/src/sunspec/metering.rs`.

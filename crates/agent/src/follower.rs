@@ -106,8 +106,17 @@ impl Follower {
         [0, 1].map(|way| if left[way] > 0.0 { [-ratings.feed_w, ratings.draw_w][way] } else { 0.0 })
     }
 
-    /// Its ratings, or why it can't be steered now.
+    /// Its ratings, or why it offers nothing now.
     pub fn ratings(&self, now: DeviceTime) -> Result<Ratings, &str> {
+        match self.takes_setpoints(now)? {
+            Ratings { is_unproven: true, .. } => {
+                Err("it has dropped a setpoint, and offers nothing until it keeps one in an activation")
+            }
+            ratings => Ok(ratings),
+        }
+    }
+
+    fn takes_setpoints(&self, now: DeviceTime) -> Result<Ratings, &str> {
         let last = self.last.as_ref().filter(|it| ms_between(it.at, now) <= LONGEST_GAP_MS);
         let Refresh { sample, at, .. } = last.ok_or("it gives no new, valid values")?;
         let mut ratings = *sample.ratings.as_ref().map_err(String::as_str)?;
@@ -164,11 +173,13 @@ impl Follower {
     }
 
     /// The watts for an order in thousandths of the headroom. `None` leaves the appliance to its own schedule.
+    /// One that is unproven has no headroom, and is tried with its baseline.
     pub fn steer(&mut self, now: DeviceTime, activation: i16) -> Option<f64> {
         let claim = self.claim(now);
         let headroom_w = if activation > 0 { claim.up_w } else { claim.down_w };
         let asked_w = -f64::from(activation) * f64::from(headroom_w) / 1000.0;
-        let steered = self.ratings(now).ok().zip(self.last.as_ref()).filter(|_| asked_w != 0.0);
+        let is_due = |it: &Ratings| asked_w != 0.0 || it.is_unproven && activation != 0;
+        let steered = self.takes_setpoints(now).ok().filter(is_due).zip(self.last.as_ref());
         let setpoint_w = steered.map(|(ratings, last)| {
             let [least_w, most_w] = self.span_w(&last.sample, &ratings);
             (f64::from(claim.baseline_w) + asked_w).clamp(least_w, most_w)
@@ -275,6 +286,16 @@ mod tests {
             }
             assert_eq!(follower.claim(at(ms)).meter, meter);
         }
+    }
+
+    #[test]
+    fn one_that_has_dropped_a_setpoint_offers_nothing_and_is_tried_with_its_baseline_in_an_activation() {
+        let (mut follower, mut next) = (settled(), refresh(5000, 500.0, 60.0, Some(0)));
+        next.sample.ratings.as_mut().unwrap().is_unproven = true;
+        follower.on_refresh(next);
+        let claim = follower.claim(at(5000));
+        assert_eq!([claim.up_w, claim.down_w], [0; 2]);
+        assert_eq!([0, 1000].map(|it| follower.steer(at(5000), it)), [None, Some(500.0)]);
     }
 
     #[test]

@@ -26,11 +26,21 @@ pub struct Ratings {
     /// The least and the most charge that a battery itself allows.
     pub reserve_percent: f64,
     pub ceiling_percent: f64,
+    /// It has dropped a setpoint, and only another can show that it keeps them again.
+    pub is_unproven: bool,
 }
 
 impl Ratings {
     pub fn new(draw_w: f64, feed_w: f64, capacity_wh: Option<f64>) -> Self {
-        Self { draw_w, feed_w, own_feed_w: feed_w, capacity_wh, reserve_percent: 0.0, ceiling_percent: 100.0 }
+        Self {
+            draw_w,
+            feed_w,
+            own_feed_w: feed_w,
+            capacity_wh,
+            reserve_percent: 0.0,
+            ceiling_percent: 100.0,
+            is_unproven: false,
+        }
     }
 
     /// For the meter's error, and for what the appliance itself uses.

@@ -37,9 +37,11 @@ impl Control {
         if class == Class::Solar && feed_limit(map, &[CAP.model]).is_some() {
             return Err(SETPOINT.refuse(ANOTHERS));
         }
-        Self::examine(map, class, best).or_else(|first| {
+        let mut control = Self::examine(map, class, best).or_else(|first| {
             Self::examine(map, class, other).map_err(|second| Refused(format!("{first}, and {second}")))
-        })
+        })?;
+        control.ratings.is_unproven = tenancy.is_unproven;
+        Ok(control)
     }
 
     fn examine(map: &Map<'_>, class: Class, layout: &'static Layout) -> Result<Self, Refused> {

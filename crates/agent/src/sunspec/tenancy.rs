@@ -36,6 +36,8 @@ pub struct Tenancy {
     unconfirmed: Option<DeviceTime>,
     /// When it first turned a switch on that has yet to read back so.
     switched: Option<DeviceTime>,
+    /// See [`crate::sample::Ratings::is_unproven`].
+    pub is_unproven: bool,
     has_looked: bool,
 }
 
@@ -138,13 +140,15 @@ impl Tenancy {
             }
             if !layout.unset(map.read(id).await?).is_empty() {
                 let waited_ms = ms_between(*self.unconfirmed.get_or_insert_with(now), now());
+                self.is_unproven |= waited_ms >= READ_BACK_MS;
                 ensure!(waited_ms < READ_BACK_MS, layout.refuse("does not keep its timer or its mode"));
                 return Ok(());
             }
         }
         self.unconfirmed = None;
-        self.switched.take_if(|_| map.last(id).get(usize::from(switch)) != Some(&0));
+        let is_kept = self.switched.take_if(|_| map.last(id).get(usize::from(switch)) != Some(&0)).is_some();
         let is_dropped = self.switched.is_some_and(|at| ms_between(at, now()) >= READ_BACK_MS);
+        self.is_unproven = is_dropped || self.is_unproven && !is_kept;
         ensure!(!is_dropped, layout.refuse("does not keep its switch on"));
         // Each answer may have taken longer than the hold had left. The release then comes next.
         if now() < until {
