@@ -53,12 +53,14 @@ impl RegionView {
         ago.all(|ago| self.is_logged(self.time.window().minus(ago)))
     }
 
-    /// Whether under half of the devices heard have followed, in each of the last windows, though none was told not to.
+    /// Whether under half as many devices have followed as have given a new reading, in each of the last windows, though
+    /// none was told not to. Late readings are no evidence, and nor are carried ones, of which many can't be steered.
     fn is_not_following(&self) -> bool {
         let falls_short = |row: &Row| {
             let cells = row.cells.iter().filter(|cell| cell.has_breakdown());
             let (following, heard) = cells.fold((0, 0), |(following, heard), cell| {
-                (following + u64::from(cell.breakdown.mode_eighths[0]), heard + 8 * u64::from(cell.devices))
+                let new = u64::from(cell.eighths).min(8 * cell.devices_in_median());
+                (following + u64::from(cell.breakdown.mode_eighths[0]), heard + new)
             });
             following * 2 < heard
         };

@@ -356,6 +356,10 @@ impl World {
             frequency_sum_mhz: u64::from(devices) * (49_900 + window.0 % 211),
             ..Totals::default()
         };
+        self.publish_totals(feeder, window, totals);
+    }
+
+    pub fn publish_totals(&mut self, feeder: u16, window: Window, totals: Totals) {
         let saved = self.saved.entry((window, feeder)).or_default();
         *saved = if totals.readings > saved.readings { totals } else { *saved };
         for index in 0..2 {
