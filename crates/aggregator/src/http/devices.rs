@@ -39,7 +39,8 @@ struct Device {
     /// Null unless it has been revoked.
     enrolled_until: Option<u64>,
     gateway: u16,
-    /// Since when the gateways of its seats have all owned their feeders. A null below says nothing of earlier times.
+    /// Since when the gateways of its seats have all owned their feeders, or now if one didn't answer.
+    /// A null below says nothing of earlier times.
     watched_since: u64,
     /// When a reading of it was last accepted, to the second.
     last_heard: Option<u64>,
@@ -88,8 +89,10 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
     let mut answers = join_all(seats.iter().take(MOST_SEATS).filter_map(ask_owner)).await;
     let is_reporting = |it: &Contact| it.heard_ms.is_some_and(|heard| heard + SILENT_MS > view.time.ms());
     // Whatever the gateways of its former seats may know, that is its state.
-    if answers[0].as_ref().is_ok_and(is_reporting) {
-        answers.retain(Result::is_ok);
+    if let Some(newest) = answers[0].as_ref().ok().copied().filter(is_reporting) {
+        for failed in answers.iter_mut().filter(|it| it.is_err()) {
+            *failed = Ok(Contact { since_ms: view.time.ms(), ..newest });
+        }
     }
     let contact = answers.into_iter().reduce(|a, b| Ok(latest(a?, b?))).expect("it has had a seat")?;
     let Contact { since_ms, heard_ms, refused, connection, following } = contact;
