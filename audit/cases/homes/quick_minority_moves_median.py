@@ -1,8 +1,10 @@
 """A feeder has nine meters of 2 s that show 50 Hz, and three quick ones that show 49.5 Hz.
 
-Its median must be 50 Hz, or say that it is partial. In the control all are quick.
+Its median must be 50 Hz, or say that it is partial. So must the region's, wherever it is shown.
+In the control all are quick.
 """
 
+import csv
 import time
 
 from ..case import Stage, Wrong, case, need, verdict
@@ -28,4 +30,16 @@ def quick_minority_moves_median(stage: Stage) -> Wrong | None:
     medians = [it["median_hz"] for it in windows if not (it["partial"] or it.get("median_partial"))]
     need(windows, "no window")
     wrong = sum(it < 49.99 for it in medians)
-    return verdict(not wrong, f"{wrong} of {len(medians)} whole windows have a median under 49.99 Hz")
+    if wrong or stage.control:
+        return verdict(not wrong, f"{wrong} of {len(medians)} whole windows have a median under 49.99 Hz")
+    need(home.region()["median_partial"], "the region's median is whole")
+    report = stage.folder / "report.csv"
+    home.cluster.order("report", "--from", "-6s", "--to", "-1s", "--out", str(report))
+    row = next(line for line in home.cluster.cli("status").splitlines() if " Hz " in line)
+    marks = {
+        "status": "PARTIAL" in row,
+        "the metrics": b'region_median_partial{region="0"} 1' in home.cluster.open("/metrics").read(),
+        "the report": any(it.get("median_partial") == "true" for it in csv.DictReader(report.read_text().splitlines())),
+    }
+    unmarked = [where for where, is_marked in marks.items() if not is_marked]
+    return verdict(not unmarked, f"the region's partial median has no mark in {', '.join(unmarked)}")

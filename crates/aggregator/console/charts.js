@@ -11,6 +11,7 @@ import {
   knownFor,
   make,
   mark,
+  medianDoubt,
   megawattDoubt,
   signed,
 } from "./dom.js";
@@ -44,7 +45,7 @@ const CHARTS = [
     least: [49.9, 50.1],
     guide: 50,
     format: (hertz) => hertz.toFixed(3),
-    doubt,
+    doubt: medianDoubt,
     lines: [
       { name: "median", colour: "#4fd8a4", value: ({ window }) => window?.median_hz },
       // Old history has no median, and a minute's median hides a dip.

@@ -62,6 +62,9 @@ export const coverage = ({ devices, enrolled }) => percent(enrolled && devices /
 /** Why a window is not to be taken at face value, or "". Also its CSS class. @param {Aggregate} window */
 export const doubt = (window) => (window.stale ? "stale" : window.partial ? "partial" : "");
 
+/** The same for its median, which leaves out carried readings. @param {Aggregate} window */
+export const medianDoubt = (window) => doubt(window) || (window.median_partial ? "partial" : "");
+
 /** The same for its megawatts, which rest on other reports than its readings. @param {Aggregate} window */
 export const megawattDoubt = (window) =>
   doubt(window) || (window.headroom_partial === false ? "" : "partial");

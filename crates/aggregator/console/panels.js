@@ -11,6 +11,7 @@ import {
   knownFor,
   make,
   mark,
+  medianDoubt,
   megawattDoubt,
   megawatts,
   percent,
@@ -47,7 +48,7 @@ export function drawTiles(status, chosen) {
           "Frequency, Hz",
           now.median_hz.toFixed(3),
           spread || `median, ${signed((now.median_hz - 50) * 1000, 0)} mHz`,
-          doubt(now) || (regions.some((it) => it.median_partial && !it.partial) ? "partial" : ""),
+          medianDoubt(now),
         ),
     tile("Asked, MW", megawatts(now.asked_w), newestOrder(regions), megawattDoubt(now)),
     tile(
@@ -101,10 +102,8 @@ function condition(region, armed) {
   };
   const bound = capped ? "capped" : limited ? "limited" : "";
   const other = region.basis === "manual" ? "manual" : bound;
-  return (
-    mark(doubt(region) || other || (megawattDoubt(region) && "MW partial")) ||
-    `ctl ${region.controller} · ${region.epoch}`
-  );
+  const thin = (megawattDoubt(region) && "MW partial") || (medianDoubt(region) && "Hz partial");
+  return mark(doubt(region) || other || thin) || `ctl ${region.controller} · ${region.epoch}`;
 }
 
 /** The buttons carry `data-choose` or `data-order`. @param {Status} status @param {Settings | null} settings @param {number | null} chosen @param {MayOrder} mayOrder */

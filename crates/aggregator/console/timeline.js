@@ -32,6 +32,7 @@ export function total(parts) {
     enrolled,
     revision: sum((part) => part.revision) ?? 0,
     median_hz: middle((part) => part.median_hz),
+    median_partial: parts.some((part) => part.median_partial && !part.partial),
     frequency_hz: middle((part) => part.frequency_hz),
     power_w: sum((part) => part.power_w) ?? 0,
     following: share((part) => part.following),

@@ -219,6 +219,7 @@ fn region(region: &Region) -> String {
         (region.commands_stale && !region.unreachable, "  COMMANDS UNKNOWN"),
         (window.time_unsure, "  TIME UNSURE"),
         (window.partial, "  PARTIAL"),
+        (window.median_partial && !window.partial, "  FREQUENCY PARTIAL"),
         (window.stale, "  STALE"),
     ];
     let marks: String = marks.into_iter().filter_map(|(set, mark)| set.then_some(mark)).collect();

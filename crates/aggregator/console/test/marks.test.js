@@ -75,6 +75,18 @@ test("megawatts of few devices are marked at full coverage, in tiles and at ever
   await finish(page, "thin");
 });
 
+test("a median of few meters is marked at full coverage, in its tile and its chart", async () => {
+  const page = await openSpied();
+  const few = (window) => Object.assign(window, { median_partial: true });
+  await alter(page, "status", (reply) => reply.regions.forEach(few));
+  await page.locator(".tile.partial", { hasText: "Frequency" }).waitFor();
+  await alter(page, "regions/windows*", (reply) => reply.windows.forEach(few));
+  await lookBack(page, "5 min", "PAST: by 200ms");
+  const [solid, dots] = await counts(page, "frequency", 0);
+  assert.ok(solid === 0 && dots > 0, `${solid} solid, ${dots} dots`);
+  await finish(page, "few-meters");
+});
+
 test("some regions are never drawn as the fleet, unless the others didn't exist", async () => {
   const page = await openSpied();
   let gaps = [];

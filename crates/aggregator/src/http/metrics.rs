@@ -207,6 +207,12 @@ fn of_windows(view: &View, present: Present, sight: Sight, out: &mut Families) {
         out.add("region_revision", "The readings counted in that window.", at, window.revision);
         out.add("region_coverage_ratio", "Devices heard over devices enrolled.", at, window.coverage);
         out.flag("region_partial", "Coverage is below 90%.", at, window.partial);
+        out.flag(
+            "region_median_partial",
+            "Its frequency is of under 90% of the devices.",
+            at,
+            window.median_partial,
+        );
         out.flag("region_stale", "This aggregator is out of touch with a gateway.", at, window.stale);
         out.flag(
             "region_headroom_partial",

@@ -104,6 +104,7 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
     let count = |is: fn(&Aggregate) -> bool| windows.iter().filter(|window| is(window)).count();
     let doubts = [
         (count(|it| it.partial), "are partial"),
+        (count(|it| it.median_partial && !it.partial), "have the frequency of under 90% of the devices"),
         (count(|it| it.stale), "are stale"),
         (count(|it| it.time_unsure), "have an unsure time"),
         (count(|it| it.delivered_w.is_none() && it.enrolled > 0), "have no record of megawatts"),

@@ -46,6 +46,7 @@ pub const COLUMNS: Table<Row> = &[
     ("headroom_partial", Flag(|row| !row.window.has_whole_megawatts())),
     ("event_incomplete", Flag(|row| row.event_incomplete)),
     ("rounded_to_w", Real(|row| row.window.rounded_to_w.map(f64::from))),
+    ("median_partial", Flag(|row| row.window.median_partial)),
 ];
 
 pub fn write(regions: &[Series], output: Output<Row>) -> Result<()> {
