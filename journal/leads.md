@@ -12,12 +12,10 @@ Not tried: relays that shed hellos, regions of over 5,000, dead times, firmware 
 
 ## Answers, at d6a1ee5
 
-- Fast devices with over half of their readings shed or late would raise `not_following`. Read. See aggregator/src/response.rs, `is_not_following`.
 - Seconds after an aggregator was wiped, a page of commands with gaps lacked some that an earlier page had. Seen once, without a check of the gaps. See aggregator/src/reader.rs, `commands`.
 - 1.5 s after it was cut off with a gateway, just as an earlier cut had healed, an aggregator gave 18 old windows without `stale` that lacked a backlog acked up to 1.7 s before. Seen once. See aggregator/src/cut.rs, which has changed since.
 - Just after a cut had healed, a stream never carried the revisions of 9 windows. Seen once, and not again with five triggers. It may be the reader's lag, [stream-skips-revisions-after-start](bugs/stream-skips-revisions-after-start.md) or [stream-loses-windows-around-a-pause](bugs/stream-loses-windows-around-a-pause.md).
 - Windows that a rebuilt cluster counts again for a time that a restore undid may have the wrong `enrolled`, unmarked. Read, before [rebuild-forgets-undone-move](bugs/rebuild-forgets-undone-move.md) was fixed. See archive/src/recorder.rs.
-- Cells of history go by a feeder's place in its region. A feeder that is enrolled over a day after a restore may get those of an undone one, unmarked. Read. See aggregator/src/region_view.rs.
 
 ## Megawatts from the gateways, and medians, at 2eb905f
 
@@ -34,16 +32,6 @@ Not tried: thousands of feeders.
 - No acks for 60 s after an orderly stop of all nodes and devices, with wall clocks 8 minutes on. Seen in 2 of 8 runs, at a load near 200, without logs. It may be the harness. At b1cf1bc, 240 stops with a step of 8 minutes passed, each cluster on one crowded core.
 
 Not tried: torn writes or cuts between sites during a restore, memos of thousands of feeders, and rotations of link and command keys.
-
-## Devices and clients, at 736d681 and eed3a47
-
-- `/v1/devices/{id}` gave `last_refusal: null` for a time in which it had shown `moved`, while a former seat's gateway was down. Seen once. See aggregator/src/http/devices.rs.
-
-## Windows and pages, at 736d681
-
-All are from reading.
-
-- If the cut of [backlog-short-after-two-step-move](bugs/backlog-short-after-two-step-move.md) outlasts the horizon, short rows may be saved unmarked. Read before that fix. See aggregator/src/recent.rs, `graded`.
 
 ## Restores, removals and the archive, at 736d681 and eed3a47
 
@@ -158,8 +146,6 @@ From reading:
 
 - `prequalify` now judges a fleet of slow meters, whose windows used to be void. Their lag may fail a rule that the true power meets.
 - An inverter that has been silent, and whose connection another client has taken meanwhile, doesn't join its neighbour's.
-- An inverter that doesn't keep its switch or timer is offered again a minute after each failure, until the next order.
-- `status` and the report don't show `median_partial`.
 
 Not tried: variants of enrolment files and point lists, and TLS on the API and the station.
 
@@ -200,4 +186,3 @@ Each was seen once or only read, and has no test.
 ## Saved readings, in the third fixes
 
 - Nobody has shown that the simulation's `--maintenance` seeds find the bugs of stops and removals when their fixes are taken out. They can't find that of a late mount, which lay in the real disk's code.
-- `catching-up-beats` once published a window after 1.13 s, while one aggregator was paused and the other was starting with an empty disk. Not traced.
