@@ -1,4 +1,4 @@
-"""After a power cut, one gateway's file system is read-only, and the other has a new disk. The first has every reading."""
+"""After a power cut, the gateway with the readings has a read-only file system, and the other has a new disk."""
 
 import subprocess
 
