@@ -46,3 +46,12 @@ class Broker:
         limits = f"timer_s = 3, max_draw_w = {plant.most_w}, max_feed_w = {-plant.least_w}"
         lines += [f'setpoint = {{ topic = "{name}/set", payload = "{{power}}", release = "auto", {limits} }}']
         return "".join(f"mqtt.{line}\n" for line in lines)
+
+    def add_meter(self, number: int, every: int, refresh_s: float = 0.2, hz: float = 50) -> str:
+        """A heat pump that publishes only `every` so many refreshes, each number in its own turn."""
+
+        def send(count: int) -> None:
+            if count % every == number % every:
+                self.publish(f"{number}/state", {"w": 500, "hz": hz})
+
+        return self.add(str(number), "heat_pump", Plant(500, 0, 2000, refresh_s=refresh_s), send)

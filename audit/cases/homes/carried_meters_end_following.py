@@ -11,21 +11,14 @@ from ..case import Stage, Wrong, case, need, verdict
 from ..dispatch import dispatch
 from .broker import Broker
 from .home import Home
-from .plant import Plant
 
 
 @case
 def carried_meters_end_following(stage: Stage) -> Wrong | None:
     broker = Broker(stage.folder)
-
-    def meter(number: int) -> str:
-        def send(count: int) -> None:
-            if count % 10 == number % 10:
-                broker.publish(f"{number}/state", {"w": 500, "hz": 50})
-
-        return broker.add(str(number), "heat_pump", Plant(500, 0, 2000, refresh_s=0.5), send)
-
-    home = Home(stage, *map(meter, range(10 if stage.control else 30)), native_w=3000)
+    home = Home(
+        stage, *(broker.add_meter(number, 10, 0.5) for number in range(10 if stage.control else 30)), native_w=3000
+    )
     home.wait_for_reserve("up", 60_000)
     dispatch(home.cluster, 30_000)
     time.sleep(24)

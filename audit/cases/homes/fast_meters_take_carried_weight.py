@@ -13,7 +13,6 @@ from harness import Appliance
 from ..case import Stage, Wrong, case, need, verdict
 from .broker import Broker
 from .home import Home
-from .plant import Plant
 
 FAST, EVERY_25_MS = range(100, 107), 3
 
@@ -37,15 +36,7 @@ class Fast(Device):
 @case
 def fast_meters_take_carried_weight(stage: Stage) -> Wrong | None:
     broker = Broker(stage.folder)
-
-    def meter(number: int) -> str:
-        def send(count: int) -> None:
-            if count % 24 == number % 24:
-                broker.publish(f"{number}/state", {"w": 500, "hz": 50})
-
-        return broker.add(str(number), "heat_pump", Plant(500, 0, 2000, refresh_s=0.2), send)
-
-    home = Home(stage, *map(meter, range(48)))
+    home = Home(stage, *(broker.add_meter(number, 24) for number in range(48)))
     home.cluster.enrol(list(FAST), 1, 0)
     home.fleet.appliances |= {id: Appliance(0, 0, 0) for id in FAST}
     home.fleet.set_hz(49.5, FAST)

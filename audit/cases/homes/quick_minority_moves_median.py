@@ -10,21 +10,13 @@ import time
 from ..case import Stage, Wrong, case, need, verdict
 from .broker import Broker
 from .home import Home
-from .plant import Plant
 
 
 @case
 def quick_minority_moves_median(stage: Stage) -> Wrong | None:
     broker = Broker(stage.folder)
-
-    def meter(number: int) -> str:
-        def send(count: int) -> None:
-            if stage.control or number >= 9 or count % 10 == number:
-                broker.publish(f"{number}/state", {"w": 500, "hz": 49.5 if number >= 9 else 50})
-
-        return broker.add(str(number), "heat_pump", Plant(500, 0, 2000, refresh_s=0.2), send)
-
-    home = Home(stage, *map(meter, range(12)))
+    slow = [broker.add_meter(number, 1 if stage.control else 10) for number in range(9)]
+    home = Home(stage, *slow, *(broker.add_meter(number, 1, hz=49.5) for number in range(9, 12)))
     time.sleep(18)
     windows = home.cluster.get("/v1/feeders/windows?ids=1&from=-6s&to=-1s")["windows"]
     medians = [it["median_hz"] for it in windows if not (it["partial"] or it.get("median_partial"))]
