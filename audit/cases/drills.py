@@ -122,5 +122,6 @@ CASES += [
     drill("relay-dies-after-restart", "audit/scenarios/relays-few-powered.toml", reverted),
     drill("relay-dies-after-restart", "drills/field/relay-during-turns.toml", reverted),
     drill("site-loss-late", "audit/cases/drills/site-split-quarter.toml", late, cores=30),
+    drill("site-loss-late", "audit/scenarios/site-lost-direct.toml", late, cores=4),
     drill("starved-gateway-taken-for-dead", "audit/cases/drills/worst-day-eighth.toml", unacked, cores=4),
 ]

@@ -12,6 +12,7 @@ WORST = {
     "dark-waiters-back": 8,
     "seal-not-saved": 22,
     "pause-at-70-percent": 68,
+    "site-lost-direct": 200,
     "site-split": 1e-6,
     "site-split-quarter": 200,
     "torn-tail-unnoticed": 10,

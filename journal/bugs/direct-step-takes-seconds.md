@@ -6,4 +6,6 @@
 
 **One way to a step of seconds [is fixed](restarted-relay-forgets-direct-devices.md),** though that drill restarts no relay.
 
+**At a smaller size it doesn't show.** With 9,000 devices and the same 27 nodes on four cores, the step after the loss took 177 ms. That run was void, and its steps before the loss took up to 611.
+
 **Test:** the case `direct-large`, on 30 cores, which allows a step 1 s. It runs only by name, and has not been played as a case yet.

@@ -14,3 +14,4 @@
 The devices' addresses are now on a relay's disk. A device that has come since the last saving, or whose relay has an empty disk, still waits for its own greeting.
 
 **Test:** the case `restarted-relay-forgets-direct-devices`. Without the fix, none of its 40 devices got a command.
+With the drill's second kill 20 ms after the start, the edge took 998 ms before and 65 after, in one run each.

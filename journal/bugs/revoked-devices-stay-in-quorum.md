@@ -21,3 +21,4 @@ A saved or passed count states the enrolled and the revoked as of then, and so h
 Beside relays of 0.5.0, the count falls only with the enrolled. [One way to too low a quorum](lost-count-lowers-quorum.md) is new.
 
 **Tests:** the case `revoked-devices-stay-in-quorum`, which was wrong without the fix, and `devices_that_leave_come_off_the_count_once_whatever_an_older_count_says`.
+Replacing devices in one step, and revoking unused ones, moving the dark ones or enrolling behind the controllers' backs in an outage, were each right once on real processes.

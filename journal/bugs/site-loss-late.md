@@ -53,3 +53,13 @@ The eleven moments that the known issue once played are all on time now, and gat
 
 **At a smaller size it doesn't show.** With 160,000 devices on three relays and six cores, an edge came every 0.4 s around the relays' replacement. In two runs none took over 65 ms.
 A relay there had half the seats of the drill's. So reading a copied census in pieces, the likeliest remedy, still has nothing to be measured by short of 30 idle cores.
+
+## With direct devices
+
+`audit/scenarios/site-lost-direct.toml` has 6,000 direct devices on the two relays that are left. Of three runs on four cores of a busy machine, one passed with 98 ms, one was void, and one had edges of 154 and 125 ms.
+
+The rules are not the cause. In the late edges each region's change was signed within 35 ms, and the estimator's model takes at most 42 in such a region.
+The time goes into the copies: at the edge of 125 ms, the first commands had reached a third of the devices when they were overtaken 23 ms later. The relays' pace would have allowed all of them.
+At the other, the simulator ran up to 30 ms late too. So a relay is short of CPU time once it has half again as many devices. More senders [have made that worse](../fan-out.md#fewer-threads), and no cheaper copy was tried.
+
+The drill is the case `site-lost-direct`, which runs only by name.
