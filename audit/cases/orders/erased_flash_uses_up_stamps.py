@@ -24,14 +24,8 @@ def erased_flash_uses_up_stamps(stage: Stage) -> Wrong | None:
     fleet.switch_on([19])
     time.sleep(8)
     given = {"Given-At": str(now_ms(cluster))}
-
-    def arm(_: int) -> int:
-        """Orders on one subject take turns, and one that gets none in time is told to try again."""
-        tries = (call(cluster, "/v1/regions/0/arm", b"", headers=given)[0] for _ in range(10))
-        return next((status for status in tries if status != 503), 503)
-
     with ThreadPoolExecutor(32) as pool:
-        statuses = list(pool.map(arm, range(6000)))
+        statuses = list(pool.map(lambda _: call(cluster, "/v1/regions/0/arm", b"", headers=given)[0], range(6000)))
     need(statuses.count(200) > 5900, set(statuses))
 
     def obeying() -> int:

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Failure;
 use super::auth::Caller;
+use super::turns::Turns;
 use crate::{Copies, View};
 
 /// How long one coordinator may stay silent before the next is asked.
@@ -38,6 +39,7 @@ pub struct Calls {
     waiting: Mutex<HashMap<u64, broadcast::Sender<Message>>>,
     /// Those of them that can't wait for the next tick.
     urgent: AtomicUsize,
+    turns: Turns,
 }
 
 /// Stops waiting when it is dropped, also because the client has gone away.
@@ -56,6 +58,7 @@ impl Calls {
             receiver: std::thread::current(),
             waiting: Mutex::default(),
             urgent: AtomicUsize::new(0),
+            turns: Turns::default(),
         }
     }
 
@@ -177,7 +180,7 @@ impl<const ROLE: usize> Caller<ROLE> {
     ) -> Result<Result<Reply, Refusal>, Failure> {
         let (mut call, deadline) = (self.api.calls.open(id), Instant::now() + patience);
         let mut coordinators = self.api.view()?.coordinators().into_iter().cycle().peekable();
-        let (mut heard_of, mut strangers) = (0, BTreeSet::new());
+        let (mut heard_of, mut strangers, mut turn) = (0, BTreeSet::new(), None);
         while let Some(&coordinator) = coordinators.peek() {
             // The version is read first. If the client waits after that, any order that it gives next is newer.
             let view = self.api.view()?;
@@ -189,6 +192,9 @@ impl<const ROLE: usize> Caller<ROLE> {
             match reply {
                 Some(Err(Refusal::Superseded { map_version })) if self.precedence.seen.is_none() => {
                     heard_of = heard_of.max(map_version);
+                    if let (None, Request::Order(order)) = (&turn, &request) {
+                        turn = timeout_at(deadline, self.api.calls.turns.take(order)).await.ok();
+                    }
                 }
                 // While the token key is being replaced, some coordinators have another than this aggregator.
                 Some(Err(Refusal::Unauthenticated(_))) if strangers.insert(coordinator) => {

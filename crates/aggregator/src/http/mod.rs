@@ -27,6 +27,7 @@ mod schedule;
 mod server;
 mod sight;
 mod strict;
+mod turns;
 mod windows;
 
 use std::collections::BTreeMap;

@@ -231,8 +231,8 @@ pub enum Order {
 }
 
 /// What an order sets.
-#[derive(PartialEq)]
-enum Subject {
+#[derive(PartialEq, Eq, Hash)]
+pub enum Subject {
     Stop,
     /// None for all regions, or the whole fleet.
     Region(Option<RegionId>),
@@ -301,7 +301,7 @@ impl Order {
         }
     }
 
-    fn subject(&self) -> Subject {
+    pub fn subject(&self) -> Subject {
         match *self {
             Self::EmergencyStop { .. } => Subject::Stop,
             Self::Arm { region, .. }
