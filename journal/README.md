@@ -113,7 +113,7 @@ The [manual](../README.md#documents) describes the product as it is. [bugs/](bug
 - [A voter that returns with a bad disk](disk-guard.md)
 - [Whose disk is this, and is it a backup?](data-folders.md)
 - [Gateways keep memos for a restore](restore-memos.md)
-- [Five leads on orders, ruled out](leads-on-orders.md)
+- [Four leads on orders, ruled out](leads-on-orders.md)
 - [Cluster time](cluster-time.md)
 - [A clock that NTP can't bend, and a time that follows NTP](steady-clock.md)
 - [Rolling upgrades and reloads](rolling-upgrades.md)
