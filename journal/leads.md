@@ -170,9 +170,6 @@ Seen once or twice, and not traced:
 - A dispatch dipped to 50% for under a second after a controller's restart, with one feeder dark.
 - After both aggregators' disks were mounted late, 15 of 156 windows seemed to lack their reserve.
 
-From reading:
-
-
 No check takes a node back to 0.5.0 in the middle of an upgrade, as the manual allows.
 
 ## From the tests of the second fixes

@@ -9,4 +9,8 @@
 
 **Cause:** `rotate_tokens` in `runtime/src/provision/keys.rs` keeps two former keys, and drops the oldest without a word, although the nodes may have no other.
 
-**Test:** the case `repeated-token-rotation-blocks-stop`.
+**Fix:** before it forgets a key, `rotate tokens` shows the coordinators a token of the keys that would stay, and refuses if one takes it for forged. Keeping more keys would not do, since nodes check three signatures at most.
+
+**Not covered:** nodes that are down or out of reach meanwhile, and aggregators that alone are three keys behind. Those need their files and a restart by hand. The stop works with any majority of coordinators that were asked.
+
+**Test:** the case `repeated-token-rotation-blocks-stop`, which fails without the fix.

@@ -7,14 +7,16 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow};
+use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::message::member::Place;
+use nordlicht_core::token::{Token, TokenError, TokenRole};
 use nordlicht_wire::{DeviceId, KeyList};
 
 use crate::config::refuse_mistakes;
 use crate::files::Source;
 use crate::{
     ClusterDir, ClusterSpec, ConcentratorConfig, FactoryKeys, NodeConfig, NodeSpec, Rotated, RotationStep,
-    provision,
+    provision, show_token,
 };
 
 #[derive(clap::Subcommand)]
@@ -110,12 +112,30 @@ impl Command {
                         || !ClusterDir::open(&dir)?.has_used_up_spares(),
                     "a device has keys for 16 rotations; flash the oldest again, and give --reflashed"
                 );
+                if matches!(keys, Rotated::Tokens) {
+                    require_spare_token_key(ClusterDir::open(&dir)?)?;
+                }
                 ClusterDir::rotate(&dir, keys, |step| print(&instructions(keys, step)))?;
             }
             Self::DeviceKeys { dir, ids } => print_device_keys(&ClusterDir::open(&dir)?, &ids)?,
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// The key that a rotation would forget may be the only one that running nodes take, even for an emergency stop.
+fn require_spare_token_key(dir: ClusterDir) -> Result<()> {
+    let Some(kept) = dir.token_keys_after_a_loss() else { return Ok(()) };
+    let (name, role) = ("rotate".to_owned(), TokenRole::Viewer);
+    let token =
+        Token { id: rand::random(), name, role, expires_ms: Some(0), errand: None, regions: Vec::new() };
+    let forged = Err(Refusal::Unauthenticated(TokenError::Forged.to_string()));
+    anyhow::ensure!(
+        show_token(&dir.into(), &token.mint_for_all(kept)?).all(|reply| reply != forged),
+        "a coordinator has yet to take up the last two token keys, and would take no token after a third; there is \
+         only one step, so hand out secrets.toml and restart each aggregator and coordinator"
+    );
+    Ok(())
 }
 
 /// For what the operator must have read before the tool goes on, unless the reader has chosen to leave.

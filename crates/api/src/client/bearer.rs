@@ -1,13 +1,12 @@
 //! The token that a request presents. With a cluster's folder it is made for that request, and allows no more.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use nordlicht_core::message::admin::{AdminMessage, Precondition, Refusal, Request};
+use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::token::{Errand, Token, TokenError, TokenRole, dated_id};
-use nordlicht_core::{Message, Role};
-use nordlicht_runtime::{ClusterDir, ask_coordinator};
+use nordlicht_runtime::{ClusterDir, show_token};
 use nordlicht_wire::SigningKey;
 use ureq::Body;
 use ureq::http::{Method, Response};
@@ -18,7 +17,6 @@ use crate::request::TOKEN_TIME;
 const MARGIN_MS: u64 = 120_000;
 /// How long a token lasts that can give orders or read households, unless its maker says otherwise.
 const USUAL_LIFE_MS: u64 = 7 * 86_400_000;
-const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Whether a token is valid now, by the word of somebody who could give any order anyway. `None` if nobody says.
 type IsCurrent = dyn Fn(&str) -> Option<bool> + Send + Sync;
@@ -99,22 +97,8 @@ impl Bearer {
 }
 
 fn is_taken_by_a_coordinator(dir: &Arc<ClusterDir>, token: &str) -> Option<bool> {
-    let (post, answers) = mpsc::channel();
-    for coordinator in dir.spec.with_role(Role::Coordinator).map(|node| node.id) {
-        let (dir, post, id) = (Arc::clone(dir), post.clone(), rand::random());
-        let (token, request) = (token.to_owned(), Request::Audit { after: 0, limit: 0 });
-        let request = AdminMessage::Request { id, token, request, precondition: Precondition::default() };
-        let is_reply = move |message| match message {
-            Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
-            _ => None,
-        };
-        std::thread::spawn(move || {
-            post.send(ask_coordinator(&dir, coordinator, request, COORDINATOR_PATIENCE, is_reply))
-        });
-    }
-    drop(post);
     let mut verdict = None;
-    for reply in answers.into_iter().flatten() {
+    for reply in show_token(dir, token) {
         match reply {
             Ok(_) => return Some(true),
             Err(Refusal::Unauthenticated(cause)) if cause == TokenError::Expired.to_string() => {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nordlicht_core::message::admin::AdminMessage;
-use nordlicht_core::{Message, NodeId};
+use nordlicht_core::message::admin::{AdminMessage, Precondition, Refusal, Reply, Request};
+use nordlicht_core::{Message, NodeId, Role};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -17,6 +17,7 @@ use super::{Links, Tls, encode};
 use crate::ClusterDir;
 use crate::config::OPERATOR;
 
+const TOKEN_PATIENCE: Duration = Duration::from_secs(1);
 const MAX_BYTES: u32 = 1 << 16;
 const VISIT: Duration = Duration::from_secs(10);
 
@@ -57,6 +58,27 @@ pub fn ask_coordinator<T>(
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async { timeout(patience, ask).await.context("it doesn't answer")? })
+}
+
+/// What the coordinators that answer say to a token, the quickest first.
+pub fn show_token(
+    dir: &Arc<ClusterDir>,
+    token: &str,
+) -> impl Iterator<Item = Result<Reply, Refusal>> + use<> {
+    let (post, answers) = std::sync::mpsc::channel();
+    for coordinator in dir.spec.with_role(Role::Coordinator).map(|node| node.id) {
+        let (dir, post, id) = (Arc::clone(dir), post.clone(), rand::random());
+        let (token, request) = (token.to_owned(), Request::Audit { after: 0, limit: 0 });
+        let request = AdminMessage::Request { id, token, request, precondition: Precondition::default() };
+        let is_reply = move |message| match message {
+            Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
+            _ => None,
+        };
+        std::thread::spawn(move || {
+            post.send(ask_coordinator(&dir, coordinator, request, TOKEN_PATIENCE, is_reply))
+        });
+    }
+    answers.into_iter().flatten()
 }
 
 async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Message> {

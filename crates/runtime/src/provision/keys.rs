@@ -13,7 +13,7 @@ use crate::{ApiTls, ArchiveKey, ClusterSpec, Secrets};
 
 /// So many times a device's keys can be replaced before it must be flashed again. Each takes 32 bytes of its flash.
 const SPARE_GENERATIONS: u8 = 16;
-const FORMER_TOKEN_KEYS: usize = 2;
+pub const FORMER_TOKEN_KEYS: usize = 2;
 const FORMER_AUTHORITY_S: u64 = 86_400;
 
 #[derive(Serialize, Deserialize)]

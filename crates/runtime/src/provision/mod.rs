@@ -334,6 +334,13 @@ impl ClusterDir {
         self.keys.former_tokens.iter().map(|key| key.signing_key())
     }
 
+    /// The token keys that the next rotation keeps, if it forgets one.
+    pub(crate) fn token_keys_after_a_loss(&self) -> Option<impl Iterator<Item = SigningKey> + use<>> {
+        let all = Vec::from_iter([self.token_signing_key()].into_iter().chain(self.former_token_keys()));
+        let forgets = all.len() > keys::FORMER_TOKEN_KEYS && !self.keys.unfinished.contains_key("tokens");
+        forgets.then(|| all.into_iter().take(keys::FORMER_TOKEN_KEYS))
+    }
+
     /// With the keys that its folder has now. Whoever runs for long may have seen them rotated.
     pub fn with_present_keys(&self) -> Result<Self> {
         Self::open_with(&self.path, |_| Ok(self.spec.clone()))
