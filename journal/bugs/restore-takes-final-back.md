@@ -2,10 +2,13 @@
 
 **Open.** The manual had it as a limit. The fix of [restore-changes-final-windows](restore-changes-final-windows.md) causes it.
 
-**Shows:** after a restore, the windows since the backup are `stale` and no longer `final`, although their sums stay. That lasts until `resume`, and for good on a feeder whose enrolment was undone, even once that is repeated.
+**Shows:** after a restore, the windows since the backup are `stale` and no longer `final`, although their sums stay. That lasts until `resume`.
+It lasts for good where an enrolment was undone and the memos can't prove its headcounts: after the loss of a gateway's disk, a second restore before the `resume`, over 8,192 changes, or a new feeder that is not made again.
 
-**Cause:** a stored window has its sums, but takes `enrolled` from the roster of the day. The restored roster doesn't know the undone enrolment's date, so the window's coverage would change. Dropping the mark is the lesser wrong.
+**Cause:** a stored window has its sums, but takes `enrolled` from the roster of the day. Where the restored roster may lack an enrolment, the window's coverage could change. Dropping the mark is the lesser wrong.
 
-**Left to try:** storing `enrolled` with each `final` row, which is a new format of history. An aggregator that has lost its disk would also need the undone headcounts, from the memos. Neither has been tried.
+**Tried:** [bringing the headcounts back from the memos](undone-enrolment-ends-final.md), which ended the usual lasting case. It can't act before the gateways are heard, and waits for the `resume`, since the archive's roster is replaced once the restored one changes.
+
+**Left to try:** storing `enrolled` with each `final` row, which is a new format of history. It would not help an aggregator that has lost its disk.
 
 **Test:** the case `restore-takes-final-back`.

@@ -53,7 +53,7 @@ impl MapUpdate {
         let removed = old_map.into_iter().flat_map(|it| it.nodes.keys()).filter(|it| !nodes.contains_key(it));
         let moved = changes(old_map.map_or(&[], |it| &it.placements), placements, |it| *it);
         let old_rolls = old.map_or(&[][..], |old| old.roster.feeders());
-        let recounted = changes(old_rolls, new.roster.feeders(), Roll::revision);
+        let recounted = changes(old_rolls, new.roster.feeders(), |it| (it.revision(), it.headcounts().len()));
         let apart = |settings: &Settings| {
             let mut rest = settings.clone();
             (std::mem::take(&mut rest.schedules), rest)

@@ -8,6 +8,7 @@ mod seat_set;
 mod seatings;
 mod table;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -34,6 +35,25 @@ impl Roll {
     pub fn new(region: RegionId, table: SeatTable) -> Self {
         let (seats, open, headcounts) = (table.seats(), table.open(), table.headcounts().into());
         Self { region, seats, open, headcounts, table: Some(Arc::new(table)) }
+    }
+
+    /// With the `table` of an enrolment that counts `from` that window. Earlier counts may be more than a table can tell.
+    pub fn changed(&self, table: SeatTable, from: Window) -> Self {
+        let new = Self::new(self.region, table);
+        let earlier = self.headcounts.iter().filter(|it| it.0 < from);
+        Self {
+            headcounts: earlier.chain(new.headcounts.iter().filter(|it| it.0 >= from)).copied().collect(),
+            ..new
+        }
+    }
+
+    pub fn headcounts(&self) -> &[(Window, u32)] {
+        &self.headcounts
+    }
+
+    /// Whether it has been [recounted](Roster::recount) for a time that ends then.
+    pub fn is_recounted_until(&self, end: Window) -> bool {
+        self.changes_in(end..end.plus(1))
     }
 
     /// Taken or not. Seats are only ever added, so a stored reading's seat names its device for good.
@@ -165,6 +185,14 @@ impl Roster {
         if let Some(roll) = self.feeders.get_mut(usize::from(feeder)) {
             roll.table = table;
         }
+    }
+
+    /// The feeder had these further headcounts in a time that a restore has undone. Its own hold again from the `end` of that.
+    pub fn recount(&mut self, feeder: FeederId, end: Window, headcounts: &[(Window, u32)]) {
+        let Some(roll) = self.feeders.get_mut(usize::from(feeder)) else { return };
+        let mut all = BTreeMap::from_iter(roll.headcounts.iter().chain(headcounts).copied());
+        all.insert(end, roll.enrolled(end));
+        roll.headcounts = all.into_iter().collect();
     }
 
     /// See [`Roll::counts`].

@@ -127,8 +127,7 @@ impl Command {
 fn require_spare_token_key(dir: ClusterDir) -> Result<()> {
     let Some(kept) = dir.token_keys_after_a_loss() else { return Ok(()) };
     let (name, role) = ("rotate".to_owned(), TokenRole::Viewer);
-    let token =
-        Token { id: rand::random(), name, role, expires_ms: Some(0), errand: None, regions: Vec::new() };
+    let token = Token { id: 0, name, role, expires_ms: Some(0), errand: None, regions: Vec::new() };
     let forged = Err(Refusal::Unauthenticated(TokenError::Forged.to_string()));
     anyhow::ensure!(
         show_token(&dir.into(), &token.mint_for_all(kept)?).all(|reply| reply != forged),

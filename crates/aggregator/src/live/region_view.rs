@@ -281,8 +281,13 @@ impl RegionView {
             let mut feeders = self.feeders[group.places.clone()].iter();
             feeders.any(|feeder| self.roster.feeders()[usize::from(*feeder)].changes_in(repeats_of(undone)))
         };
-        let concerns =
-            |it: &Miscount| if group.is_region() { &it.regions } else { &it.feeders }.contains(&group.id);
+        // Later windows can get the backlog of a device on a seat that it didn't have then.
+        let is_mended = |it: &Miscount| {
+            windows.end <= it.windows.end.minus(HORIZON_WINDOWS) && it.is_recounted(&self.roster)
+        };
+        let concerns = |it: &Miscount| {
+            (if group.is_region() { &it.regions } else { &it.feeders }).contains(&group.id) && !is_mended(it)
+        };
         strangers.any(|cell| cell.readings > 0)
             || self.copies.has_undone(windows, concerns)
             || self.copies.may_have_undone(windows, is_repeated)

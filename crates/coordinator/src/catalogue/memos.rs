@@ -20,8 +20,9 @@ use nordlicht_core::{ClusterTime, Role, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::headcounts::{self, Headcounts};
 use super::moves::{Move, Moves};
-use crate::state::{Cluster, Command, Format, State};
+use crate::state::{Cluster, Command, Format, Recount, State};
 
 /// A backup's end is by its coordinator's clock, and its log may have lagged.
 pub const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
@@ -63,6 +64,8 @@ struct Contents {
     /// Those that there was no room for hold from this window, or earlier ones.
     #[serde(default)]
     unnamed_by: Option<Window>,
+    #[serde(default)]
+    headcounts: Arc<Headcounts>,
     /// By gateway: a run of the log that it has now. Whatever went with an earlier one is among the `losses`.
     #[serde(default)]
     logs: BTreeMap<u16, u64>,
@@ -121,7 +124,8 @@ impl Memos {
     pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
         let Cluster { map, roster, catalogue, stocked, .. } = cluster;
         let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.began());
-        let (feeders, (moves, unnamed_by), seatings) = match last.filter(|it| it.1 == roster.version) {
+        let unchanged = last.filter(|it| it.1 == roster.version);
+        let (feeders, (moves, unnamed_by), seatings) = match unchanged {
             Some((.., it)) => (it.feeders.clone(), (it.moves.clone(), it.unnamed_by), it.seatings.clone()),
             None => {
                 let known = last.map(|(.., last)| last.seatings.clone()).unwrap_or_default();
@@ -156,6 +160,7 @@ impl Memos {
             seatings,
             moves,
             unnamed_by,
+            headcounts: unchanged.map_or_else(|| Headcounts::of(roster).into(), |it| it.2.headcounts.clone()),
             revoked_tokens: map.settings.revoked_tokens.clone(),
             archived,
             late: catalogue.late.clone(),
@@ -255,6 +260,9 @@ impl Memos {
         if !tokens.is_empty() {
             return Some(Command::Revoked { at, tokens });
         }
+        if let Some(recount) = self.recount(state, cluster) {
+            return Some(Command::Recount(recount.into()));
+        }
         let (memos, known) =
             (self.of_undone_times(state, &cluster.catalogue), &state.additions.undone_seatings);
         let has_news = memos.keys().any(|version| !cluster.catalogue.recalled.memos.contains(version));
@@ -265,6 +273,26 @@ impl Memos {
         memos.values().for_each(|(contents, _)| all.add_undone(&contents.seatings, &cluster.roster));
         all.add_unknown(&self.archived_seatings, &cluster.roster);
         (all != **known).then(|| Command::UndoneSeatings(all.into()))
+    }
+
+    /// The headcounts of the last undone time, if the newest memo of all has been read and knows every one.
+    fn recount(&self, state: &State, cluster: &Cluster) -> Option<Recount> {
+        let Cluster { roster, catalogue, .. } = cluster;
+        let miscount = headcounts::to_recount(state, cluster).filter(|_| state.enrolments_waiting() == 0)?;
+        let mut memos = self.of_undone_times(state, catalogue);
+        memos.retain(|_, (_, undone)| **undone == miscount.windows);
+        let (newest, undone) = *memos.values().last()?;
+        let has_told = |gateway| {
+            self.told.get(gateway).into_iter().flatten().any(|it| it.0.precedes_restore(undone, state))
+        };
+        let regions = roster.feeders().iter().map(|it| it.region).take(newest.feeders.len());
+        let is_whole = newest.gateways.keys().all(has_told)
+            && regions.eq(newest.feeders.iter().map(|it| it.0))
+            && memos.iter().all(|(version, (it, _))| {
+                catalogue.recalled.memos.contains(version) && it.founded == catalogue.founded
+            });
+        let others = memos.values().map(|(it, _)| &*it.headcounts);
+        is_whole.then(|| newest.headcounts.recount(others, roster, miscount))?
     }
 
     /// By their versions, each with the time that it tells of.
@@ -310,7 +338,8 @@ impl Memos {
 
     /// A gateway hands its memos only to the leader that checks it, so a later one has to ask.
     pub fn lacks(&self, gateway: u16, state: &State, cluster: &Cluster) -> bool {
-        !self.told.contains_key(&gateway) && untold(state, cluster).is_some()
+        !self.told.contains_key(&gateway)
+            && (untold(state, cluster).is_some() || headcounts::to_recount(state, cluster).is_some())
     }
 
     /// Says that the last restore has undone no enrolment, if any memo is from before it.
@@ -325,10 +354,15 @@ impl Memos {
 }
 
 /// The time that the last restore has undone, if the memos have told of no enrolment in it by its `resume`.
-fn untold<'a>(state: &State, Cluster { map, catalogue, .. }: &'a Cluster) -> Option<&'a Range<Window>> {
+fn untold<'a>(state: &State, cluster: &'a Cluster) -> Option<&'a Range<Window>> {
+    resumed(state, cluster).filter(|it| !cluster.catalogue.recalled.tells_of(it))
+}
+
+/// The time that the last restore has undone, once the operator has resumed and no memo is awaited.
+pub fn resumed<'a>(state: &State, Cluster { map, catalogue, .. }: &'a Cluster) -> Option<&'a Range<Window>> {
     let is_due =
         state.format >= Format::V5 && map.settings.restored_to.is_none() && !catalogue.awaits_memos();
-    catalogue.undone().last().filter(|it| is_due && !catalogue.recalled.tells_of(it))
+    catalogue.undone().last().filter(|_| is_due)
 }
 
 /// The seats whose devices may have left for others, oldest first.

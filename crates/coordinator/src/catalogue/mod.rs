@@ -4,6 +4,7 @@
 //! however long the history is, because this runs on the thread that fails feeders over.
 
 mod gateways;
+mod headcounts;
 mod inventories;
 mod memos;
 mod mending;

@@ -32,7 +32,7 @@ use nordlicht_core::{
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId, Window};
 pub use redundancy::{judge_drain, judge_removal, runs, strays};
-pub use restore::Restore;
+pub use restore::{Recount, Restore};
 use serde::{Deserialize, Serialize};
 pub use step::Step;
 
@@ -167,6 +167,8 @@ pub enum Command {
         figures: Figures,
         is_streamed: bool,
     },
+    /// Since format 5.
+    Recount(Arc<Recount>),
 }
 
 impl Command {
@@ -325,6 +327,7 @@ impl State {
             Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Revoked { at, ref tokens } => restore::revoke_again(self, index, at, tokens),
             Command::UndoneSeatings(ref all) => self.additions.undone_seatings = all.clone(),
+            Command::Recount(ref recount) => restore::recount(self, index, recount),
             Command::ReadersUpgraded => self.additions.readers_upgraded = true,
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::NodesKnown { version } => self.nodes_known = self.nodes_known.max(version),

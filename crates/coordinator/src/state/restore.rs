@@ -7,7 +7,7 @@ use std::sync::Arc;
 use nordlicht_core::message::admin::{AuditEntry, Order};
 use nordlicht_core::message::member::Place;
 use nordlicht_core::{ClusterTime, NodeId, NodeInfo, Role};
-use nordlicht_wire::Window;
+use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::{Format, History, State};
@@ -24,6 +24,26 @@ pub struct Restore {
     pub last_index: u64,
     /// Those of the config, unless it names more than the backup's, which all answer.
     pub coordinators: Option<BTreeMap<u16, NodeInfo>>,
+}
+
+/// How many devices the feeders had in a time that a restore has undone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recount {
+    /// The version of the roster that it is for.
+    pub basis: u64,
+    pub end: Window,
+    pub headcounts: BTreeMap<FeederId, Vec<(Window, u32)>>,
+}
+
+/// Not while an enrolment waits, since gateways would take the new roster for its outcome.
+pub fn recount(state: &mut State, version: u64, Recount { basis, end, headcounts }: &Recount) {
+    let is_idle = state.enrolments_waiting() == 0;
+    let Some(cluster) = state.cluster.as_mut().filter(|it| is_idle && it.roster.version == *basis) else {
+        return;
+    };
+    let (map, roster) = (Arc::make_mut(&mut cluster.map), Arc::make_mut(&mut cluster.roster));
+    (map.version, map.roster_version, roster.version) = (version, version, version);
+    headcounts.iter().for_each(|(feeder, own)| roster.recount(*feeder, *end, own));
 }
 
 /// Gives the version of the entry at `index` to all that a node may have a later one of.

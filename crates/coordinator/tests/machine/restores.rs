@@ -105,6 +105,35 @@ fn the_feeders_of_undone_enrolments_are_known_through_further_restores_and_no_ot
 }
 
 #[test]
+fn a_resume_brings_back_the_headcounts_of_the_undone_time_unless_a_memo_may_be_missing() {
+    for (restores, loses_a_disk, is_recounted) in [(1, false, true), (1, true, false), (2, false, false)] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        let before = world.roster().feeders()[7].open();
+        enrol_unforced(&mut world, &[900_001, 900_002], 7).unwrap();
+        world.run(20_000);
+        world.disks.retain(|gateway, _| *gateway > 0 || !loses_a_disk);
+        (0..restores).for_each(|_| backup.restore(&mut world, &[]));
+        world.order(Order::EmergencyStop { stop: false }).unwrap();
+        world.run(1000);
+        let (undone, then) = (catalogue(&world).undone()[0].clone(), backup.after().start);
+        enrol_unforced(&mut world, &[900_001, 900_002], 7).unwrap();
+        world.run(1000);
+        for roster in [world.roster(), world.members[&Role::Aggregator.node(0)].roster().unwrap()] {
+            let counts = [undone.start, then, undone.end, Window::NEVER.minus(1)]
+                .map(|it| roster.feeders()[7].enrolled(it));
+            assert_eq!(counts.map(|it| it - before), [0, 2 * u32::from(is_recounted), 0, 2]);
+            assert!(
+                catalogue(&world)
+                    .recalled
+                    .miscounts(&undone)
+                    .all(|it| it.is_recounted(roster) == is_recounted)
+            );
+        }
+    }
+}
+
+#[test]
 fn nothing_is_sealed_after_a_restore_until_one_of_two_gateways_that_may_be_cut_off_is_back_or_removed() {
     for is_back in [true, false] {
         let mut world = world(6, Limits::default());

@@ -11,8 +11,8 @@ use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, FileId, Loss};
-use crate::ClusterTime;
 use crate::ranges::overlap;
+use crate::{ClusterTime, Roster};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recalled {
@@ -53,6 +53,16 @@ pub struct Miscount {
     pub regions: BTreeSet<RegionId>,
     /// The `feeders` whose devices may have readings on seats that the roster doesn't give them.
     pub reseated: BTreeSet<FeederId>,
+}
+
+impl Miscount {
+    /// Whether the roster has got the true counts of that time. It gets those of all feeders at once.
+    pub fn is_recounted(&self, roster: &Roster) -> bool {
+        let ends = [self.feeders.first(), self.feeders.last()];
+        ends.into_iter().all(|it| {
+            it.and_then(|it| roster.roll(*it)).is_some_and(|it| it.is_recounted_until(self.windows.end))
+        })
+    }
 }
 
 /// What earlier restores have undone.

@@ -67,7 +67,7 @@ pub fn show_token(
 ) -> impl Iterator<Item = Result<Reply, Refusal>> + use<> {
     let (post, answers) = std::sync::mpsc::channel();
     for coordinator in dir.spec.with_role(Role::Coordinator).map(|node| node.id) {
-        let (dir, post, id) = (Arc::clone(dir), post.clone(), rand::random());
+        let (dir, post, id) = (Arc::clone(dir), post.clone(), u64::from_le_bytes(crate::random()));
         let (token, request) = (token.to_owned(), Request::Audit { after: 0, limit: 0 });
         let request = AdminMessage::Request { id, token, request, precondition: Precondition::default() };
         let is_reply = move |message| match message {

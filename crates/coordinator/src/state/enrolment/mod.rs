@@ -175,7 +175,9 @@ pub fn enrol(
         let rolls = (0..=FeederId::MAX).zip(&draft.feeders).map(|(feeder, (region, change))| match change {
             Some((ids, leaving)) => {
                 let table = old.table(feeder).cloned().unwrap_or_default();
-                Roll::new(*region, table.changed(ids.clone(), leaving, from))
+                let roll =
+                    old.roll(feeder).cloned().unwrap_or_else(|| Roll::new(*region, Default::default()));
+                roll.changed(table.changed(ids.clone(), leaving, from), from)
             }
             None => old.roll(feeder).cloned().unwrap_or_else(|| Roll::new(*region, Default::default())),
         });
