@@ -391,8 +391,12 @@ impl Aggregator {
             fleet.roster = roster.clone();
             (fleet.layout, is_new) = (Arc::new(Layout::new(roster)), true);
         }
+        let is_tentative = !self.member.time_is_sure();
         if std::mem::replace(&mut fleet.reached, window) != window {
-            self.regions.values_mut().for_each(|region| region.make_room(window));
+            for region in self.regions.values_mut() {
+                region.feeds.follow_time(window, is_tentative);
+                region.make_room(window);
+            }
         }
         if is_new || fleet.map.version != map.version {
             let [old, new] = [&fleet.map, map].map(|it| &it.settings).map(|it| {
@@ -409,6 +413,7 @@ impl Aggregator {
                 let feeders = fleet.layout.feeders(id);
                 let new = || OwnedRegion::new(id, self.boot, feeders.clone(), map.clone(), window);
                 let region = self.regions.entry(id).or_insert_with(new);
+                region.feeds.follow_time(window, is_tentative);
                 if region.feeds.follow(feeders, map, window) {
                     self.next_follow = now;
                 }

@@ -53,6 +53,8 @@ struct Gap {
     lacking: Option<Range<Window>>,
     /// The same for tenures of which neither owner nor copy is a holder. Their ends may yet come forward.
     elsewhere: Option<Range<Window>>,
+    /// If either began at a tentative time, which may be behind saved readings: the windows from then until it was sure.
+    undated: Option<Range<Window>>,
     /// Former owners, each with the end of what it may have published. Nothing is lacking while their streams go on.
     formers: BTreeMap<u16, Window>,
     /// Pairs that may have saved more since the catalogue ended their tenure, each with the end of that.
@@ -164,6 +166,17 @@ impl Debt {
         match (&mut gap.elsewhere, until) {
             (Some(known), _) => known.end = until.unwrap_or(known.end.min(gap.until)),
             (unknown, _) => *unknown = until.map(|until| settled_before(window)..until),
+        }
+    }
+
+    /// The time is tentative, or has been until now.
+    pub fn on_tentative_time(&mut self, window: Window) {
+        if let Some(gap) = &mut self.gap
+            && (gap.lacking.is_some() || gap.elsewhere.is_some())
+            && (gap.gathered.is_none() || gap.undated.is_some())
+        {
+            let ends = gap.lacking.iter().chain(&gap.elsewhere).map(|it| it.end);
+            widen(&mut gap.undated, &(ends.fold(gap.until, Window::min)..window.plus(1)));
         }
     }
 
@@ -291,7 +304,7 @@ impl Debt {
             if is_refilled && gap.lacking.iter().chain(&gap.elsewhere).any(|it| it.start < kept_from) {
                 self.unfilled = self.unfilled.max(Some(gap.until.min(kept_from)));
             }
-            gap.until = gap.until.min(owner.whole_from);
+            (gap.until, gap.undated) = (gap.until.min(owner.whole_from), None);
             if self.gap.take_if(|_| is_refilled).is_some() {
                 self.handed_on = catalogue.tenures(feeder).iter().rev().skip(1).cloned().collect();
                 // One that is about to end gets no later end than this.
@@ -311,6 +324,7 @@ impl Debt {
             for windows in gap.lacking.iter().chain(&gap.elsewhere) {
                 add(StaleCause::Handover, windows.start..windows.end.min(gap.until));
             }
+            gap.undated.iter().for_each(|it| add(StaleCause::Handover, it.clone()));
         }
         self.parting.0.iter().for_each(|former| add(StaleCause::Handover, lacking(former)..window.plus(1)));
         self.withheld.iter().for_each(|it| add(StaleCause::Handover, it.clone()));
@@ -321,7 +335,8 @@ impl Debt {
 
     /// Forgets the windows that have left memory, and the gateways that have left the cluster.
     pub fn forget(&mut self, map: &ClusterMap, window: Window) {
-        self.gap.take_if(|gap| gap.until.plus(KEPT_WINDOWS) <= window);
+        let end = |gap: &Gap| gap.undated.iter().fold(gap.until, |end, it| end.max(it.end));
+        self.gap.take_if(|gap| end(gap).plus(KEPT_WINDOWS) <= window);
         self.unfilled.take_if(|until| until.plus(KEPT_WINDOWS) <= window);
         self.replaced.retain(|pair, _| pair.iter().all(|it| is_member(map, *it)));
     }

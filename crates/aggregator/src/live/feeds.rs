@@ -72,6 +72,7 @@ pub struct Feeds {
     stranded_by: (u64, u64),
     /// Until then its region's devices may be sending live batches.
     batches_until: Window,
+    was_tentative: bool,
 }
 
 impl Feeds {
@@ -88,12 +89,20 @@ impl Feeds {
             stranded: Vec::new(),
             stranded_by: (0, 0),
             batches_until: Window(0),
+            was_tentative: false,
         }
     }
 
     /// Call it all the while that the region's settings allow live batches.
     pub fn expect_batches(&mut self, window: Window) {
         self.batches_until = window.plus(BATCHES_LINGER);
+    }
+
+    /// Call it before anything else is told of a later `window`.
+    pub fn follow_time(&mut self, window: Window, is_tentative: bool) {
+        if std::mem::replace(&mut self.was_tentative, is_tentative) || is_tentative {
+            self.debts.values_mut().for_each(|debt| debt.on_tentative_time(window));
+        }
     }
 
     /// For how many windows readings may now wait on their devices.
