@@ -18,6 +18,8 @@ pub struct Log {
     pub leader: Option<u16>,
     /// Operators' orders that wait for a leader.
     pub orders: Vec<Order>,
+    /// Every coordinator has been off since the last leader, so those that start begin a new history.
+    pub has_lapsed: bool,
     election_ends: Micros,
 }
 
@@ -25,7 +27,14 @@ impl Log {
     pub fn new(coordinators: u16) -> Self {
         let mut first = State::default();
         first.raft_voters = (0..coordinators).collect();
-        Self { states: vec![Arc::new(first)], term: 0, leader: None, orders: Vec::new(), election_ends: 0 }
+        Self {
+            states: vec![Arc::new(first)],
+            term: 0,
+            leader: None,
+            orders: Vec::new(),
+            has_lapsed: false,
+            election_ends: 0,
+        }
     }
 
     /// `can_lead` holds for coordinators that are running and in touch with a majority.
@@ -37,6 +46,7 @@ impl Log {
             self.election_ends = now + rng.random_range(150 * MS..600 * MS);
         } else if now >= self.election_ends {
             (self.term, self.leader) = (self.term + 1, Some(can_lead[rng.random_range(0..can_lead.len())]));
+            self.has_lapsed = false;
         }
     }
 

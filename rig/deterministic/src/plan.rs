@@ -231,7 +231,8 @@ impl Plan {
         plan.nodes.retain(|node| node.role != Role::Gateway);
         plan.nodes.extend((0..rng.random_range(3..=4)).map(|index| Role::Gateway.node(index)));
         let (start, chosen) = (plan.healed - FAULTY_FOR, Role::Gateway.node(rng.random_range(0..3)));
-        if seed.is_multiple_of(3) && seed / 12 % 2 == 1 {
+        let is_harsh = seed / 12 % 2 == 1;
+        if seed.is_multiple_of(3) && is_harsh {
             return plan.with_long_stagger(rng, chosen);
         }
         let mut at =
@@ -239,6 +240,12 @@ impl Plan {
         let mut faults = match seed % 3 {
             0 => Vec::new(),
             1 => vec![(at(0..3)..at(3..8), Fault::LateMount(chosen))],
+            // It is down when the order comes.
+            _ if is_harsh => {
+                let from = at(1..3);
+                let off = from - (at(0..1) - start)..from + 2 * SECOND;
+                vec![(from..at(8..9), Fault::Retire(chosen)), (off, Fault::PowerCut(chosen, Damage::Intact))]
+            }
             _ => vec![(at(0..3)..at(8..9), Fault::Retire(chosen))],
         };
         for &node in &plan.nodes {
@@ -256,19 +263,20 @@ impl Plan {
         Self { faults, thresholds: rng.random::<bool>().then(|| draw_thresholds(rng)), ..plan }
     }
 
-    /// The coordinators stop long before the rest, and the servers start before the devices. One gateway has a new disk
+    /// The coordinators stop long before the rest, and start first. The devices come last. One gateway has a new disk
     /// by then, and the next stays away for longer.
     fn with_long_stagger(self, rng: &mut SmallRng, replaced: NodeId) -> Self {
         let mut after = |from: Micros, seconds: Range<u64>| {
             from + rng.random_range(seconds.start * SECOND..seconds.end * SECOND)
         };
         let start = self.healed - FAULTY_FOR;
-        let dark = after(start, 12..16);
-        let back = after(dark, 1..2);
+        let dark = after(start, 17..20);
+        let first = after(dark, 1..2);
+        let back = after(first, 2..4);
         let heard = after(back, 3..5);
         let healed = after(heard, 1..3).next_multiple_of(SECOND);
         let off = |&node: &NodeId| match node.role {
-            Role::Coordinator => (start..back, Fault::PowerCut(node, Damage::Intact)),
+            Role::Coordinator => (start..first, Fault::PowerCut(node, Damage::Intact)),
             _ if node == replaced => (dark..back, Fault::PowerCut(node, Damage::Empty)),
             Role::Gateway if node.index == (replaced.index + 1) % 3 => {
                 (dark..healed, Fault::PowerCut(node, Damage::Intact))

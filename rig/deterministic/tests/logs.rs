@@ -76,6 +76,11 @@ fn after_a_long_stagger_a_new_disk_passes_for_no_holder() {
     [12, 15, 18, 21].into_par_iter().for_each(|seed| _ = maintain(seed));
 }
 
+#[test]
+fn a_gateway_that_is_down_is_removed_only_once_it_can_be_spared() {
+    assert!([17, 41].into_par_iter().map(|seed| maintain(seed).removals).sum::<u64>() > 0);
+}
+
 /// A new copy fetches only the horizon. The dead gateway's tenures reach back further, to the end of a period at 40 s.
 #[test]
 fn time_without_readings_keeps_no_feeder_on_one_copy() {

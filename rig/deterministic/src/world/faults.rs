@@ -44,6 +44,8 @@ impl World {
             server.disk.set_dead(gateway_has(Fault::DeadDisk(id.index)));
             server.has_power = !faults.iter().any(cuts);
         }
+        let mut coordinators = self.servers.iter().filter(|it| it.id.role == Role::Coordinator);
+        self.log.has_lapsed |= now > 0 && coordinators.all(|it| it.machine.is_none());
         for begun in faults.iter().filter(|fault| !before.contains(fault)) {
             match *begun {
                 Fault::PowerCut(node, damage) => self.damage(node, damage),

@@ -241,8 +241,12 @@ impl World {
             let server = &mut self.servers[index];
             if server.has_power && server.machine.is_none() {
                 server.start(&self.founding, self.plan.thresholds.unwrap_or_default(), &mut self.network);
-                if let Some(Machine::Gateway(_)) = server.machine {
-                    self.oracle.on_disk(now, server.id.index, &server.durable_blocks(), now);
+                match &mut server.machine {
+                    Some(Machine::Gateway(_)) => {
+                        self.oracle.on_disk(now, server.id.index, &server.durable_blocks(), now)
+                    }
+                    Some(Machine::Coordinator(it)) => it.start.begins = self.log.has_lapsed,
+                    _ => {}
                 }
             }
             while let Some(packet) = server.inbox.pop_front_if(|_| !server.paused) {
